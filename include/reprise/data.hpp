@@ -1,0 +1,117 @@
+// Handles that name data. They are plain values: copying one does not copy the data.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <type_traits>
+#include <vector>
+
+namespace reprise {
+
+enum class Reduction : std::uint8_t { sum, min, max };
+enum class Privilege : std::uint8_t { read, write, read_write, sum, min, max };
+enum class ScalarType : std::uint8_t { none, float32, float64, int32, int64, uint32, uint64 };
+
+/// Layout of a field element or a task result. Reductions require a `scalar` other than `none`; they apply
+/// separately to each scalar of an element.
+struct ElementType {
+  std::uint32_t size = 0;
+  ScalarType scalar = ScalarType::none;
+  bool operator==(const ElementType&) const = default;
+};
+
+template <class T>
+inline constexpr ScalarType scalar_type_of =
+    std::is_same_v<T, float>                  ? ScalarType::float32
+    : std::is_same_v<T, double>               ? ScalarType::float64
+    : std::is_integral_v<T> && sizeof(T) == 4 ? (std::is_signed_v<T> ? ScalarType::int32 : ScalarType::uint32)
+    : std::is_integral_v<T> && sizeof(T) == 8 ? (std::is_signed_v<T> ? ScalarType::int64 : ScalarType::uint64)
+                                              : ScalarType::none;
+template <class T, std::size_t N>
+inline constexpr ScalarType scalar_type_of<std::array<T, N>> = scalar_type_of<T>;
+template <class T>
+inline constexpr ElementType element_type_of{sizeof(T), scalar_type_of<T>};
+
+/// Identifies a field or a subset. A default-constructed handle is never valid.
+struct Handle {
+  std::uint32_t slot = 0;
+  std::uint32_t generation = 0;
+  bool operator==(const Handle&) const = default;
+};
+
+/// An ordered list of element indices. It applies to any field that is large enough.
+struct Subset {
+  Handle handle;
+};
+
+/// One subset for each point of an index launch.
+struct SubsetList {
+  Handle handle;
+  std::size_t point_count = 0;
+};
+
+/// Runs a task on the home node of tile `tile` of any partition with `tile_count` tiles.
+struct Placement {
+  std::uint32_t tile = 0;
+  std::uint32_t tile_count = 1;
+};
+
+/// Divides the indices [0, element count) into consecutive tiles. Each node is home to a consecutive block of tiles,
+/// so give neighbouring tiles nearby numbers.
+class Partition {
+ public:
+  Subset operator[](std::size_t tile) const;  ///< Throws Error if `tile` is out of range.
+  [[nodiscard]] std::size_t get_tile_count() const { return tiles_.size(); }
+  [[nodiscard]] std::size_t get_element_count() const { return offsets_.back(); }
+  /// Index of the first element of `tile`; the element count for `tile == get_tile_count()`.
+  [[nodiscard]] std::size_t get_offset(std::size_t tile) const { return offsets_.at(tile); }
+  [[nodiscard]] Placement get_placement(std::size_t tile) const {
+    return {static_cast<std::uint32_t>(tile), static_cast<std::uint32_t>(tiles_.size())};
+  }
+  [[nodiscard]] SubsetList get_tiles() const { return list_; }  ///< Point `i` is tile `i`.
+  [[nodiscard]] Subset get_whole() const { return whole_; }     ///< Every element.
+
+ private:
+  friend class Runtime;
+  [[noreturn]] void throw_tile_out_of_range(std::size_t tile) const;
+  std::vector<Subset> tiles_;
+  std::vector<std::size_t> offsets_{0};
+  SubsetList list_;
+  Subset whole_;
+};
+
+inline Subset Partition::operator[](std::size_t tile) const {
+  if (tile >= tiles_.size()) throw_tile_out_of_range(tile);
+  return tiles_[tile];
+}
+
+/// The elements of a field that a task parameter receives.
+template <class T>
+struct Access {
+  Handle field;
+  Handle subset;
+};
+
+/// A distributed array of `T`.
+template <class T>
+struct Field {
+  static_assert(std::is_trivially_copyable_v<T>, "a field element must be trivially copyable");
+  static_assert(alignof(T) <= 16, "a field element must not require more than 16-byte alignment");
+  Handle handle;
+
+  Access<T> operator[](Subset subset) const { return {handle, subset.handle}; }
+  /// In an index launch, point `i` receives subset `i` of `list`.
+  Access<T> operator[](SubsetList list) const { return {handle, list.handle}; }
+  /// In an index launch, point `i` receives tile `i` of `partition`.
+  Access<T> operator[](const Partition& partition) const { return (*this)[partition.get_tiles()]; }
+};
+
+/// An access whose privilege is chosen at run time.
+struct DynamicAccess {
+  Handle field;
+  Handle subset;
+  Privilege privilege = Privilege::read;
+};
+
+}  // namespace reprise

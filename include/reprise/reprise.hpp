@@ -1,0 +1,7 @@
+#pragma once
+
+#include "reprise/data.hpp"
+#include "reprise/error.hpp"
+#include "reprise/future.hpp"
+#include "reprise/runtime.hpp"
+#include "reprise/task.hpp"

@@ -1,0 +1,205 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "reprise/data.hpp"
+#include "reprise/detail/issue_state.hpp"
+#include "reprise/detail/signature.hpp"
+#include "reprise/error.hpp"
+#include "reprise/future.hpp"
+#include "reprise/task.hpp"
+
+namespace reprise {
+
+struct NodeContext;
+
+/// A launch whose access list has a run-time length.
+struct DynamicLaunch {
+  std::span<const DynamicAccess> accesses{};
+  std::span<const std::byte> arguments{};  ///< Copied. They must be equal on every node, padding included.
+  std::span<const DynamicFuture> futures{};
+  std::optional<Placement> placement{};
+  std::optional<std::size_t> point_count{};  ///< Set for an index launch.
+  std::string_view output_path{};            ///< Non-empty if the task writes a file.
+};
+
+/// Task counts of the whole run since the program last started.
+struct Statistics {
+  std::uint64_t tasks_issued = 0;
+  std::uint64_t tasks_analyzed = 0;
+  std::uint64_t tasks_replayed = 0;
+  std::uint64_t mismatch_count = 0;  ///< Times that the stream left its predicted trace and fell back to analysis.
+};
+
+/// Issues tasks in program order. Every node runs the same program and must make the same calls with the same
+/// arguments, from one thread. Tasks must not call the runtime.
+class Runtime {
+ public:
+  /// Joins the run that started this process, or runs as one node.
+  Runtime();
+  /// Runs as the node that `context` describes. For tests and the simulator.
+  explicit Runtime(NodeContext context);
+  /// Calls finish(). If that fails, prints the error and ends the process with status 1.
+  ~Runtime();
+  Runtime(const Runtime&) = delete;
+  Runtime& operator=(const Runtime&) = delete;
+
+  // Data
+
+  /// Tiles whose sizes differ by at most one element.
+  Partition create_partition(std::size_t element_count, std::size_t tile_count, CallSite site = CallSite::get_current());
+  /// Tiles of the given sizes, which may be zero.
+  Partition create_partition(std::span<const std::size_t> tile_sizes, CallSite site = CallSite::get_current());
+  /// The indices [begin, end).
+  Subset create_range(std::size_t begin, std::size_t end, CallSite site = CallSite::get_current());
+  /// Indices in any order. Duplicates are allowed only if the subset is never written or reduced.
+  Subset create_subset(std::span<const std::size_t> indices, CallSite site = CallSite::get_current());
+  /// The list stays valid if its members are destroyed.
+  SubsetList create_subset_list(std::span<const Subset> subsets, CallSite site = CallSite::get_current());
+  /// A zeroed field whose home partition is `tiles`. `name` appears in errors and reports.
+  template <class T>
+  Field<T> create_field(std::string_view name, const Partition& tiles, CallSite site = CallSite::get_current()) {
+    return {create_dynamic_field(name, element_type_of<T>, tiles, site)};
+  }
+
+  /// Destruction takes effect in program order: tasks that are already issued are unaffected.
+  template <class T>
+  void destroy(Field<T> field, CallSite site = CallSite::get_current()) {
+    destroy_dynamic_field(field.handle, site);
+  }
+  void destroy(Subset subset, CallSite site = CallSite::get_current());
+  void destroy(SubsetList list, CallSite site = CallSite::get_current());
+  void destroy(const Partition& partition, CallSite site = CallSite::get_current());
+
+  /// Blocks, and returns the current values on every node.
+  template <class T>
+  std::vector<T> read(Access<T> access, CallSite site = CallSite::get_current()) {
+    return detail::decode_result<std::vector<T>>(read_dynamic(access.field, access.subset, site));
+  }
+  /// Assigns values that the program holds. Does not block.
+  template <class T>
+  void write(Access<T> access, std::type_identity_t<std::span<const T>> values, CallSite site = CallSite::get_current()) {
+    write_dynamic(access.field, access.subset, detail::ArrayBytes<T>(values).get_bytes(), site);
+  }
+  /// Blocks, and returns a hash of the bytes of all live fields in creation order.
+  std::uint64_t compute_checksum(CallSite site = CallSite::get_current());
+
+  // Tasks
+  //
+  //   Task parameter                          Launch argument
+  //   Read<T>, Write<T>, ReadWrite<T>,        field[subset]; in an index launch also field[list] or field[partition]
+  //   Sum<T>, Min<T>, Max<T>
+  //   a trivially copyable T, or const T&     a value or a Future<T>
+  //   std::span<const T>, std::string_view    a contiguous range (copied) or a Future<std::vector<T>>
+  //   PointIndex                              reprise::point_index
+  //   OutputFile                              the final path, as a string
+  //
+  // A task returns void, a trivially copyable type or a std::vector of one. Its launch returns void or a Future.
+
+  /// Issues `Function(first, rest...)`. It runs at the home of its first written element, else of its first read one.
+  template <auto Function, class... Rest>
+  REPRISE_INLINE auto launch(detail::FirstArgument<Function> first, const Rest&... rest) {
+    return detail::launch_with_first<Function, detail::Form::single>(state_, 0, first, rest...);
+  }
+  template <auto Function>
+  auto launch(CallSite site = CallSite::get_current()) requires(detail::Signature<Function>::arity == 0) {
+    return detail::launch_typed<Function, detail::Form::single>(state_, 0, site);
+  }
+  /// As launch(), with a placement hint.
+  template <auto Function, class... Arguments>
+  REPRISE_INLINE auto launch_at(detail::Located<Placement> placement, const Arguments&... arguments) {
+    return detail::launch_typed<Function, detail::Form::placed>(state_, detail::encode_placement(placement.value),
+                                                                placement.site, arguments...);
+  }
+  /// Issues one task for each point in [0, point_count), with the meaning of the equivalent loop. Returns void or a
+  /// FutureList. Points with no element to place them by are spread evenly over the nodes.
+  template <auto Function, class... Arguments>
+  REPRISE_INLINE auto launch_index(detail::Located<std::size_t> point_count, const Arguments&... arguments) {
+    return detail::launch_typed<Function, detail::Form::index>(state_, point_count.value, point_count.site,
+                                                               arguments...);
+  }
+
+  // Futures
+
+  /// Blocks, and returns the value on every node.
+  template <class T>
+  T wait(const Future<T>& future, CallSite site = CallSite::get_current()) {
+    return detail::decode_result<T>(wait_dynamic(future, site));
+  }
+  /// Folds the values in list order, without blocking. `T` is a scalar or a std::array of scalars.
+  template <class T>
+  Future<T> reduce(Reduction reduction, const std::vector<Future<T>>& futures, CallSite site = CallSite::get_current()) {
+    return Future<T>(combine_futures(reduction, detail::get_headers(futures), site));
+  }
+  template <class T>
+  Future<T> reduce(Reduction reduction, const FutureList<T>& futures, CallSite site = CallSite::get_current()) {
+    return Future<T>(combine_futures(reduction, {futures.get_header()}, site));
+  }
+  /// Concatenates the values in list order, without blocking.
+  template <class T>
+  auto gather(const std::vector<Future<T>>& futures, CallSite site = CallSite::get_current()) {
+    return Future<detail::Gathered<T>>(combine_futures(std::nullopt, detail::get_headers(futures), site));
+  }
+  template <class T>
+  auto gather(const FutureList<T>& futures, CallSite site = CallSite::get_current()) {
+    return Future<detail::Gathered<T>>(combine_futures(std::nullopt, {futures.get_header()}, site));
+  }
+
+  // Checkpoints
+
+  /// Starts a checkpoint here, in addition to the automatic ones. The future is ready once the checkpoint is
+  /// acknowledged, and holds the number of tasks issued before it. A run without a run directory saves nothing.
+  Future<std::uint64_t> request_checkpoint(CallSite site = CallSite::get_current());
+  /// Optional, for resuming in constant time. Call it at the top of every iteration of the main loop with every
+  /// variable that the loop changes: trivially copyable values (field handles included), futures, and vectors or deques
+  /// of either. On resume, the first call overwrites them with their values of the checkpoint's iteration.
+  template <class... Variables>
+  void register_loop_state(Variables&... variables) {
+    detail::LoopState state;
+    (state.save(variables), ...);
+    if (exchange_loop_state(state)) (state.load(variables), ...);
+  }
+
+  // Measurement
+
+  /// Records, without blocking, the time at which all tasks issued so far have finished.
+  void mark_time();
+  /// Blocks, and returns the marks since the previous call in seconds: for each, the latest time on any node. Marks
+  /// that a resume skipped are left out. The values vary between runs, so they must not influence later launches.
+  std::vector<double> collect_times(CallSite site = CallSite::get_current());
+  /// Blocks. The values depend on the node count and on restarts, so they must not influence later launches.
+  Statistics collect_statistics(CallSite site = CallSite::get_current());
+
+  /// Waits for all tasks and output files, and verifies that all nodes issued the same stream. No call may follow.
+  void finish();
+
+  // Untyped forms, for language bindings and for access lists of run-time length
+
+  /// `name` identifies the task in errors and in the stream digest. The result lives as long as the runtime.
+  const TaskType& define_task(std::string_view name, void (*function)(const TaskContext&), void* user_data = nullptr,
+                              std::optional<ElementType> result_type = std::nullopt);
+  /// Returns an empty future if `task` has no result.
+  DynamicFuture launch_dynamic(const TaskType& task, const DynamicLaunch& launch, CallSite site = CallSite::get_current());
+  Handle create_dynamic_field(std::string_view name, ElementType type, const Partition& tiles, CallSite site);
+  void destroy_dynamic_field(Handle field, CallSite site);
+  std::string read_dynamic(Handle field, Handle subset, CallSite site);
+  void write_dynamic(Handle field, Handle subset, std::span<const std::byte> bytes, CallSite site);
+  /// The bytes stay valid as long as `future`.
+  std::string_view wait_dynamic(const DynamicFuture& future, CallSite site);
+  /// Reduces `futures`, or concatenates them if `reduction` is empty.
+  DynamicFuture combine_futures(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures,
+                                CallSite site);
+  /// Saves `state`; or, at the first call of a resume, replaces it with the checkpoint's and returns true.
+  bool exchange_loop_state(detail::LoopState& state);
+
+ private:
+  detail::IssueState state_;
+  std::unique_ptr<detail::Frontend> frontend_;
+};
+
+}  // namespace reprise

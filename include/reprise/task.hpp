@@ -1,0 +1,104 @@
+// Types of task parameters. Element `i` of a view is the field element named by index `i` of the subset.
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "reprise/data.hpp"
+
+namespace reprise {
+
+template <class T>
+struct Read : std::span<const T> {
+  using std::span<const T>::span;
+};
+
+/// Elements that the task does not assign keep their values.
+template <class T>
+struct Write : std::span<T> {
+  using std::span<T>::span;
+};
+
+template <class T>
+struct ReadWrite : std::span<T> {
+  using std::span<T>::span;
+};
+
+/// Accumulates into a private buffer, which is folded into the field in program order.
+template <class T, Reduction Operator>
+class Reduce {
+ public:
+  static_assert(std::is_arithmetic_v<T> && scalar_type_of<T> != ScalarType::none,
+                "a reduction needs float, double, or a 32-bit or 64-bit integer");
+  Reduce(T* data, std::size_t size) : buffer_(data, size) {}
+  [[nodiscard]] std::size_t size() const { return buffer_.size(); }
+  void accumulate(std::size_t index, T value) const {
+    T& element = buffer_[index];
+    if constexpr (Operator == Reduction::sum) element += value;
+    if constexpr (Operator == Reduction::min) element = std::min(element, value);
+    if constexpr (Operator == Reduction::max) element = std::max(element, value);
+  }
+
+ private:
+  std::span<T> buffer_;
+};
+
+template <class T>
+using Sum = Reduce<T, Reduction::sum>;
+template <class T>
+using Min = Reduce<T, Reduction::min>;
+template <class T>
+using Max = Reduce<T, Reduction::max>;
+
+/// Receives the task's point in an index launch (0 in a single launch). Pass `reprise::point_index`.
+struct PointIndex {
+  std::size_t value = 0;
+};
+inline constexpr PointIndex point_index{};
+
+/// Declares the one file that a task writes. Pass its final path as a string. The task creates `staging_path`, and the
+/// runtime publishes that file atomically. In an index launch, `{}` in the final path stands for the point.
+struct OutputFile {
+  const char* staging_path = nullptr;
+};
+
+/// `size` elements at `data`.
+struct DynamicView {
+  void* data = nullptr;
+  std::size_t size = 0;
+};
+
+namespace detail {
+struct LaunchRecord;
+}
+
+/// What a task of `Runtime::launch_dynamic` receives.
+struct TaskContext {
+  std::span<const DynamicView> views;  ///< One for each access, in launch order.
+  const detail::LaunchRecord* record = nullptr;
+  std::size_t point = 0;
+  const char* staging_path = nullptr;  ///< Set if the launch declares an output file.
+  std::string* result = nullptr;
+  void* user_data = nullptr;
+
+  [[nodiscard]] std::span<const std::byte> get_arguments() const;
+  [[nodiscard]] std::size_t get_future_count() const;
+  [[nodiscard]] std::span<const std::byte> get_future_value(std::size_t index) const;
+  void set_result(std::span<const std::byte> bytes) const;
+};
+
+/// Describes a task function. `Runtime::define_task` creates one at run time.
+struct TaskType {
+  std::string_view name;
+  std::uint64_t name_hash = 0;
+  void (*invoke)(const TaskContext&) = nullptr;
+  void* user_data = nullptr;
+  bool has_result = false;
+  ElementType result_type;   ///< Size 0 for a result of variable length.
+  bool is_internal = false;  ///< Issued by the runtime itself, and left out of the task counts.
+};
+
+}  // namespace reprise

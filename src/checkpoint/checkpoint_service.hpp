@@ -1,0 +1,71 @@
+// What the runtime needs from checkpoint storage. Unless stated, calls come from the issuing thread and do not block
+// on the disk or the network. Failures that end the run are thrown as reprise::Error.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace reprise {
+
+/// Names one tile of one field within a checkpoint. `field` is the field's handle slot.
+struct TileKey {
+  std::uint32_t field = 0;
+  std::uint32_t tile = 0;
+  auto operator<=>(const TileKey&) const = default;
+};
+
+struct CheckpointId {
+  std::uint64_t position = 0;    ///< Stream position. It increases strictly from one checkpoint to the next.
+  std::uint64_t task_count = 0;  ///< Tasks launched before the checkpoint: the position that users see.
+};
+
+struct ResumePoint {
+  CheckpointId id;
+  std::string metadata;  ///< As passed to finish_checkpoint() on node 0.
+};
+
+class CheckpointService {
+ public:
+  enum class Request { none, checkpoint, checkpoint_and_stop };
+
+  virtual ~CheckpointService() = default;
+
+  // Saving. Every node calls begin_checkpoint, save_tile for each of its tiles, and finish_checkpoint. The next
+  // checkpoint begins on a node only after that node has seen the previous one acknowledged.
+
+  /// Polled on node 0, about once a millisecond, while no checkpoint is in progress. After checkpoint_and_stop is
+  /// acknowledged, the runtime calls Supervisor::stop_run on every node.
+  virtual Request poll_request() = 0;
+  /// Called at the program point that finish_resume() reaches after a restart.
+  virtual void begin_checkpoint(CheckpointId id) = 0;
+  /// Thread-safe. Receives every tile, changed or not.
+  virtual void save_tile(TileKey key, std::string bytes) = 0;
+  /// Called once every task before the checkpoint has finished on all nodes and their digests agree, and after
+  /// OutputService::confirm_outputs for its position. `metadata` is empty except on node 0.
+  virtual void finish_checkpoint(std::string metadata) = 0;
+  /// Position of the newest acknowledged checkpoint, or 0. Must be cheap. The service calls Transport::wake on the
+  /// runtime's transport when this changes.
+  virtual std::uint64_t get_acknowledged_position() = 0;
+  /// Node 0 only. Appends to the log of wait results. A checkpoint covers all that was appended before its
+  /// begin_checkpoint(), including the log of the checkpoint that the run resumed from.
+  virtual void append_log(std::string_view bytes) = 0;
+
+  // Resuming. These calls block.
+
+  /// The checkpoint that this epoch starts from. It is the same on every node.
+  virtual std::optional<ResumePoint> get_resume_point() = 0;
+  /// Reads `size` bytes at `offset` of the resume point's log. Reads are small and ascending.
+  virtual std::string read_log(std::uint64_t offset, std::size_t size) = 0;
+  /// Calls `consume` for each of `keys`, in any order, on this thread.
+  virtual void load_tiles(std::span<const TileKey> keys,
+                          const std::function<void(TileKey key, std::string_view bytes)>& consume) = 0;
+  /// The fields are loaded and tasks run again.
+  virtual void finish_resume() = 0;
+};
+
+}  // namespace reprise

@@ -1,0 +1,21 @@
+#include "platform/clock.hpp"
+
+#include <thread>
+
+namespace reprise {
+namespace {
+
+class SystemClock final : public Clock {
+ public:
+  Duration get_time() override { return std::chrono::steady_clock::now().time_since_epoch(); }
+  void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
+};
+
+}  // namespace
+
+Clock& get_system_clock() {
+  static SystemClock clock;
+  return clock;
+}
+
+}  // namespace reprise

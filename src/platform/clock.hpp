@@ -1,0 +1,20 @@
+#pragma once
+
+#include <chrono>
+
+namespace reprise {
+
+using Duration = std::chrono::nanoseconds;
+
+/// Thread-safe.
+class Clock {
+ public:
+  virtual ~Clock() = default;
+  /// Monotonic time since an arbitrary origin that all processes of one machine share.
+  virtual Duration get_time() = 0;
+  virtual void sleep_for(Duration duration) = 0;
+};
+
+Clock& get_system_clock();
+
+}  // namespace reprise

@@ -1,0 +1,75 @@
+// Everything that a Runtime takes from its surroundings.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "checkpoint/checkpoint_service.hpp"
+#include "checkpoint/output_service.hpp"
+#include "network/transport.hpp"
+#include "platform/clock.hpp"
+
+namespace reprise {
+
+/// Settings must be equal on all nodes, except where stated.
+struct RuntimeOptions {
+  std::uint32_t node_index = 0;
+  std::uint32_t node_count = 1;
+  std::uint32_t worker_count = 1;  ///< Includes the issuing thread. With 1, no thread is started. May differ.
+  bool is_sequential = false;
+  bool is_tracing = true;
+  bool may_spin = false;  ///< Every worker has a core of its own, so short waits spin. May differ.
+
+  std::uint32_t mean_fragment_length = 32;
+  std::size_t trace_cache_bytes = std::size_t{96} << 20;
+  std::uint32_t window_size = 8192;                     ///< Operations in flight; a power of two. May differ.
+  std::size_t window_bytes = std::size_t{32} << 20;     ///< Argument and transfer bytes in flight. May differ.
+  std::size_t peer_credit_bytes = std::size_t{1} << 20; ///< Bytes sent ahead of a peer's stream position.
+  Duration stall_report_interval = std::chrono::seconds(2);  ///< A node blocked this long reports its digest.
+
+  // For tests and benchmarks.
+  bool is_hash_constant = false;       ///< Every token hashes alike, so only exact comparison tells launches apart.
+  bool is_replay_disabled = false;     ///< This node analyzes everything, with unchanged boundaries. May differ.
+  Duration analysis_delay{0};          ///< Added for each task that this node analyzes and runs. May differ.
+  std::uint64_t initial_position = 0;  ///< First value of the stream position and the operation counter.
+};
+
+/// This node's counters. Task counts follow the definition of `--report`, and leave out fast-forwarded launches.
+struct NodeReport {
+  std::uint64_t task_position = 0;   ///< Tasks launched so far, fast-forwarded ones included. Equal on all nodes.
+  std::uint64_t tasks_analyzed = 0;  ///< Among the tasks that this node runs.
+  std::uint64_t tasks_replayed = 0;
+  std::uint64_t mismatch_count = 0;
+  std::uint64_t boundary_digest = 0;
+  bool is_fast_forwarding = false;
+  bool is_final = false;  ///< Sent by finish(), after all nodes have agreed on the stream.
+};
+
+/// The runtime's view of whatever started the program. Calls come from the issuing thread.
+class Supervisor {
+ public:
+  virtual ~Supervisor() = default;
+  /// Called at start-up, when fast-forward ends, a few times a second while the runtime has control, and at the end.
+  virtual void report_progress(const NodeReport& report) = 0;
+  /// The run has failed in a way that a restart would repeat. The runtime throws Error(message) after this returns.
+  virtual void report_failure(const std::string& message) = 0;
+  /// The final checkpoint of a requested stop is acknowledged. Does not return.
+  [[noreturn]] virtual void stop_run() = 0;
+  /// Keeps a diagnostic document for `reprise explain`, replacing this node's previous one called `name`.
+  virtual void save_diagnostics(const std::string& name, const std::string& content) = 0;
+};
+
+struct NodeContext {
+  RuntimeOptions options;
+  Clock* clock = &get_system_clock();
+  std::shared_ptr<Transport> transport;  ///< Required unless sequential. A single node blocks in its poll().
+  std::shared_ptr<Supervisor> supervisor;          ///< Optional.
+  std::shared_ptr<CheckpointService> checkpoints;  ///< Optional.
+  std::shared_ptr<OutputService> outputs;          ///< Required if a task declares a file.
+};
+
+/// The context of this process: a node of the run whose agent started it, or else a single node.
+NodeContext create_process_context();
+
+}  // namespace reprise
