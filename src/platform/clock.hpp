@@ -6,6 +6,9 @@ namespace reprise {
 
 using Duration = std::chrono::nanoseconds;
 
+/// A timeout that never expires in practice, and that can be added to a time without overflow.
+inline constexpr Duration no_timeout = std::chrono::hours(24 * 365 * 100);
+
 /// Thread-safe.
 class Clock {
  public:

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "network/credentials.hpp"
+#include "network/transport.hpp"
+#include "platform/platform.hpp"
+
+namespace reprise {
+
+/// Never 0, and never reused by one Endpoint.
+using ConnectionId = std::uint64_t;
+
+struct ConnectionEvent {
+  enum class Kind {
+    opened,  ///< The peer is authenticated. Precedes the frames of both incoming and outgoing connections.
+    frame,
+    drained,  ///< The send queue of the connection has become empty.
+    closed    ///< The last event of a connection that was opened or returned by connect().
+  };
+  Kind kind = Kind::frame;
+  ConnectionId connection = 0;
+  std::uint32_t peer_index = any_node;
+  std::string_view data;  ///< The frame, or the reason for closing. Valid until the next receive().
+};
+
+struct EndpointLimits {
+  Duration handshake_timeout = std::chrono::seconds(30);  ///< Includes the time to connect.
+  std::size_t max_unauthenticated_connections = 1024;     ///< Incoming ones. A further one evicts the oldest.
+};
+
+/// A set of authenticated connections that carry frames of at most max_frame_bytes, as a client, a server or both.
+/// All progress happens inside its calls, so its owner must keep calling receive(). It does not detect a silent peer.
+/// Only wake() is thread-safe.
+class Endpoint {
+ public:
+  /// Accepts connections from `listener`, unless that is null.
+  Endpoint(Platform& platform, Credentials credentials, std::unique_ptr<Listener> listener = nullptr,
+           EndpointLimits limits = {});
+  ~Endpoint();
+
+  /// Makes one attempt, whose failure is a `closed` event. The peer must prove `peer_index`, unless that is any_node.
+  ConnectionId connect(const Address& address, std::uint32_t peer_index = any_node);
+  /// Never blocks: queues what cannot be transmitted yet, also before `opened`. Does nothing on a closed connection.
+  void send(ConnectionId connection, std::string_view frame);
+  /// Discards the send queue of `connection` and its undelivered events. No `closed` event follows.
+  void close(ConnectionId connection);
+  /// Returns the next event, or nothing after `timeout` or wake().
+  std::optional<ConnectionEvent> receive(Duration timeout);
+  /// Makes the current receive() return, or else the next one that would block.
+  void wake();
+  /// The size of the send queue of `connection`, for backpressure.
+  [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace reprise

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "network/credentials.hpp"
+#include "network/transport.hpp"
+#include "platform/platform.hpp"
+
+namespace reprise {
+
+struct TransportOptions {
+  Credentials credentials;         ///< `node_index` is this node's index in `addresses`.
+  std::vector<Address> addresses;  ///< The listener of every node of the epoch.
+  /// Nodes on one host exchange frames through shared memory. Requires the system platform. May differ between nodes.
+  bool is_shared_memory_enabled = false;
+};
+
+/// `listener` is bound to this node's address.
+std::shared_ptr<Transport> create_transport(Platform& platform, std::unique_ptr<Listener> listener,
+                                            TransportOptions options);
+
+/// The transport of a run with one node. Its poll() blocks until wake() or the timeout.
+std::shared_ptr<Transport> create_single_node_transport(Platform& platform = get_system_platform());
+
+}  // namespace reprise

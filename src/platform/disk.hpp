@@ -1,0 +1,65 @@
+// Files with POSIX durability: contents survive a power loss only after File::sync, and the creation, renaming or
+// removal of a name only after Disk::sync_directory on its parent. Failures (ENOENT, ENOSPC, EIO and so on) are thrown
+// as std::system_error with the path in the message.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace reprise {
+
+using Path = std::filesystem::path;
+
+class File {
+ public:
+  virtual ~File() = default;
+  /// Returns fewer than `size` bytes only at the end of the file.
+  virtual std::string read(std::uint64_t offset, std::size_t size) = 0;
+  /// A failure may leave a prefix of `bytes` written.
+  virtual void write(std::uint64_t offset, std::string_view bytes) = 0;
+  virtual void truncate(std::uint64_t size) = 0;
+  /// After a failure, unsynced contents are undefined even if a later call succeeds.
+  virtual void sync() = 0;
+  virtual std::uint64_t get_size() = 0;
+};
+
+enum class OpenMode {
+  read,
+  update,          ///< Read and write. Creates the file if it is missing.
+  replace,         ///< Like update, and truncates the file.
+  replace_private  ///< Like replace, with mode 0600.
+};
+
+/// Thread-safe.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+  virtual std::unique_ptr<File> open_file(const Path& path, OpenMode mode) = 0;
+  virtual bool exists(const Path& path) = 0;
+  /// The parent must exist. Does nothing if the directory exists.
+  virtual void create_directory(const Path& path) = 0;
+  /// Returns the names of the entries in ascending order.
+  virtual std::vector<std::string> list_directory(const Path& path) = 0;
+  virtual void sync_directory(const Path& path) = 0;
+  /// Atomically replaces `target`. Both paths must be on one file system.
+  virtual void rename(const Path& source, const Path& target) = 0;
+  /// Removes a file or a directory tree. Does nothing if `path` is missing.
+  virtual void remove(const Path& path) = 0;
+};
+
+std::string read_file(Disk& disk, const Path& path);
+
+/// Creates `path` and its missing ancestors, durably.
+void create_directories(Disk& disk, const Path& path);
+
+/// Replaces `path` atomically and durably through `path` + ".tmp". Two calls for one path must not overlap.
+void write_file_atomically(Disk& disk, const Path& path, std::string_view bytes, OpenMode mode = OpenMode::replace);
+
+Disk& get_system_disk();
+
+}  // namespace reprise
