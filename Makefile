@@ -1,0 +1,56 @@
+JOBS ?= $(shell nproc)
+CMAKE_FLAGS ?=
+CTEST_FLAGS ?=
+
+CONFIGURE = cmake -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
+list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
+CXX_FILES = $(call list_files,'*.cpp' '*.hpp' '*.c' '*.h')
+SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run)
+PYTHON_FILES = $(call list_files,'*.py')
+PYTHON_SOURCE_FILES = $(filter-out tests/%,$(PYTHON_FILES))
+
+.PHONY: build demo test test-release test-asan test-tsan lint format clean
+.NOTPARALLEL:
+
+build:
+	scripts/install-packages.sh
+	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=OFF
+	cmake --build build --parallel $(JOBS)
+
+demo: build
+	scripts/run-demo.sh build
+
+test: test-release test-asan test-tsan
+
+test-release:
+	scripts/install-packages.sh test
+	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
+	cmake --build build --parallel $(JOBS)
+	$(CTEST) --test-dir build
+
+# setarch turns off address randomization: GCC 12's sanitizers cannot start when vm.mmap_rnd_bits exceeds 28.
+test-asan: SANITIZERS = address,undefined
+test-tsan: SANITIZERS = thread
+test-asan test-tsan: test-%:
+	scripts/install-packages.sh test
+	$(CONFIGURE) -B build-$* -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_CXX_FLAGS_SANITIZE='-O1 -D_GLIBCXX_ASSERTIONS' \
+	  -DREPRISE_SANITIZERS=$(SANITIZERS)
+	cmake --build build-$* --parallel $(JOBS) --target sanitize_tests
+	$(shell setarch -R echo setarch -R 2>/dev/null) $(CTEST) --test-dir build-$* --label-regex sanitize
+
+lint:
+	scripts/install-packages.sh test lint
+	clang-format --dry-run --Werror $(CXX_FILES)
+	shellcheck $(SHELL_FILES)
+	$(if $(PYTHON_FILES),flake8 --max-line-length 120 $(PYTHON_FILES))
+	$(if $(PYTHON_SOURCE_FILES),mypy --strict --ignore-missing-imports $(PYTHON_SOURCE_FILES))
+	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
+	run-clang-tidy -quiet -j $(JOBS) -p build '\.(c|cpp)$$'
+
+format:
+	scripts/install-packages.sh lint
+	clang-format -i $(CXX_FILES)
+
+clean:
+	rm -rf build build-asan build-tsan
