@@ -1,0 +1,92 @@
+// The boundary between checkpoint storage and the agents. Each agent hosts a StorageServer, whether or not its node is
+// in the epoch. The program's process hosts a StorageClient. docs/checkpoint-format.md describes the protocol.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "checkpoint/checkpoint_service.hpp"
+#include "checkpoint/commit_record.hpp"
+#include "checkpoint/output_service.hpp"
+#include "network/credentials.hpp"
+#include "platform/platform.hpp"
+
+namespace reprise {
+
+/// Identifies an agent and its directory in every epoch, unlike a node index.
+using NodeId = std::uint32_t;
+
+struct StoragePeer {
+  NodeId id = 0;
+  std::string machine;  ///< The failure domain of a copy. In a local run, every node has a different value.
+  Address address;      ///< The listener of its StorageServer.
+};
+
+struct StorageServerOptions {
+  NodeId id = 0;
+  Credentials credentials;  ///< Only `secret` and `run_id` are used.
+  /// Owned by the server and created if missing. With `is_directory_shared`, it is the same directory on every node.
+  Path directory;
+  bool is_directory_shared = false;
+  /// The `directory` of nodes that no agent represents, as after resuming a local run on fewer nodes. They receive no
+  /// new copies. Pass them to every server of the machine.
+  std::vector<Path> extra_directories;
+  Duration scrub_interval = std::chrono::minutes(10);  ///< How long the verification of a stored copy stays valid.
+};
+
+/// Serves copies on background threads until it is destroyed. Thread-safe, and no call blocks.
+class StorageServer {
+ public:
+  virtual ~StorageServer() = default;
+  /// Call on every membership change with the newest epoch and all live agents, spares and this one included, in the
+  /// same order on every node. Writes from older epochs are refused afterwards.
+  virtual void set_membership(std::uint64_t epoch, std::vector<StoragePeer> peers) = 0;
+  /// Call on every live agent, once `record` is acknowledged and no earlier. Deletes what `record` supersedes.
+  virtual void collect_garbage(const CommitRecord& record) = 0;
+};
+
+std::unique_ptr<StorageServer> create_storage_server(Platform& platform, std::unique_ptr<Listener> listener,
+                                                     StorageServerOptions options);
+
+/// What a StorageClient needs from the agents. Calls come from background threads and must return promptly.
+class StorageObserver {
+ public:
+  virtual ~StorageObserver() = default;
+  /// Node 0 only: all copies that `record` references are durable. Commit it in a transaction that is fenced by
+  /// `record.epoch`, have every node of the epoch fsync it, and then call StorageClient::acknowledge_checkpoint and
+  /// StorageServer::collect_garbage on every node. Retry until that succeeds or the epoch ends.
+  virtual void commit_checkpoint(const CommitRecord& record) = 0;
+  /// A message for the user about what storage is waiting for: a missing copy or a full disk. Empty when it is over.
+  virtual void report_storage_status(const std::string& message) = 0;
+};
+
+struct StorageClientOptions {
+  Credentials credentials;  ///< Only `secret` and `run_id` are used.
+  std::uint64_t epoch = 1;  ///< At least 1, and higher at every start of the program, also after a total outage.
+  std::uint32_t node_index = 0;
+  std::vector<StoragePeer> members;  ///< The nodes of the epoch, by node index.
+  bool is_directory_shared = false;
+  Path staging_directory;  ///< Private to this node. Tasks write their output files here. Emptied at start-up.
+  std::optional<CommitRecord> resume_record;
+  Duration checkpoint_interval = std::chrono::seconds(60);  ///< Zero disables automatic checkpoints.
+  Duration request_timeout = std::chrono::seconds(30);      ///< After this long, another server is tried.
+  std::shared_ptr<StorageObserver> observer;
+  std::function<void()> wake_runtime;  ///< Transport::wake of the runtime's transport.
+};
+
+/// Use one object as both NodeContext::checkpoints and NodeContext::outputs. Node 0 publishes all output files.
+class StorageClient : public CheckpointService, public OutputService {
+ public:
+  /// Thread-safe.
+  virtual void acknowledge_checkpoint(std::uint64_t position) = 0;
+  /// Thread-safe. On node 0, makes poll_request() return checkpoint_and_stop.
+  virtual void request_stop() = 0;
+};
+
+std::shared_ptr<StorageClient> create_storage_client(Platform& platform, StorageClientOptions options);
+
+}  // namespace reprise
