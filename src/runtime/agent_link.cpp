@@ -1,0 +1,120 @@
+#include "runtime/agent_link.hpp"
+
+#include <utility>
+
+#include "network/transport_factory.hpp"
+
+namespace reprise {
+namespace {
+
+class LinkSupervisor final : public Supervisor, public StorageObserver {
+ public:
+  LinkSupervisor(std::shared_ptr<AgentLink> link, std::uint32_t node_index)
+      : link_(std::move(link)), node_index_(node_index) {}
+
+  void report_progress(const NodeReport& report) override { link_->send_message(report); }
+  void report_failure(const std::string& message) override { link_->send_message(ProgramFailure{message}); }
+  [[noreturn]] void stop_run() override {
+    link_->send_message(ProgramStop{});
+    link_->exit_program();
+    std::abort();
+  }
+  void save_diagnostics(const std::string& name, const std::string& content) override {
+    link_->send_message(Diagnostics{node_index_, name, content});
+  }
+  void commit_checkpoint(const CommitRecord& record) override {
+    link_->send_message(CommitRequest{encode_commit_record(record)});
+  }
+  void report_storage_status(const std::string& message) override { link_->send_message(StorageStatus{message}); }
+
+ private:
+  std::shared_ptr<AgentLink> link_;
+  std::uint32_t node_index_;
+};
+
+/// Marks standard output at the two program points that correspond across a restart.
+class OutputMarkingService final : public CheckpointService {
+ public:
+  OutputMarkingService(std::shared_ptr<CheckpointService> service, std::shared_ptr<AgentLink> link,
+                       std::uint64_t resume_position)
+      : service_(std::move(service)), link_(std::move(link)), resume_position_(resume_position) {}
+
+  void begin_checkpoint(CheckpointId id) override {
+    link_->mark_output(id.position);
+    service_->begin_checkpoint(id);
+  }
+  void finish_resume() override {
+    link_->mark_output(resume_position_);
+    service_->finish_resume();
+  }
+
+  Request poll_request() override { return service_->poll_request(); }
+  void save_tile(TileKey key, std::string bytes) override { service_->save_tile(key, std::move(bytes)); }
+  void finish_checkpoint(std::string metadata) override { service_->finish_checkpoint(std::move(metadata)); }
+  std::uint64_t get_acknowledged_position() override { return service_->get_acknowledged_position(); }
+  void append_log(std::string_view bytes) override { service_->append_log(bytes); }
+  std::optional<ResumePoint> get_resume_point() override { return service_->get_resume_point(); }
+  std::string read_log(std::uint64_t offset, std::size_t size) override { return service_->read_log(offset, size); }
+  void load_tiles(std::span<const TileKey> keys,
+                  const std::function<void(TileKey key, std::string_view bytes)>& consume) override {
+    service_->load_tiles(keys, consume);
+  }
+
+ private:
+  std::shared_ptr<CheckpointService> service_;
+  std::shared_ptr<AgentLink> link_;
+  std::uint64_t resume_position_;
+};
+
+std::shared_ptr<Transport> connect_nodes(Platform& platform, const ProgramConfig& config,
+                                         const Credentials& credentials) {
+  if (config.options.node_count == 1) return create_single_node_transport(platform);
+  TransportOptions options;
+  options.credentials = credentials;
+  options.addresses = config.addresses;
+  options.is_shared_memory_enabled = config.is_shared_memory_enabled;
+  return create_transport(platform, platform.get_network().listen(config.listen_address), std::move(options));
+}
+
+}  // namespace
+
+SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& config,
+                                      const std::shared_ptr<AgentLink>& link) {
+  const std::uint32_t node_index = config.options.node_index;
+  const Credentials credentials{config.secret, config.run_id, "transport", config.epoch, node_index};
+  const auto supervisor = std::make_shared<LinkSupervisor>(link, node_index);
+  const auto transport = connect_nodes(platform, config, credentials);
+
+  StorageClientOptions options;
+  options.credentials = credentials;
+  options.epoch = config.epoch;
+  options.node_index = node_index;
+  options.members = config.storage_peers;
+  options.is_directory_shared = config.is_directory_shared;
+  options.staging_directory = config.staging_directory;
+  if (!config.resume_record.empty()) options.resume_record = decode_commit_record(config.resume_record);
+  options.checkpoint_interval = config.checkpoint_interval;
+  options.observer = supervisor;
+  options.wake_runtime = [transport] { transport->wake(); };
+  const std::uint64_t resume_position = options.resume_record ? options.resume_record->id.position : 0;
+  const auto storage = create_storage_client(platform, std::move(options));
+
+  SupervisedNode node;
+  node.context.options = config.options;
+  node.context.clock = &platform.get_clock();
+  node.context.transport = transport;
+  node.context.supervisor = supervisor;
+  node.context.outputs = storage;
+  node.context.checkpoints = storage;
+  if (node_index == 0)
+    node.context.checkpoints = std::make_shared<OutputMarkingService>(storage, link, resume_position);
+  node.handle_command = [weak_storage = std::weak_ptr(storage), resume_position](const ProgramCommand& command) {
+    const auto client = weak_storage.lock();
+    if (!client) return;
+    if (command.acknowledged_position > resume_position) client->acknowledge_checkpoint(command.acknowledged_position);
+    if (command.is_stop_requested) client->request_stop();
+  };
+  return node;
+}
+
+}  // namespace reprise

@@ -1,0 +1,88 @@
+// The protocol between a program and the agent that started it, and the program's end of it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "checkpoint/storage.hpp"
+#include "runtime/node_context.hpp"
+
+namespace reprise {
+
+/// The descriptors that a program inherits from its agent, if the environment has `agent_link_variable`.
+inline constexpr const char* agent_link_variable = "REPRISE_AGENT_LINK";
+inline constexpr int agent_link_descriptor = 200;
+inline constexpr int output_mark_descriptor = 201;  ///< The pipe of standard output, which the program may redirect.
+
+/// The first message from the agent.
+struct ProgramConfig {
+  RuntimeOptions options;
+  std::string secret;
+  std::string run_id;
+  std::uint64_t epoch = 1;
+  Address listen_address;
+  std::vector<Address> addresses;  ///< The transport listeners, by node index.
+  std::vector<StoragePeer> storage_peers;
+  bool is_shared_memory_enabled = false;
+  bool is_directory_shared = false;
+  std::string staging_directory;
+  std::string resume_record;  ///< From encode_commit_record(), or empty.
+  Duration checkpoint_interval{0};
+  std::string output_mark_prefix;  ///< Random text that identifies a mark within standard output.
+};
+
+/// Every later message from the agent.
+struct ProgramCommand {
+  std::uint64_t acknowledged_position = 0;
+  bool is_stop_requested = false;
+  bool operator==(const ProgramCommand&) const = default;
+};
+
+struct ProgramFailure {
+  std::string message;
+};
+struct CommitRequest {
+  std::string record;  ///< From encode_commit_record().
+};
+struct StorageStatus {
+  std::string message;
+};
+struct Diagnostics {
+  std::uint32_t node_index = 0;
+  std::string name;
+  std::string content;
+};
+/// The final checkpoint of a requested stop is acknowledged, and the program exits.
+struct ProgramStop {
+  bool is_stopped = true;
+};
+using ProgramMessage = std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop>;
+
+class AgentLink {
+ public:
+  virtual ~AgentLink() = default;
+  /// Thread-safe.
+  virtual void send_message(const ProgramMessage& message) = 0;
+  /// Tells the agent which part of standard output precedes the checkpoint at stream position `position`.
+  virtual void mark_output(std::uint64_t position) = 0;
+  /// Ends the program with status 0, without unwinding.
+  [[noreturn]] virtual void exit_program() = 0;
+};
+
+struct SupervisedNode {
+  NodeContext context;
+  /// Thread-safe. Does nothing once `context` and its copies are destroyed.
+  std::function<void(const ProgramCommand&)> handle_command;
+};
+
+SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& config,
+                                      const std::shared_ptr<AgentLink>& link);
+
+/// The number of cores in this process's affinity mask.
+std::uint32_t get_allowed_core_count();
+
+}  // namespace reprise

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "runtime/agent_link.hpp"
+#include "runtime/serialization.hpp"
+
+namespace reprise {
+
+// Every member listed here can be set with `--option NAME=VALUE`.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worker_count, is_sequential, is_tracing,
+                                   may_spin, mean_fragment_length, trace_cache_bytes, window_size, window_bytes,
+                                   peer_credit_bytes, stall_report_interval, is_hash_constant, is_replay_disabled,
+                                   analysis_delay, initial_position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, tasks_analyzed, tasks_replayed, mismatch_count,
+                                   boundary_digest, is_fast_forwarding, is_final)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch, listen_address, addresses,
+                                   storage_peers, is_shared_memory_enabled, is_directory_shared, staging_directory,
+                                   resume_record, checkpoint_interval, output_mark_prefix)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnostics, node_index, name, content)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramStop, is_stopped)
+
+}  // namespace reprise
