@@ -52,7 +52,8 @@ class Runtime {
   // Data
 
   /// Tiles whose sizes differ by at most one element.
-  Partition create_partition(std::size_t element_count, std::size_t tile_count, CallSite site = CallSite::get_current());
+  Partition create_partition(std::size_t element_count, std::size_t tile_count,
+                             CallSite site = CallSite::get_current());
   /// Tiles of the given sizes, which may be zero.
   Partition create_partition(std::span<const std::size_t> tile_sizes, CallSite site = CallSite::get_current());
   /// The indices [begin, end).
@@ -83,7 +84,8 @@ class Runtime {
   }
   /// Assigns values that the program holds. Does not block.
   template <class T>
-  void write(Access<T> access, std::type_identity_t<std::span<const T>> values, CallSite site = CallSite::get_current()) {
+  void write(Access<T> access, std::type_identity_t<std::span<const T>> values,
+             CallSite site = CallSite::get_current()) {
     write_dynamic(access.field, access.subset, detail::ArrayBytes<T>(values).get_bytes(), site);
   }
   /// Blocks, and returns a hash of the bytes of all live fields in creation order.
@@ -103,25 +105,27 @@ class Runtime {
 
   /// Issues `Function(first, rest...)`. It runs at the home of its first written element, else of its first read one.
   template <auto Function, class... Rest>
-  REPRISE_INLINE auto launch(detail::FirstArgument<Function> first, const Rest&... rest) {
-    return detail::launch_with_first<Function, detail::Form::single>(state_, 0, first, rest...);
+  REPRISE_INLINE auto launch(const detail::Located<typename detail::Signature<Function>::First>& first,
+                             const Rest&... rest) {
+    return detail::Signature<Function>::template launch<detail::Form::single>(state_, 0, first.site, first.value,
+                                                                              rest...);
   }
   template <auto Function>
   auto launch(CallSite site = CallSite::get_current()) requires(detail::Signature<Function>::arity == 0) {
-    return detail::launch_typed<Function, detail::Form::single>(state_, 0, site);
+    return detail::Signature<Function>::template launch<detail::Form::single>(state_, 0, site);
   }
   /// As launch(), with a placement hint.
   template <auto Function, class... Arguments>
   REPRISE_INLINE auto launch_at(detail::Located<Placement> placement, const Arguments&... arguments) {
-    return detail::launch_typed<Function, detail::Form::placed>(state_, detail::encode_placement(placement.value),
-                                                                placement.site, arguments...);
+    return detail::Signature<Function>::template launch<detail::Form::placed>(
+        state_, detail::encode_placement(placement.value), placement.site, arguments...);
   }
   /// Issues one task for each point in [0, point_count), with the meaning of the equivalent loop. Returns void or a
   /// FutureList. Points with no element to place them by are spread evenly over the nodes.
   template <auto Function, class... Arguments>
   REPRISE_INLINE auto launch_index(detail::Located<std::size_t> point_count, const Arguments&... arguments) {
-    return detail::launch_typed<Function, detail::Form::index>(state_, point_count.value, point_count.site,
-                                                               arguments...);
+    return detail::Signature<Function>::template launch<detail::Form::index>(state_, point_count.value,
+                                                                             point_count.site, arguments...);
   }
 
   // Futures
@@ -133,7 +137,8 @@ class Runtime {
   }
   /// Folds the values in list order, without blocking. `T` is a scalar or a std::array of scalars.
   template <class T>
-  Future<T> reduce(Reduction reduction, const std::vector<Future<T>>& futures, CallSite site = CallSite::get_current()) {
+  Future<T> reduce(Reduction reduction, const std::vector<Future<T>>& futures,
+                   CallSite site = CallSite::get_current()) {
     return Future<T>(combine_futures(reduction, detail::get_headers(futures), site));
   }
   template <class T>
@@ -159,10 +164,13 @@ class Runtime {
   /// variable that the loop changes: trivially copyable values (field handles included), futures, and vectors or deques
   /// of either. On resume, the first call overwrites them with their values of the checkpoint's iteration.
   template <class... Variables>
-  void register_loop_state(Variables&... variables) {
-    detail::LoopState state;
-    (state.save(variables), ...);
-    if (exchange_loop_state(state)) (state.load(variables), ...);
+  void register_loop_state(detail::FirstLoopVariable first, Variables&... rest) {
+    detail::LoopState state{first.site};
+    first.save(state, first.address);
+    (state.save(rest), ...);
+    if (!exchange_loop_state(state)) return;
+    first.load(state, first.address);
+    (state.load(rest), ...);
   }
 
   // Measurement
@@ -184,7 +192,8 @@ class Runtime {
   const TaskType& define_task(std::string_view name, void (*function)(const TaskContext&), void* user_data = nullptr,
                               std::optional<ElementType> result_type = std::nullopt);
   /// Returns an empty future if `task` has no result.
-  DynamicFuture launch_dynamic(const TaskType& task, const DynamicLaunch& launch, CallSite site = CallSite::get_current());
+  DynamicFuture launch_dynamic(const TaskType& task, const DynamicLaunch& launch,
+                               CallSite site = CallSite::get_current());
   Handle create_dynamic_field(std::string_view name, ElementType type, const Partition& tiles, CallSite site);
   void destroy_dynamic_field(Handle field, CallSite site);
   std::string read_dynamic(Handle field, Handle subset, CallSite site);
@@ -196,6 +205,8 @@ class Runtime {
                                 CallSite site);
   /// Saves `state`; or, at the first call of a resume, replaces it with the checkpoint's and returns true.
   bool exchange_loop_state(detail::LoopState& state);
+  /// For bindings that call detail::issue_launch inline.
+  detail::IssueState& get_issue_state() { return state_; }
 
  private:
   detail::IssueState state_;

@@ -1,0 +1,217 @@
+// The inline part of a launch: exact comparison with the predicted launch, and capture of the arguments.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <span>
+#include <string_view>
+
+#include "reprise/data.hpp"
+#include "reprise/error.hpp"
+#include "reprise/future.hpp"
+#include "reprise/task.hpp"
+
+#define REPRISE_INLINE [[gnu::always_inline]] inline
+
+namespace reprise::detail {
+
+class Frontend;
+
+constexpr std::uint64_t mix_hash(std::uint64_t hash, std::uint64_t value) {
+  const __uint128_t product = static_cast<__uint128_t>((hash + 0x9e3779b97f4a7c15) ^ value) * 0xe7037ed1a0b428db;
+  return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
+}
+std::uint64_t hash_bytes(std::span<const std::byte> bytes);
+
+constexpr std::size_t round_up_to_words(std::size_t size) { return (size + 7) & ~std::size_t{7}; }
+
+// A launch is stored as 64-bit words: a header, a form value unless the form is single, one word for each access, and
+// an action. All but the action are compared. The action is derived from them, and says what this node does next.
+
+enum class Form : std::uint8_t { single, placed, index };
+inline constexpr std::size_t max_access_count = 8191;
+inline constexpr int form_shift = 48, output_shift = 50, access_count_shift = 51;
+inline constexpr int subset_key_shift = 4, field_key_shift = 36;
+inline constexpr std::uint64_t action_is_local = 1, action_is_last = 2;
+inline constexpr int owner_shift = 2, position_offset_shift = 24;
+
+inline std::uint64_t encode_header(const TaskType& task, Form form, bool has_output, std::size_t access_count) {
+  return reinterpret_cast<std::uintptr_t>(&task) | static_cast<std::uint64_t>(form) << form_shift |
+         static_cast<std::uint64_t>(has_output) << output_shift | std::uint64_t{access_count} << access_count_shift;
+}
+constexpr std::uint64_t encode_placement(Placement placement) {
+  return std::uint64_t{placement.tile_count} << 32 | placement.tile;
+}
+
+/// Maps handles to keys. Equal keys mean equal contents, and key 0 means that the handle is not live.
+struct KeyTable {
+  struct Entry {
+    std::uint32_t generation = 0;
+    std::uint32_t key = 0;
+  };
+  const Entry* entries = nullptr;
+  std::uint32_t mask = 0;
+
+  [[nodiscard]] std::uint32_t find_key(Handle handle) const {
+    const Entry entry = entries[handle.slot & mask];
+    return entry.generation == handle.generation ? entry.key : 0;
+  }
+};
+
+/// What a local task needs besides its accesses. The futures, the arguments and the output path follow it in memory.
+struct LaunchRecord {
+  const char* file;
+  std::uint32_t line;
+  std::uint32_t future_count;
+  FutureHeader* result;
+  std::uint64_t future_mask;  ///< Bit `i` is set if parameter `i` of a typed task is passed as a future.
+  std::size_t argument_size;
+
+  [[nodiscard]] std::span<FutureHeader* const> get_futures() const {
+    return {reinterpret_cast<FutureHeader* const*>(this + 1), future_count};
+  }
+  [[nodiscard]] const std::byte* get_arguments() const {
+    return reinterpret_cast<const std::byte*>(this + 1) + future_count * sizeof(void*);
+  }
+  [[nodiscard]] const char* get_output_path() const {
+    return reinterpret_cast<const char*>(get_arguments() + round_up_to_words(argument_size));
+  }
+};
+
+struct IssueState {
+  const std::uint64_t* cursor = nullptr;  ///< The predicted launch, or a zero word if there is none.
+  KeyTable fields;
+  KeyTable subsets;
+  std::uint64_t argument_digest = 0;  ///< The part of the logical digest that tokens leave out.
+  std::byte* arena_cursor = nullptr;
+  std::byte* arena_end = nullptr;
+  LaunchRecord** record_cursor = nullptr;  ///< End of the local records of the unreleased fragment.
+  Frontend* frontend = nullptr;
+
+  [[nodiscard]] std::uint64_t encode_access(const DynamicAccess& access) const {
+    return std::uint64_t{fields.find_key(access.field)} << field_key_shift |
+           std::uint64_t{subsets.find_key(access.subset)} << subset_key_shift |
+           static_cast<std::uint64_t>(access.privilege);
+  }
+  REPRISE_INLINE std::byte* allocate(std::size_t size) {
+    if (size > static_cast<std::size_t>(arena_end - arena_cursor)) [[unlikely]] {
+      grow_arena(size);
+    }
+    return std::exchange(arena_cursor, arena_cursor + size);
+  }
+
+  // Out-of-line parts of a launch.
+  void grow_arena(std::size_t size) const;
+  /// Validates a launch that was not predicted, appends it to the stream and returns its action.
+  [[nodiscard]] std::uint64_t append_launch(std::uint64_t header, std::uint64_t form_value,
+                                            std::span<const DynamicAccess> accesses, CallSite site) const;
+  /// Refuses an empty future, and sends one that an index launch needs to every node.
+  void prepare_future(FutureHeader* future, const TaskType& task, CallSite site) const;
+  void route_future(FutureHeader* future, std::uint64_t action, std::size_t ordinal) const;
+  [[nodiscard]] FutureHeader* create_future(const TaskType& task, Form form, std::uint64_t form_value,
+                                            std::uint64_t action) const;
+  void hold_futures(const LaunchRecord& record) const;
+  void end_fragment() const;
+};
+
+struct LaunchOptions {
+  Form form = Form::single;
+  std::uint64_t form_value = 0;  ///< The encoded placement, or the point count.
+  bool has_output = false;
+  std::string_view output_path{};
+  std::uint64_t future_mask = 0;
+  CallSite site;
+};
+
+/// Compares a launch with the prediction, and returns its action. `Accesses` is an array or a span of DynamicAccess.
+template <class Accesses>
+REPRISE_INLINE std::uint64_t match_launch(IssueState& state, const TaskType& task, const LaunchOptions& options,
+                                          const Accesses& accesses) {
+  const std::uint64_t header = encode_header(task, options.form, options.has_output, accesses.size());
+  const std::uint64_t* expected = state.cursor;
+  if (*expected++ == header) [[likely]] {
+    std::uint64_t difference = options.form == Form::single ? 0 : *expected++ ^ options.form_value;
+#pragma GCC unroll 16
+    for (const DynamicAccess& access : accesses) difference |= *expected++ ^ state.encode_access(access);
+    if (difference == 0) [[likely]] {
+      state.cursor = expected + 1;
+      return *expected;
+    }
+  }
+  const Accesses copy = accesses;  // Only the copy's address escapes, so the matching path stays in registers.
+  return state.append_launch(header, options.form_value, copy, options.site);
+}
+
+/// Issues one launch. `Arguments` has get_size(), update_digest(std::uint64_t&) and copy_to(std::byte*).
+template <class Accesses, class Arguments>
+REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& task, const LaunchOptions& options,
+                                          const Accesses& accesses, std::span<FutureHeader* const> futures,
+                                          const Arguments& arguments) {
+  for (FutureHeader* future : futures) {
+    if (future == nullptr || (options.form == Form::index && !future->is_replicated)) [[unlikely]] {
+      state.prepare_future(future, task, options.site);
+    }
+  }
+  const std::uint64_t action = match_launch(state, task, options, accesses);
+
+  arguments.update_digest(state.argument_digest);
+  if (options.has_output) {
+    state.argument_digest = mix_hash(state.argument_digest, hash_bytes(std::as_bytes(std::span(options.output_path))));
+  }
+  for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
+    state.argument_digest = mix_hash(state.argument_digest, futures[ordinal]->position + options.future_mask);
+    if (!futures[ordinal]->is_replicated) state.route_future(futures[ordinal], action, ordinal);
+  }
+  DynamicFuture result(task.has_result ? state.create_future(task, options.form, options.form_value, action) : nullptr);
+
+  if ((action & action_is_local) != 0) {
+    const std::size_t argument_size = arguments.get_size();
+    const std::size_t path_size = options.has_output ? round_up_to_words(options.output_path.size() + 1) : 0;
+    std::byte* memory =
+        state.allocate(sizeof(LaunchRecord) + futures.size_bytes() + round_up_to_words(argument_size) + path_size);
+    auto* record =
+        new (memory) LaunchRecord{options.site.file,   options.site.line,   static_cast<std::uint32_t>(futures.size()),
+                                  result.get_header(), options.future_mask, argument_size};
+    *state.record_cursor++ = record;
+    memory += sizeof(LaunchRecord);
+    for (FutureHeader* future : futures) {
+      new (memory) FutureHeader*(future);
+      memory += sizeof(void*);
+    }
+    arguments.copy_to(memory);
+    if (options.has_output) {
+      char* path = reinterpret_cast<char*>(memory + round_up_to_words(argument_size));
+      path[options.output_path.copy(path, options.output_path.size())] = '\0';
+    }
+    if (task.has_result || !futures.empty()) state.hold_futures(*record);
+  }
+  if ((action & action_is_last) != 0) [[unlikely]] {
+    state.end_fragment();
+  }
+  return result;
+}
+
+/// Arguments that are already bytes.
+struct ByteArguments {
+  std::span<const std::byte> bytes;
+
+  [[nodiscard]] std::size_t get_size() const { return bytes.size(); }
+  REPRISE_INLINE void update_digest(std::uint64_t& digest) const {
+    if (bytes.empty()) return;
+    if (bytes.size() > 32 || bytes.size() % 4 != 0) {
+      digest = mix_hash(digest, hash_bytes(bytes));
+      return;
+    }
+    for (std::size_t offset = 0; offset < bytes.size(); offset += 4) {
+      std::uint32_t word = 0;
+      std::memcpy(&word, &bytes[offset], 4);
+      digest = mix_hash(digest, word + (bytes.size() << 32));
+    }
+  }
+  void copy_to(std::byte* destination) const {
+    if (!bytes.empty()) std::memcpy(destination, bytes.data(), bytes.size());
+  }
+};
+
+}  // namespace reprise::detail

@@ -1,0 +1,153 @@
+// Conversion between C++ values and the bytes that the runtime stores, hashes and sends.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstring>
+#include <deque>
+#include <span>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <vector>
+
+#include "reprise/data.hpp"
+#include "reprise/error.hpp"
+#include "reprise/future.hpp"
+
+namespace reprise::detail {
+
+template <class T>
+inline constexpr bool is_vector = false;
+template <class T>
+inline constexpr bool is_vector<std::vector<T>> = true;
+template <class T>
+inline constexpr bool is_deque = false;
+template <class T>
+inline constexpr bool is_deque<std::deque<T>> = true;
+
+template <class T>
+concept PlainValue = std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>;
+template <class T>
+inline constexpr bool may_have_padding =
+    !std::has_unique_object_representations_v<T> && scalar_type_of<T> == ScalarType::none;
+
+/// Copies `value` with its padding zeroed, so that equal values give equal bytes on every node.
+template <PlainValue T>
+void store_value(void* destination, T value) {
+#if __has_builtin(__builtin_clear_padding)
+  if constexpr (may_have_padding<T>) __builtin_clear_padding(&value);
+#endif
+  std::memcpy(destination, &value, sizeof(T));
+}
+
+template <class T>
+T load_value(const void* source) {
+  std::array<std::byte, sizeof(T)> bytes;
+  std::memcpy(bytes.data(), source, sizeof(T));
+  return std::bit_cast<T>(bytes);
+}
+
+/// The bytes of an array, with padding zeroed.
+template <PlainValue T>
+class ArrayBytes {
+ public:
+  explicit ArrayBytes(std::span<const T> values = {}) : values_(values) {
+    if constexpr (may_have_padding<T>) {
+      copy_.resize(values.size_bytes());
+      for (std::size_t index = 0; index < values.size(); ++index) store_value(&copy_[index * sizeof(T)], values[index]);
+    }
+  }
+  [[nodiscard]] std::span<const std::byte> get_bytes() const {
+    return may_have_padding<T> ? std::span<const std::byte>(copy_) : std::as_bytes(values_);
+  }
+
+ private:
+  std::span<const T> values_;
+  std::vector<std::byte> copy_;
+};
+
+template <class T>
+T decode_result(std::string_view bytes) {
+  if constexpr (is_vector<T>) {
+    T values(bytes.size() / sizeof(typename T::value_type));
+    if (!bytes.empty()) std::memcpy(static_cast<void*>(values.data()), bytes.data(), bytes.size());
+    return values;
+  } else {
+    return load_value<T>(bytes.data());
+  }
+}
+
+/// The concatenation of values of type T.
+template <class T>
+using Gathered = std::conditional_t<is_vector<T>, T, std::vector<T>>;
+
+template <class T>
+std::vector<FutureHeader*> get_headers(const std::vector<T>& futures) {
+  std::vector<FutureHeader*> headers;
+  headers.reserve(futures.size());
+  for (const DynamicFuture& future : futures) headers.push_back(future.get_header());
+  return headers;
+}
+
+/// The variables of Runtime::register_loop_state. They are loaded in the order in which they were saved.
+struct LoopState {
+  CallSite site;
+  std::string bytes{};
+  std::vector<DynamicFuture> futures{};
+  std::size_t byte_offset = 0;
+  std::size_t future_offset = 0;
+
+  template <class T>
+  void save(const T& variable) {
+    if constexpr (std::is_base_of_v<DynamicFuture, T>) {
+      futures.push_back(variable);
+    } else if constexpr (is_vector<T> || is_deque<T>) {
+      save(variable.size());
+      for (const typename T::value_type& element : variable) save(element);
+    } else if constexpr (PlainValue<T>) {
+      bytes.resize(bytes.size() + sizeof(T));
+      store_value(&bytes[bytes.size() - sizeof(T)], variable);
+    } else {
+      for (const auto& element : variable) save(element);
+    }
+  }
+
+  template <class T>
+  void load(T& variable) {
+    if constexpr (std::is_base_of_v<DynamicFuture, T>) {
+      static_cast<DynamicFuture&>(variable) = futures.at(future_offset++);
+    } else if constexpr (is_vector<T> || is_deque<T>) {
+      std::size_t size = 0;
+      load(size);
+      variable.clear();
+      for (std::size_t index = 0; index < size; ++index) {
+        typename T::value_type element{};
+        load(element);
+        variable.push_back(std::move(element));
+      }
+    } else if constexpr (PlainValue<T>) {
+      if (byte_offset + sizeof(T) > bytes.size()) throw Error("the loop state differs from that of the checkpoint");
+      variable = load_value<T>(&bytes[std::exchange(byte_offset, byte_offset + sizeof(T))]);
+    } else {
+      for (auto& element : variable) load(element);
+    }
+  }
+};
+
+/// The first variable of Runtime::register_loop_state, which also captures the call site.
+struct FirstLoopVariable {
+  template <class T>
+  FirstLoopVariable(T& variable, CallSite site = CallSite::get_current())
+      : address(&variable),
+        save([](LoopState& state, void* source) { state.save(*static_cast<T*>(source)); }),
+        load([](LoopState& state, void* destination) { state.load(*static_cast<T*>(destination)); }),
+        site(site) {}
+
+  void* address;
+  void (*save)(LoopState&, void*);
+  void (*load)(LoopState&, void*);
+  CallSite site;
+};
+
+}  // namespace reprise::detail

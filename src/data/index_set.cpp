@@ -1,0 +1,99 @@
+#include "data/index_set.hpp"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+namespace reprise {
+namespace {
+
+/// The runs of ascending `runs` that end after `index`.
+std::span<const Run> skip_runs_before(std::span<const Run> runs, std::size_t index) {
+  return {std::partition_point(runs.begin(), runs.end(), [index](Run run) { return run.end <= index; }), runs.end()};
+}
+
+}  // namespace
+
+void append_run(std::vector<Run>& runs, Run run) {
+  if (run.begin == run.end) return;
+  if (!runs.empty() && runs.back().end == run.begin) {
+    runs.back().end = run.end;
+  } else {
+    runs.push_back(run);
+  }
+}
+
+IndexSet::IndexSet(std::vector<Run> runs) : runs_(std::move(runs)) {
+  if (runs_.empty()) return;
+  runs_.shrink_to_fit();
+  for (const Run run : runs_) size_ += run.get_size();
+  const auto is_unordered = [](Run left, Run right) { return left.end > right.begin; };
+  if (std::adjacent_find(runs_.begin(), runs_.end(), is_unordered) != runs_.end()) {
+    std::vector<Run> sorted = runs_;
+    std::sort(sorted.begin(), sorted.end(), [](Run left, Run right) { return left.begin < right.begin; });
+    for (Run run : sorted) {
+      if (!sorted_runs_.empty() && run.begin < sorted_runs_.back().end) {
+        if (!duplicate_) duplicate_ = run.begin;
+        run.begin = std::min(run.end, sorted_runs_.back().end);
+      }
+      append_run(sorted_runs_, run);
+    }
+  }
+  bounds_ = {get_sorted_runs().front().begin, get_sorted_runs().back().end};
+}
+
+bool IndexSet::search_intersection(Run run) const {
+  const std::span<const Run> rest = skip_runs_before(get_sorted_runs(), run.begin);
+  return run.begin < run.end && !rest.empty() && rest.front().begin < run.end;
+}
+
+std::optional<std::size_t> IndexSet::find_common_index(const IndexSet& other) const {
+  if (other.bounds_.begin >= bounds_.end || bounds_.begin >= other.bounds_.end) return std::nullopt;
+  std::span<const Run> left = get_sorted_runs();
+  std::span<const Run> right = other.get_sorted_runs();
+  while (!right.empty()) {
+    left = skip_runs_before(left, right.front().begin);
+    if (left.empty()) break;
+    if (left.front().begin < right.front().end) return std::max(left.front().begin, right.front().begin);
+    std::swap(left, right);
+  }
+  return std::nullopt;
+}
+
+bool IndexSet::contains_all(const IndexSet& other) const {
+  std::span<const Run> rest = get_sorted_runs();
+  for (const Run run : other.get_sorted_runs()) {
+    rest = skip_runs_before(rest, run.begin);
+    if (rest.empty() || rest.front().begin > run.begin || rest.front().end < run.end) return false;
+  }
+  return true;
+}
+
+std::uint32_t find_tile(std::span<const std::size_t> offsets, std::size_t index) {
+  return static_cast<std::uint32_t>(std::upper_bound(offsets.begin(), offsets.end(), index) - offsets.begin() - 1);
+}
+
+std::vector<TilePart> split_by_tile(const IndexSet& indices, std::span<const std::size_t> offsets) {
+  std::vector<TilePart> parts;
+  absl::flat_hash_map<std::uint32_t, std::size_t> part_indices;
+  TilePart* part = nullptr;
+  std::size_t ordinal = 0;
+  for (Run run : indices.get_runs()) {
+    while (run.begin < run.end) {
+      if (part == nullptr || run.begin < offsets[part->tile] || run.begin >= offsets[part->tile + 1]) {
+        const std::uint32_t tile = find_tile(offsets, run.begin);
+        const auto [entry, is_new] = part_indices.try_emplace(tile, parts.size());
+        if (is_new) parts.push_back({tile, {}, {}});
+        part = &parts[entry->second];
+      }
+      const std::size_t count = std::min(run.end, offsets[part->tile + 1]) - run.begin;
+      append_run(part->elements, {run.begin, run.begin + count});
+      append_run(part->ordinals, {ordinal, ordinal + count});
+      run.begin += count;
+      ordinal += count;
+    }
+  }
+  return parts;
+}
+
+}  // namespace reprise

@@ -1,0 +1,126 @@
+#include "data/launch.hpp"
+
+#include <fmt/format.h>
+
+#include "data/reduction.hpp"
+
+namespace reprise {
+namespace {
+
+constexpr std::uint64_t max_point_count = std::uint64_t{1} << 30;
+
+class Validator {
+ public:
+  Validator(const Registry& registry, LaunchView launch, CallSite site)
+      : registry_(registry), launch_(launch), site_(site) {}
+
+  void validate(std::span<const DynamicAccess> accesses) {
+    if (launch_.get_form() == detail::Form::placed &&
+        launch_.get_placement().tile >= launch_.get_placement().tile_count) {
+      refuse("the placement names tile {} of {} tiles", launch_.get_placement().tile,
+             launch_.get_placement().tile_count);
+    }
+    if (launch_.get_point_count() > max_point_count) {
+      refuse("the point count {} exceeds the limit of {}", static_cast<std::int64_t>(launch_.get_point_count()),
+             max_point_count);
+    }
+    for (std::size_t index = 0; index < accesses.size(); ++index) validate_handles(index, accesses[index]);
+    for (std::uint64_t point = 0; point < launch_.get_point_count() && !accesses.empty(); ++point) {
+      if (launch_.is_index()) point_ = point;
+      for (std::size_t index = 0; index < accesses.size(); ++index) validate_indices(index);
+    }
+  }
+
+ private:
+  template <class... Values>
+  [[noreturn, gnu::cold]] void refuse(fmt::format_string<Values...> format, Values&&... values) const {
+    throw Error(fmt::format("{}{}: {}", describe_task(launch_.get_task(), site_),
+                            point_ ? fmt::format(", point {}", *point_) : "",
+                            fmt::format(format, std::forward<Values>(values)...)));
+  }
+
+  void validate_handles(std::size_t index, const DynamicAccess& handles) const {
+    const AccessWord access = launch_.get_access(index);
+    if (handles.privilege > Privilege::max) {
+      refuse("access {} has the unknown privilege {}", index, static_cast<int>(handles.privilege));
+    }
+    if (access.get_field_key() == 0) {
+      refuse("access {} uses a field that was destroyed or never created (slot {}, generation {})", index,
+             handles.field.slot, handles.field.generation);
+    }
+    const FieldEntry& field = registry_.get_field(access.get_field_key());
+    if (access.get_subset_key() == 0) {
+      refuse("access {} to field \"{}\" uses a subset that was destroyed or never created (slot {}, generation {})",
+             index, field.name, handles.subset.slot, handles.subset.generation);
+    }
+    const SubsetEntry& subset = registry_.get_subset(access.get_subset_key());
+    if (subset.is_list && !launch_.is_index()) {
+      refuse("access {} to field \"{}\" passes a list of {} subsets, which only an index launch accepts", index,
+             field.name, subset.members.size());
+    }
+    if (subset.is_list && subset.members.size() != launch_.get_point_count()) {
+      refuse("access {} to field \"{}\" passes a list of {} subsets to {} points", index, field.name,
+             subset.members.size(), launch_.get_point_count());
+    }
+    if (is_reduction(handles.privilege) && field.type.scalar == ScalarType::none) {
+      refuse("access {} reduces into field \"{}\", whose elements are not numbers", index, field.name);
+    }
+  }
+
+  [[nodiscard]] const IndexSet& get_indices(AccessWord access) const {
+    return registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point_.value_or(0))).indices;
+  }
+
+  void validate_indices(std::size_t index) const {
+    const AccessWord access = launch_.get_access(index);
+    const FieldEntry& field = registry_.get_field(access.get_field_key());
+    const IndexSet& indices = get_indices(access);
+    if (indices.get_bounds().end > field.offsets.back()) {
+      refuse("access {} has index {}, which is out of range for field \"{}\" of {} elements", index,
+             indices.get_bounds().end - 1, field.name, field.offsets.back());
+    }
+    if (access.is_read_only()) return;
+    if (const auto duplicate = indices.get_duplicate()) {
+      refuse("access {} writes field \"{}\" through a subset with the duplicate index {}", index, field.name,
+             *duplicate);
+    }
+    for (std::size_t other_index = 0; other_index < launch_.get_access_count(); ++other_index) {
+      const AccessWord other = launch_.get_access(other_index);
+      if (other_index == index || other.get_field_key() != access.get_field_key()) continue;
+      if (const auto common = indices.find_common_index(get_indices(other))) {
+        refuse("access {} writes index {} of field \"{}\", and access {} overlaps it", index, *common, field.name,
+               other_index);
+      }
+    }
+  }
+
+  const Registry& registry_;
+  LaunchView launch_;
+  CallSite site_;
+  std::optional<std::uint64_t> point_;
+};
+
+}  // namespace
+
+std::uint64_t compute_token(const Registry& registry, LaunchView launch) {
+  std::uint64_t token = launch.get_task().name_hash + (launch.get_words()[0] >> detail::form_shift);
+  token = detail::mix_hash(token, launch.get_form_value());
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    const AccessWord access = launch.get_access(index);
+    token = detail::mix_hash(token, registry.get_field(access.get_field_key()).hash * 3 +
+                                        registry.get_subset(access.get_subset_key()).hash +
+                                        static_cast<std::uint64_t>(access.get_privilege()));
+  }
+  return token;
+}
+
+void validate_launch(const Registry& registry, LaunchView launch, std::span<const DynamicAccess> accesses,
+                     CallSite site) {
+  Validator(registry, launch, site).validate(accesses);
+}
+
+std::string describe_task(const TaskType& task, CallSite site) {
+  return fmt::format("{}{} at {}:{}", task.is_internal ? "" : "task ", task.name, site.file, site.line);
+}
+
+}  // namespace reprise

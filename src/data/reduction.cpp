@@ -1,0 +1,66 @@
+#include "data/reduction.hpp"
+
+#include <algorithm>
+#include <limits>
+
+#include "reprise/detail/values.hpp"
+
+namespace reprise {
+namespace {
+
+template <class Visitor>
+void visit_scalar(ScalarType scalar, const Visitor& visit) {
+  if (scalar == ScalarType::float32) visit(float{});
+  if (scalar == ScalarType::float64) visit(double{});
+  if (scalar == ScalarType::int32) visit(std::int32_t{});
+  if (scalar == ScalarType::int64) visit(std::int64_t{});
+  if (scalar == ScalarType::uint32) visit(std::uint32_t{});
+  if (scalar == ScalarType::uint64) visit(std::uint64_t{});
+}
+
+template <class T>
+T get_identity(Reduction reduction) {
+  using Limits = std::numeric_limits<T>;
+  if constexpr (std::is_floating_point_v<T>) {
+    // x + -0.0 is x for every x; x + 0.0 is not when x is -0.0.
+    if (reduction == Reduction::sum) return -T{0};
+    return reduction == Reduction::min ? Limits::infinity() : -Limits::infinity();
+  } else {
+    if (reduction == Reduction::sum) return 0;
+    return reduction == Reduction::min ? Limits::max() : Limits::min();
+  }
+}
+
+template <class T>
+T fold_scalar(Reduction reduction, T value, T operand) {
+  if (reduction == Reduction::min) return std::min(value, operand);
+  if (reduction == Reduction::max) return std::max(value, operand);
+  if constexpr (std::is_integral_v<T>) {
+    using Unsigned = std::make_unsigned_t<T>;
+    return static_cast<T>(static_cast<Unsigned>(value) + static_cast<Unsigned>(operand));
+  } else {
+    return value + operand;
+  }
+}
+
+}  // namespace
+
+void fill_identity(Reduction reduction, ScalarType scalar, std::span<std::byte> values) {
+  visit_scalar(scalar, [=]<class T>(T) {
+    const T identity = get_identity<T>(reduction);
+    for (std::size_t offset = 0; offset < values.size(); offset += sizeof(T)) {
+      detail::store_value(&values[offset], identity);
+    }
+  });
+}
+
+void fold_values(Reduction reduction, ScalarType scalar, std::span<std::byte> values, const void* operands) {
+  visit_scalar(scalar, [=]<class T>(T) {
+    for (std::size_t offset = 0; offset < values.size(); offset += sizeof(T)) {
+      const T operand = detail::load_value<T>(static_cast<const std::byte*>(operands) + offset);
+      detail::store_value(&values[offset], fold_scalar(reduction, detail::load_value<T>(&values[offset]), operand));
+    }
+  });
+}
+
+}  // namespace reprise

@@ -1,0 +1,123 @@
+#include "data/registry.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace reprise {
+namespace {
+
+constexpr std::size_t retained_field_bytes = std::size_t{64} << 20;
+constexpr std::size_t retained_subset_bytes = std::size_t{16} << 20;
+constexpr std::size_t max_quarantined_keys = std::size_t{1} << 18;
+
+std::uint64_t hash_handle(Handle handle) {
+  return detail::mix_hash(handle.slot, std::uint64_t{handle.generation} << 32);
+}
+
+}  // namespace
+
+std::uint64_t detail::hash_bytes(std::span<const std::byte> bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+HandleTable::HandleTable(detail::KeyTable& view) : view_(view), entries_(1) { view_ = {entries_.data(), 0}; }
+
+Handle HandleTable::insert(std::uint32_t key) {
+  const std::uint32_t slot = get_next_slot();
+  if (!free_slots_.empty()) {
+    free_slots_.pop();
+  } else if (++slot_count_ > entries_.size()) {
+    entries_.resize(entries_.size() * 2);
+    view_ = {entries_.data(), static_cast<std::uint32_t>(entries_.size() - 1)};
+  }
+  detail::KeyTable::Entry& entry = entries_[slot];
+  entry = {std::max(entry.generation + 1, 1U), key};
+  const Handle handle{slot, entry.generation};
+  live_digest_ += hash_handle(handle);
+  return handle;
+}
+
+void HandleTable::erase(Handle handle) {
+  entries_[handle.slot].key = 0;
+  free_slots_.push(handle.slot);
+  live_digest_ -= hash_handle(handle);
+}
+
+std::vector<Handle> HandleTable::list_live_handles() const {
+  std::vector<Handle> handles;
+  for (std::uint32_t slot = 0; slot < slot_count_; ++slot) {
+    if (entries_[slot].key != 0) handles.push_back({slot, entries_[slot].generation});
+  }
+  return handles;
+}
+
+Handle Registry::create_field(std::string_view name, ElementType type, std::vector<std::size_t> offsets) {
+  FieldEntry entry{field_handles_.get_next_slot(), type, std::move(offsets)};
+  entry.hash = detail::hash_bytes(std::as_bytes(std::span(entry.offsets)));
+  entry.hash = detail::mix_hash(entry.hash, entry.slot);
+  entry.hash = detail::mix_hash(entry.hash, std::uint64_t{type.size} << 8 | static_cast<std::uint64_t>(type.scalar));
+  const auto [key, is_new] = fields_.intern(std::move(entry));
+  fields_[key].name = name;
+  fields_[key].creation_index = created_field_count_++;
+  // Only a new key adds storage, so only then is the storage of destroyed fields given up.
+  if (is_new) fields_.trim(std::max(retained_field_bytes, fields_.get_pinned_weight()), [](const FieldEntry&) {});
+  return field_handles_.insert(key);
+}
+
+Handle Registry::create_subset(IndexSet indices) {
+  const std::uint64_t hash = detail::hash_bytes(std::as_bytes(indices.get_runs()));
+  const auto [key, is_new] = subsets_.intern({.indices = std::move(indices), .hash = hash});
+  if (is_new) trim_subsets();
+  return subset_handles_.insert(key);
+}
+
+Handle Registry::create_list(std::vector<std::uint32_t> member_keys) {
+  std::uint64_t hash = member_keys.size();
+  std::size_t weight = 0;
+  for (const std::uint32_t member : member_keys) {
+    hash = detail::mix_hash(hash, subsets_[member].hash);
+    weight += subsets_[member].get_weight();
+  }
+  const auto [key, is_new] =
+      subsets_.intern({.is_list = true, .members = std::move(member_keys), .member_weight = weight, .hash = hash});
+  if (is_new) {
+    for (const std::uint32_t member : subsets_[key].members) subsets_.pin(member);
+    trim_subsets();
+  }
+  return subset_handles_.insert(key);
+}
+
+void Registry::trim_subsets() {
+  subsets_.trim(retained_subset_bytes, [this](const SubsetEntry& entry) {
+    for (const std::uint32_t member : entry.members) subsets_.unpin(member);
+  });
+}
+
+void Registry::destroy_field(Handle handle) {
+  fields_.unpin(find_field_key(handle));
+  field_handles_.erase(handle);
+}
+
+void Registry::destroy_subset(Handle handle) {
+  subsets_.unpin(find_subset_key(handle));
+  subset_handles_.erase(handle);
+}
+
+std::vector<Handle> Registry::list_live_fields() const {
+  std::vector<Handle> handles = field_handles_.list_live_handles();
+  std::sort(handles.begin(), handles.end(), [this](Handle left, Handle right) {
+    return fields_[find_field_key(left)].creation_index < fields_[find_field_key(right)].creation_index;
+  });
+  return handles;
+}
+
+RetiredKeys Registry::collect_retired_keys() {
+  RetiredKeys retired{fields_.quarantine_retired_keys(), subsets_.quarantine_retired_keys()};
+  if (fields_.get_quarantined_count() + subsets_.get_quarantined_count() > max_quarantined_keys) {
+    fields_.free_quarantined_keys();
+    subsets_.free_quarantined_keys();
+    retired.are_keys_recycled = true;
+  }
+  return retired;
+}
+
+}  // namespace reprise

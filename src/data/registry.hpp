@@ -1,0 +1,121 @@
+// The fields and subsets that exist at the current point of the program. Identical on every node.
+#pragma once
+
+#include <functional>
+#include <queue>
+#include <string>
+#include <vector>
+
+#include "data/index_set.hpp"
+#include "data/intern_table.hpp"
+#include "reprise/detail/issue_state.hpp"
+
+namespace reprise {
+
+inline constexpr std::size_t max_tile_count = std::size_t{1} << 24;
+inline constexpr std::size_t max_element_count = std::size_t{1} << 40;
+
+struct FieldEntry {
+  std::uint32_t slot = 0;
+  ElementType type;
+  std::vector<std::size_t> offsets;
+  std::uint64_t hash = 0;
+  // Not part of the identity: a field that is created again may differ in these.
+  std::string name{};
+  std::uint64_t creation_index = 0;
+
+  [[nodiscard]] std::size_t get_tile_count() const { return offsets.size() - 1; }
+  [[nodiscard]] std::size_t get_weight() const { return (std::size_t{64} << 10) + offsets.back() * type.size; }
+  bool operator==(const FieldEntry& other) const {
+    return slot == other.slot && type == other.type && offsets == other.offsets;
+  }
+};
+
+/// A subset, or a list of subsets.
+struct SubsetEntry {
+  IndexSet indices{};
+  bool is_list = false;
+  std::vector<std::uint32_t> members{};
+  std::size_t member_weight = 0;  ///< A retained list keeps its members allocated.
+  std::uint64_t hash = 0;
+  mutable std::uint32_t tile_hint = 0;  ///< The tile in which the first index was last found.
+
+  /// Approximates the bytes that the entry and its plans and copies keep allocated.
+  [[nodiscard]] std::size_t get_weight() const {
+    return 1024 + indices.get_runs().size_bytes() + indices.get_size() / 4 + member_weight;
+  }
+  bool operator==(const SubsetEntry& other) const {
+    return is_list == other.is_list && indices == other.indices && members == other.members;
+  }
+};
+
+/// Hands out the lowest free slot, so that handles do not depend on the order of destruction.
+class HandleTable {
+ public:
+  explicit HandleTable(detail::KeyTable& view);
+  [[nodiscard]] std::uint32_t get_next_slot() const { return free_slots_.empty() ? slot_count_ : free_slots_.top(); }
+  Handle insert(std::uint32_t key);
+  void erase(Handle handle);
+  [[nodiscard]] std::uint32_t find_key(Handle handle) const { return view_.find_key(handle); }
+  [[nodiscard]] std::vector<Handle> list_live_handles() const;
+  /// Changes whenever the set of live handles does.
+  [[nodiscard]] std::uint64_t get_live_digest() const { return live_digest_; }
+
+ private:
+  detail::KeyTable& view_;
+  std::vector<detail::KeyTable::Entry> entries_;
+  std::uint32_t slot_count_ = 0;
+  std::priority_queue<std::uint32_t, std::vector<std::uint32_t>, std::greater<>> free_slots_;
+  std::uint64_t live_digest_ = 0;
+};
+
+struct RetiredKeys {
+  std::vector<std::uint32_t> fields;
+  std::vector<std::uint32_t> subsets;
+  bool are_keys_recycled = false;  ///< Keys may now get another meaning, so every recorded launch must be discarded.
+};
+
+class Registry {
+ public:
+  explicit Registry(detail::IssueState& state) : field_handles_(state.fields), subset_handles_(state.subsets) {}
+
+  Handle create_field(std::string_view name, ElementType type, std::vector<std::size_t> offsets);
+  Handle create_subset(IndexSet indices);
+  Handle create_list(std::vector<std::uint32_t> member_keys);
+  /// The handle must be live.
+  void destroy_field(Handle handle);
+  void destroy_subset(Handle handle);
+
+  /// Returns 0 unless the handle is live.
+  [[nodiscard]] std::uint32_t find_field_key(Handle handle) const { return field_handles_.find_key(handle); }
+  [[nodiscard]] std::uint32_t find_subset_key(Handle handle) const { return subset_handles_.find_key(handle); }
+  [[nodiscard]] const FieldEntry& get_field(std::uint32_t key) const { return fields_[key]; }
+  [[nodiscard]] const SubsetEntry& get_subset(std::uint32_t key) const { return subsets_[key]; }
+  /// The key of the subset that `point` receives through `key`, which names a subset or a list.
+  [[nodiscard]] std::uint32_t resolve_point(std::uint32_t key, std::size_t point) const {
+    return subsets_[key].is_list ? subsets_[key].members[point] : key;
+  }
+  /// In creation order.
+  [[nodiscard]] std::vector<Handle> list_live_fields() const;
+  [[nodiscard]] std::uint64_t get_live_digest() const {
+    return detail::mix_hash(field_handles_.get_live_digest(), subset_handles_.get_live_digest());
+  }
+
+  /// Whether enough memory is held by retired keys to be worth collecting.
+  [[nodiscard]] bool should_collect() const {
+    return fields_.get_retired_weight() != 0 || subsets_.get_retired_weight() > (std::size_t{1} << 20);
+  }
+  /// Frees the entries of retired keys. No unreleased launch may hold one.
+  RetiredKeys collect_retired_keys();
+
+ private:
+  void trim_subsets();
+
+  HandleTable field_handles_;
+  HandleTable subset_handles_;
+  InternTable<FieldEntry> fields_;
+  InternTable<SubsetEntry> subsets_;
+  std::uint64_t created_field_count_ = 0;
+};
+
+}  // namespace reprise

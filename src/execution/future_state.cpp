@@ -1,0 +1,82 @@
+#include "execution/future_state.hpp"
+
+#include <algorithm>
+#include <array>
+
+#include "reprise/detail/issue_state.hpp"
+#include "reprise/detail/values.hpp"
+
+namespace reprise {
+
+void FutureState::set_ready() {
+  is_ready = true;
+  for (const auto& waiter : std::exchange(waiters, {})) waiter();
+}
+
+void FutureState::add_result(std::uint64_t task_position, std::string_view result) {
+  if (is_list) {
+    append_entry(value, task_position, result);
+    if (--pending_point_count != 0) return;
+  } else {
+    value = result;
+  }
+  set_ready();
+}
+
+void FutureState::call_when_ready(std::function<void()> waiter) {
+  if (is_ready) {
+    waiter();
+  } else {
+    waiters.push_back(std::move(waiter));
+  }
+}
+
+void detail::release_future(FutureHeader* future) noexcept {
+  FutureState& state = get_state(future);
+  state.unlink();
+  if (state.reference_count == 0) delete &state;
+}
+
+FutureReference::~FutureReference() {
+  if (state_ != nullptr && --state_->reference_count == 0 && state_->handle_count == 0) delete state_;
+}
+
+void append_entry(std::string& entries, std::uint64_t key, std::string_view value) {
+  const std::array<std::uint64_t, 2> header{key, value.size()};
+  entries.append(reinterpret_cast<const char*>(header.data()), sizeof(header)).append(value);
+}
+
+std::vector<ValueEntry> parse_entries(std::string_view entries) {
+  using Header = std::array<std::uint64_t, 2>;
+  std::vector<ValueEntry> parsed;
+  while (!entries.empty()) {
+    if (entries.size() < sizeof(Header)) throw Error("a list of future values is truncated");
+    const auto [key, size] = detail::load_value<Header>(entries.data());
+    entries.remove_prefix(sizeof(Header));
+    if (entries.size() < size) throw Error("a list of future values is truncated");
+    parsed.push_back({key, entries.substr(0, size)});
+    entries.remove_prefix(size);
+  }
+  std::sort(parsed.begin(), parsed.end(), [](const auto& left, const auto& right) { return left.key < right.key; });
+  return parsed;
+}
+
+std::span<const std::byte> TaskContext::get_arguments() const {
+  return {record->get_arguments(), record->argument_size};
+}
+
+std::size_t TaskContext::get_future_count() const { return record->future_count; }
+
+std::span<const std::byte> TaskContext::get_future_value(std::size_t index) const {
+  if (index >= record->future_count) {
+    throw Error("future index " + std::to_string(index) + " is out of range for a launch with " +
+                std::to_string(record->future_count) + " futures");
+  }
+  return std::as_bytes(std::span(get_state(record->get_futures()[index]).value));
+}
+
+void TaskContext::set_result(std::span<const std::byte> bytes) const {
+  result->assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+}
+
+}  // namespace reprise

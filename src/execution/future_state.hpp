@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <boost/intrusive/list.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "reprise/data.hpp"
+#include "reprise/future.hpp"
+
+namespace reprise {
+
+using FutureHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+/// One node's state of a future. It is freed when neither the program nor the runtime refers to it. Only the issuing
+/// thread changes it; a task reads `value` after it is ready.
+struct FutureState : detail::FutureHeader, FutureHook {
+  ElementType type;
+  bool is_list = false;
+  bool is_ready = false;            ///< `value` is complete on this node.
+  bool is_expected = false;         ///< This node has arranged to receive the value from its owner.
+  bool is_restored = false;         ///< Every node has loaded the value from a checkpoint.
+  bool is_acknowledgement = false;  ///< The result of request_checkpoint: `value` is set before it is ready.
+  std::uint32_t owner = 0;          ///< The node that contributes the value of a future that is not a list.
+  std::uint32_t reference_count = 0;
+  std::uint64_t point_count = 1;
+  std::uint64_t pending_point_count = 0;  ///< Local points of a list that have not returned.
+  std::string value;  ///< For a list: entries (see append_entry) of the local points, keyed by stream position.
+  std::vector<std::function<void()>> waiters;
+  absl::InlinedVector<std::uint32_t, 2> destinations;  ///< Nodes to which the owner sends the value.
+
+  /// Marks the value as complete, and calls the waiters.
+  void set_ready();
+  /// Accepts the result of the task at `task_position`.
+  void add_result(std::uint64_t task_position, std::string_view result);
+  /// Calls `waiter` once the value is ready. The waiter must not own this future, which would then never be freed.
+  void call_when_ready(std::function<void()> waiter);
+};
+
+/// The futures to which the program holds a handle, in creation order.
+using FutureRegistry = boost::intrusive::list<FutureState, boost::intrusive::constant_time_size<false>>;
+
+inline FutureState& get_state(detail::FutureHeader* header) { return *static_cast<FutureState*>(header); }
+
+/// A reference held by the runtime. Unlike a handle, it does not make the future part of a checkpoint.
+class FutureReference {
+ public:
+  explicit FutureReference(FutureState& state) : state_(&state) { ++state_->reference_count; }
+  FutureReference(const FutureReference& other) : FutureReference(*other.state_) {}
+  FutureReference(FutureReference&& other) noexcept : state_(std::exchange(other.state_, nullptr)) {}
+  FutureReference& operator=(const FutureReference&) = delete;
+  ~FutureReference();
+  FutureState& operator*() const { return *state_; }
+  FutureState* operator->() const { return state_; }
+
+ private:
+  FutureState* state_;
+};
+
+/// A sequence of (key, value) pairs in one string: the form in which values are gathered and saved.
+struct ValueEntry {
+  std::uint64_t key = 0;
+  std::string_view value;
+};
+void append_entry(std::string& entries, std::uint64_t key, std::string_view value);
+/// Returns the entries in ascending key order.
+std::vector<ValueEntry> parse_entries(std::string_view entries);
+
+}  // namespace reprise

@@ -1,0 +1,59 @@
+#include "execution/invocation.hpp"
+
+#include <fmt/format.h>
+
+#include "data/launch.hpp"
+
+namespace reprise {
+
+constinit thread_local ActiveTask active_task{};
+
+RunningTask get_running_task() {
+  if (active_task.type == nullptr) return {};
+  return {active_task.type, {active_task.record->file, active_task.record->line}};
+}
+
+void throw_task_error(const TaskType& task, const TaskContext& context, bool is_index) {
+  active_task.type = nullptr;
+  const std::string prefix = describe_task(task, {context.record->file, context.record->line}) +
+                             (is_index ? fmt::format(", point {}", context.point) : "");
+  try {
+    throw;
+  } catch (const std::exception& exception) {
+    throw Error(fmt::format("{} failed: {}", prefix, exception.what()));
+  } catch (...) {
+    throw Error(fmt::format("{} failed with an exception that is not a std::exception", prefix));
+  }
+}
+
+void check_result_size(const TaskType& task, const TaskContext& context) {
+  if (task.result_type.size != 0 && context.result->size() != task.result_type.size) {
+    throw Error(fmt::format("its result has {} bytes, but its result type has {}", context.result->size(),
+                            task.result_type.size));
+  }
+}
+
+void invoke_output_task(const TaskType& task, TaskContext context, bool is_index, OutputService* outputs,
+                        std::uint64_t position) {
+  const auto call_service = [&](const auto& function) {
+    try {
+      return function();
+    } catch (const std::exception&) {
+      throw_task_error(task, context, is_index);
+    }
+  };
+  std::string final_path = context.record->get_output_path();
+  if (const std::size_t offset = final_path.find("{}"); is_index && offset != std::string::npos) {
+    final_path.replace(offset, 2, std::to_string(context.point));
+  }
+  const std::string staging_path = call_service([&] {
+    if (final_path.empty()) throw Error("its output path is empty");
+    if (outputs == nullptr) throw Error("this node has no output service");
+    return outputs->create_staging_path(position, final_path);
+  });
+  context.staging_path = staging_path.c_str();
+  invoke_task(task, context, is_index);
+  call_service([&] { outputs->stage_output(position, staging_path, final_path); });
+}
+
+}  // namespace reprise

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "data/launch.hpp"
+#include "execution/future_state.hpp"
+#include "reprise/runtime.hpp"
+#include "runtime/node_context.hpp"
+
+namespace reprise {
+
+/// What the front end and its backend share.
+struct Stream {
+  Stream(detail::IssueState& state, NodeContext context)
+      : state(state), context(std::move(context)), registry(state), position(this->context.options.initial_position) {}
+
+  detail::IssueState& state;
+  NodeContext context;
+  Registry registry;
+  FutureRegistry live_futures;
+  /// Position of the first unreleased launch. Each task takes one position, and so does each blocking or collective
+  /// call.
+  std::uint64_t position;
+
+  FutureState& create_future(std::uint64_t future_position, ElementType type) {
+    auto* future = new FutureState;
+    future->position = future_position;
+    future->type = type;
+    live_futures.push_back(*future);
+    return *future;
+  }
+  void add_to_digest(std::uint64_t value) { state.argument_digest = detail::mix_hash(state.argument_digest, value); }
+};
+
+/// Folds or concatenates `entries` in key order.
+std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string_view entries);
+
+/// Runs the stream. The front end has validated every call. An Error from a backend ends the run.
+class Backend {
+ public:
+  virtual ~Backend() = default;
+
+  // The out-of-line parts of a launch; see detail::IssueState.
+  virtual void grow_arena(std::size_t size) = 0;
+  virtual std::uint64_t append_launch(LaunchView launch, CallSite site) = 0;
+  virtual void route_future(FutureState& future, Action consumer, std::size_t ordinal) = 0;
+  virtual void hold_futures(const detail::LaunchRecord& record) = 0;
+  virtual void end_fragment() = 0;
+
+  /// Frees the storage of retired fields and subsets soon.
+  virtual void collect_retired_keys() = 0;
+  virtual void replicate_future(FutureState& future) = 0;
+  virtual void wait_for_future(FutureState& future) = 0;
+  /// `futures` is one list, or any number of plain futures.
+  virtual DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
+                                        const std::vector<detail::FutureHeader*>& futures) = 0;
+  virtual DynamicFuture request_checkpoint() = 0;
+  virtual bool exchange_loop_state(detail::LoopState& state) = 0;
+  virtual void mark_time() = 0;
+  virtual std::vector<double> collect_times() = 0;
+  virtual Statistics collect_statistics() = 0;
+  virtual void finish() = 0;
+  /// Stops the workers and tells the other nodes. No other call follows.
+  virtual void abort_run(const std::string& message) = 0;
+};
+
+std::unique_ptr<Backend> create_sequential_backend(Stream& stream);
+std::unique_ptr<Backend> create_parallel_backend(Stream& stream);
+
+}  // namespace reprise

@@ -1,0 +1,112 @@
+#include "runtime/frontend.hpp"
+
+#include <fmt/format.h>
+
+#include "data/reduction.hpp"
+
+namespace reprise {
+
+std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string_view entries) {
+  std::string result;
+  for (const ValueEntry& entry : parse_entries(entries)) {
+    if (!reduction || result.empty()) {
+      result += entry.value;
+    } else if (entry.value.size() == result.size()) {
+      fold_values(*reduction, type.scalar, std::as_writable_bytes(std::span(result)), entry.value.data());
+    } else {
+      throw Error(fmt::format("a reduction received values of {} and {} bytes", result.size(), entry.value.size()));
+    }
+  }
+  return result;
+}
+
+namespace detail {
+namespace {
+constexpr std::uint64_t no_prediction = 0;
+}
+
+Frontend::Frontend(IssueState& state, NodeContext context) : Stream(state, std::move(context)) {
+  state.frontend = this;
+  state.cursor = &no_prediction;
+  backend_ = this->context.options.is_sequential ? create_sequential_backend(*this) : create_parallel_backend(*this);
+}
+
+void Frontend::throw_unusable() const {
+  throw Error(active_task.type != nullptr ? "a task must not call the runtime" : close_reason_);
+}
+
+void Frontend::close(std::string reason) {
+  is_closed_ = true;
+  close_reason_ = std::move(reason);
+  state.cursor = &no_prediction;
+}
+
+void Frontend::fail(const std::string& message) {
+  close(message);
+  if (context.supervisor) context.supervisor->report_failure(message);
+  backend_->abort_run(message);
+  throw Error(message);
+}
+
+void Frontend::finish() {
+  call_backend([](Backend& backend) { backend.finish(); });
+  close("the runtime was called after finish()");
+}
+
+const TaskType& Frontend::define_task(std::string_view name, TaskType task) {
+  auto& [stored_name, stored_task] = defined_tasks_.emplace_back(name, task);
+  stored_task.name = stored_name;
+  stored_task.name_hash = hash_name(name);
+  return stored_task;
+}
+
+std::uint64_t Frontend::append_launch(std::uint64_t header, std::uint64_t form_value,
+                                      std::span<const DynamicAccess> accesses, CallSite site) {
+  check_usable();
+  launch_words_.assign(1, header);
+  if (LaunchView(&header).get_form() != Form::single) launch_words_.push_back(form_value);
+  for (const DynamicAccess& access : accesses) launch_words_.push_back(state.encode_access(access));
+  const LaunchView launch(launch_words_.data());
+  validate_launch(registry, launch, accesses, site);
+  return backend_->append_launch(launch, site);
+}
+
+void IssueState::grow_arena(std::size_t size) const { frontend->get_backend().grow_arena(size); }
+
+std::uint64_t IssueState::append_launch(std::uint64_t header, std::uint64_t form_value,
+                                        std::span<const DynamicAccess> accesses, CallSite site) const {
+  return frontend->append_launch(header, form_value, accesses, site);
+}
+
+void IssueState::prepare_future(FutureHeader* future, const TaskType& task, CallSite site) const {
+  if (future == nullptr) {
+    throw Error(describe_task(task, site) + ": an argument is an empty future, which was destroyed or never assigned");
+  }
+  frontend->call_backend([future](Backend& backend) { backend.replicate_future(get_state(future)); });
+}
+
+void IssueState::route_future(FutureHeader* future, std::uint64_t action, std::size_t ordinal) const {
+  frontend->call_backend([=](Backend& backend) { backend.route_future(get_state(future), {action}, ordinal); });
+}
+
+FutureHeader* IssueState::create_future(const TaskType& task, Form form, std::uint64_t form_value,
+                                        std::uint64_t action) const {
+  FutureState& future =
+      frontend->create_future(frontend->position + Action{action}.get_position_offset(), task.result_type);
+  future.owner = Action{action}.get_owner();
+  if (form == Form::index) {
+    future.is_list = true;
+    future.point_count = form_value;
+    future.is_ready = true;  // Until a local point is released.
+  }
+  return &future;
+}
+
+void IssueState::hold_futures(const LaunchRecord& record) const { frontend->get_backend().hold_futures(record); }
+
+void IssueState::end_fragment() const {
+  frontend->call_backend([](Backend& backend) { backend.end_fragment(); });
+}
+
+}  // namespace detail
+}  // namespace reprise

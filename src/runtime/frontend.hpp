@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+
+#include "execution/invocation.hpp"
+#include "runtime/backend.hpp"
+
+namespace reprise::detail {
+
+/// The state behind a Runtime. It guards the backend: after a failure or finish(), every call is refused.
+class Frontend : public Stream {
+ public:
+  Frontend(IssueState& state, NodeContext context);
+
+  /// Throws unless the program may call the runtime now.
+  void check_usable() const {
+    if (is_closed_ || active_task.type != nullptr) throw_unusable();
+  }
+
+  /// Calls `function(backend)`. An exception from it ends the run.
+  template <class Function>
+  auto call_backend(const Function& function) {
+    check_usable();
+    try {
+      return function(*backend_);
+    } catch (const std::exception& exception) {
+      fail(exception.what());
+    }
+  }
+
+  void finish();
+  [[nodiscard]] bool is_closed() const { return is_closed_; }
+  const TaskType& define_task(std::string_view name, TaskType task);
+  std::uint64_t append_launch(std::uint64_t header, std::uint64_t form_value, std::span<const DynamicAccess> accesses,
+                              CallSite site);
+  Backend& get_backend() { return *backend_; }
+
+ private:
+  [[noreturn]] void throw_unusable() const;
+  [[noreturn]] void fail(const std::string& message);
+  void close(std::string reason);
+
+  std::deque<std::pair<std::string, TaskType>> defined_tasks_;
+  std::vector<std::uint64_t> launch_words_;
+  bool is_closed_ = false;
+  std::string close_reason_;
+  std::unique_ptr<Backend> backend_;
+};
+
+}  // namespace reprise::detail

@@ -1,0 +1,132 @@
+// The calls of Runtime that concern tasks, futures and the run as a whole.
+#include "reprise/runtime.hpp"
+
+#include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+#include "runtime/frontend.hpp"
+
+namespace reprise {
+namespace {
+
+FutureState& get_checked_state(detail::FutureHeader* future, std::string_view call, CallSite site) {
+  if (future == nullptr) {
+    throw Error(fmt::format("{} at {}:{}: the argument is an empty future, which was destroyed or never assigned", call,
+                            site.file, site.line));
+  }
+  return get_state(future);
+}
+
+}  // namespace
+
+Runtime::Runtime() : Runtime(create_process_context()) {}
+
+Runtime::Runtime(NodeContext context) : frontend_(std::make_unique<detail::Frontend>(state_, std::move(context))) {}
+
+Runtime::~Runtime() {
+  if (frontend_->is_closed()) return;
+  try {
+    finish();
+  } catch (const Error& error) {
+    // An exception that is already propagating describes the cause better.
+    if (std::uncaught_exceptions() != 0) return;
+    if (!frontend_->context.supervisor) std::fprintf(stderr, "reprise: %s\n", error.what());
+    frontend_.reset();
+    std::fflush(nullptr);
+    std::_Exit(1);
+  }
+}
+
+void Runtime::finish() { frontend_->finish(); }
+
+const TaskType& Runtime::define_task(std::string_view name, void (*function)(const TaskContext&), void* user_data,
+                                     std::optional<ElementType> result_type) {
+  if (function == nullptr) throw Error(fmt::format("define_task: the function of task {} is null", name));
+  return frontend_->define_task(
+      name, {name, 0, function, user_data, result_type.has_value(), result_type.value_or(ElementType{})});
+}
+
+DynamicFuture Runtime::launch_dynamic(const TaskType& task, const DynamicLaunch& launch, CallSite site) {
+  const auto refuse = [&](std::string_view cause) {
+    throw Error(fmt::format("{}: {}", describe_task(task, site), cause));
+  };
+  if (std::max(launch.accesses.size(), launch.futures.size()) > detail::max_access_count) {
+    refuse(fmt::format("{} accesses and {} futures exceed the limit of {} of each", launch.accesses.size(),
+                       launch.futures.size(), detail::max_access_count));
+  }
+  if (launch.placement && launch.point_count) refuse("an index launch cannot have a placement");
+  absl::InlinedVector<detail::FutureHeader*, 8> futures;
+  for (const DynamicFuture& future : launch.futures) {
+    if (!future.is_empty() && get_state(future.get_header()).is_list) {
+      refuse("an argument is the future list of an index launch; reduce or gather it first");
+    }
+    futures.push_back(future.get_header());
+  }
+  detail::LaunchOptions options{
+      .has_output = !launch.output_path.empty(), .output_path = launch.output_path, .site = site};
+  if (launch.placement) {
+    options.form = detail::Form::placed;
+    options.form_value = detail::encode_placement(*launch.placement);
+  } else if (launch.point_count) {
+    options.form = detail::Form::index;
+    options.form_value = *launch.point_count;
+  }
+  return detail::issue_launch(state_, task, options, launch.accesses, futures, detail::ByteArguments{launch.arguments});
+}
+
+std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite site) {
+  FutureState& state = get_checked_state(future.get_header(), "wait", site);
+  if (state.is_list) {
+    throw Error(
+        fmt::format("wait at {}:{}: the argument is the future list of an index launch; reduce or gather it first",
+                    site.file, site.line));
+  }
+  frontend_->call_backend([&](Backend& backend) { backend.wait_for_future(state); });
+  return state.value;
+}
+
+DynamicFuture Runtime::combine_futures(std::optional<Reduction> reduction,
+                                       const std::vector<detail::FutureHeader*>& futures, CallSite site) {
+  const std::string_view call = reduction ? "reduce" : "gather";
+  const auto refuse = [&](std::string_view cause) {
+    throw Error(fmt::format("{} at {}:{}: {}", call, site.file, site.line, cause));
+  };
+  ElementType type;
+  std::uint64_t value_count = 0;
+  for (detail::FutureHeader* header : futures) {
+    const FutureState& future = get_checked_state(header, call, site);
+    if (future.is_list && futures.size() > 1) refuse("a future list cannot be combined with other futures");
+    if (reduction && future.type.scalar == ScalarType::none) refuse("the values are not numbers");
+    if (reduction && value_count != 0 && future.type != type) refuse("the values have different types");
+    type = future.type;
+    value_count += future.point_count;
+  }
+  if (reduction && value_count == 0) refuse("the list of futures is empty");
+  return frontend_->call_backend(
+      [&](Backend& backend) { return backend.combine_futures(reduction, reduction ? type : ElementType{}, futures); });
+}
+
+Future<std::uint64_t> Runtime::request_checkpoint(CallSite /*site*/) {
+  return Future<std::uint64_t>(frontend_->call_backend([](Backend& backend) { return backend.request_checkpoint(); }));
+}
+
+bool Runtime::exchange_loop_state(detail::LoopState& state) {
+  return frontend_->call_backend([&](Backend& backend) { return backend.exchange_loop_state(state); });
+}
+
+void Runtime::mark_time() {
+  frontend_->call_backend([](Backend& backend) { backend.mark_time(); });
+}
+
+std::vector<double> Runtime::collect_times(CallSite /*site*/) {
+  return frontend_->call_backend([](Backend& backend) { return backend.collect_times(); });
+}
+
+Statistics Runtime::collect_statistics(CallSite /*site*/) {
+  return frontend_->call_backend([](Backend& backend) { return backend.collect_statistics(); });
+}
+
+}  // namespace reprise

@@ -1,0 +1,262 @@
+// The calls of Runtime that concern fields and subsets. Those that touch elements do so through internal tasks.
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <cstring>
+#include <numeric>
+
+#include "reprise/runtime.hpp"
+#include "runtime/frontend.hpp"
+
+namespace reprise {
+namespace {
+
+template <class... Values>
+[[noreturn]] void refuse(std::string_view call, CallSite site, fmt::format_string<Values...> format,
+                         Values&&... values) {
+  throw Error(
+      fmt::format("{} at {}:{}: {}", call, site.file, site.line, fmt::format(format, std::forward<Values>(values)...)));
+}
+
+[[noreturn]] void refuse_handle(std::string_view call, CallSite site, std::string_view kind, Handle handle) {
+  refuse(call, site, "the {} was destroyed or never created (slot {}, generation {})", kind, handle.slot,
+         handle.generation);
+}
+
+// The arguments of an internal task start with the element size.
+
+std::span<std::byte> get_view_bytes(const TaskContext& context) {
+  const auto element_size = detail::load_value<std::uint32_t>(context.get_arguments().data());
+  return {static_cast<std::byte*>(context.views[0].data), context.views[0].size * element_size};
+}
+
+void clear_elements(const TaskContext& context) {
+  const std::span<std::byte> bytes = get_view_bytes(context);
+  std::fill(bytes.begin(), bytes.end(), std::byte{0});
+}
+
+void read_elements(const TaskContext& context) { context.set_result(get_view_bytes(context)); }
+
+void write_elements(const TaskContext& context) {
+  detail::ByteArguments{context.get_arguments().subspan(sizeof(std::uint32_t))}.copy_to(get_view_bytes(context).data());
+}
+
+void hash_elements(const TaskContext& context) {
+  const std::span<std::byte> bytes = get_view_bytes(context);
+  const std::uint64_t hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), context.point);
+  context.set_result(std::as_bytes(std::span(&hash, 1)));
+}
+
+constexpr TaskType define_internal_task(std::string_view name, void (*function)(const TaskContext&),
+                                        std::optional<ElementType> result_type = std::nullopt) {
+  return {name,    detail::hash_name(name), function,
+          nullptr, result_type.has_value(), result_type.value_or(ElementType{}),
+          true};
+}
+
+constexpr TaskType clear_task = define_internal_task("create_field", clear_elements);
+constexpr TaskType read_task = define_internal_task("read", read_elements, ElementType{});
+constexpr TaskType write_task = define_internal_task("write", write_elements);
+constexpr TaskType hash_task = define_internal_task("compute_checksum", hash_elements, element_type_of<std::uint64_t>);
+
+std::span<const std::byte> get_size_argument(const ElementType& type) {
+  return std::as_bytes(std::span(&type.size, 1));
+}
+
+/// Creation and destruction determine which keys are equal, so their order is part of the digest.
+Handle finish_subset_creation(detail::Frontend& frontend, Handle handle) {
+  frontend.add_to_digest(frontend.registry.get_subset(frontend.registry.find_subset_key(handle)).hash);
+  if (frontend.registry.should_collect())
+    frontend.call_backend([](Backend& backend) { backend.collect_retired_keys(); });
+  return handle;
+}
+
+Subset create_subset_from_runs(detail::Frontend& frontend, std::vector<Run> runs) {
+  frontend.check_usable();
+  return {finish_subset_creation(frontend, frontend.registry.create_subset(IndexSet(std::move(runs))))};
+}
+
+void destroy_subset(detail::Frontend& frontend, Handle handle, CallSite site) {
+  const std::uint32_t key = frontend.registry.find_subset_key(handle);
+  if (key == 0) refuse_handle("destroy", site, "subset", handle);
+  frontend.add_to_digest(~frontend.registry.get_subset(key).hash);
+  frontend.registry.destroy_subset(handle);
+}
+
+/// Refuses what a launch of `task` with this access would refuse, and returns the field.
+const FieldEntry& validate_access(const detail::Frontend& frontend, const TaskType& task, const DynamicAccess& access,
+                                  CallSite site) {
+  const std::array words{detail::encode_header(task, detail::Form::single, false, 1),
+                         frontend.state.encode_access(access)};
+  validate_launch(frontend.registry, LaunchView(words.data()), {&access, 1}, site);
+  return frontend.registry.get_field(frontend.registry.find_field_key(access.field));
+}
+
+void check_tile_count(std::size_t tile_count, CallSite site) {
+  if (tile_count == 0 || tile_count > max_tile_count) {
+    refuse("create_partition", site, "the tile count {} is not between 1 and {}", static_cast<std::int64_t>(tile_count),
+           max_tile_count);
+  }
+}
+
+}  // namespace
+
+void Partition::throw_tile_out_of_range(std::size_t tile) const {
+  throw Error(fmt::format("tile {} is out of range for a partition of {} tiles", static_cast<std::int64_t>(tile),
+                          tiles_.size()));
+}
+
+Partition Runtime::create_partition(std::size_t element_count, std::size_t tile_count, CallSite site) {
+  check_tile_count(tile_count, site);
+  std::vector<std::size_t> sizes(tile_count, element_count / tile_count);
+  for (std::size_t tile = 0; tile < element_count % tile_count; ++tile) ++sizes[tile];
+  return create_partition(sizes, site);
+}
+
+Partition Runtime::create_partition(std::span<const std::size_t> tile_sizes, CallSite site) {
+  check_tile_count(tile_sizes.size(), site);
+  Partition partition;
+  for (const std::size_t size : tile_sizes) {
+    if (size > max_element_count - partition.offsets_.back()) {
+      refuse("create_partition", site, "a tile of {} elements takes the total past the limit of {}", size,
+             max_element_count);
+    }
+    partition.offsets_.push_back(partition.offsets_.back() + size);
+  }
+  for (std::size_t tile = 0; tile < tile_sizes.size(); ++tile) {
+    partition.tiles_.push_back(create_range(partition.offsets_[tile], partition.offsets_[tile + 1], site));
+  }
+  partition.list_ = create_subset_list(partition.tiles_, site);
+  partition.whole_ = create_range(0, partition.get_element_count(), site);
+  return partition;
+}
+
+Subset Runtime::create_range(std::size_t begin, std::size_t end, CallSite site) {
+  if (begin > end || end > max_element_count) {
+    refuse("create_range", site, "begin {} and end {} do not satisfy 0 <= begin <= end <= {}",
+           static_cast<std::int64_t>(begin), static_cast<std::int64_t>(end), max_element_count);
+  }
+  std::vector<Run> runs;
+  append_run(runs, {begin, end});
+  return create_subset_from_runs(*frontend_, std::move(runs));
+}
+
+Subset Runtime::create_subset(std::span<const std::size_t> indices, CallSite site) {
+  std::vector<Run> runs;
+  for (const std::size_t index : indices) {
+    if (index >= max_element_count) {
+      refuse("create_subset", site, "index {} is out of range: the limit is {}", static_cast<std::int64_t>(index),
+             max_element_count - 1);
+    }
+    append_run(runs, {index, index + 1});
+  }
+  return create_subset_from_runs(*frontend_, std::move(runs));
+}
+
+SubsetList Runtime::create_subset_list(std::span<const Subset> subsets, CallSite site) {
+  frontend_->check_usable();
+  std::vector<std::uint32_t> keys;
+  for (const Subset subset : subsets) {
+    const std::uint32_t key = frontend_->registry.find_subset_key(subset.handle);
+    if (key == 0 || frontend_->registry.get_subset(key).is_list) {
+      refuse_handle("create_subset_list", site, fmt::format("subset of point {}", keys.size()), subset.handle);
+    }
+    keys.push_back(key);
+  }
+  return {finish_subset_creation(*frontend_, frontend_->registry.create_list(std::move(keys))), subsets.size()};
+}
+
+void Runtime::destroy(Subset subset, CallSite site) { destroy_subset(*frontend_, subset.handle, site); }
+
+void Runtime::destroy(SubsetList list, CallSite site) { destroy_subset(*frontend_, list.handle, site); }
+
+void Runtime::destroy(const Partition& partition, CallSite site) {
+  std::vector<Handle> handles{partition.list_.handle, partition.whole_.handle};
+  for (const Subset tile : partition.tiles_) handles.push_back(tile.handle);
+  for (const Handle handle : handles) {
+    if (frontend_->registry.find_subset_key(handle) == 0)
+      refuse_handle("destroy", site, "partition or a subset of it", handle);
+  }
+  for (const Handle handle : handles) destroy_subset(*frontend_, handle, site);
+}
+
+Handle Runtime::create_dynamic_field(std::string_view name, ElementType type, const Partition& tiles, CallSite site) {
+  frontend_->check_usable();
+  if (frontend_->registry.find_subset_key(tiles.list_.handle) == 0) {
+    refuse_handle("create_field", site, fmt::format("partition of field \"{}\"", name), tiles.list_.handle);
+  }
+  if (type.size == 0 || type.size > (1U << 20)) {
+    refuse("create_field", site, "the element size {} of field \"{}\" is not between 1 byte and 1 MiB", type.size,
+           name);
+  }
+  const Handle field = frontend_->registry.create_field(name, type, tiles.offsets_);
+  if (frontend_->registry.should_collect())
+    frontend_->call_backend([](Backend& backend) { backend.collect_retired_keys(); });
+  // The storage may be that of a destroyed field, which earlier tasks may still be using.
+  const DynamicAccess access{field, tiles.list_.handle, Privilege::write};
+  launch_dynamic(
+      clear_task,
+      {.accesses = {&access, 1}, .arguments = get_size_argument(type), .point_count = tiles.get_tile_count()}, site);
+  return field;
+}
+
+void Runtime::destroy_dynamic_field(Handle field, CallSite site) {
+  if (frontend_->registry.find_field_key(field) == 0) refuse_handle("destroy", site, "field", field);
+  frontend_->add_to_digest(field.slot);
+  frontend_->registry.destroy_field(field);
+}
+
+std::string Runtime::read_dynamic(Handle field, Handle subset, CallSite site) {
+  const DynamicAccess access{field, subset, Privilege::read};
+  const ElementType type = validate_access(*frontend_, read_task, access, site).type;
+  const DynamicFuture values =
+      launch_dynamic(read_task, {.accesses = {&access, 1}, .arguments = get_size_argument(type)}, site);
+  return std::string(wait_dynamic(values, site));
+}
+
+void Runtime::write_dynamic(Handle field, Handle subset, std::span<const std::byte> bytes, CallSite site) {
+  const FieldEntry& entry = validate_access(*frontend_, write_task, {field, subset, Privilege::write}, site);
+  const IndexSet& indices = frontend_->registry.get_subset(frontend_->registry.find_subset_key(subset)).indices;
+  const std::size_t element_size = entry.type.size;
+  if (bytes.size() != indices.get_size() * element_size) {
+    refuse("write", site, "{} values were passed for a subset of {} elements of field \"{}\"",
+           bytes.size() / element_size, indices.get_size(), entry.name);
+  }
+  // Every node has the values, so one task for each tile needs no transfer.
+  std::vector<std::byte> arguments;
+  for (TilePart& part : split_by_tile(indices, entry.offsets)) {
+    arguments.assign(get_size_argument(entry.type).begin(), get_size_argument(entry.type).end());
+    for (const Run run : part.ordinals) {
+      const auto values = bytes.subspan(run.begin * element_size, run.get_size() * element_size);
+      arguments.insert(arguments.end(), values.begin(), values.end());
+    }
+    const Subset elements = create_subset_from_runs(*frontend_, std::move(part.elements));
+    const DynamicAccess access{field, elements.handle, Privilege::write};
+    launch_dynamic(write_task, {.accesses = {&access, 1}, .arguments = arguments}, site);
+    destroy(elements, site);
+  }
+}
+
+std::uint64_t Runtime::compute_checksum(CallSite site) {
+  std::vector<DynamicFuture> field_hashes;
+  for (const Handle field : frontend_->registry.list_live_fields()) {
+    const FieldEntry& entry = frontend_->registry.get_field(frontend_->registry.find_field_key(field));
+    std::vector<std::size_t> sizes(entry.offsets.size());
+    std::adjacent_difference(entry.offsets.begin(), entry.offsets.end(), sizes.begin());
+    const Partition tiles = create_partition(std::span(sizes).subspan(1), site);
+    const DynamicAccess access{field, tiles.get_tiles().handle, Privilege::read};
+    const DynamicFuture tile_hashes = launch_dynamic(
+        hash_task,
+        {.accesses = {&access, 1}, .arguments = get_size_argument(entry.type), .point_count = tiles.get_tile_count()},
+        site);
+    field_hashes.push_back(combine_futures(Reduction::sum, {tile_hashes.get_header()}, site));
+    destroy(tiles, site);
+  }
+  std::uint64_t checksum = 0;
+  for (const DynamicFuture& hash : field_hashes) {
+    checksum = detail::mix_hash(checksum, detail::decode_result<std::uint64_t>(wait_dynamic(hash, site)));
+  }
+  return checksum;
+}
+
+}  // namespace reprise
