@@ -188,13 +188,15 @@ class Runtime {
 
   // Untyped forms, for language bindings and for access lists of run-time length
 
-  /// `name` identifies the task in errors and in the stream digest. The result lives as long as the runtime.
+  /// `name` identifies the task in errors and in the stream digest. Equal arguments give the same result, which lives
+  /// as long as the runtime.
   const TaskType& define_task(std::string_view name, void (*function)(const TaskContext&), void* user_data = nullptr,
                               std::optional<ElementType> result_type = std::nullopt);
   /// Returns an empty future if `task` has no result.
   DynamicFuture launch_dynamic(const TaskType& task, const DynamicLaunch& launch,
                                CallSite site = CallSite::get_current());
   Handle create_dynamic_field(std::string_view name, ElementType type, const Partition& tiles, CallSite site);
+  ElementType get_element_type(Handle field, CallSite site);
   void destroy_dynamic_field(Handle field, CallSite site);
   std::string read_dynamic(Handle field, Handle subset, CallSite site);
   void write_dynamic(Handle field, Handle subset, std::span<const std::byte> bytes, CallSite site);

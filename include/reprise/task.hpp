@@ -71,13 +71,19 @@ struct DynamicView {
   std::size_t size = 0;
 };
 
+struct AccessType {
+  ElementType element;
+  Privilege privilege = Privilege::read;
+};
+
 namespace detail {
 struct LaunchRecord;
 }
 
 /// What a task of `Runtime::launch_dynamic` receives.
 struct TaskContext {
-  std::span<const DynamicView> views;  ///< One for each access, in launch order.
+  std::span<const DynamicView> views;        ///< One for each access, in launch order.
+  const AccessType* access_types = nullptr;  ///< One for each view.
   const detail::LaunchRecord* record = nullptr;
   std::size_t point = 0;
   const char* staging_path = nullptr;  ///< Set if the launch declares an output file.

@@ -54,7 +54,14 @@ void Frontend::finish() {
 }
 
 const TaskType& Frontend::define_task(std::string_view name, TaskType task) {
-  auto& [stored_name, stored_task] = defined_tasks_.emplace_back(name, task);
+  for (auto [entry, end] = defined_tasks_.equal_range(name); entry != end; ++entry) {
+    const TaskType& other = entry->second;
+    if (other.invoke == task.invoke && other.user_data == task.user_data && other.has_result == task.has_result &&
+        other.result_type == task.result_type) {
+      return other;
+    }
+  }
+  auto& [stored_name, stored_task] = *defined_tasks_.emplace(name, task);
   stored_task.name = stored_name;
   stored_task.name_hash = hash_name(name);
   return stored_task;

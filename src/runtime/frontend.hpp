@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -42,7 +42,7 @@ class Frontend : public Stream {
   [[noreturn]] void fail(const std::string& message);
   void close(std::string reason);
 
-  std::deque<std::pair<std::string, TaskType>> defined_tasks_;
+  std::multimap<std::string, TaskType, std::less<>> defined_tasks_;
   std::vector<std::uint64_t> launch_words_;
   bool is_closed_ = false;
   std::string close_reason_;

@@ -1,10 +1,10 @@
 // The calls of Runtime that concern fields and subsets. Those that touch elements do so through internal tasks.
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <cstring>
 #include <numeric>
 
+#include "data/checksum.hpp"
 #include "reprise/runtime.hpp"
 #include "runtime/frontend.hpp"
 
@@ -23,11 +23,8 @@ template <class... Values>
          handle.generation);
 }
 
-// The arguments of an internal task start with the element size.
-
 std::span<std::byte> get_view_bytes(const TaskContext& context) {
-  const auto element_size = detail::load_value<std::uint32_t>(context.get_arguments().data());
-  return {static_cast<std::byte*>(context.views[0].data), context.views[0].size * element_size};
+  return {static_cast<std::byte*>(context.views[0].data), context.views[0].size * context.access_types[0].element.size};
 }
 
 void clear_elements(const TaskContext& context) {
@@ -38,12 +35,12 @@ void clear_elements(const TaskContext& context) {
 void read_elements(const TaskContext& context) { context.set_result(get_view_bytes(context)); }
 
 void write_elements(const TaskContext& context) {
-  detail::ByteArguments{context.get_arguments().subspan(sizeof(std::uint32_t))}.copy_to(get_view_bytes(context).data());
+  detail::ByteArguments{context.get_arguments()}.copy_to(get_view_bytes(context).data());
 }
 
 void hash_elements(const TaskContext& context) {
   const std::span<std::byte> bytes = get_view_bytes(context);
-  const std::uint64_t hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), context.point);
+  const std::uint64_t hash = hash_tile(bytes, context.point);
   context.set_result(std::as_bytes(std::span(&hash, 1)));
 }
 
@@ -58,10 +55,6 @@ constexpr TaskType clear_task = define_internal_task("create_field", clear_eleme
 constexpr TaskType read_task = define_internal_task("read", read_elements, ElementType{});
 constexpr TaskType write_task = define_internal_task("write", write_elements);
 constexpr TaskType hash_task = define_internal_task("compute_checksum", hash_elements, element_type_of<std::uint64_t>);
-
-std::span<const std::byte> get_size_argument(const ElementType& type) {
-  return std::as_bytes(std::span(&type.size, 1));
-}
 
 /// Creation and destruction determine which keys are equal, so their order is part of the digest.
 Handle finish_subset_creation(detail::Frontend& frontend, Handle handle) {
@@ -194,10 +187,14 @@ Handle Runtime::create_dynamic_field(std::string_view name, ElementType type, co
     frontend_->call_backend([](Backend& backend) { backend.collect_retired_keys(); });
   // The storage may be that of a destroyed field, which earlier tasks may still be using.
   const DynamicAccess access{field, tiles.list_.handle, Privilege::write};
-  launch_dynamic(
-      clear_task,
-      {.accesses = {&access, 1}, .arguments = get_size_argument(type), .point_count = tiles.get_tile_count()}, site);
+  launch_dynamic(clear_task, {.accesses = {&access, 1}, .point_count = tiles.get_tile_count()}, site);
   return field;
+}
+
+ElementType Runtime::get_element_type(Handle field, CallSite site) {
+  const std::uint32_t key = frontend_->registry.find_field_key(field);
+  if (key == 0) refuse_handle("call", site, "field", field);
+  return frontend_->registry.get_field(key).type;
 }
 
 void Runtime::destroy_dynamic_field(Handle field, CallSite site) {
@@ -208,9 +205,7 @@ void Runtime::destroy_dynamic_field(Handle field, CallSite site) {
 
 std::string Runtime::read_dynamic(Handle field, Handle subset, CallSite site) {
   const DynamicAccess access{field, subset, Privilege::read};
-  const ElementType type = validate_access(*frontend_, read_task, access, site).type;
-  const DynamicFuture values =
-      launch_dynamic(read_task, {.accesses = {&access, 1}, .arguments = get_size_argument(type)}, site);
+  const DynamicFuture values = launch_dynamic(read_task, {.accesses = {&access, 1}}, site);
   return std::string(wait_dynamic(values, site));
 }
 
@@ -225,7 +220,7 @@ void Runtime::write_dynamic(Handle field, Handle subset, std::span<const std::by
   // Every node has the values, so one task for each tile needs no transfer.
   std::vector<std::byte> arguments;
   for (TilePart& part : split_by_tile(indices, entry.offsets)) {
-    arguments.assign(get_size_argument(entry.type).begin(), get_size_argument(entry.type).end());
+    arguments.clear();
     for (const Run run : part.ordinals) {
       const auto values = bytes.subspan(run.begin * element_size, run.get_size() * element_size);
       arguments.insert(arguments.end(), values.begin(), values.end());
@@ -245,16 +240,14 @@ std::uint64_t Runtime::compute_checksum(CallSite site) {
     std::adjacent_difference(entry.offsets.begin(), entry.offsets.end(), sizes.begin());
     const Partition tiles = create_partition(std::span(sizes).subspan(1), site);
     const DynamicAccess access{field, tiles.get_tiles().handle, Privilege::read};
-    const DynamicFuture tile_hashes = launch_dynamic(
-        hash_task,
-        {.accesses = {&access, 1}, .arguments = get_size_argument(entry.type), .point_count = tiles.get_tile_count()},
-        site);
+    const DynamicFuture tile_hashes =
+        launch_dynamic(hash_task, {.accesses = {&access, 1}, .point_count = tiles.get_tile_count()}, site);
     field_hashes.push_back(combine_futures(Reduction::sum, {tile_hashes.get_header()}, site));
     destroy(tiles, site);
   }
   std::uint64_t checksum = 0;
   for (const DynamicFuture& hash : field_hashes) {
-    checksum = detail::mix_hash(checksum, detail::decode_result<std::uint64_t>(wait_dynamic(hash, site)));
+    checksum = add_field_to_checksum(checksum, detail::decode_result<std::uint64_t>(wait_dynamic(hash, site)));
   }
   return checksum;
 }

@@ -148,10 +148,13 @@ class SequentialBackend final : public Backend {
   void run_task(LaunchView launch, std::uint64_t point) {
     if (bindings_.size() < launch.get_access_count()) bindings_.resize(launch.get_access_count());
     views_.clear();
+    access_types_.clear();
     for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
       views_.push_back(bind_access(launch.get_access(index), point, bindings_[index]));
+      access_types_.push_back({bindings_[index].type, launch.get_access(index).get_privilege()});
     }
-    TaskContext context{.views = views_, .record = record_, .point = point, .result = &result_};
+    TaskContext context{
+        .views = views_, .access_types = access_types_.data(), .record = record_, .point = point, .result = &result_};
     if (launch.has_output()) {
       invoke_output_task(launch.get_task(), context, launch.is_index(), stream_.context.outputs.get(),
                          stream_.position + point);
@@ -180,6 +183,7 @@ class SequentialBackend final : public Backend {
   detail::LaunchRecord* record_ = nullptr;
   std::vector<Binding> bindings_;
   std::vector<DynamicView> views_;
+  std::vector<AccessType> access_types_;
   std::string result_;
   std::vector<double> times_;
   std::uint64_t task_count_ = 0;
