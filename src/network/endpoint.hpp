@@ -25,12 +25,14 @@ struct ConnectionEvent {
   Kind kind = Kind::frame;
   ConnectionId connection = 0;
   std::uint32_t peer_index = any_node;
-  std::string_view data;  ///< The frame, or the reason for closing. Valid until the next receive().
+  std::string_view data;  ///< The frame, or the reason for closing. Valid until the next event is requested.
+  std::uint8_t frame_type = 0;
 };
 
 struct EndpointLimits {
-  Duration handshake_timeout = std::chrono::seconds(30);  ///< Includes the time to connect.
-  std::size_t max_unauthenticated_connections = 1024;     ///< Incoming ones. A further one evicts the oldest.
+  Duration handshake_timeout = std::chrono::seconds(30);     ///< From connect or accept until the client's proof.
+  Duration confirmation_timeout = std::chrono::seconds(30);  ///< From a client's proof until the server's.
+  std::size_t max_unauthenticated_connections = 1024;        ///< Incoming ones. A further one evicts the oldest.
 };
 
 /// A set of authenticated connections that carry frames of at most max_frame_bytes, as a client, a server or both.
@@ -46,15 +48,23 @@ class Endpoint {
   /// Makes one attempt, whose failure is a `closed` event. The peer must prove `peer_index`, unless that is any_node.
   ConnectionId connect(const Address& address, std::uint32_t peer_index = any_node);
   /// Never blocks: queues what cannot be transmitted yet, also before `opened`. Does nothing on a closed connection.
-  void send(ConnectionId connection, std::string_view frame);
+  /// Throws std::length_error if `frame` exceeds max_frame_bytes.
+  void send(ConnectionId connection, std::string_view frame, std::uint8_t frame_type = 0);
   /// Discards the send queue of `connection` and its undelivered events. No `closed` event follows.
   void close(ConnectionId connection);
   /// Returns the next event, or nothing after `timeout` or wake().
   std::optional<ConnectionEvent> receive(Duration timeout);
+  /// Returns the next event among the sockets that the last receive() found ready. Never blocks.
+  std::optional<ConnectionEvent> pop_event();
   /// Makes the current receive() return, or else the next one that would block.
   void wake();
   /// The size of the send queue of `connection`, for backpressure.
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;
+  /// The total size of all send queues.
+  [[nodiscard]] std::size_t get_queued_bytes() const;
+  /// Discards incoming events until the peers' machines have acknowledged all sent frames or `timeout` has passed.
+  /// Without this call, the destructor may lose the last frames.
+  void linger(Duration timeout);
 
  private:
   class State;

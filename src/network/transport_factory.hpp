@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <memory>
+#include <string_view>
 #include <vector>
 
 #include "network/credentials.hpp"
@@ -14,6 +16,9 @@ struct TransportOptions {
   std::vector<Address> addresses;  ///< The listener of every node of the epoch.
   /// Nodes on one host exchange frames through shared memory. Requires the system platform. May differ between nodes.
   bool is_shared_memory_enabled = false;
+  /// Optional. Called from poll() if the connection to `peer` breaks although its transport was not destroyed. Frames
+  /// may have been lost, so the epoch cannot finish even if both nodes are healthy.
+  std::function<void(std::uint32_t peer, std::string_view reason)> on_connection_lost;
 };
 
 /// `listener` is bound to this node's address.

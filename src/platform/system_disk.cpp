@@ -1,0 +1,95 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "platform/descriptor.hpp"
+#include "platform/disk.hpp"
+
+namespace reprise {
+namespace {
+
+class SystemFile final : public File {
+ public:
+  SystemFile(const Path& path, int flags, mode_t permissions)
+      : path_(path.string()),
+        descriptor_(check(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, permissions)), "cannot open")) {}
+
+  std::string read(std::uint64_t offset, std::size_t size) override {
+    const std::uint64_t file_size = get_size();
+    std::string bytes(std::min(size, file_size - std::min(offset, file_size)), '\0');
+    for (std::size_t done = 0; done < bytes.size();) {
+      const auto start = static_cast<off_t>(offset + done);
+      const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), &bytes[done], bytes.size() - done, start));
+      if (check(count, "cannot read") == 0) bytes.resize(done);
+      done += count;
+    }
+    return bytes;
+  }
+
+  void write(std::uint64_t offset, std::string_view bytes) override {
+    for (std::size_t done = 0; done < bytes.size();) {
+      const auto start = static_cast<off_t>(offset + done);
+      done += check(TEMP_FAILURE_RETRY(::pwrite(descriptor_.get(), &bytes[done], bytes.size() - done, start)),
+                    "cannot write");
+    }
+  }
+
+  void truncate(std::uint64_t size) override {
+    check(TEMP_FAILURE_RETRY(::ftruncate(descriptor_.get(), static_cast<off_t>(size))), "cannot truncate");
+  }
+
+  void sync() override { check(TEMP_FAILURE_RETRY(::fsync(descriptor_.get())), "cannot fsync"); }
+
+  std::uint64_t get_size() override {
+    struct stat status {};
+    check(::fstat(descriptor_.get(), &status), "cannot stat");
+    return status.st_size;
+  }
+
+  void set_permissions(mode_t permissions) { check(::fchmod(descriptor_.get(), permissions), "cannot chmod"); }
+
+ private:
+  template <typename Result>
+  Result check(Result result, const char* action) {
+    return check_system_call(result, action, path_);
+  }
+
+  std::string path_;
+  Descriptor descriptor_;
+};
+
+class SystemDisk final : public Disk {
+ public:
+  std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override {
+    const int flags = mode == OpenMode::read ? O_RDONLY : O_RDWR | O_CREAT | (mode == OpenMode::update ? 0 : O_TRUNC);
+    const bool is_private = mode == OpenMode::replace_private;
+    auto file = std::make_unique<SystemFile>(path, flags, is_private ? 0600 : 0666);
+    if (is_private) file->set_permissions(0600);  // open() keeps the permissions of an existing file.
+    return file;
+  }
+
+  bool exists(const Path& path) override { return std::filesystem::exists(path); }
+  void create_directory(const Path& path) override { std::filesystem::create_directory(path); }
+
+  std::vector<std::string> list_directory(const Path& path) override {
+    std::vector<std::string> names;
+    for (const auto& entry : std::filesystem::directory_iterator(path)) names.push_back(entry.path().filename());
+    std::sort(names.begin(), names.end());
+    return names;
+  }
+
+  void sync_directory(const Path& path) override { SystemFile(path, O_RDONLY | O_DIRECTORY, 0).sync(); }
+  void rename(const Path& source, const Path& target) override { std::filesystem::rename(source, target); }
+  void remove(const Path& path) override { std::filesystem::remove_all(path); }
+};
+
+}  // namespace
+
+Disk& get_system_disk() {
+  static SystemDisk disk;
+  return disk;
+}
+
+}  // namespace reprise

@@ -1,0 +1,60 @@
+#include <openssl/rand.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <stdexcept>
+#include <thread>
+
+#include "platform/platform.hpp"
+
+namespace reprise {
+namespace {
+
+class SystemThread final : public Thread {
+ public:
+  explicit SystemThread(std::function<void()> body) : thread_(std::move(body)) {}
+
+ private:
+  std::jthread thread_;
+};
+
+class SystemMonitor final : public Monitor {
+ public:
+  void lock() override { mutex_.lock(); }
+  void unlock() override { mutex_.unlock(); }
+  bool wait_for(Duration timeout, const std::function<bool()>& is_ready) override {
+    return condition_.wait_for(mutex_, std::min(timeout, no_timeout), is_ready);
+  }
+  void notify_all() override { condition_.notify_all(); }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+};
+
+class SystemPlatform final : public Platform {
+ public:
+  Clock& get_clock() override { return get_system_clock(); }
+  Network& get_network() override { return get_system_network(); }
+  Disk& get_disk() override { return get_system_disk(); }
+  std::unique_ptr<Thread> start_thread(std::function<void()> body) override {
+    return std::make_unique<SystemThread>(std::move(body));
+  }
+  std::unique_ptr<Monitor> create_monitor() override { return std::make_unique<SystemMonitor>(); }
+  std::string generate_random_bytes(std::size_t size) override {
+    std::string bytes(size, '\0');
+    if (RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(size)) != 1) {
+      throw std::runtime_error("RAND_bytes failed");
+    }
+    return bytes;
+  }
+};
+
+}  // namespace
+
+Platform& get_system_platform() {
+  static SystemPlatform platform;
+  return platform;
+}
+
+}  // namespace reprise
