@@ -1,0 +1,102 @@
+#include "checkpoint/checkpoint_reader.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+
+#include "reprise/error.hpp"
+
+namespace reprise::storage {
+namespace {
+
+bool may_contain_any(const Shard& shard, const std::set<std::uint32_t>& tile_indices) {
+  return std::any_of(shard.tile_ranges.begin(), shard.tile_ranges.end(), [&](const auto& range) {
+    const auto index = tile_indices.lower_bound(range.first);
+    return index != tile_indices.end() && *index <= range.second;
+  });
+}
+
+auto get_location(const TileEntry& tile) {
+  const Block block = tile.content.empty() ? Block{} : tile.content.front();
+  return std::tuple(block.pack, block.offset, tile.key);
+}
+
+}  // namespace
+
+CheckpointReader::CheckpointReader(Platform& platform, const StorageClientOptions& options)
+    : store_(platform, options), id_(options.resume_record->id) {
+  const ManifestLocation location = get_manifest_location(*options.resume_record);
+  insert_packs(packs_, location.packs);
+  manifest_ = decode<Manifest>(store_.read_relayed_blob(packs_, location.manifest));
+  insert_packs(packs_, manifest_.packs);
+  for (const Block& block : manifest_.log) log_offsets_.push_back(log_offsets_.back() + block.size);
+}
+
+std::string CheckpointReader::read_log(std::uint64_t offset, std::size_t size) {
+  const std::uint64_t log_size = log_offsets_.back();
+  if (offset > log_size || size > log_size - offset) {
+    throw Error(fmt::format(
+        "the program or its input differs from the one that wrote the checkpoint at task {}: it reads {} bytes at "
+        "offset {} of the wait log, which has {} bytes",
+        id_.task_count, size, offset, log_size));
+  }
+  std::string bytes;
+  while (bytes.size() < size) {
+    const std::uint64_t next_offset = offset + bytes.size();
+    if (next_offset < cached_log_offset_ || next_offset >= cached_log_offset_ + cached_log_block_.size()) {
+      const auto start = std::prev(std::upper_bound(log_offsets_.begin(), log_offsets_.end(), next_offset));
+      const Block& block = manifest_.log[static_cast<std::size_t>(start - log_offsets_.begin())];
+      cached_log_block_ = store_.read_relayed_blob(packs_, {&block, 1});
+      cached_log_offset_ = *start;
+    }
+    bytes.append(cached_log_block_, next_offset - cached_log_offset_, size - bytes.size());
+  }
+  return bytes;
+}
+
+std::vector<TileEntry> CheckpointReader::find_tiles(std::span<const TileKey> keys) {
+  std::set<TileKey> missing_keys(keys.begin(), keys.end());
+  std::set<std::uint32_t> tile_indices;
+  for (const TileKey& key : keys) tile_indices.insert(key.tile);
+
+  std::vector<TileEntry> tiles;
+  for (std::size_t shard_index = 0; shard_index < manifest_.shards.size() && !missing_keys.empty(); ++shard_index) {
+    const Shard& shard = manifest_.shards[shard_index];
+    if (!may_contain_any(shard, tile_indices)) continue;
+    auto& entries = shard_indices_[shard_index];
+    if (entries.empty()) entries = decode<std::vector<TileEntry>>(store_.read_blob(packs_, shard.index));
+    for (const TileEntry& entry : entries) {
+      if (missing_keys.erase(entry.key) != 0) tiles.push_back(entry);
+    }
+  }
+  if (!missing_keys.empty()) {
+    throw Error(fmt::format("the checkpoint at task {} has no tile {} of field {}", id_.task_count,
+                            missing_keys.begin()->tile, missing_keys.begin()->field));
+  }
+  std::sort(tiles.begin(), tiles.end(),
+            [](const auto& left, const auto& right) { return get_location(left) < get_location(right); });
+  return tiles;
+}
+
+void CheckpointReader::load_tiles(std::span<const TileKey> keys,
+                                  const std::function<void(TileKey, std::string_view)>& consume) {
+  const std::vector<TileEntry> tiles = find_tiles(keys);
+  Blob blocks;
+  for (const TileEntry& tile : tiles) blocks.insert(blocks.end(), tile.content.begin(), tile.content.end());
+
+  auto tile = tiles.begin();
+  for (; tile != tiles.end() && tile->content.empty(); ++tile) consume(tile->key, {});  // Empty tiles sort first.
+  std::string content;
+  std::size_t block_count = 0;
+  store_.read_blocks(packs_, blocks, [&](std::string_view bytes) {
+    if (tile->content.size() > 1) bytes = content.append(bytes);
+    if (++block_count < tile->content.size()) return;
+    consume(tile->key, bytes);
+    content.clear();
+    block_count = 0;
+    ++tile;
+  });
+}
+
+}  // namespace reprise::storage

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/replicated_store.hpp"
+
+namespace reprise::storage {
+
+/// Reads the checkpoint of `options.resume_record` from any surviving copies. Every call blocks until they are found.
+class CheckpointReader {
+ public:
+  CheckpointReader(Platform& platform, const StorageClientOptions& options);
+
+  [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
+  std::string read_metadata() { return store_.read_relayed_blob(packs_, manifest_.metadata); }
+  std::string read_log(std::uint64_t offset, std::size_t size);
+  void load_tiles(std::span<const TileKey> keys, const std::function<void(TileKey, std::string_view)>& consume);
+
+ private:
+  /// Returns the entries of `keys` in the order of their location in the packs.
+  std::vector<TileEntry> find_tiles(std::span<const TileKey> keys);
+
+  ReplicatedStore store_;
+  CheckpointId id_;
+  Manifest manifest_;
+  PackTable packs_;
+  std::map<std::size_t, std::vector<TileEntry>> shard_indices_;  ///< By index in `manifest_.shards`.
+  std::vector<std::uint64_t> log_offsets_{0};  ///< The start of each block of the log, and the end of the last.
+  std::uint64_t cached_log_offset_ = 0;
+  std::string cached_log_block_;
+};
+
+}  // namespace reprise::storage

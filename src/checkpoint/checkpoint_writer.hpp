@@ -1,0 +1,83 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/output_publisher.hpp"
+#include "checkpoint/shard_writer.hpp"
+
+namespace reprise::storage {
+
+/// The size of every block of the wait log but the last.
+inline constexpr std::size_t log_block_bytes = std::size_t{256} << 10;
+
+struct StagedOutput {
+  std::uint64_t position = 0;
+  std::string staging_path;
+  std::string final_path;
+};
+
+/// The blocking side of saving, on one node's background thread. Nodes report their shards up a tree, and node 0 writes
+/// the manifest. All nodes must call repair_checkpoint, finish_checkpoint and finish_outputs in the same order.
+class CheckpointWriter {
+ public:
+  /// `options` must outlive this object. `publisher` is null except on node 0.
+  CheckpointWriter(Platform& platform, const StorageClientOptions& options, OutputPublisher* publisher);
+
+  /// Replaces the lost copies of the checkpoint that the epoch resumed from, and commits it again with the new holders.
+  void repair_checkpoint(Manifest manifest);
+
+  void append_log_block(std::string_view bytes);
+  /// `log_tail` is the part of the log after its last full block.
+  void begin_checkpoint(CheckpointId id, std::string log_tail);
+  void save_tile(TileKey key, std::string_view bytes) { shard_writer_->save_tile(key, bytes); }
+  void finish_checkpoint(std::string_view metadata);
+
+  /// Replicates `outputs`, whose positions are less than `position`, and passes them to the publisher.
+  void save_outputs(std::span<const StagedOutput> outputs, std::uint64_t position);
+  /// Returns once the files of all nodes are published.
+  void finish_outputs();
+
+  // Thread-safe.
+  void stop_waiting() { replicator_.stop_waiting(); }
+  void cancel() { store_.cancel(); }
+
+ private:
+  struct Report {
+    bool is_complete = true;  ///< Every pack has the required copies.
+    std::vector<Pack> packs;
+    std::vector<Shard> shards;
+    static auto get_fields(auto& self) { return std::tie(self.is_complete, self.packs, self.shards); }
+  };
+
+  [[nodiscard]] bool is_root() const { return options_.node_index == 0; }
+  [[nodiscard]] std::vector<std::uint32_t> get_children() const;
+  [[nodiscard]] std::uint32_t get_parent() const;
+  Report gather_reports();
+  void send_report(const Report& report);
+  void retain_packs(const OutputBatch& catalog, const Blob& log, Report& report);
+  void commit_manifest(const Manifest& manifest);
+  Blob save_output(PackWriter& writer, const StagedOutput& output);
+
+  Disk& disk_;
+  const StorageClientOptions& options_;
+  OutputPublisher* publisher_;
+  ReplicatedStore store_;
+  PackReplicator replicator_;
+  CheckpointId id_;  ///< The checkpoint that began last, or else the resumed one.
+  std::optional<ShardWriter> shard_writer_;
+  ShardContents previous_contents_;
+
+  // Node 0 only.
+  Blob log_;
+  std::size_t covered_log_block_count_ = 0;
+  std::string covered_log_tail_;
+  PackTable retained_packs_;  ///< The packs of the log and of output files, which outlive checkpoints and epochs.
+  bool are_retained_packs_verified_ = true;
+  std::size_t scrub_cursor_ = 0;
+};
+
+}  // namespace reprise::storage

@@ -1,0 +1,68 @@
+#include "checkpoint/format.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "reprise/error.hpp"
+
+namespace reprise::storage {
+
+Checksum compute_checksum(std::string_view bytes) {
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {hash.high64, hash.low64};
+}
+
+std::string format_checksum(const Checksum& checksum) {
+  return fmt::format("{:016x}{:016x}", checksum[0], checksum[1]);
+}
+
+void insert_packs(PackTable& table, std::span<const Pack> packs) {
+  for (const Pack& pack : packs) table.insert_or_assign(pack.id, pack);
+}
+
+const Pack& get_pack(const PackTable& table, const PackId& id) {
+  const auto entry = table.find(id);
+  if (entry == table.end()) {
+    throw Error(fmt::format("the checkpoint manifest does not list pack {} of node {} in epoch {}", id.sequence,
+                            id.writer_index, id.epoch));
+  }
+  return entry->second;
+}
+
+std::string format_file_name(const Pack& pack) {
+  return fmt::format("{}-{}-{}.pack", pack.id.epoch, pack.position, format_checksum(pack.checksum));
+}
+
+std::uint64_t get_total_size(std::span<const Block> blocks) {
+  std::uint64_t size = 0;
+  for (const Block& block : blocks) size += block.size;
+  return size;
+}
+
+bool matches_blocks(std::string_view bytes, std::span<const Block> blocks) {
+  if (bytes.size() != get_total_size(blocks)) return false;
+  for (const Block& block : blocks) {
+    if (compute_checksum(bytes.substr(0, block.size)) != block.checksum) return false;
+    bytes.remove_prefix(block.size);
+  }
+  return true;
+}
+
+ManifestLocation get_manifest_location(const CommitRecord& record) {
+  try {
+    return nlohmann::json::parse(record.manifest_location).get<ManifestLocation>();
+  } catch (const nlohmann::json::exception& error) {
+    throw Error(fmt::format("the commit record at position {} has a malformed manifest_location: {}",
+                            record.id.position, error.what()));
+  }
+}
+
+std::string encode_message_pack(const nlohmann::json& json) {
+  std::string bytes;
+  nlohmann::json::to_msgpack(json, bytes);
+  return bytes;
+}
+
+nlohmann::json decode_message_pack(std::string_view bytes) { return nlohmann::json::from_msgpack(bytes); }
+
+}  // namespace reprise::storage

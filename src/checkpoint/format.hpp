@@ -1,0 +1,152 @@
+// The structures that checkpoint files contain. docs/checkpoint-format.md specifies them; a change to the order or the
+// meaning of a field needs a new format_version.
+#pragma once
+
+#include <array>
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <span>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "checkpoint/storage.hpp"
+
+namespace reprise::storage {
+
+inline constexpr std::uint32_t format_version = 1;
+inline constexpr std::size_t max_block_bytes = std::size_t{1} << 20;
+inline constexpr std::size_t max_pack_bytes = std::size_t{8} << 20;
+
+/// XXH3-128, high half first.
+using Checksum = std::array<std::uint64_t, 2>;
+
+Checksum compute_checksum(std::string_view bytes);
+std::string format_checksum(const Checksum& checksum);
+
+struct PackId {
+  std::uint64_t epoch = 0;
+  std::uint32_t writer_index = 0;
+  std::uint64_t sequence = 0;
+  auto operator<=>(const PackId&) const = default;
+  static auto get_fields(auto& self) { return std::tie(self.epoch, self.writer_index, self.sequence); }
+};
+
+/// An immutable file of concatenated blocks: the unit of replication and of deletion.
+struct Pack {
+  PackId id;
+  /// A checkpoint of the same epoch at this position or later references the pack, or else no longer needs it.
+  std::uint64_t position = 0;
+  std::uint64_t size = 0;
+  Checksum checksum{};
+  std::vector<NodeId> holders;
+  static auto get_fields(auto& self) {
+    return std::tie(self.id, self.position, self.size, self.checksum, self.holders);
+  }
+};
+
+using PackTable = std::map<PackId, Pack>;
+
+/// Adds `packs` to `table`, replacing entries with the same id.
+void insert_packs(PackTable& table, std::span<const Pack> packs);
+/// Throws Error if `id` is not in `table`.
+const Pack& get_pack(const PackTable& table, const PackId& id);
+std::string format_file_name(const Pack& pack);
+
+/// A range of a pack: the unit of reading and of deduplication.
+struct Block {
+  PackId pack;
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+  Checksum checksum{};
+  static auto get_fields(auto& self) { return std::tie(self.pack, self.offset, self.size, self.checksum); }
+};
+
+/// A byte string of any length, stored as blocks.
+using Blob = std::vector<Block>;
+
+std::uint64_t get_total_size(std::span<const Block> blocks);
+/// Whether `bytes` is the concatenation of `blocks`.
+bool matches_blocks(std::string_view bytes, std::span<const Block> blocks);
+
+struct TileEntry {
+  TileKey key;
+  Blob content;
+  static auto get_fields(auto& self) { return std::tie(self.key.field, self.key.tile, self.content); }
+};
+
+/// The tiles that one node saved.
+struct Shard {
+  /// The tile indices that occur in any field, as ascending inclusive ranges. They tell a reader which shards to open.
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> tile_ranges;
+  Blob index;  ///< An encoded std::vector<TileEntry>.
+  static auto get_fields(auto& self) { return std::tie(self.tile_ranges, self.index); }
+};
+
+struct OutputEntry {
+  std::string path;
+  std::uint64_t position = 0;
+  Blob content;
+  static auto get_fields(auto& self) { return std::tie(self.path, self.position, self.content); }
+};
+
+struct Manifest {
+  std::vector<Pack> packs;  ///< Every pack that a block of the checkpoint is in.
+  std::vector<Shard> shards;
+  Blob metadata;
+  Blob log;
+  Blob outputs;  ///< An encoded std::vector<OutputEntry>.
+  static auto get_fields(auto& self) {
+    return std::tie(self.packs, self.shards, self.metadata, self.log, self.outputs);
+  }
+};
+
+/// The content of CommitRecord::manifest_location.
+struct ManifestLocation {
+  std::vector<Pack> packs;
+  Blob manifest;
+  static auto get_fields(auto& self) { return std::tie(self.packs, self.manifest); }
+};
+
+/// Throws Error if the location is malformed.
+ManifestLocation get_manifest_location(const CommitRecord& record);
+
+// A structure with get_fields() is encoded as the array of those fields.
+
+template <class T>
+concept Structure = requires(T& value) {
+  T::get_fields(value);
+};
+
+template <Structure T>
+void to_json(nlohmann::json& json, const T& value) {
+  json = nlohmann::json::array();
+  std::apply([&](const auto&... fields) { (json.emplace_back(fields), ...); }, T::get_fields(value));
+}
+
+template <Structure T>
+void from_json(const nlohmann::json& json, T& value) {
+  std::size_t index = 0;
+  std::apply([&](auto&... fields) { (json.at(index++).get_to(fields), ...); }, T::get_fields(value));
+}
+
+std::string encode_message_pack(const nlohmann::json& json);
+nlohmann::json decode_message_pack(std::string_view bytes);
+
+template <class T>
+std::string encode(const T& value) {
+  return encode_message_pack(nlohmann::json(value));
+}
+
+/// Throws nlohmann::json::exception if `bytes` is malformed.
+template <class T>
+T decode(std::string_view bytes) {
+  return decode_message_pack(bytes).get<T>();
+}
+
+}  // namespace reprise::storage

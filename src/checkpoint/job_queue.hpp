@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "platform/platform.hpp"
+
+namespace reprise::storage {
+
+/// Runs jobs in order on one background thread. Thread-safe.
+class JobQueue {
+ public:
+  using FailureHandler = std::function<void(const std::exception& error)>;
+
+  /// A job that throws Cancelled ends the thread. After another exception, `handle_failure` runs and so do later jobs.
+  JobQueue(Platform& platform, FailureHandler handle_failure);
+  /// Waits for the running job, and discards the others.
+  ~JobQueue();
+
+  /// Without `should_wake`, the job may not start before another is submitted, which saves a context switch.
+  void submit_job(std::function<void()> job, bool should_wake = true);
+
+ private:
+  void run_jobs();
+
+  FailureHandler handle_failure_;
+  std::unique_ptr<Monitor> monitor_;
+  std::deque<std::function<void()>> jobs_;
+  bool is_stopping_ = false;
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace reprise::storage

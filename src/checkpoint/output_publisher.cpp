@@ -1,0 +1,148 @@
+#include "checkpoint/output_publisher.hpp"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <mutex>
+#include <system_error>
+
+#include "reprise/error.hpp"
+
+namespace reprise::storage {
+
+OutputPublisher::OutputPublisher(Platform& platform, const StorageClientOptions& options,
+                                 JobQueue::FailureHandler handle_failure)
+    : disk_(platform.get_disk()),
+      options_(options),
+      store_(platform, options),
+      monitor_(platform.create_monitor()),
+      jobs_(platform, std::move(handle_failure)) {}
+
+void OutputPublisher::start_publishing(Manifest resumed) {
+  jobs_.submit_job([this, manifest = std::move(resumed)]() mutable {
+    restore_files(std::exchange(manifest, {}));
+    publish_batches();
+  });
+}
+
+void OutputPublisher::cancel() {
+  store_.cancel();
+  const std::scoped_lock lock(*monitor_);
+  is_cancelled_ = true;
+  monitor_->notify_all();
+}
+
+OutputBatch OutputPublisher::flush_outputs(ReplicatedStore& store, std::uint64_t position) {
+  store.post_message(0, output_topic, encode(OutputBatch{}));  // An empty batch marks the end of the queue.
+  const std::scoped_lock lock(*monitor_);
+  monitor_->wait([this] { return is_flushed_ || is_cancelled_; });
+  if (!std::exchange(is_flushed_, false)) throw Cancelled{};
+
+  OutputBatch catalog{{}, std::exchange(new_packs_, {})};
+  for (auto& [path, versions] : versions_) {
+    const auto first_later = versions.lower_bound(position);
+    if (first_later == versions.begin()) continue;
+    versions.erase(versions.begin(), std::prev(first_later));
+    catalog.files.push_back(versions.begin()->second);
+  }
+  return catalog;
+}
+
+void OutputPublisher::restore_files(const Manifest& manifest) {
+  if (manifest.outputs.empty()) return;
+  PackTable packs;
+  insert_packs(packs, manifest.packs);
+  for (const OutputEntry& file : decode<std::vector<OutputEntry>>(store_.read_blob(packs, manifest.outputs))) {
+    if (add_version(file) && !is_intact(file)) publish_file(file, packs);
+  }
+}
+
+void OutputPublisher::publish_batches() {
+  while (true) {
+    const auto batch = decode<OutputBatch>(store_.receive_message(output_topic));
+    PackTable packs;
+    insert_packs(packs, batch.packs);
+    for (const OutputEntry& file : batch.files) {
+      if (add_version(file)) publish_file(file, packs);
+    }
+    const std::scoped_lock lock(*monitor_);
+    new_packs_.insert(new_packs_.end(), batch.packs.begin(), batch.packs.end());
+    if (batch.files.empty()) {
+      is_flushed_ = true;
+      monitor_->notify_all();
+    }
+  }
+}
+
+/// Returns whether `file` is the newest version of its path.
+bool OutputPublisher::add_version(const OutputEntry& file) {
+  const std::scoped_lock lock(*monitor_);
+  auto& versions = versions_[std::filesystem::absolute(file.path).lexically_normal()];
+  versions.insert_or_assign(file.position, file);
+  return versions.rbegin()->first == file.position;
+}
+
+bool OutputPublisher::is_intact(const OutputEntry& file) {
+  try {
+    const Path path = std::filesystem::absolute(file.path);
+    const auto published = disk_.open_file(path, OpenMode::read);
+    std::uint64_t offset = 0;
+    for (const Block& block : file.content) {
+      if (compute_checksum(published->read(offset, block.size)) != block.checksum) return false;
+      offset += block.size;
+    }
+    prepare_directory(path.parent_path());
+    return published->get_size() == offset;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+// A paused publisher of an older epoch must not replace a newer version on a shared file system. It either fails
+// check_epoch(), or its temporary file existed before the newer epoch began and prepare_directory() removes it.
+void OutputPublisher::publish_file(const OutputEntry& file, const PackTable& packs) {
+  const Path path = std::filesystem::absolute(file.path);
+  const Path temporary_path = path.parent_path() / format_temporary_name(options_.epoch);
+  std::string failure;
+  try {
+    prepare_directory(path.parent_path());
+    const auto temporary_file = disk_.open_file(temporary_path, OpenMode::replace);
+    std::uint64_t offset = 0;
+    store_.read_blocks(packs, file.content, [&](std::string_view bytes) {
+      temporary_file->write(offset, bytes);
+      offset += bytes.size();
+    });
+    temporary_file->sync();
+    store_.check_epoch();
+    disk_.rename(temporary_path, path);
+    disk_.sync_directory(path.parent_path());
+    return;
+  } catch (const std::system_error& error) {
+    failure = fmt::format("cannot publish output file '{}': {}", file.path, error.what());
+  } catch (const Cancelled&) {
+  }
+  try {
+    disk_.remove(temporary_path);
+  } catch (const std::system_error&) {  // The next epoch removes it.
+  }
+  if (failure.empty()) throw Cancelled{};
+  store_.check_epoch();  // A fenced publisher must not fail the run.
+  throw Error(failure);
+}
+
+void OutputPublisher::prepare_directory(const Path& directory) {
+  if (!disk_.exists(directory)) create_directories(disk_, directory);
+  if (prepared_directories_.contains(directory)) return;
+  for (const std::string& name : disk_.list_directory(directory)) {
+    const std::uint64_t epoch = std::strtoull(name.c_str() + (name.rfind('-') + 1), nullptr, 10);
+    if (epoch < options_.epoch && name == format_temporary_name(epoch)) disk_.remove(directory / name);
+  }
+  disk_.sync_directory(directory);  // An older epoch may have crashed between a rename and its sync.
+  prepared_directories_.insert(directory);
+}
+
+std::string OutputPublisher::format_temporary_name(std::uint64_t epoch) const {
+  return fmt::format(".reprise-{:016x}-{}.tmp", compute_checksum(options_.credentials.run_id)[0], epoch);
+}
+
+}  // namespace reprise::storage

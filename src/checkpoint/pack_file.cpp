@@ -1,0 +1,108 @@
+#include "checkpoint/pack_file.hpp"
+
+#include <fmt/format.h>
+
+#include <optional>
+#include <regex>
+#include <stdexcept>
+#include <system_error>
+
+namespace reprise::storage {
+namespace {
+
+constexpr std::size_t header_bytes = 64;
+
+std::string format_header(const Pack& pack) {
+  return fmt::format("reprise-pack {:04} {:012} {}\n", format_version, pack.size, format_checksum(pack.checksum));
+}
+
+/// Returns the epoch and the position in the name of a pack or of an upload.
+std::optional<CommitRecord> parse_file_name(const std::string& name, const std::regex& pattern) {
+  std::smatch match;
+  if (!std::regex_match(name, match, pattern)) return std::nullopt;
+  return CommitRecord{
+      std::strtoull(match[1].str().c_str(), nullptr, 10), {std::strtoull(match[2].str().c_str(), nullptr, 10), 0}, {}};
+}
+
+}  // namespace
+
+PackUpload::PackUpload(Disk& disk, const Path& directory, Pack pack, std::string_view token)
+    : disk_(disk),
+      pack_(std::move(pack)),
+      final_path_(directory / format_file_name(pack_)),
+      temporary_path_(fmt::format("{}.{}.tmp", final_path_.string(), token)),
+      hash_state_(XXH3_createState(), XXH3_freeState) {
+  XXH3_128bits_reset(hash_state_.get());
+  if (!disk_.exists(directory)) create_directories(disk_, directory);
+  file_ = disk_.open_file(temporary_path_, OpenMode::replace);
+}
+
+PackUpload::~PackUpload() {
+  if (!file_) return;
+  try {
+    disk_.remove(temporary_path_);
+  } catch (const std::system_error&) {  // Garbage collection removes the file later.
+  }
+}
+
+bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
+  if (offset != received_bytes_) {
+    throw std::runtime_error(fmt::format("chunk at offset {}, expected offset {}", offset, received_bytes_));
+  }
+  if (offset == 0) file_->write(0, format_header(pack_));
+  file_->write(header_bytes + offset, bytes);
+  XXH3_128bits_update(hash_state_.get(), bytes.data(), bytes.size());
+  received_bytes_ += bytes.size();
+  if (received_bytes_ < pack_.size) return false;
+
+  const XXH128_hash_t hash = XXH3_128bits_digest(hash_state_.get());
+  if (Checksum{hash.high64, hash.low64} != pack_.checksum) throw std::runtime_error("checksum mismatch in upload");
+  file_->sync();
+  disk_.rename(temporary_path_, final_path_);
+  file_.reset();
+  disk_.sync_directory(final_path_.parent_path());
+  return true;
+}
+
+std::unique_ptr<File> open_pack(Disk& disk, const Path& directory, const Pack& pack) {
+  auto file = disk.open_file(directory / format_file_name(pack), OpenMode::read);
+  if (const auto size = file->get_size(); size != header_bytes + pack.size) {
+    throw std::runtime_error(fmt::format("the file has {} bytes, expected {}", size, header_bytes + pack.size));
+  }
+  if (file->read(0, header_bytes) != format_header(pack)) throw std::runtime_error("the file header is corrupt");
+  return file;
+}
+
+void verify_pack(File& file, const Pack& pack) {
+  if (compute_checksum(file.read(header_bytes, pack.size)) != pack.checksum) {
+    throw std::runtime_error("checksum mismatch");
+  }
+}
+
+std::string read_blocks(File& file, std::span<const Block> blocks) {
+  if (get_total_size(blocks) > max_block_bytes) throw std::runtime_error("the request exceeds max_block_bytes");
+  std::string bytes;
+  for (std::size_t index = 0; index < blocks.size();) {
+    const std::uint64_t begin = blocks[index].offset;
+    std::uint64_t end = begin;
+    for (; index < blocks.size() && blocks[index].offset == end; ++index) end += blocks[index].size;
+    bytes += file.read(header_bytes + begin, end - begin);
+  }
+  if (!matches_blocks(bytes, blocks)) throw std::runtime_error("checksum mismatch");
+  return bytes;
+}
+
+std::string read_chunk(File& file, std::uint64_t offset) { return file.read(header_bytes + offset, max_block_bytes); }
+
+void remove_superseded_packs(Disk& disk, const Path& directory, const CommitRecord& record,
+                             const std::set<std::string>& referenced_names) {
+  if (!disk.exists(directory)) return;
+  const std::regex pattern(R"((\d+)-(\d+)-[0-9a-f]{32}\.pack(\..*\.tmp)?)");
+  for (const std::string& name : disk.list_directory(directory)) {
+    if (referenced_names.contains(name)) continue;
+    const auto origin = parse_file_name(name, pattern);
+    if (origin && !is_newer(*origin, record)) disk.remove(directory / name);
+  }
+}
+
+}  // namespace reprise::storage

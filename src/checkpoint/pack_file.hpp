@@ -1,0 +1,52 @@
+// Pack files in one directory. Every failure, a checksum mismatch included, is thrown as a std::runtime_error.
+#pragma once
+
+#include <xxhash.h>
+
+#include <memory>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "checkpoint/format.hpp"
+#include "platform/disk.hpp"
+
+namespace reprise::storage {
+
+/// Receives one pack in a temporary file. Destroying an incomplete upload removes that file.
+class PackUpload {
+ public:
+  /// `token` must differ between uploads that overlap in time.
+  PackUpload(Disk& disk, const Path& directory, Pack pack, std::string_view token);
+  PackUpload(const PackUpload&) = delete;
+  PackUpload& operator=(const PackUpload&) = delete;
+  ~PackUpload();
+
+  /// `offset` must be the number of bytes appended so far. Returns true once the pack is complete and durable.
+  bool append_chunk(std::uint64_t offset, std::string_view bytes);
+
+ private:
+  Disk& disk_;
+  Pack pack_;
+  Path final_path_;
+  Path temporary_path_;
+  std::unique_ptr<File> file_;
+  std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash_state_;
+  std::uint64_t received_bytes_ = 0;
+};
+
+/// Opens `pack`, and checks its header and size.
+std::unique_ptr<File> open_pack(Disk& disk, const Path& directory, const Pack& pack);
+/// Checks the content of a file that open_pack() returned.
+void verify_pack(File& file, const Pack& pack);
+/// Returns the concatenation of `blocks`, which must match their checksums.
+std::string read_blocks(File& file, std::span<const Block> blocks);
+/// Returns at most max_block_bytes of the pack's content from `offset`, unverified.
+std::string read_chunk(File& file, std::uint64_t offset);
+
+/// Removes the packs and uploads that are not newer than `record`, except those in `referenced_names`.
+void remove_superseded_packs(Disk& disk, const Path& directory, const CommitRecord& record,
+                             const std::set<std::string>& referenced_names);
+
+}  // namespace reprise::storage

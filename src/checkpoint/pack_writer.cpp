@@ -1,0 +1,62 @@
+#include "checkpoint/pack_writer.hpp"
+
+namespace reprise::storage {
+
+PackId PackReplicator::allocate_id() {
+  ++next_id_.sequence;
+  return next_id_;
+}
+
+void PackReplicator::replicate_pack(Pack& pack, std::string_view content, std::size_t minimum_copy_count) {
+  retry_while_waiting([&] { return store_.add_copies(pack, content); },
+                      [&] { return pack.holders.size() >= minimum_copy_count; });
+}
+
+void PackReplicator::repair_pack(Pack& pack) {
+  retry_while_waiting([&] { return store_.repair_copies(pack); }, [] { return true; });
+}
+
+void PackReplicator::retry_while_waiting(const std::function<Reply()>& attempt,
+                                         const std::function<bool()>& can_give_up) {
+  store_.retry_until_success("saving data", [&] {
+    Reply reply = attempt();
+    if (!reply.is_success && !should_wait_ && can_give_up()) is_degraded_ = reply.is_success = true;
+    return reply;
+  });
+}
+
+Block PackWriter::append_block(std::string_view bytes, const Checksum& checksum) {
+  if (content_.size() + bytes.size() > max_pack_bytes) flush_pack();
+  if (content_.empty()) {
+    id_ = replicator_.allocate_id();
+    content_.reserve(max_pack_bytes);  // Untouched pages cost nothing, unlike repeated growth.
+  }
+  const Block block{id_, static_cast<std::uint32_t>(content_.size()), static_cast<std::uint32_t>(bytes.size()),
+                    checksum};
+  content_ += bytes;
+  return block;
+}
+
+Blob PackWriter::append_blob(std::string_view bytes) {
+  Blob blob;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += max_block_bytes) {
+    const auto block_bytes = bytes.substr(offset, max_block_bytes);
+    blob.push_back(append_block(block_bytes, compute_checksum(block_bytes)));
+  }
+  return blob;
+}
+
+std::vector<Pack> PackWriter::finish_packs() {
+  flush_pack();
+  return std::exchange(packs_, {});
+}
+
+void PackWriter::flush_pack() {
+  if (content_.empty()) return;
+  Pack pack{id_, position_, content_.size(), compute_checksum(content_), {}};
+  replicator_.replicate_pack(pack, content_, minimum_copy_count_);
+  packs_.push_back(std::move(pack));
+  content_.clear();
+}
+
+}  // namespace reprise::storage

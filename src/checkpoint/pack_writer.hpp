@@ -1,0 +1,61 @@
+#pragma once
+
+#include <atomic>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/replicated_store.hpp"
+
+namespace reprise::storage {
+
+/// Gives one node's new packs their ids and their copies.
+class PackReplicator {
+ public:
+  PackReplicator(ReplicatedStore& store, const StorageClientOptions& options)
+      : store_(store), next_id_{options.epoch, options.node_index, 0} {}
+
+  PackId allocate_id();
+  /// Blocks until `pack` has the required copies or, after stop_waiting(), at least `minimum_copy_count`.
+  void replicate_pack(Pack& pack, std::string_view content, std::size_t minimum_copy_count);
+  /// Blocks until the lost copies of `pack` are replaced, or until stop_waiting().
+  void repair_pack(Pack& pack);
+  /// Thread-safe. The program has finished, so its last checkpoint is not worth waiting for a full or lost disk.
+  void stop_waiting() { should_wait_ = false; }
+  /// Whether some pack lacks copies because of stop_waiting(). No checkpoint may be committed afterwards.
+  [[nodiscard]] bool is_degraded() const { return is_degraded_; }
+
+ private:
+  void retry_while_waiting(const std::function<Reply()>& attempt, const std::function<bool()>& can_give_up);
+
+  ReplicatedStore& store_;
+  PackId next_id_;
+  std::atomic<bool> should_wait_ = true;
+  bool is_degraded_ = false;
+};
+
+/// Concatenates blocks into packs, and replicates each pack when it is full.
+class PackWriter {
+ public:
+  /// `position` is Pack::position, and `minimum_copy_count` is passed to PackReplicator::replicate_pack.
+  PackWriter(PackReplicator& replicator, std::uint64_t position, std::size_t minimum_copy_count = 0)
+      : replicator_(replicator), position_(position), minimum_copy_count_(minimum_copy_count) {}
+
+  /// `bytes` has 1 to max_block_bytes bytes.
+  Block append_block(std::string_view bytes, const Checksum& checksum);
+  Blob append_blob(std::string_view bytes);
+  /// Replicates the last pack, and returns all packs written since the previous call.
+  std::vector<Pack> finish_packs();
+
+ private:
+  void flush_pack();
+
+  PackReplicator& replicator_;
+  std::uint64_t position_;
+  std::size_t minimum_copy_count_;
+  PackId id_;
+  std::string content_;
+  std::vector<Pack> packs_;
+};
+
+}  // namespace reprise::storage

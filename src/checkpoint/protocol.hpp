@@ -1,0 +1,58 @@
+// Requests to a StorageServer. A connection carries one request at a time, and each request gets one reply.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/format.hpp"
+#include "network/credentials.hpp"
+
+namespace reprise::storage {
+
+enum class Operation : std::uint8_t {
+  // Accepted from any epoch.
+  read_blocks,  ///< Returns `blocks` of `pack` from the server's disk.
+  read_chunk,   ///< Returns the content of `pack` from offset `index`, for rebuilding a copy.
+  relay_block,  ///< Like read_blocks for one block that all nodes need, from wherever it is stored.
+  list_peers,   ///< Returns the live agents.
+  // Refused if `epoch` is stale.
+  check_epoch,
+  write_chunk,     ///< Appends the data at offset `index` of `pack`. The reply to the last chunk follows the fsync.
+  verify_pack,     ///< Succeeds if the server's own directory has an intact, durable copy of `pack`.
+  post_message,    ///< Appends the data to the queue `topic`, unless `sender` has already used the sequence `index`.
+  receive_message  ///< Waits for message number `index` of the queue `topic`, and discards the earlier ones.
+};
+
+struct Request {
+  Operation operation = Operation::check_epoch;
+  std::uint64_t epoch = 0;
+  Pack pack{};
+  std::vector<Block> blocks{};
+  std::uint64_t index = 0;
+  std::string topic{};
+  std::uint32_t sender = 0;
+  static auto get_fields(auto& self) {
+    return std::tie(self.operation, self.epoch, self.pack, self.blocks, self.index, self.topic, self.sender);
+  }
+};
+
+struct Reply {
+  bool is_success = false;
+  std::string data;  ///< The result, or the cause of the failure.
+};
+
+struct PeerEntry : StoragePeer {
+  static auto get_fields(auto& self) { return std::tie(self.id, self.machine, self.address.host, self.address.port); }
+};
+
+Credentials get_storage_credentials(const Credentials& run_credentials, NodeId id);
+
+std::string encode_request(const Request& request, std::string_view data);
+/// Leaves the request's data in `frame`. Throws if the frame is malformed.
+Request decode_request(std::string_view& frame);
+std::string encode_reply(Reply reply);
+Reply decode_reply(std::string_view frame);
+
+}  // namespace reprise::storage

@@ -1,0 +1,244 @@
+#include "checkpoint/replicated_store.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/replica_placement.hpp"
+
+namespace reprise::storage {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t max_blocks_per_request = 4096;
+constexpr std::size_t max_reported_failures = 4;
+constexpr std::size_t epoch_witness_count = 4;
+constexpr Duration first_retry_pause = 10ms;
+constexpr Duration max_retry_pause = 2s;
+constexpr Duration status_delay = 1s;  // Shorter waits are normal while a failed node is being removed.
+
+bool is_holder(const Pack& pack, NodeId id) {
+  return std::find(pack.holders.begin(), pack.holders.end(), id) != pack.holders.end();
+}
+
+/// Returns the longest prefix of `blocks` that one request can read.
+std::span<const Block> get_first_batch(std::span<const Block> blocks) {
+  std::size_t count = 1;
+  std::size_t size = blocks.front().size;
+  for (; count < std::min(blocks.size(), max_blocks_per_request); ++count) {
+    size += blocks[count].size;
+    if (blocks[count].pack != blocks.front().pack || size > max_block_bytes) break;
+  }
+  return blocks.first(count);
+}
+
+}  // namespace
+
+ReplicatedStore::ReplicatedStore(Platform& platform, const StorageClientOptions& options)
+    : options_(options),
+      clock_(platform.get_clock()),
+      channel_(platform, options.credentials, options.request_timeout),
+      required_copy_count_(options.is_directory_shared ? 1 : count_required_copies(options.members)),
+      peers_(options.is_directory_shared ? std::vector{get_self()}
+                                         : order_replica_candidates(options.members, options.node_index)) {}
+
+const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
+  if (are_peers_current_ || options_.is_directory_shared) return peers_;
+  const Reply reply = channel_.call(get_self(), {.operation = Operation::list_peers});
+  if (!reply.is_success) return peers_;
+  peers_.resize(options_.members.size());
+  std::set<NodeId> member_ids;
+  for (const StoragePeer& member : peers_) member_ids.insert(member.id);
+  for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(reply.data)) {
+    if (!member_ids.contains(peer.id)) peers_.push_back(peer);
+  }
+  are_peers_current_ = true;
+  return peers_;
+}
+
+std::set<std::string> ReplicatedStore::get_holder_machines(const Pack& pack) {
+  std::set<std::string> machines;
+  for (const StoragePeer& peer : get_peers()) {
+    if (is_holder(pack, peer.id)) machines.insert(peer.machine);
+  }
+  return machines;
+}
+
+Reply ReplicatedStore::add_copies(Pack& pack, std::string_view content) {
+  std::map<NodeId, std::string> failures;
+  while (true) {
+    auto machines = get_holder_machines(pack);
+    if (machines.size() >= required_copy_count_) return {true, {}};
+    std::vector<StoragePeer> servers;
+    for (const StoragePeer& peer : peers_) {
+      if (machines.size() == required_copy_count_) break;
+      if (!failures.contains(peer.id) && machines.insert(peer.machine).second) servers.push_back(peer);
+    }
+    if (servers.empty()) break;
+    const auto replies = upload_pack(servers, pack, content);
+    for (std::size_t index = 0; index < servers.size(); ++index) {
+      if (replies[index].is_success) {
+        pack.holders.push_back(servers[index].id);
+      } else {
+        failures[servers[index].id] = replies[index].data;
+      }
+    }
+  }
+  std::string message = fmt::format("checkpoint file {} is on {} of the {} required machines", format_file_name(pack),
+                                    get_holder_machines(pack).size(), required_copy_count_);
+  while (failures.size() > max_reported_failures) failures.erase(std::prev(failures.end()));
+  for (const auto& [id, cause] : failures) message += fmt::format("; node {}: {}", id, cause);
+  return {false, message};
+}
+
+std::vector<Reply> ReplicatedStore::upload_pack(const std::vector<StoragePeer>& servers, const Pack& pack,
+                                                std::string_view content) {
+  std::vector<Reply> replies(servers.size(), Reply{true, {}});
+  Request request{.operation = Operation::write_chunk, .epoch = options_.epoch, .pack = pack};
+  for (; request.index < content.size(); request.index += max_block_bytes) {
+    std::vector<StoragePeer> remaining_servers;
+    for (std::size_t index = 0; index < servers.size(); ++index) {
+      if (replies[index].is_success) remaining_servers.push_back(servers[index]);
+    }
+    auto chunk_replies = channel_.call_all(remaining_servers, request, content.substr(request.index, max_block_bytes));
+    auto chunk_reply = chunk_replies.begin();
+    for (Reply& reply : replies) {
+      if (reply.is_success) reply = std::move(*chunk_reply++);
+    }
+  }
+  return replies;
+}
+
+bool ReplicatedStore::verify_copies(Pack& pack) {
+  std::vector<StoragePeer> servers;
+  for (const StoragePeer& peer : get_peers()) {
+    if (options_.is_directory_shared || is_holder(pack, peer.id)) servers.push_back(peer);
+  }
+  const auto replies =
+      channel_.call_all(servers, {.operation = Operation::verify_pack, .epoch = options_.epoch, .pack = pack});
+  pack.holders.clear();
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    if (replies[index].is_success) pack.holders.push_back(servers[index].id);
+  }
+  if (pack.holders.size() < servers.size()) are_peers_current_ = false;
+  return get_holder_machines(pack).size() >= required_copy_count_;
+}
+
+Reply ReplicatedStore::repair_copies(Pack& pack) {
+  Pack repaired = pack;
+  if (!verify_copies(repaired)) {
+    Reply content = download_pack(pack);
+    if (!content.is_success) return content;
+    if (Reply reply = add_copies(repaired, content.data); !reply.is_success) return reply;
+  }
+  pack = std::move(repaired);
+  return {true, {}};
+}
+
+Reply ReplicatedStore::download_pack(const Pack& pack) {
+  std::string content;
+  Request request{.operation = Operation::read_chunk, .pack = pack};
+  Reply reply = channel_.search_copies(get_peers(), get_self().id, request,
+                                       [&](const StoragePeer& server, std::string_view first_chunk) {
+                                         content = first_chunk;
+                                         for (Request next = request; (next.index = content.size()) < pack.size;) {
+                                           const Reply chunk = channel_.call(server, next);
+                                           if (!chunk.is_success || chunk.data.empty()) return false;
+                                           content += chunk.data;
+                                         }
+                                         return compute_checksum(content) == pack.checksum;
+                                       });
+  if (reply.is_success) reply.data = std::move(content);
+  return reply;
+}
+
+void ReplicatedStore::read_blocks(const PackTable& packs, std::span<const Block> blocks,
+                                  const std::function<void(std::string_view)>& consume) {
+  while (!blocks.empty()) {
+    const auto batch = get_first_batch(blocks);
+    const Request request{.operation = Operation::read_blocks,
+                          .pack = get_pack(packs, batch.front().pack),
+                          .blocks = {batch.begin(), batch.end()}};
+    const std::string bytes = retry_until_success("restoring data", [&] {
+      return channel_.search_copies(
+          get_peers(), get_self().id, request,
+          [&](const StoragePeer&, std::string_view data) { return matches_blocks(data, batch); });
+    });
+    std::size_t offset = 0;
+    for (const Block& block : batch) {
+      consume(std::string_view(bytes).substr(offset, block.size));
+      offset += block.size;
+    }
+    blocks = blocks.subspan(batch.size());
+  }
+}
+
+std::string ReplicatedStore::read_blob(const PackTable& packs, std::span<const Block> blocks) {
+  std::string content;
+  read_blocks(packs, blocks, [&](std::string_view bytes) { content += bytes; });
+  return content;
+}
+
+std::string ReplicatedStore::read_relayed_blob(const PackTable& packs, std::span<const Block> blocks) {
+  std::string content;
+  for (const Block& block : blocks) {
+    const Request request{.operation = Operation::relay_block, .pack = get_pack(packs, block.pack), .blocks = {block}};
+    content += retry_until_success("restoring data", [&] {
+      Reply reply = channel_.call(get_self(), request);
+      if (reply.is_success && !matches_blocks(reply.data, request.blocks)) return Reply{false, "checksum mismatch"};
+      return reply;
+    });
+  }
+  return content;
+}
+
+void ReplicatedStore::post_message(std::uint32_t node_index, const std::string& topic, std::string_view message) {
+  const Request request{.operation = Operation::post_message,
+                        .epoch = options_.epoch,
+                        .index = ++posted_message_count_,
+                        .topic = topic,
+                        .sender = options_.node_index};
+  const StoragePeer& server = options_.members[node_index];
+  retry_until_success(fmt::format("a message to node {}", server.id),
+                      [&] { return channel_.call(server, request, message); });
+}
+
+std::string ReplicatedStore::receive_message(const std::string& topic) {
+  const Request request{.operation = Operation::receive_message,
+                        .epoch = options_.epoch,
+                        .index = received_message_counts_[topic]++,
+                        .topic = topic};
+  return retry_until_success("a message from another node", [&] { return channel_.call(get_self(), request); });
+}
+
+void ReplicatedStore::check_epoch() {
+  auto witnesses = order_replica_candidates(options_.members, options_.node_index);
+  witnesses.resize(std::min(witnesses.size(), epoch_witness_count));
+  retry_until_success("publishing an output file", [&] {
+    for (Reply& reply : channel_.call_all(witnesses, {.operation = Operation::check_epoch, .epoch = options_.epoch})) {
+      if (!reply.is_success) return std::move(reply);
+    }
+    return Reply{true, {}};
+  });
+}
+
+std::string ReplicatedStore::retry_until_success(std::string_view activity, const std::function<Reply()>& attempt) {
+  const Duration start_time = clock_.get_time();
+  bool is_reported = false;
+  for (Duration pause = first_retry_pause;; pause = std::min(2 * pause, max_retry_pause)) {
+    Reply reply = attempt();
+    if (reply.is_success) {
+      if (is_reported) options_.observer->report_storage_status("");
+      return std::move(reply.data);
+    }
+    if (!is_reported && clock_.get_time() >= start_time + status_delay) {
+      is_reported = true;
+      options_.observer->report_storage_status(fmt::format("{} is waiting: {}", activity, reply.data));
+    }
+    channel_.sleep_for(pause);
+    are_peers_current_ = false;
+  }
+}
+
+}  // namespace reprise::storage

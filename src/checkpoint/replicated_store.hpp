@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/storage_channel.hpp"
+
+namespace reprise::storage {
+
+/// The storage servers of a run, as one thread of one node's program sees them. Calls that return a Reply make one
+/// attempt; the others retry until they succeed. Only cancel() is thread-safe.
+class ReplicatedStore {
+ public:
+  /// `options` must outlive this object.
+  ReplicatedStore(Platform& platform, const StorageClientOptions& options);
+
+  /// Copies `content` to further nodes, and adds them to `pack.holders`, until the pack has the required copies.
+  Reply add_copies(Pack& pack, std::string_view content);
+  /// Reduces `pack.holders` to those with an intact copy, and returns whether they are enough.
+  bool verify_copies(Pack& pack);
+  /// Verifies the copies of `pack`, and replaces the lost ones from an intact one.
+  Reply repair_copies(Pack& pack);
+
+  /// Passes the content of each of `blocks` to `consume`, in order.
+  void read_blocks(const PackTable& packs, std::span<const Block> blocks,
+                   const std::function<void(std::string_view)>& consume);
+  std::string read_blob(const PackTable& packs, std::span<const Block> blocks);
+  /// Like read_blob, for content that every node reads.
+  std::string read_relayed_blob(const PackTable& packs, std::span<const Block> blocks);
+
+  /// Messages of one sender arrive in order and once. Only one thread of a node may post.
+  void post_message(std::uint32_t node_index, const std::string& topic, std::string_view message);
+  std::string receive_message(const std::string& topic);
+  /// Returns once several members have confirmed that no newer epoch has begun.
+  void check_epoch();
+
+  /// Calls `attempt` with increasing pauses until it succeeds, and returns its data. Tells the observer that
+  /// `activity` is waiting if that takes long.
+  std::string retry_until_success(std::string_view activity, const std::function<Reply()>& attempt);
+  void cancel() { channel_.cancel(); }
+
+ private:
+  [[nodiscard]] const StoragePeer& get_self() const { return options_.members[options_.node_index]; }
+  /// Members in order of preference, then the other live agents.
+  const std::vector<StoragePeer>& get_peers();
+  std::set<std::string> get_holder_machines(const Pack& pack);
+  std::vector<Reply> upload_pack(const std::vector<StoragePeer>& servers, const Pack& pack, std::string_view content);
+  Reply download_pack(const Pack& pack);
+
+  const StorageClientOptions& options_;
+  Clock& clock_;
+  StorageChannel channel_;
+  std::size_t required_copy_count_;
+  std::vector<StoragePeer> peers_;
+  bool are_peers_current_ = false;
+  std::uint64_t posted_message_count_ = 0;
+  std::map<std::string, std::uint64_t> received_message_counts_;
+};
+
+}  // namespace reprise::storage

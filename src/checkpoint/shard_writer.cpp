@@ -1,0 +1,79 @@
+#include "checkpoint/shard_writer.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace reprise::storage {
+namespace {
+
+// Small packs are merged once there are more than this many, which bounds the size of the manifest.
+constexpr std::ptrdiff_t max_small_pack_count = 4;
+constexpr std::uint64_t small_pack_bytes = max_pack_bytes / 4;
+
+auto compute_tile_ranges(const std::vector<TileEntry>& tiles) {
+  std::set<std::uint32_t> indices;
+  for (const TileEntry& tile : tiles) indices.insert(tile.key.tile);
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> ranges;
+  for (const std::uint32_t index : indices) {
+    if (ranges.empty() || ranges.back().second + 1 != index) ranges.emplace_back(index, index);
+    ranges.back().second = index;
+  }
+  return ranges;
+}
+
+}  // namespace
+
+ShardWriter::ShardWriter(ReplicatedStore& store, PackReplicator& replicator, std::uint64_t position,
+                         ShardContents previous)
+    : previous_(std::move(previous)), changed_writer_(replicator, position), unchanged_writer_(replicator, position) {
+  select_reusable_packs(store);
+}
+
+void ShardWriter::select_reusable_packs(ReplicatedStore& store) {
+  const auto is_sparse = [&](const auto& entry) {
+    return 2 * previous_.referenced_bytes[entry.first] < entry.second.size;
+  };
+  const auto is_small = [](const auto& entry) { return entry.second.size < small_pack_bytes; };
+  auto& packs = previous_.packs;
+  std::erase_if(packs, is_sparse);
+  if (std::count_if(packs.begin(), packs.end(), is_small) > max_small_pack_count) std::erase_if(packs, is_small);
+  for (auto entry = packs.begin(); entry != packs.end();) {
+    entry = store.verify_copies(entry->second) ? std::next(entry) : packs.erase(entry);
+  }
+}
+
+void ShardWriter::save_tile(TileKey key, std::string_view bytes) {
+  Blob content;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += max_block_bytes) {
+    content.push_back(save_block(bytes.substr(offset, max_block_bytes)));
+  }
+  tiles_.push_back({key, std::move(content)});
+}
+
+Block ShardWriter::save_block(std::string_view bytes) {
+  const Checksum checksum = compute_checksum(bytes);
+  if (const auto saved = current_.blocks.find(checksum); saved != current_.blocks.end()) return saved->second;
+
+  Block block;
+  const auto previous_block = previous_.blocks.find(checksum);
+  if (previous_block == previous_.blocks.end()) {
+    block = changed_writer_.append_block(bytes, checksum);
+  } else if (const auto pack = previous_.packs.find(previous_block->second.pack); pack != previous_.packs.end()) {
+    block = previous_block->second;
+    current_.packs.insert(*pack);
+  } else {
+    block = unchanged_writer_.append_block(bytes, checksum);
+  }
+  current_.referenced_bytes[block.pack] += block.size;
+  current_.blocks.emplace(checksum, block);
+  return block;
+}
+
+Shard ShardWriter::finish_shard() {
+  Shard shard{compute_tile_ranges(tiles_), tiles_.empty() ? Blob{} : append_blob(encode(tiles_))};
+  insert_packs(current_.packs, unchanged_writer_.finish_packs());
+  insert_packs(current_.packs, changed_writer_.finish_packs());
+  return shard;
+}
+
+}  // namespace reprise::storage

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/pack_writer.hpp"
+
+namespace reprise::storage {
+
+/// What one node's part of a checkpoint references, which its next checkpoint can reuse.
+struct ShardContents {
+  absl::flat_hash_map<Checksum, Block> blocks;
+  std::map<PackId, std::uint64_t> referenced_bytes;
+  PackTable packs;
+};
+
+/// Writes one node's tiles for one checkpoint. Blocks that the previous checkpoint contains are referenced instead of
+/// written, unless their pack has lost a copy or needs compaction.
+class ShardWriter {
+ public:
+  ShardWriter(ReplicatedStore& store, PackReplicator& replicator, std::uint64_t position, ShardContents previous);
+
+  void save_tile(TileKey key, std::string_view bytes);
+  /// Stores content that changes in every checkpoint beside the changed tiles.
+  Blob append_blob(std::string_view bytes) { return changed_writer_.append_blob(bytes); }
+  /// Makes everything durable.
+  Shard finish_shard();
+  /// Complete after finish_shard().
+  ShardContents& get_contents() { return current_; }
+
+ private:
+  void select_reusable_packs(ReplicatedStore& store);
+  Block save_block(std::string_view bytes);
+
+  ShardContents previous_;  ///< `packs` has only the reusable ones.
+  ShardContents current_;
+  PackWriter changed_writer_;
+  /// Unchanged blocks get packs of their own. Among changing blocks, compaction would move them again and again.
+  PackWriter unchanged_writer_;
+  std::vector<TileEntry> tiles_;
+};
+
+}  // namespace reprise::storage

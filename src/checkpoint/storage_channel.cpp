@@ -1,0 +1,116 @@
+#include "checkpoint/storage_channel.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace reprise::storage {
+namespace {
+
+constexpr std::size_t max_idle_connections = 32;
+
+}  // namespace
+
+StorageChannel::StorageChannel(Platform& platform, const Credentials& credentials, Duration request_timeout)
+    : clock_(platform.get_clock()),
+      request_timeout_(request_timeout),
+      endpoint_(platform, get_storage_credentials(credentials, any_node)) {}
+
+std::vector<Reply> StorageChannel::call_all(std::span<const StoragePeer> servers, const Request& request,
+                                            std::string_view data) {
+  sleep_for(Duration::zero());  // Forgets the connections that were closed while idle.
+  while (connections_.size() > max_idle_connections) close_connection(connections_.begin()->second);
+
+  const std::string frame = encode_request(request, data);
+  std::map<ConnectionId, std::size_t> pending;
+  for (std::size_t index = 0; index < servers.size(); ++index) {
+    const ConnectionId connection = get_connection(servers[index]);
+    endpoint_.send(connection, frame);
+    pending[connection] = index;
+  }
+
+  std::vector<Reply> replies(servers.size(), Reply{false, "no reply within the request timeout"});
+  const bool has_timeout = request.operation != Operation::receive_message;
+  const Duration deadline = clock_.get_time() + (has_timeout ? request_timeout_ : no_timeout);
+  while (!pending.empty()) {
+    const auto event = receive_until(deadline);
+    if (!event) break;
+    if (const auto entry = pending.extract(event->connection)) {
+      replies[entry.mapped()] = event->kind == ConnectionEvent::Kind::frame ? decode_reply(event->data)
+                                                                            : Reply{false, std::string(event->data)};
+    }
+  }
+  for (const auto& [connection, index] : pending) close_connection(connection);
+  return replies;
+}
+
+Reply StorageChannel::call(const StoragePeer& server, const Request& request, std::string_view data) {
+  return std::move(call_all({&server, 1}, request, data).front());
+}
+
+Reply StorageChannel::search_copies(std::span<const StoragePeer> peers, NodeId self, const Request& request,
+                                    const ReplyValidator& is_valid) {
+  std::map<NodeId, std::string> holder_states;
+  for (const NodeId holder : request.pack.holders) holder_states[holder] = "not running";
+  const auto get_rank = [&](NodeId id) {
+    if (id == self) return 0;
+    if (holder_states.contains(id)) return 1;
+    return id == last_source_ ? 2 : 3;
+  };
+  for (int rank = 0; rank < 4; ++rank) {
+    for (std::size_t index = 0; index < peers.size(); ++index) {
+      const StoragePeer& peer = peers[(index + self) % peers.size()];
+      if (get_rank(peer.id) != rank) continue;
+      Reply reply = call(peer, request);
+      if (reply.is_success && is_valid(peer, reply.data)) {
+        last_source_ = peer.id;
+        return reply;
+      }
+      if (holder_states.contains(peer.id)) holder_states[peer.id] = reply.is_success ? "checksum mismatch" : reply.data;
+    }
+  }
+  std::string message = fmt::format("none of the {} running nodes has an intact copy of checkpoint file {}",
+                                    peers.size(), format_file_name(request.pack));
+  for (const auto& [holder, state] : holder_states) message += fmt::format("; node {}: {}", holder, state);
+  return {false, message};
+}
+
+void StorageChannel::sleep_for(Duration duration) {
+  const Duration deadline = clock_.get_time() + duration;
+  while (receive_until(deadline)) {
+  }
+}
+
+void StorageChannel::cancel() {
+  is_cancelled_ = true;
+  endpoint_.wake();
+}
+
+std::optional<ConnectionEvent> StorageChannel::receive_until(Duration deadline) {
+  while (true) {
+    if (is_cancelled_) throw Cancelled{};
+    const Duration timeout = std::max(deadline - clock_.get_time(), Duration::zero());
+    const auto event = endpoint_.receive(timeout);
+    if (!event) {
+      if (timeout == Duration::zero()) return std::nullopt;
+    } else if (event->kind == ConnectionEvent::Kind::frame) {
+      return event;
+    } else if (event->kind == ConnectionEvent::Kind::closed) {
+      std::erase_if(connections_, [&](const auto& entry) { return entry.second == event->connection; });
+      return event;
+    }
+  }
+}
+
+ConnectionId StorageChannel::get_connection(const StoragePeer& server) {
+  const std::pair key(server.id, server.address);
+  if (const auto entry = connections_.find(key); entry != connections_.end()) return entry->second;
+  return connections_.emplace(key, endpoint_.connect(server.address, server.id)).first->second;
+}
+
+void StorageChannel::close_connection(ConnectionId connection) {
+  endpoint_.close(connection);
+  std::erase_if(connections_, [&](const auto& entry) { return entry.second == connection; });
+}
+
+}  // namespace reprise::storage

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <map>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "checkpoint/protocol.hpp"
+#include "network/endpoint.hpp"
+
+namespace reprise::storage {
+
+/// Thrown by a blocking call after cancel(), to unwind a background thread.
+struct Cancelled {};
+
+/// Blocking requests to storage servers, for one thread. Only cancel() is thread-safe.
+class StorageChannel {
+ public:
+  using ReplyValidator = std::function<bool(const StoragePeer& server, std::string_view data)>;
+
+  StorageChannel(Platform& platform, const Credentials& credentials, Duration request_timeout);
+
+  /// Sends one request to distinct `servers` concurrently. A timeout or a lost connection is a failed reply.
+  /// Operation::receive_message has no timeout.
+  std::vector<Reply> call_all(std::span<const StoragePeer> servers, const Request& request, std::string_view data = {});
+  Reply call(const StoragePeer& server, const Request& request, std::string_view data = {});
+  /// Sends a read of `request.pack` to one of `peers` after another, until a reply passes `is_valid`: first the node
+  /// `self`, then the pack's holders, then all others, since directories may have moved between nodes. A failed reply
+  /// names the pack and the state of each holder.
+  Reply search_copies(std::span<const StoragePeer> peers, NodeId self, const Request& request,
+                      const ReplyValidator& is_valid);
+  void sleep_for(Duration duration);
+  void cancel();
+
+ private:
+  /// Returns the next reply or loss of a connection, or nothing at `deadline`.
+  std::optional<ConnectionEvent> receive_until(Duration deadline);
+  ConnectionId get_connection(const StoragePeer& server);
+  void close_connection(ConnectionId connection);
+
+  Clock& clock_;
+  Duration request_timeout_;
+  Endpoint endpoint_;
+  std::map<std::pair<NodeId, Address>, ConnectionId> connections_;
+  NodeId last_source_ = 0;  ///< The node at which search_copies() last succeeded.
+  std::atomic<bool> is_cancelled_ = false;
+};
+
+}  // namespace reprise::storage

@@ -1,0 +1,261 @@
+// The non-blocking side of saving: every call of the runtime becomes a job of the CheckpointWriter's thread.
+#include <fmt/format.h>
+
+#include <atomic>
+#include <mutex>
+#include <system_error>
+
+#include "checkpoint/checkpoint_reader.hpp"
+#include "checkpoint/checkpoint_writer.hpp"
+#include "checkpoint/job_queue.hpp"
+#include "checkpoint/storage.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::storage {
+namespace {
+
+/// Beyond this backlog of the wait log, issuing blocks.
+constexpr std::size_t max_queued_log_bytes = std::size_t{32} << 20;
+
+StorageClientOptions validate_options(StorageClientOptions options) {
+  if (options.node_index >= options.members.size()) {
+    throw Error(fmt::format("node_index {} is not among the {} members", options.node_index, options.members.size()));
+  }
+  if (options.resume_record && options.resume_record->epoch >= options.epoch) {
+    throw Error(fmt::format("epoch {} is not newer than epoch {} of the checkpoint to resume from", options.epoch,
+                            options.resume_record->epoch));
+  }
+  return options;
+}
+
+class Client final : public StorageClient {
+ public:
+  Client(Platform& platform, StorageClientOptions options)
+      : platform_(platform),
+        options_(validate_options(std::move(options))),
+        acknowledged_position_(options_.resume_record ? options_.resume_record->id.position : 0),
+        interval_start_(platform.get_clock().get_time()),
+        monitor_(platform.create_monitor()),
+        publisher_(options_.node_index == 0
+                       ? std::make_unique<OutputPublisher>(platform, options_, get_failure_handler())
+                       : nullptr),
+        writer_(platform, options_, publisher_.get()),
+        jobs_(platform, get_failure_handler()) {
+    try {
+      platform.get_disk().remove(options_.staging_directory);
+    } catch (const std::system_error&) {  // Names include the epoch, so old files only waste space.
+    }
+    if (publisher_ && !options_.resume_record) publisher_->start_publishing({});
+  }
+
+  ~Client() override {
+    writer_.cancel();
+    if (publisher_) publisher_->cancel();
+  }
+
+  void acknowledge_checkpoint(std::uint64_t position) override {
+    if (position <= acknowledged_position_) return;
+    interval_start_ = platform_.get_clock().get_time();
+    acknowledged_position_ = position;
+    wake_runtime();
+  }
+
+  void request_stop() override {
+    is_stop_requested_ = true;
+    wake_runtime();
+  }
+
+  Request poll_request() override {
+    throw_if_failed();
+    if (is_stop_requested_) return Request::checkpoint_and_stop;
+    const bool is_due = options_.checkpoint_interval > Duration::zero() &&
+                        platform_.get_clock().get_time() - interval_start_.load() >= options_.checkpoint_interval;
+    return is_due ? Request::checkpoint : Request::none;
+  }
+
+  void begin_checkpoint(CheckpointId id) override {
+    submit_job([this, id, tail = log_tail_]() mutable { writer_.begin_checkpoint(id, std::move(tail)); });
+  }
+
+  void save_tile(TileKey key, std::string bytes) override {
+    const std::uint64_t earlier_bytes = saved_bytes_.fetch_add(bytes.size());
+    const bool should_wake = earlier_bytes / max_block_bytes != (earlier_bytes + bytes.size()) / max_block_bytes;
+    submit_job([this, key, bytes = std::move(bytes)] { writer_.save_tile(key, bytes); }, should_wake);
+  }
+
+  void finish_checkpoint(std::string metadata) override {
+    submit_job([this, metadata = std::move(metadata)] { writer_.finish_checkpoint(metadata); });
+  }
+
+  std::uint64_t get_acknowledged_position() override {
+    throw_if_failed();
+    return acknowledged_position_;
+  }
+
+  void append_log(std::string_view bytes) override {
+    while (log_tail_.size() + bytes.size() >= log_block_bytes) {
+      const std::size_t size = log_block_bytes - log_tail_.size();
+      submit_log_block(log_tail_.append(bytes.substr(0, size)));
+      log_tail_.clear();
+      bytes.remove_prefix(size);
+    }
+    log_tail_ += bytes;
+  }
+
+  std::optional<ResumePoint> get_resume_point() override {
+    if (!options_.resume_record) return std::nullopt;
+    return ResumePoint{options_.resume_record->id, get_reader().read_metadata()};
+  }
+
+  std::string read_log(std::uint64_t offset, std::size_t size) override { return get_reader().read_log(offset, size); }
+
+  void load_tiles(std::span<const TileKey> keys,
+                  const std::function<void(TileKey, std::string_view)>& consume) override {
+    get_reader().load_tiles(keys, consume);
+  }
+
+  void finish_resume() override {
+    if (!options_.resume_record) return;
+    Manifest manifest = get_reader().get_manifest();
+    if (publisher_) {
+      const std::uint64_t log_size = get_total_size(manifest.log);
+      log_tail_ = read_log(log_size - log_size % log_block_bytes, log_size % log_block_bytes);
+      publisher_->start_publishing(manifest);
+    }
+    reader_.reset();
+    interval_start_ = platform_.get_clock().get_time();
+    submit_job([this, manifest = std::move(manifest)]() mutable { writer_.repair_checkpoint(std::move(manifest)); });
+  }
+
+  std::string create_staging_path(std::uint64_t position, const std::string& final_path) override {
+    try {
+      Disk& disk = platform_.get_disk();
+      if (!disk.exists(options_.staging_directory)) create_directories(disk, options_.staging_directory);
+    } catch (const std::system_error& error) {
+      throw Error(fmt::format("cannot stage output file '{}': {}", final_path, error.what()));
+    }
+    return options_.staging_directory / fmt::format("{}-{}-{}{}", options_.epoch, position, staged_file_count_++,
+                                                    Path(final_path).extension().string());
+  }
+
+  void stage_output(std::uint64_t position, const std::string& staging_path, const std::string& final_path) override {
+    if (!platform_.get_disk().exists(staging_path)) {
+      throw Error(fmt::format("output file '{}' was not written to its staging_path {}", final_path, staging_path));
+    }
+    const std::scoped_lock lock(*monitor_);
+    staged_outputs_.emplace(position, StagedOutput{position, staging_path, final_path});
+  }
+
+  void confirm_outputs(std::uint64_t position) override {
+    throw_if_failed();
+    std::vector<StagedOutput> outputs;
+    {
+      const std::scoped_lock lock(*monitor_);
+      while (!staged_outputs_.empty() && staged_outputs_.begin()->first < position) {
+        outputs.push_back(std::move(staged_outputs_.extract(staged_outputs_.begin()).mapped()));
+      }
+    }
+    if (outputs.empty()) return;
+    submit_job([this, outputs = std::move(outputs), position] { writer_.save_outputs(outputs, position); });
+  }
+
+  void finish_outputs() override {
+    writer_.stop_waiting();
+    submit_job([this] {
+      writer_.finish_outputs();
+      update_state([this] { is_finished_ = true; });
+    });
+    wait_until([this] { return is_finished_; });
+  }
+
+ private:
+  CheckpointReader& get_reader() {
+    if (!options_.resume_record) throw Error("the run did not resume from a checkpoint");
+    if (!reader_) reader_.emplace(platform_, options_);
+    return *reader_;
+  }
+
+  void submit_job(std::function<void()> job, bool should_wake = true) {
+    // After a failure, a checkpoint would miss what the failed job should have saved.
+    jobs_.submit_job(
+        [this, job = std::move(job)] {
+          if (!has_failed_) job();
+        },
+        should_wake);
+  }
+
+  void submit_log_block(const std::string& bytes) {
+    wait_until([this] { return queued_log_bytes_ < max_queued_log_bytes; });
+    update_state([this] { queued_log_bytes_ += log_block_bytes; });
+    submit_job([this, bytes] {
+      writer_.append_log_block(bytes);
+      update_state([this] { queued_log_bytes_ -= log_block_bytes; });
+    });
+  }
+
+  void update_state(const std::function<void()>& update) {
+    const std::scoped_lock lock(*monitor_);
+    update();
+    monitor_->notify_all();
+  }
+
+  void wait_until(const std::function<bool()>& is_ready) {
+    std::unique_lock lock(*monitor_);
+    monitor_->wait([&] { return has_failed_ || is_ready(); });
+    lock.unlock();
+    throw_if_failed();
+  }
+
+  JobQueue::FailureHandler get_failure_handler() {
+    return [this](const std::exception& error) {
+      update_state([&] {
+        if (!has_failed_) failure_ = error.what();
+        has_failed_ = true;
+      });
+      wake_runtime();
+    };
+  }
+
+  void throw_if_failed() const {
+    if (has_failed_) throw Error(failure_);
+  }
+
+  void wake_runtime() const {
+    if (options_.wake_runtime) options_.wake_runtime();
+  }
+
+  Platform& platform_;
+  const StorageClientOptions options_;
+  std::atomic<std::uint64_t> acknowledged_position_;
+  std::atomic<Duration> interval_start_;
+  std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<std::uint64_t> saved_bytes_ = 0;
+  std::atomic<std::uint64_t> staged_file_count_ = 0;
+  std::atomic<bool> has_failed_ = false;
+  std::string failure_;  ///< Constant once has_failed_ is set.
+
+  // Used by the issuing thread.
+  std::optional<CheckpointReader> reader_;
+  std::string log_tail_;
+
+  // Guarded by monitor_.
+  std::unique_ptr<Monitor> monitor_;
+  std::multimap<std::uint64_t, StagedOutput> staged_outputs_;
+  std::size_t queued_log_bytes_ = 0;
+  bool is_finished_ = false;
+
+  std::unique_ptr<OutputPublisher> publisher_;
+  CheckpointWriter writer_;
+  JobQueue jobs_;
+};
+
+}  // namespace
+}  // namespace reprise::storage
+
+namespace reprise {
+
+std::shared_ptr<StorageClient> create_storage_client(Platform& platform, StorageClientOptions options) {
+  return std::make_shared<storage::Client>(platform, std::move(options));
+}
+
+}  // namespace reprise

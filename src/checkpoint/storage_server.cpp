@@ -1,0 +1,271 @@
+// One thread serves requests from the local disk. A second one does the work that waits for other servers (relaying
+// and garbage collection), so that two servers never wait for each other.
+#include <fmt/format.h>
+
+#include <atomic>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "checkpoint/block_relay.hpp"
+#include "checkpoint/job_queue.hpp"
+#include "checkpoint/mailbox.hpp"
+#include "checkpoint/pack_file.hpp"
+#include "checkpoint/protocol.hpp"
+#include "checkpoint/storage.hpp"
+
+namespace reprise::storage {
+namespace {
+
+class Server final : public StorageServer {
+ public:
+  Server(Platform& platform, std::unique_ptr<Listener> listener, StorageServerOptions options)
+      : disk_(platform.get_disk()),
+        clock_(platform.get_clock()),
+        options_(std::move(options)),
+        upload_token_(format_checksum(compute_checksum(platform.generate_random_bytes(16))).substr(0, 12)),
+        endpoint_(platform, get_storage_credentials(options_.credentials, options_.id), std::move(listener)),
+        monitor_(platform.create_monitor()),
+        relay_(platform, options_.credentials, options_.id),
+        relay_jobs_(platform, [](const std::exception&) { /* The next acknowledgement repeats the collection. */ }),
+        thread_(platform.start_thread([this] { serve_requests(); })) {}
+
+  ~Server() override {
+    is_stopping_ = true;
+    endpoint_.wake();
+    relay_.cancel();
+  }
+
+  void set_membership(std::uint64_t epoch, std::vector<StoragePeer> peers) override {
+    const std::scoped_lock lock(*monitor_);
+    announced_epoch_ = std::max(announced_epoch_, epoch);
+    peers_ = std::make_shared<const std::vector<StoragePeer>>(std::move(peers));
+  }
+
+  void collect_garbage(const CommitRecord& record) override {
+    {
+      const std::scoped_lock lock(*monitor_);
+      if (acknowledged_record_ && is_newer(*acknowledged_record_, record)) return;
+      acknowledged_record_ = record;
+    }
+    relay_jobs_.submit_job([this, record] { remove_superseded_files(record); });
+  }
+
+ private:
+  void serve_requests() {
+    while (!is_stopping_) {
+      const auto event = endpoint_.receive(no_timeout);
+      if (event && event->kind == ConnectionEvent::Kind::frame) serve_request(event->connection, event->data);
+      if (event && event->kind == ConnectionEvent::Kind::closed) uploads_.erase(event->connection);
+      for (auto& [connection, reply] : take_relayed_replies()) send_reply(connection, std::move(reply));
+    }
+  }
+
+  void serve_request(ConnectionId connection, std::string_view frame) {
+    std::optional<Reply> reply;
+    try {
+      const Request request = decode_request(frame);
+      if (auto result = execute_request(connection, request, frame)) reply = Reply{true, std::move(*result)};
+    } catch (const std::exception& error) {
+      reply = Reply{false, error.what()};
+    }
+    if (!reply) return;
+    if (!reply->is_success) uploads_.erase(connection);
+    send_reply(connection, std::move(*reply));
+  }
+
+  /// Returns nothing if the reply is sent later.
+  std::optional<std::string> execute_request(ConnectionId connection, const Request& request, std::string_view data) {
+    if (request.operation >= Operation::check_epoch) check_epoch(request.epoch);
+    switch (request.operation) {
+      case Operation::read_blocks:
+        return read_any_copy(request.pack, [&](File& file) { return read_blocks(file, request.blocks); });
+      case Operation::read_chunk:
+        return read_any_copy(request.pack, [&](File& file) {
+          // All chunks must come from one intact copy, of which this machine may have several.
+          if (request.index == 0 || !options_.extra_directories.empty()) verify_pack(file, request.pack);
+          return read_chunk(file, request.index);
+        });
+      case Operation::relay_block:
+        relay_jobs_.submit_job([this, connection, pack = request.pack, block = request.blocks.at(0)] {
+          relay_block(connection, pack, block);
+        });
+        return std::nullopt;
+      case Operation::list_peers: {
+        std::vector<PeerEntry> entries;
+        const auto peers = get_peers();
+        for (const StoragePeer& peer : *peers) entries.push_back({peer});
+        return encode(entries);
+      }
+      case Operation::check_epoch:
+        return "";
+      case Operation::write_chunk:
+        write_chunk(connection, request, data);
+        return "";
+      case Operation::verify_pack:
+        verify_own_copy(request.pack);
+        return "";
+      case Operation::post_message:
+        mailboxes_[request.topic].post_message(request.sender, request.index, data);
+        deliver_message(request.topic);
+        return "";
+      case Operation::receive_message:
+        mailboxes_[request.topic].request_message(connection, request.index);
+        deliver_message(request.topic);
+        return std::nullopt;
+    }
+    throw std::runtime_error(fmt::format("unknown operation {}", static_cast<int>(request.operation)));
+  }
+
+  void check_epoch(std::uint64_t request_epoch) {
+    std::unique_lock lock(*monitor_);
+    const std::uint64_t newest_epoch = std::max(announced_epoch_, request_epoch);
+    lock.unlock();
+    if (newest_epoch > epoch_) {
+      epoch_ = newest_epoch;
+      uploads_.clear();
+      mailboxes_.clear();
+      verification_times_.clear();
+    }
+    if (request_epoch < epoch_) {
+      throw std::runtime_error(fmt::format("epoch {} is stale: the run is in epoch {}", request_epoch, epoch_));
+    }
+  }
+
+  std::string read_any_copy(const Pack& pack, const std::function<std::string(File&)>& read_copy) {
+    for (const Path& directory : options_.extra_directories) {
+      try {
+        return read_copy(*open_pack(disk_, directory, pack));
+      } catch (const std::runtime_error&) {  // Most directories have no copy.
+      }
+    }
+    return read_copy(*open_pack(disk_, options_.directory, pack));
+  }
+
+  void write_chunk(ConnectionId connection, const Request& request, std::string_view data) {
+    if (request.index == 0) {
+      uploads_.erase(connection);
+      uploads_.try_emplace(connection, disk_, options_.directory, request.pack,
+                           fmt::format("{}-{}", upload_token_, connection));
+    }
+    const auto upload = uploads_.find(connection);
+    if (upload == uploads_.end()) throw std::runtime_error("the upload was interrupted");
+    if (upload->second.append_chunk(request.index, data)) {
+      uploads_.erase(upload);
+      record_verification(request.pack);
+    }
+  }
+
+  void verify_own_copy(const Pack& pack) {
+    const auto file = open_pack(disk_, options_.directory, pack);
+    const auto entry = verification_times_.find(format_file_name(pack));
+    if (entry != verification_times_.end() && clock_.get_time() < entry->second + options_.scrub_interval) return;
+    verify_pack(*file, pack);
+    // The upload may have failed, or its process may have crashed, between the rename and this call.
+    disk_.sync_directory(options_.directory);
+    record_verification(pack);
+  }
+
+  void record_verification(const Pack& pack) {
+    const Duration now = clock_.get_time();
+    if (now > last_pruning_time_ + options_.scrub_interval) {
+      std::erase_if(verification_times_, [&](const auto& entry) { return entry.second <= last_pruning_time_; });
+      last_pruning_time_ = now;
+    }
+    verification_times_[format_file_name(pack)] = now;
+  }
+
+  void deliver_message(const std::string& topic) {
+    if (auto delivery = mailboxes_[topic].take_delivery()) {
+      send_reply(delivery->connection, {true, std::move(delivery->message)});
+    }
+  }
+
+  void send_reply(ConnectionId connection, Reply reply) { endpoint_.send(connection, encode_reply(std::move(reply))); }
+
+  std::vector<std::pair<ConnectionId, Reply>> take_relayed_replies() {
+    const std::scoped_lock lock(*monitor_);
+    return std::exchange(relayed_replies_, {});
+  }
+
+  std::shared_ptr<const std::vector<StoragePeer>> get_peers() {
+    const std::scoped_lock lock(*monitor_);
+    return peers_;
+  }
+
+  // The relay thread
+
+  void relay_block(ConnectionId connection, const Pack& pack, const Block& block) {
+    Reply reply = relay_.fetch_block(*get_peers(), pack, block);
+    const std::scoped_lock lock(*monitor_);
+    relayed_replies_.emplace_back(connection, std::move(reply));
+    endpoint_.wake();
+  }
+
+  bool is_superseded(const CommitRecord& record) {
+    const std::scoped_lock lock(*monitor_);
+    return is_newer(*acknowledged_record_, record);
+  }
+
+  void remove_superseded_files(const CommitRecord& record) {
+    const auto peers = get_peers();
+    if (is_superseded(record)) return;
+    if (options_.is_directory_shared && (peers->empty() || peers->front().id != options_.id)) return;
+    relay_.clear_cache();
+
+    const ManifestLocation location = get_manifest_location(record);
+    PackTable packs;
+    insert_packs(packs, location.packs);
+    std::string manifest;
+    for (const Block& block : location.manifest) {
+      const Reply reply = relay_.fetch_block(*peers, get_pack(packs, block.pack), block);
+      if (!reply.is_success) return;
+      manifest += reply.data;
+    }
+    insert_packs(packs, decode<Manifest>(manifest).packs);
+    std::set<std::string> referenced_names;
+    for (const auto& [id, pack] : packs) referenced_names.insert(format_file_name(pack));
+
+    remove_superseded_packs(disk_, options_.directory, record, referenced_names);
+    for (const Path& directory : options_.extra_directories) {
+      remove_superseded_packs(disk_, directory, record, referenced_names);
+    }
+  }
+
+  Disk& disk_;
+  Clock& clock_;
+  const StorageServerOptions options_;
+  const std::string upload_token_;
+  std::atomic<bool> is_stopping_ = false;
+
+  // Used by the serving thread.
+  Endpoint endpoint_;
+  std::uint64_t epoch_ = 0;
+  std::map<ConnectionId, PackUpload> uploads_;
+  std::map<std::string, Mailbox> mailboxes_;
+  std::map<std::string, Duration> verification_times_;
+  Duration last_pruning_time_{0};
+
+  // Guarded by monitor_.
+  std::unique_ptr<Monitor> monitor_;
+  std::uint64_t announced_epoch_ = 0;
+  std::shared_ptr<const std::vector<StoragePeer>> peers_ = std::make_shared<const std::vector<StoragePeer>>();
+  std::optional<CommitRecord> acknowledged_record_;
+  std::vector<std::pair<ConnectionId, Reply>> relayed_replies_;
+
+  BlockRelay relay_;
+  JobQueue relay_jobs_;
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace
+}  // namespace reprise::storage
+
+namespace reprise {
+
+std::unique_ptr<StorageServer> create_storage_server(Platform& platform, std::unique_ptr<Listener> listener,
+                                                     StorageServerOptions options) {
+  return std::make_unique<storage::Server>(platform, std::move(listener), std::move(options));
+}
+
+}  // namespace reprise
