@@ -23,6 +23,6 @@ function(reprise_add_test name)
     add_custom_target(${TEST_LABEL}_tests)
   endif()
   add_dependencies(${TEST_LABEL}_tests ${name})
-  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+  gtest_discover_tests(${name} DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                        PROPERTIES LABELS ${TEST_LABEL} TIMEOUT ${TEST_TIMEOUT} PROCESSORS ${TEST_PROCESSORS})
 endfunction()
