@@ -1,0 +1,30 @@
+# The C and Fortran APIs are part of libreprise, so that one target serves all three languages.
+pkg_check_modules(libdw REQUIRED IMPORTED_TARGET libdw)
+
+add_library(reprise_bindings OBJECT
+  c/call_site.cpp c/data.cpp c/futures.cpp c/launch.cpp c/shared_runtime.cpp c/task.cpp c/values.cpp
+  fortran/descriptor.cpp fortran/entry_points.cpp)
+target_include_directories(reprise_bindings PRIVATE . ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(reprise_bindings PRIVATE reprise_internal PkgConfig::libdw)
+# ISO_Fortran_binding.h belongs to the Fortran compiler.
+execute_process(COMMAND ${CMAKE_Fortran_COMPILER} -print-file-name=include OUTPUT_VARIABLE fortran_include_directory
+                OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
+target_compile_options(reprise_bindings PRIVATE -fno-semantic-interposition -idirafter ${fortran_include_directory})
+
+add_library(reprise_fortran_module OBJECT fortran/reprise.f90)
+set_target_properties(reprise_fortran_module PROPERTIES Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/fortran)
+target_compile_options(reprise_fortran_module PRIVATE -std=f2018 -frecursive)
+
+target_link_libraries(reprise PRIVATE reprise_bindings reprise_fortran_module PkgConfig::libdw)
+target_include_directories(reprise INTERFACE $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/fortran>)
+# For users' Fortran code. Tasks run on several threads, so large local arrays must not be static. A launch is located
+# by its return address, so the optimizer must not merge two calls into one.
+set(reprise_fortran_options -frecursive -fno-crossjumping -fno-tree-tail-merge)
+target_compile_options(reprise INTERFACE "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:${reprise_fortran_options}>")
+set(reprise_fortran_options ${reprise_fortran_options} PARENT_SCOPE)
+
+add_subdirectory(${PROJECT_SOURCE_DIR}/examples/heat ${PROJECT_BINARY_DIR}/examples/heat)
+add_subdirectory(${PROJECT_SOURCE_DIR}/examples/mixed ${PROJECT_BINARY_DIR}/examples/mixed)
+
+add_executable(launch-cost benchmark/main.cpp benchmark/issue_in_c.c benchmark/issue_in_fortran.f90)
+target_link_libraries(launch-cost PRIVATE reprise)

@@ -1,0 +1,61 @@
+// The state behind the C API, and the boundary at which exceptions become error messages.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "c/call_site.hpp"
+#include "c/future_table.hpp"
+#include "reprise/shared_runtime.hpp"
+#include "runtime/frontend.hpp"
+
+namespace reprise::bindings {
+
+struct ExportedPartition {
+  Partition partition;
+  std::vector<reprise_subset> tiles;
+  std::vector<std::size_t> offsets;
+  reprise_partition c_partition{};
+};
+
+/// Lives as long as the SharedRuntime.
+struct BindingState {
+  SharedRuntime& runtime;
+  detail::IssueState& issue_state = runtime.get_issue_state();
+  detail::Frontend& frontend = *issue_state.frontend;
+  FutureTable futures{};
+  CallSiteCache call_sites{};
+  std::map<const reprise_partition*, std::unique_ptr<ExportedPartition>> partitions{};
+  std::vector<double> times{};
+};
+
+extern BindingState* binding_state __attribute__((visibility("hidden")));
+
+[[noreturn]] void throw_unavailable_runtime();
+/// Throws in a task, and if there is no runtime.
+inline BindingState& get_binding_state() {
+  if (active_task.type != nullptr || binding_state == nullptr) throw_unavailable_runtime();
+  return *binding_state;
+}
+
+/// Call from a catch block. In a task, rethrows, so that the runtime names the task. Otherwise prints the error and
+/// exits with status 1. A UsageError is prefixed with `operation` and the call site.
+[[noreturn]] void report_current_error(std::string_view operation);
+
+/// Returns `body()`. Exceptions go to report_current_error().
+template <class Body>
+auto report_errors(std::string_view operation, const Body& body) {
+  try {
+    return body();
+  } catch (...) {
+    report_current_error(operation);
+  }
+}
+
+/// Returns `body(state, call site)`, for a call that only the issuing thread may make.
+template <class Body>
+auto call_runtime(std::string_view operation, const Body& body) {
+  return report_errors(operation, [&] { return body(get_binding_state(), find_external_call_site()); });
+}
+
+}  // namespace reprise::bindings

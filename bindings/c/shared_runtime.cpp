@@ -1,0 +1,124 @@
+// The start and the end of a run that C or Fortran code takes part in.
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <regex>
+
+#include "c/api_call.hpp"
+
+namespace reprise {
+namespace bindings {
+
+BindingState* binding_state = nullptr;
+
+namespace {
+
+SharedRuntime* owned_runtime = nullptr;  ///< Set if reprise_initialize() created it.
+
+std::string format_site(CallSite site) {
+  return site.line == 0 ? site.file : fmt::format("{}:{}", site.file, site.line);
+}
+
+void print_error(std::string_view message) {
+  // The failure that closed the runtime has already gone to the supervisor, which prints it once for all nodes.
+  if (binding_state != nullptr && binding_state->frontend.is_closed() && binding_state->frontend.context.supervisor)
+    return;
+  fmt::print(stderr, "reprise: {}\n", message);
+}
+
+[[noreturn]] void fail_during_exit(std::string_view message) {
+  print_error(message);
+  std::fflush(nullptr);
+  std::_Exit(1);
+}
+
+/// Runs during exit(), on the thread that called it.
+void check_exiting_thread() {
+  if (const RunningTask task = get_running_task(); task.type != nullptr)
+    fail_during_exit(fmt::format("task {}, launched at {}, ended the process with STOP or exit()", task.type->name,
+                                 format_site(task.site)));
+}
+
+void refuse_unfinished_exit() {
+  check_exiting_thread();
+  if (binding_state != nullptr) fail_during_exit("a thread other than the one that issues tasks called STOP or exit()");
+}
+
+/// exit() destroys thread-local objects before static ones, so tasks can still use the static objects of libraries.
+struct ExitFinisher {
+  ExitFinisher() = default;
+  ExitFinisher(const ExitFinisher&) = delete;
+  ExitFinisher& operator=(const ExitFinisher&) = delete;
+  ~ExitFinisher() {
+    check_exiting_thread();
+    if (binding_state == nullptr) return;
+    try {
+      if (!binding_state->frontend.is_closed()) binding_state->runtime.finish();
+    } catch (const std::exception& error) {
+      fail_during_exit(error.what());
+    }
+    delete std::exchange(binding_state, nullptr);
+    delete std::exchange(owned_runtime, nullptr);
+  }
+};
+
+}  // namespace
+
+void throw_unavailable_runtime() {
+  if (active_task.type != nullptr) throw UsageError("a task must not call the runtime");
+  throw UsageError(
+      "there is no runtime: the call must come between reprise_initialize and reprise_finish, or while a C++ main "
+      "program holds a reprise::SharedRuntime");
+}
+
+void report_current_error(std::string_view operation) {
+  std::string message;
+  try {
+    throw;
+  } catch (const UsageError& error) {
+    message = fmt::format("{} at {}: {}", operation, format_site(find_external_call_site()), error.what());
+  } catch (const std::exception& error) {
+    message = error.what();
+    // The runtime numbers these from 0, which would mislead a Fortran programmer.
+    if (active_task.type == nullptr && std::regex_search(message, std::regex("(access|index|point|tile) [0-9]")))
+      message += " (counting from 0)";
+  }
+  if (active_task.type != nullptr) throw Error(message);
+  print_error(message);
+  std::exit(1);
+}
+
+}  // namespace bindings
+
+using namespace bindings;
+
+SharedRuntime::SharedRuntime() {
+  if (binding_state != nullptr) throw Error("the process already has a SharedRuntime");
+  binding_state = new BindingState{*this};
+  thread_local const ExitFinisher finisher;
+  std::atexit(refuse_unfinished_exit);
+}
+
+SharedRuntime::~SharedRuntime() { delete std::exchange(binding_state, nullptr); }
+
+SharedRuntime& SharedRuntime::get_instance() { return get_binding_state().runtime; }
+
+}  // namespace reprise
+
+using namespace reprise::bindings;
+
+void reprise_initialize() {
+  report_errors(__func__, [] {
+    if (binding_state != nullptr) throw UsageError("the runtime is already initialized");
+    owned_runtime = new reprise::SharedRuntime;
+  });
+}
+
+void reprise_finish() {
+  call_runtime(__func__, [](BindingState& state, reprise::CallSite) {
+    state.runtime.finish();
+    delete std::exchange(binding_state, nullptr);
+    delete std::exchange(owned_runtime, nullptr);
+  });
+}

@@ -1,0 +1,133 @@
+// Task definitions, and the calls that a running task makes.
+#include "c/task.hpp"
+
+#include <fmt/format.h>
+
+#include "c/api_call.hpp"
+
+using namespace reprise;
+using namespace reprise::bindings;
+
+namespace {
+
+void call_task_function(const TaskContext& context) {
+  const reprise_task task{&context};
+  reinterpret_cast<reprise_task_function>(context.user_data)(&task);
+  if (active_task.type->result_type.size != 0 && context.result->empty())
+    throw Error("it returned without calling reprise_set_result");
+}
+
+const reprise_task_type* define_task(std::string_view operation, const char* name, reprise_task_function function,
+                                     std::optional<reprise_type> result_type, std::size_t result_length) {
+  return report_errors(operation, [&] {
+    BindingState& state = get_binding_state();
+    if (name == nullptr || function == nullptr) throw UsageError("name and function must not be null");
+    std::optional<ElementType> result;
+    if (result_type) result = create_element_type(*result_type, result_length);
+    return reinterpret_cast<const reprise_task_type*>(
+        &state.runtime.define_task(name, call_task_function, reinterpret_cast<void*>(function), result));
+  });
+}
+
+std::string_view get_privilege_name(std::size_t privilege) {
+  static constexpr std::array names{"read", "write", "read_write", "sum", "min", "max"};
+  return privilege < names.size() ? names[privilege] : "invalid";
+}
+
+const DynamicView& get_view(const reprise_task& task, std::size_t index) {
+  if (index >= task.context->views.size())
+    throw UsageError(
+        fmt::format("there is no {} access: the launch has {}", format_ordinal(index), task.context->views.size()));
+  return task.context->views[index];
+}
+
+struct Argument {
+  reprise_type type;
+  std::span<const std::byte> bytes;
+};
+
+Argument find_argument(const reprise_task& task, std::size_t index) {
+  std::span<const std::byte> rest = task.context->get_arguments();
+  std::size_t argument_count = 0;
+  for (std::size_t future_count = 0; !rest.empty(); ++argument_count) {
+    const auto header = detail::load_value<ArgumentHeader>(rest.data());
+    rest = rest.subspan(sizeof header);
+    if (argument_count == index)
+      return {static_cast<reprise_type>(header.type),
+              header.is_future ? task.context->get_future_value(future_count) : rest.first(header.byte_count)};
+    future_count += header.is_future;
+    rest = rest.subspan(detail::round_up_to_words(header.byte_count));
+  }
+  throw UsageError(fmt::format("there is no {} argument: the launch has {}", format_ordinal(index), argument_count));
+}
+
+}  // namespace
+
+const DynamicView& bindings::get_checked_view(const reprise_task& task, std::size_t index, reprise_privilege privilege,
+                                              reprise_type type) {
+  const DynamicView& view = get_view(task, index);
+  const AccessType& access = task.context->access_types[index];
+  if (static_cast<reprise_privilege>(access.privilege) != privilege)
+    throw UsageError(fmt::format("the {} access has the privilege {} in the launch, but {} in the task",
+                                 format_ordinal(index), get_privilege_name(static_cast<std::size_t>(access.privilege)),
+                                 get_privilege_name(privilege)));
+  if (const auto field_type = static_cast<reprise_type>(access.element.scalar); field_type != type)
+    check_type(fmt::format("the field of the {} access", format_ordinal(index)), field_type, type);
+  return view;
+}
+
+const reprise_task_type* reprise_define_task(const char* name, reprise_task_function function) {
+  return define_task(__func__, name, function, std::nullopt, 0);
+}
+
+const reprise_task_type* reprise_define_task_with_result(const char* name, reprise_task_function function,
+                                                         reprise_type result_type, size_t result_length) {
+  return define_task(__func__, name, function, result_type, result_length);
+}
+
+size_t reprise_get_view_count(const reprise_task* task) { return task->context->views.size(); }
+
+void* reprise_get_view(const reprise_task* task, size_t index, reprise_privilege privilege, reprise_type type) {
+  return report_errors(__func__, [&] { return get_checked_view(*task, index, privilege, type).data; });
+}
+
+size_t reprise_get_view_size(const reprise_task* task, size_t index) {
+  return report_errors(__func__, [&] { return get_view(*task, index).size; });
+}
+
+void reprise_get_argument(const reprise_task* task, size_t index, reprise_value value) {
+  report_errors(__func__, [&] {
+    const Argument argument = find_argument(*task, index);
+    copy_values("the argument", argument.type, argument.bytes, value);
+  });
+}
+
+size_t reprise_get_argument_length(const reprise_task* task, size_t index) {
+  return report_errors(__func__, [&] {
+    const Argument argument = find_argument(*task, index);
+    return argument.bytes.size() / get_scalar_size(argument.type);
+  });
+}
+
+size_t reprise_get_point(const reprise_task* task) { return task->context->point; }
+
+const char* reprise_get_staging_path(const reprise_task* task) {
+  return report_errors(__func__, [&] {
+    if (task->context->staging_path == nullptr) throw UsageError("the launch has no output_path");
+    return task->context->staging_path;
+  });
+}
+
+void reprise_set_result(const reprise_task* task, reprise_value value) {
+  report_errors(__func__, [&] {
+    const TaskType& type = *active_task.type;
+    if (!type.has_result) throw UsageError("the task was defined without a result");
+    check_type("the result", get_c_type(type.result_type), value.type);
+    if (type.result_type.size != 0 && get_bytes(value).size() != type.result_type.size)
+      throw UsageError(fmt::format("the result is {}, but the value has length {}",
+                                   format_element_type(type.result_type), value.length));
+    task->context->set_result(get_bytes(value));
+  });
+}
+
+void reprise_fail_task(const reprise_task* /*task*/, const char* message) { throw Error(message); }

@@ -1,0 +1,55 @@
+// Type and length checks on the values that C and Fortran programs pass.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "reprise/data.hpp"
+#include "reprise/error.hpp"
+#include "reprise/reprise.h"
+
+namespace reprise::bindings {
+
+static_assert(REPRISE_UINT64 == static_cast<int>(ScalarType::uint64));
+static_assert(REPRISE_MAX == static_cast<int>(Privilege::max));
+
+/// Misuse that the bindings detect. The message does not name the call site yet.
+class UsageError : public Error {
+ public:
+  using Error::Error;
+};
+
+[[noreturn]] void throw_invalid_type(reprise_type type);
+
+inline std::size_t get_scalar_size(reprise_type type) {
+  static constexpr std::array<std::uint8_t, REPRISE_FUTURE> sizes{1, 4, 8, 4, 8, 4, 8};
+  if (static_cast<std::size_t>(type) >= sizes.size()) throw_invalid_type(type);
+  return sizes[type];
+}
+
+inline reprise_type get_c_type(ElementType type) { return static_cast<reprise_type>(type.scalar); }
+inline std::span<std::byte> get_bytes(const reprise_value& value) {
+  return {static_cast<std::byte*>(value.data), value.length * get_scalar_size(value.type)};
+}
+template <class CHandle>
+Handle get_handle(CHandle handle) {
+  return {handle.slot, handle.generation};
+}
+
+/// The layout of `length` values of `type`.
+ElementType create_element_type(reprise_type type, std::size_t length);
+/// Such as "3 float64".
+std::string format_element_type(ElementType type);
+/// "1st" for index 0, so that a message is right whether its reader counts from 0 or from 1.
+std::string format_ordinal(std::size_t index);
+
+/// Throws unless the two types are equal. `subject` names the data in the message.
+void check_type(std::string_view subject, reprise_type actual, reprise_type expected);
+/// Copies `bytes`, which hold values of `type`. Throws unless `destination` has that type and length.
+void copy_values(std::string_view subject, reprise_type type, std::span<const std::byte> bytes,
+                 const reprise_value& destination);
+
+}  // namespace reprise::bindings

@@ -1,0 +1,81 @@
+#include "fortran/descriptor.hpp"
+
+namespace reprise::bindings {
+namespace {
+
+/// Calls `visit(address)` for each element, in array element order.
+template <class Visitor>
+void visit_elements(const CFI_cdesc_t& array, int rank, std::byte* address, const Visitor& visit) {
+  if (rank == 0) return visit(address);
+  for (CFI_index_t index = 0; index < array.dim[rank - 1].extent; ++index)
+    visit_elements(array, rank - 1, address + index * array.dim[rank - 1].sm, visit);
+}
+
+reprise_type get_value_type(const CFI_cdesc_t& array, bool allows_handles) {
+  switch (array.type) {
+    case CFI_type_float:
+    case CFI_type_float_Complex:
+      return REPRISE_FLOAT;
+    case CFI_type_double:
+    case CFI_type_double_Complex:
+      return REPRISE_DOUBLE;
+    case CFI_type_int32_t:
+      return REPRISE_INT32;
+    case CFI_type_int64_t:
+      return REPRISE_INT64;
+    case CFI_type_struct:
+      if (allows_handles && array.elem_len == sizeof(reprise_field)) return REPRISE_BYTE;
+      throw UsageError("a derived type is not allowed, because it can hold padding and addresses: pass its components");
+    default:
+      const int category = array.type & CFI_type_mask;
+      if (category == CFI_type_Integer || category == CFI_type_Logical || category == CFI_type_Character)
+        return REPRISE_BYTE;
+      throw UsageError("the type is not allowed: use real32, real64, integer, logical or character values");
+  }
+}
+
+}  // namespace
+
+std::span<std::byte> ArrayPacker::pack_bytes(const CFI_cdesc_t& array) {
+  auto* first = static_cast<std::byte*>(array.base_addr);
+  std::size_t byte_count = array.elem_len;
+  bool is_contiguous = true;
+  for (const CFI_dim_t& dimension : std::span(&array.dim[0], array.rank)) {
+    if (dimension.extent < 0) {
+      if (dimension.extent == -1 && &dimension == &array.dim[array.rank - 1] && array.attribute == CFI_attribute_other)
+        throw UsageError("the size of the array is unknown: pass a section of it, such as values(1:n)");
+      return {};
+    }
+    is_contiguous = is_contiguous && dimension.sm == static_cast<CFI_index_t>(byte_count);
+    byte_count *= dimension.extent;
+  }
+  if (is_contiguous || byte_count == 0) return {first, byte_count};
+  std::vector<std::byte>& buffer = copies_.emplace_front(&array, 0).second;
+  visit_elements(array, array.rank, first,
+                 [&](const std::byte* element) { buffer.insert(buffer.end(), element, element + array.elem_len); });
+  return buffer;
+}
+
+reprise_value ArrayPacker::pack_array(const CFI_cdesc_t& array, bool allows_handles) {
+  const std::span<std::byte> bytes = pack_bytes(array);
+  if (array.type == CFI_type_struct && (bytes.empty() || holds_future(array)))
+    return {bytes.data(), bytes.size() / sizeof(reprise_future), REPRISE_FUTURE};
+  const reprise_type type = get_value_type(array, allows_handles);
+  return {bytes.data(), bytes.size() / get_scalar_size(type), type};
+}
+
+void ArrayPacker::copy_back() const {
+  for (const auto& [array, copy] : copies_) {
+    const std::size_t size = array->elem_len;
+    const std::byte* source = copy.data();
+    visit_elements(*array, array->rank, static_cast<std::byte*>(array->base_addr),
+                   [&](std::byte* element) { std::memcpy(element, std::exchange(source, source + size), size); });
+  }
+}
+
+std::string_view get_trimmed_text(const CFI_cdesc_t& text) {
+  const std::string_view characters(static_cast<const char*>(text.base_addr), text.elem_len);
+  return characters.substr(0, characters.find_last_not_of(' ') + 1);
+}
+
+}  // namespace reprise::bindings

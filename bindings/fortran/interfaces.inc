@@ -1,0 +1,250 @@
+! The procedures of module reprise that are written in C++. Those that start with reprise_ are public.
+interface
+  ! Joins the run that started this process, or runs as one node.
+  subroutine reprise_initialize() bind(c)
+  end subroutine
+
+  ! Waits for all tasks and output files. STOP and the end of the program do the same.
+  subroutine reprise_finish() bind(c)
+  end subroutine
+
+  ! The indices first to last.
+  type(reprise_subset) function reprise_create_range(first, last) bind(c, name='reprise_fortran_create_range')
+    import
+    integer(c_int), value :: first, last
+  end function
+
+  subroutine reprise_destroy_subset(subset) bind(c)
+    import
+    type(reprise_subset), value :: subset
+  end subroutine
+
+  subroutine reprise_destroy_subset_list(list) bind(c)
+    import
+    type(reprise_subset), value :: list
+  end subroutine
+
+  subroutine reprise_destroy_field(field) bind(c)
+    import
+    type(reprise_field), value :: field
+  end subroutine
+
+  ! Blocks, and stores the current values on every node.
+  subroutine reprise_read_field(field, subset, values) bind(c, name='reprise_fortran_read_field')
+    import
+    type(reprise_field), value :: field
+    type(reprise_subset), value :: subset
+    type(*), intent(inout) :: values(..)
+  end subroutine
+
+  ! Assigns values that the program holds. Does not block.
+  subroutine reprise_write_field(field, subset, values) bind(c, name='reprise_fortran_write_field')
+    import
+    type(reprise_field), value :: field
+    type(reprise_subset), value :: subset
+    type(*), intent(in) :: values(..)
+  end subroutine
+
+  ! Blocks, and returns a hash of the bytes of all live fields in creation order.
+  integer(c_int64_t) function reprise_compute_checksum() bind(c)
+    import
+  end function
+
+  ! Issues a task. Each argument is a value, which is copied, or a future, whose value the task receives.
+  ! `point_count` makes this an index launch. In its `output_path`, {} stands for the point, counted from 0.
+  subroutine reprise_launch(task_type, accesses, argument1, argument2, argument3, argument4, argument5, argument6, &
+                            argument7, argument8, result, point_count, placement, output_path) &
+    bind(c, name='reprise_fortran_launch')
+    import
+    type(reprise_task_type), intent(in) :: task_type
+    type(reprise_access), intent(in), optional :: accesses(:)
+    type(*), dimension(..), intent(in), optional :: argument1, argument2, argument3, argument4
+    type(*), dimension(..), intent(in), optional :: argument5, argument6, argument7, argument8
+    type(reprise_future), intent(inout), optional :: result
+    integer(c_int), intent(in), optional :: point_count
+    type(reprise_placement), intent(in), optional :: placement
+    character(*, c_char), intent(in), optional :: output_path
+  end subroutine
+
+  integer(c_int) function reprise_get_view_count(task) bind(c, name='reprise_fortran_get_view_count')
+    import
+    type(reprise_task), intent(in) :: task
+  end function
+
+  ! Copies argument `index` to `variable`, which must have the argument's type and size.
+  subroutine reprise_get_argument(task, index, variable) bind(c, name='reprise_fortran_get_argument')
+    import
+    type(reprise_task), intent(in) :: task
+    integer(c_int), value :: index
+    type(*), intent(inout) :: variable(..)
+  end subroutine
+
+  ! The number of values, or characters, of argument `index`.
+  integer(c_int) function reprise_get_argument_length(task, index) bind(c, name='reprise_fortran_get_argument_length')
+    import
+    type(reprise_task), intent(in) :: task
+    integer(c_int), value :: index
+  end function
+
+  ! The task's point in an index launch; 1 in a single launch.
+  integer(c_int) function reprise_get_point(task) bind(c, name='reprise_fortran_get_point')
+    import
+    type(reprise_task), intent(in) :: task
+  end function
+
+  subroutine reprise_set_result(task, values) bind(c, name='reprise_fortran_set_result')
+    import
+    type(reprise_task), intent(in) :: task
+    type(*), intent(in) :: values(..)
+  end subroutine
+
+  ! Blocks, and stores the value on every node.
+  subroutine reprise_wait(future, variable) bind(c, name='reprise_fortran_wait')
+    import
+    type(reprise_future), intent(in) :: future
+    type(*), intent(inout) :: variable(..)
+  end subroutine
+
+  ! Blocks, and returns the number of values.
+  integer(c_size_t) function reprise_get_future_length(future) bind(c)
+    import
+    type(reprise_future), value :: future
+  end function
+
+  ! Stores another reference to the value of `future`. Plain assignment copies only the handle.
+  subroutine reprise_copy_future(future, result) bind(c)
+    import
+    type(reprise_future), value :: future
+    type(reprise_future), intent(inout) :: result
+  end subroutine
+
+  subroutine reprise_destroy_future(future) bind(c)
+    import
+    type(reprise_future), intent(inout) :: future
+  end subroutine
+
+  ! Starts a checkpoint here. Once it is acknowledged, `result` holds the number of tasks before it as an integer(int64).
+  subroutine reprise_request_checkpoint(result) bind(c)
+    import
+    type(reprise_future), intent(inout), optional :: result
+  end subroutine
+
+  ! Optional, for resuming in constant time. Call it at the top of every iteration of the main loop with every variable
+  ! that the loop changes: values, fields, subsets, futures, or arrays of them. On resume, the first call overwrites them.
+  subroutine reprise_register_loop_state(variable1, variable2, variable3, variable4, variable5, variable6, variable7, &
+                                         variable8) bind(c, name='reprise_fortran_register_loop_state')
+    type(*), dimension(..), intent(inout), optional :: variable1, variable2, variable3, variable4
+    type(*), dimension(..), intent(inout), optional :: variable5, variable6, variable7, variable8
+  end subroutine
+
+  ! Records, without blocking, the time at which all tasks issued so far have finished.
+  subroutine reprise_mark_time() bind(c)
+  end subroutine
+
+  ! Blocks.
+  type(reprise_statistics) function reprise_collect_statistics() bind(c)
+    import
+  end function
+
+  type(c_ptr) function c_create_partition(element_count, tile_count) bind(c, name='reprise_fortran_create_partition')
+    import
+    integer(c_int), value :: element_count, tile_count
+  end function
+
+  type(c_ptr) function c_create_partition_from_sizes(tile_sizes, tile_count) &
+    bind(c, name='reprise_fortran_create_partition_from_sizes')
+    import
+    integer(c_int), intent(in) :: tile_sizes(*)
+    integer(c_int), value :: tile_count
+  end function
+
+  subroutine c_check_partition(partition) bind(c, name='reprise_fortran_check_partition')
+    import
+    type(c_ptr), value :: partition
+  end subroutine
+
+  subroutine c_destroy_partition(partition) bind(c, name='reprise_destroy_partition')
+    import
+    type(c_ptr), value :: partition
+  end subroutine
+
+  type(reprise_subset) function c_create_subset(indices, index_count) bind(c, name='reprise_fortran_create_subset')
+    import
+    integer(c_int), intent(in) :: indices(*)
+    integer(c_int), value :: index_count
+  end function
+
+  type(reprise_subset) function c_create_subset_list(subsets, subset_count) bind(c, name='reprise_create_subset_list')
+    import
+    type(reprise_subset), intent(in) :: subsets(*)
+    integer(c_size_t), value :: subset_count
+  end function
+
+  type(reprise_field) function c_create_field(name, tiles, value_type, component_count) &
+    bind(c, name='reprise_create_field')
+    import
+    character(kind=c_char), intent(in) :: name(*)
+    type(c_ptr), value :: tiles
+    integer(c_int), value :: value_type
+    integer(c_size_t), value :: component_count
+  end function
+
+  type(c_ptr) function c_define_task(name, task_procedure) bind(c, name='reprise_define_task')
+    import
+    character(kind=c_char), intent(in) :: name(*)
+    type(c_funptr), value :: task_procedure
+  end function
+
+  type(c_ptr) function c_define_task_with_result(name, task_procedure, result_type, result_length) &
+    bind(c, name='reprise_define_task_with_result')
+    import
+    character(kind=c_char), intent(in) :: name(*)
+    type(c_funptr), value :: task_procedure
+    integer(c_int), value :: result_type
+    integer(c_size_t), value :: result_length
+  end function
+
+  type(c_ptr) function c_get_view(task, index, privilege, value_type, extents, view_rank) &
+    bind(c, name='reprise_fortran_get_view')
+    import
+    type(reprise_task), intent(in) :: task
+    integer(c_int), value :: index, privilege, value_type, view_rank
+    integer(c_size_t), intent(out) :: extents(*)
+  end function
+
+  type(c_ptr) function c_get_staging_path(task) bind(c, name='reprise_get_staging_path')
+    import
+    type(reprise_task), intent(in) :: task
+  end function
+
+  subroutine c_fail_task(task, message) bind(c, name='reprise_fail_task')
+    import
+    type(reprise_task), intent(in) :: task
+    character(kind=c_char), intent(in) :: message(*)
+  end subroutine
+
+  subroutine c_reduce(reduction, futures, future_count, result) bind(c, name='reprise_reduce')
+    import
+    integer(c_int), value :: reduction
+    type(reprise_future), intent(in) :: futures(*)
+    integer(c_size_t), value :: future_count
+    type(reprise_future), intent(inout) :: result
+  end subroutine
+
+  subroutine c_gather(futures, future_count, result) bind(c, name='reprise_gather')
+    import
+    type(reprise_future), intent(in) :: futures(*)
+    integer(c_size_t), value :: future_count
+    type(reprise_future), intent(inout) :: result
+  end subroutine
+
+  type(c_ptr) function c_collect_times(mark_count) bind(c, name='reprise_collect_times')
+    import
+    integer(c_size_t), intent(out) :: mark_count
+  end function
+
+  integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
+    import
+    type(c_ptr), value :: text
+  end function
+end interface

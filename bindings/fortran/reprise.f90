@@ -1,0 +1,299 @@
+! The Fortran API. docs/api.md describes the programming model.
+!
+! Indices start at 1, and ranges include their last index. Misuse prints an error and ends the program with status 1.
+! Compile with -g to get source lines in errors and reports. Every node must make the same calls with the same
+! arguments, from one thread.
+!
+! A type(*) argument is a scalar or an array of any rank and stride, of an intrinsic type. Its type and size are checked
+! at run time.
+module reprise
+  use, intrinsic :: iso_c_binding
+  implicit none
+  private
+
+  public :: reprise_initialize, reprise_finish
+  public :: reprise_create_partition, reprise_create_range, reprise_create_subset, reprise_create_subset_list
+  public :: reprise_create_field, reprise_import_partition
+  public :: reprise_destroy_partition, reprise_destroy_subset, reprise_destroy_subset_list, reprise_destroy_field
+  public :: reprise_read_field, reprise_write_field, reprise_compute_checksum
+  public :: reprise_task_procedure, reprise_define_task, reprise_launch
+  public :: reprise_get_view, reprise_get_view_count, reprise_get_argument, reprise_get_argument_length
+  public :: reprise_get_point, reprise_get_staging_path, reprise_set_result, reprise_fail_task
+  public :: reprise_wait, reprise_get_future_length, reprise_reduce, reprise_gather
+  public :: reprise_copy_future, reprise_destroy_future
+  public :: reprise_request_checkpoint, reprise_register_loop_state
+  public :: reprise_mark_time, reprise_collect_times, reprise_collect_statistics
+
+  ! Types of field elements and results.
+  integer(c_int), parameter, public :: reprise_byte = 0, reprise_real32 = 1, reprise_real64 = 2
+  integer(c_int), parameter, public :: reprise_int32 = 3, reprise_int64 = 4
+  ! Privileges. The last three also name the operator of reprise_reduce.
+  integer(c_int), parameter, public :: reprise_read = 0, reprise_write = 1, reprise_read_write = 2
+  integer(c_int), parameter, public :: reprise_sum = 3, reprise_min = 4, reprise_max = 5
+
+  type, bind(c), public :: reprise_field
+    integer(c_int32_t), private :: slot = 0, generation = 0
+  end type
+
+  ! An ordered list of element indices; or, as a subset list, one such list for each point of an index launch.
+  type, bind(c), public :: reprise_subset
+    integer(c_int32_t), private :: slot = 0, generation = 0
+  end type
+
+  ! The result of a task. A call that stores a future destroys the one that the variable held.
+  type, bind(c), public :: reprise_future
+    integer(c_int32_t), private :: slot = 0, generation = 0
+    integer(c_int64_t), private :: type_tag = int(z'5245505246555452', c_int64_t)
+  end type
+
+  ! Divides the indices 1 to element_count into consecutive tiles.
+  type, public :: reprise_partition
+    type(reprise_subset), allocatable :: tiles(:)
+    integer, allocatable :: first(:), last(:) ! Tile t holds the indices first(t) to last(t).
+    type(reprise_subset) :: tile_list         ! The subset list whose point t is tile t.
+    type(reprise_subset) :: whole             ! Every element.
+    type(c_ptr) :: c_partition = c_null_ptr   ! The const reprise_partition* of C and C++ code.
+  end type
+
+  type, bind(c), public :: reprise_access
+    type(reprise_field) :: field
+    type(reprise_subset) :: subset
+    integer(c_int) :: privilege
+  end type
+
+  ! Runs a task on the home node of tile `tile` of any partition with `tile_count` tiles.
+  type, bind(c), public :: reprise_placement
+    integer(c_int) :: tile, tile_count
+  end type
+
+  type, bind(c), public :: reprise_task_type
+    type(c_ptr), private :: address = c_null_ptr
+  end type
+
+  ! What a running task receives.
+  type, bind(c), public :: reprise_task
+    type(c_ptr), private :: context
+  end type
+
+  type, bind(c), public :: reprise_statistics
+    integer(c_int64_t) :: tasks_issued, tasks_analyzed, tasks_replayed, mismatch_count
+  end type
+
+  type, bind(c) :: c_partition_layout
+    integer(c_size_t) :: tile_count
+    type(c_ptr) :: tiles, offsets
+    type(reprise_subset) :: tile_list, whole
+  end type
+
+  abstract interface
+    subroutine reprise_task_procedure(task)
+      import
+      type(reprise_task), intent(in) :: task
+    end subroutine
+  end interface
+
+  ! (element_count, tile_count) for tiles whose sizes differ by at most one, or (tile_sizes).
+  interface reprise_create_partition
+    module procedure create_even_partition, create_partition_from_sizes
+  end interface
+
+  ! Points `view` at the elements of access `index`. `privilege` must be that of the launch. A view of rank 2 has the
+  ! shape (component_count, element_count).
+  interface reprise_get_view
+    module procedure get_byte_vector, get_real32_vector, get_real64_vector, get_int32_vector, get_int64_vector
+    module procedure get_byte_matrix, get_real32_matrix, get_real64_matrix, get_int32_matrix, get_int64_matrix
+  end interface
+
+  include 'interfaces.inc'
+
+contains
+
+  function create_even_partition(element_count, tile_count) result(partition)
+    integer, intent(in) :: element_count, tile_count
+    type(reprise_partition) :: partition
+    partition = reprise_import_partition(c_create_partition(element_count, tile_count))
+  end function
+
+  function create_partition_from_sizes(tile_sizes) result(partition)
+    integer, intent(in) :: tile_sizes(:)
+    type(reprise_partition) :: partition
+    partition = reprise_import_partition(c_create_partition_from_sizes(tile_sizes, size(tile_sizes)))
+  end function
+
+  ! Describes a partition that C or C++ code passes as a const reprise_partition*.
+  function reprise_import_partition(c_partition) result(partition)
+    type(c_ptr), intent(in) :: c_partition
+    type(reprise_partition) :: partition
+    type(c_partition_layout), pointer :: layout
+    type(reprise_subset), pointer :: tiles(:)
+    integer(c_size_t), pointer :: offsets(:)
+    call c_check_partition(c_partition)
+    call c_f_pointer(c_partition, layout)
+    call c_f_pointer(layout%tiles, tiles, [layout%tile_count])
+    call c_f_pointer(layout%offsets, offsets, [layout%tile_count + 1])
+    allocate (partition%tiles, source=tiles)
+    allocate (partition%first, source=int(offsets(:layout%tile_count)) + 1)
+    allocate (partition%last, source=int(offsets(2:)))
+    partition%tile_list = layout%tile_list
+    partition%whole = layout%whole
+    partition%c_partition = c_partition
+  end function
+
+  subroutine reprise_destroy_partition(partition)
+    type(reprise_partition), intent(inout) :: partition
+    call c_destroy_partition(partition%c_partition)
+    partition%c_partition = c_null_ptr
+  end subroutine
+
+  function reprise_create_subset(indices) result(subset)
+    integer, intent(in) :: indices(:)
+    type(reprise_subset) :: subset
+    subset = c_create_subset(indices, size(indices))
+  end function
+
+  function reprise_create_subset_list(subsets) result(list)
+    type(reprise_subset), intent(in) :: subsets(:)
+    type(reprise_subset) :: list
+    list = c_create_subset_list(subsets, size(subsets, kind=c_size_t))
+  end function
+
+  ! A zeroed field whose elements each consist of `component_count` values (default 1) of `value_type`.
+  function reprise_create_field(name, tiles, value_type, component_count) result(field)
+    character(*), intent(in) :: name
+    type(reprise_partition), intent(in) :: tiles
+    integer(c_int), intent(in) :: value_type
+    integer, intent(in), optional :: component_count
+    type(reprise_field) :: field
+    field = c_create_field(trim(name)//c_null_char, tiles%c_partition, value_type, get_count(component_count))
+  end function
+
+  ! `name` appears in errors and reports. Defining a task again returns the same type. With `result_type`, the task
+  ! returns `result_length` values (default 1), or any number of them if `result_length` is 0.
+  function reprise_define_task(name, task_procedure, result_type, result_length) result(task_type)
+    character(*), intent(in) :: name
+    procedure(reprise_task_procedure) :: task_procedure
+    integer(c_int), intent(in), optional :: result_type
+    integer, intent(in), optional :: result_length
+    type(reprise_task_type) :: task_type
+    if (present(result_type)) then
+      task_type%address = c_define_task_with_result(trim(name)//c_null_char, c_funloc(task_procedure), result_type, &
+                                                    get_count(result_length))
+    else
+      task_type%address = c_define_task(trim(name)//c_null_char, c_funloc(task_procedure))
+    end if
+  end function
+
+  ! The path at which the task creates its output file. The runtime then publishes the file atomically.
+  subroutine reprise_get_staging_path(task, path)
+    type(reprise_task), intent(in) :: task
+    character(:), allocatable, intent(out) :: path
+    character(kind=c_char), pointer :: characters(:)
+    type(c_ptr) :: address
+    address = c_get_staging_path(task)
+    call c_f_pointer(address, characters, [c_strlen(address)])
+    allocate (character(size(characters)) :: path)
+    path(:) = transfer(characters, path)
+  end subroutine
+
+  ! Ends the run on all nodes with `message`, the task's name and its call site.
+  subroutine reprise_fail_task(task, message)
+    type(reprise_task), intent(in) :: task
+    character(*), intent(in) :: message
+    call c_fail_task(task, trim(message)//c_null_char)
+  end subroutine
+
+  ! Folds the values of `futures`, or the points of an index launch, in order. Does not block.
+  subroutine reprise_reduce(reduction, futures, result)
+    integer(c_int), intent(in) :: reduction
+    type(reprise_future), intent(in) :: futures(:)
+    type(reprise_future), intent(inout) :: result
+    call c_reduce(reduction, futures, size(futures, kind=c_size_t), result)
+  end subroutine
+
+  ! Concatenates the values of `futures`, or the points of an index launch, in order. Does not block.
+  subroutine reprise_gather(futures, result)
+    type(reprise_future), intent(in) :: futures(:)
+    type(reprise_future), intent(inout) :: result
+    call c_gather(futures, size(futures, kind=c_size_t), result)
+  end subroutine
+
+  ! Blocks, and returns the marks of reprise_mark_time since the previous call, in seconds.
+  subroutine reprise_collect_times(times)
+    real(c_double), allocatable, intent(out) :: times(:)
+    real(c_double), pointer :: marks(:)
+    integer(c_size_t) :: mark_count
+    type(c_ptr) :: address
+    address = c_collect_times(mark_count)
+    allocate (times(mark_count))
+    if (mark_count == 0) return
+    call c_f_pointer(address, marks, [mark_count])
+    times(:) = marks
+  end subroutine
+
+  integer(c_size_t) function get_count(optional_count)
+    integer, intent(in), optional :: optional_count
+    get_count = 1
+    if (present(optional_count)) get_count = optional_count
+  end function
+
+  subroutine get_byte_vector(task, index, privilege, view)
+    integer(c_int8_t), pointer, intent(out) :: view(:)
+    integer(c_int), parameter :: value_type = reprise_byte
+    include 'get_view.inc'
+  end subroutine
+
+  subroutine get_real32_vector(task, index, privilege, view)
+    real(c_float), pointer, intent(out) :: view(:)
+    integer(c_int), parameter :: value_type = reprise_real32
+    include 'get_view.inc'
+  end subroutine
+
+  subroutine get_real64_vector(task, index, privilege, view)
+    real(c_double), pointer, intent(out) :: view(:)
+    integer(c_int), parameter :: value_type = reprise_real64
+    include 'get_view.inc'
+  end subroutine
+
+  subroutine get_int32_vector(task, index, privilege, view)
+    integer(c_int32_t), pointer, intent(out) :: view(:)
+    integer(c_int), parameter :: value_type = reprise_int32
+    include 'get_view.inc'
+  end subroutine
+
+  subroutine get_int64_vector(task, index, privilege, view)
+    integer(c_int64_t), pointer, intent(out) :: view(:)
+    integer(c_int), parameter :: value_type = reprise_int64
+    include 'get_view.inc'
+  end subroutine
+
+  subroutine get_byte_matrix(task, index, privilege, view)
+    integer(c_int8_t), pointer, intent(out) :: view(:, :)
+    integer(c_int), parameter :: value_type = reprise_byte
+    include 'get_view.inc'
+  end subroutine
+
+  subroutine get_real32_matrix(task, index, privilege, view)
+    real(c_float), pointer, intent(out) :: view(:, :)
+    integer(c_int), parameter :: value_type = reprise_real32
+    include 'get_view.inc'
+  end subroutine
+
+  subroutine get_real64_matrix(task, index, privilege, view)
+    real(c_double), pointer, intent(out) :: view(:, :)
+    integer(c_int), parameter :: value_type = reprise_real64
+    include 'get_view.inc'
+  end subroutine
+
+  subroutine get_int32_matrix(task, index, privilege, view)
+    integer(c_int32_t), pointer, intent(out) :: view(:, :)
+    integer(c_int), parameter :: value_type = reprise_int32
+    include 'get_view.inc'
+  end subroutine
+
+  subroutine get_int64_matrix(task, index, privilege, view)
+    integer(c_int64_t), pointer, intent(out) :: view(:, :)
+    integer(c_int), parameter :: value_type = reprise_int64
+    include 'get_view.inc'
+  end subroutine
+
+end module

@@ -1,0 +1,44 @@
+# Installation and the Debian package. Every installed path is relative to the prefix, so the tree can be moved.
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+set(reprise_module_directory ${CMAKE_INSTALL_LIBDIR}/reprise/fortran)
+set(reprise_package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/reprise)
+file(RELATIVE_PATH reprise_bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
+
+# The launch path is inline, so the binary interface changes with each minor version.
+set_target_properties(reprise PROPERTIES VERSION ${PROJECT_VERSION}
+                      SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
+install(TARGETS reprise EXPORT reprise_targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${reprise_module_directory})
+install(DIRECTORY include/reprise TYPE INCLUDE)
+install(FILES ${PROJECT_BINARY_DIR}/fortran/reprise.mod DESTINATION ${reprise_module_directory})
+install(FILES README.md TYPE DOC)
+install(DIRECTORY docs TYPE DOC)
+
+set(reprise_programs PROGRAMS)
+set_target_properties(${reprise_programs} PROPERTIES INSTALL_RPATH $ORIGIN/${reprise_bin_to_lib})
+install(TARGETS ${reprise_programs})
+
+install(EXPORT reprise_targets NAMESPACE reprise:: FILE reprise-config.cmake DESTINATION ${reprise_package_directory})
+write_basic_package_version_file(reprise-config-version.cmake COMPATIBILITY SameMinorVersion)
+install(FILES ${PROJECT_BINARY_DIR}/reprise-config-version.cmake DESTINATION ${reprise_package_directory})
+
+file(RELATIVE_PATH reprise_lib_to_include ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+list(JOIN reprise_fortran_options " " reprise_fortran_flags)
+foreach(name reprise reprise-fortran)
+  configure_file(cmake/${name}.pc.in ${name}.pc @ONLY)
+  install(FILES ${PROJECT_BINARY_DIR}/${name}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+endforeach()
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_CONTACT "Reprise developers")
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Distributed task runtime with automatic tracing")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION "Runs sequential C++, C and Fortran programs in parallel across a cluster.")
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION science)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS etcd-server)
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "g++, gfortran, cmake, pkg-config")
+set(CPACK_STRIP_FILES ON)
+include(CPack)

@@ -1,0 +1,226 @@
+// The C API (C11). docs/api.md describes the programming model.
+//
+// Indices start at 0. Misuse prints an error with the call site and ends the program with status 1. Every node must
+// make the same calls with the same arguments, from one thread.
+#ifndef REPRISE_REPRISE_H
+#define REPRISE_REPRISE_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef enum reprise_type {
+  REPRISE_BYTE,  ///< Characters, and any other data that cannot be reduced.
+  REPRISE_FLOAT,
+  REPRISE_DOUBLE,
+  REPRISE_INT32,
+  REPRISE_INT64,
+  REPRISE_UINT32,
+  REPRISE_UINT64,
+  REPRISE_FUTURE  ///< Only in the arguments of a launch and in loop state.
+} reprise_type;
+
+/// The last three also name the operator of reprise_reduce().
+typedef enum reprise_privilege {
+  REPRISE_READ,
+  REPRISE_WRITE,  ///< Elements that the task does not assign keep their values.
+  REPRISE_READ_WRITE,
+  REPRISE_SUM,  ///< The task accumulates into a private buffer, which is folded into the field in program order.
+  REPRISE_MIN,
+  REPRISE_MAX
+} reprise_privilege;
+
+// Handles are plain values. A zeroed handle is never valid.
+
+typedef struct reprise_field {
+  uint32_t slot, generation;
+} reprise_field;
+
+/// An ordered list of element indices; or, as a subset list, one such list for each point of an index launch.
+typedef struct reprise_subset {
+  uint32_t slot, generation;
+} reprise_subset;
+
+/// The result of a task. Initialize it to {0}. A call that stores a future destroys the one that the variable held.
+typedef struct reprise_future {
+  uint32_t slot, generation;
+  uint64_t type_tag;
+} reprise_future;
+
+/// Divides the indices [0, element count) into consecutive tiles.
+typedef struct reprise_partition {
+  size_t tile_count;
+  const reprise_subset* tiles;
+  const size_t* offsets;     ///< Tile `i` holds the indices [offsets[i], offsets[i + 1]).
+  reprise_subset tile_list;  ///< The subset list whose point `i` is tile `i`.
+  reprise_subset whole;      ///< Every element.
+} reprise_partition;
+
+/// `length` consecutive values at `data`. Build one with REPRISE_VALUE or REPRISE_ARRAY.
+typedef struct reprise_value {
+  void* data;
+  size_t length;
+  reprise_type type;
+} reprise_value;
+
+typedef struct reprise_access {
+  reprise_field field;
+  reprise_subset subset;
+  reprise_privilege privilege;
+} reprise_access;
+
+/// Runs a task on the home node of tile `tile` of any partition with `tile_count` tiles.
+typedef struct reprise_placement {
+  uint32_t tile, tile_count;
+} reprise_placement;
+
+typedef struct reprise_task_type reprise_task_type;
+typedef struct reprise_task reprise_task;
+typedef void (*reprise_task_function)(const reprise_task* task);
+
+/// Members other than `task_type` may be zero.
+typedef struct reprise_launch_options {
+  const reprise_task_type* task_type;
+  const reprise_access* accesses;
+  size_t access_count;
+  const reprise_value* arguments;  ///< Copied. A task receives the value of a future in place of the future.
+  size_t argument_count;
+  reprise_future* result;
+  const size_t* point_count;  ///< Makes this an index launch. Its result holds one value for each point.
+  const reprise_placement* placement;
+  const char* output_path;  ///< The file that the task writes. In an index launch, {} stands for the point.
+  const char* file;         ///< The call site; a string literal.
+  uint32_t line;
+} reprise_launch_options;
+
+typedef struct reprise_statistics {
+  uint64_t tasks_issued, tasks_analyzed, tasks_replayed, mismatch_count;
+} reprise_statistics;
+
+/// Joins the run that started this process, or runs as one node.
+void reprise_initialize(void);
+/// Waits for all tasks and output files. Returning from main() and calling exit() do the same.
+void reprise_finish(void);
+
+// Data. Destruction takes effect in program order: tasks that are already issued are unaffected.
+
+/// Tiles whose sizes differ by at most one element.
+const reprise_partition* reprise_create_partition(size_t element_count, size_t tile_count);
+const reprise_partition* reprise_create_partition_from_sizes(const size_t* tile_sizes, size_t tile_count);
+/// The indices [begin, end).
+reprise_subset reprise_create_range(size_t begin, size_t end);
+reprise_subset reprise_create_subset(const size_t* indices, size_t index_count);
+reprise_subset reprise_create_subset_list(const reprise_subset* subsets, size_t subset_count);
+/// A zeroed field whose elements each consist of `component_count` values of `type`.
+reprise_field reprise_create_field(const char* name, const reprise_partition* tiles, reprise_type type,
+                                   size_t component_count);
+/// Also frees `*partition`.
+void reprise_destroy_partition(const reprise_partition* partition);
+void reprise_destroy_subset(reprise_subset subset);
+void reprise_destroy_subset_list(reprise_subset list);
+void reprise_destroy_field(reprise_field field);
+
+/// Blocks, and stores the current values on every node.
+void reprise_read_field(reprise_field field, reprise_subset subset, reprise_value values);
+/// Assigns values that the program holds. Does not block.
+void reprise_write_field(reprise_field field, reprise_subset subset, reprise_value values);
+/// Blocks, and returns a hash of the bytes of all live fields in creation order.
+uint64_t reprise_compute_checksum(void);
+
+// Tasks
+
+/// `name` appears in errors and reports. Defining a task again returns the same type.
+const reprise_task_type* reprise_define_task(const char* name, reprise_task_function function);
+/// As above, for a task that returns `result_length` values, or any number of them if `result_length` is 0.
+const reprise_task_type* reprise_define_task_with_result(const char* name, reprise_task_function function,
+                                                         reprise_type result_type, size_t result_length);
+/// See REPRISE_LAUNCH.
+void reprise_launch(const reprise_launch_options* options);
+
+// Inside a task
+
+size_t reprise_get_view_count(const reprise_task* task);
+/// The elements of access `index`. `privilege` must be that of the launch, and `type` that of the field.
+void* reprise_get_view(const reprise_task* task, size_t index, reprise_privilege privilege, reprise_type type);
+/// The number of elements of access `index`.
+size_t reprise_get_view_size(const reprise_task* task, size_t index);
+/// Copies argument `index` to `value`, which must have the argument's type and length.
+void reprise_get_argument(const reprise_task* task, size_t index, reprise_value value);
+size_t reprise_get_argument_length(const reprise_task* task, size_t index);
+/// The task's point in an index launch; 0 in a single launch.
+size_t reprise_get_point(const reprise_task* task);
+/// The path at which the task creates its output file. The runtime then publishes the file atomically.
+const char* reprise_get_staging_path(const reprise_task* task);
+void reprise_set_result(const reprise_task* task, reprise_value value);
+/// Ends the run on all nodes with `message`, the task's name and its call site. Does not return.
+__attribute__((noreturn)) void reprise_fail_task(const reprise_task* task, const char* message);
+
+// Futures
+
+/// Blocks, and stores the value on every node.
+void reprise_wait(reprise_future future, reprise_value value);
+/// Blocks, and returns the number of values.
+size_t reprise_get_future_length(reprise_future future);
+/// Folds the values of `futures`, or the points of an index launch, in order. Does not block.
+void reprise_reduce(reprise_privilege reduction, const reprise_future* futures, size_t future_count,
+                    reprise_future* result);
+/// Concatenates the values of `futures`, or the points of an index launch, in order. Does not block.
+void reprise_gather(const reprise_future* futures, size_t future_count, reprise_future* result);
+/// Stores another reference to the value of `future`. Plain assignment copies only the handle.
+void reprise_copy_future(reprise_future future, reprise_future* result);
+/// Empties `*future`, which may be empty already.
+void reprise_destroy_future(reprise_future* future);
+
+// Checkpoints
+
+/// Starts a checkpoint here. Once it is acknowledged, `*result` holds the number of tasks before it as an int64_t.
+/// `result` may be null.
+void reprise_request_checkpoint(reprise_future* result);
+/// Optional, for resuming in constant time. Call it at the top of every iteration of the main loop with every variable
+/// that the loop changes. On resume, the first call overwrites them with their values of the checkpoint's iteration.
+void reprise_register_loop_state(const reprise_value* variables, size_t variable_count);
+
+// Measurement. The values vary between runs, so they must not influence later launches.
+
+/// Records, without blocking, the time at which all tasks issued so far have finished.
+void reprise_mark_time(void);
+/// Blocks, and returns the marks since the previous call in seconds. The array is valid until the next call.
+const double* reprise_collect_times(size_t* mark_count);
+/// Blocks.
+reprise_statistics reprise_collect_statistics(void);
+
+#ifdef __cplusplus
+}
+#else
+
+// Structures are left out: their padding bytes would differ between nodes.
+// clang-format off
+#define REPRISE_TYPE_OF(value) _Generic((value), \
+    float: REPRISE_FLOAT, double: REPRISE_DOUBLE, \
+    int: REPRISE_INT32, long: REPRISE_INT64, long long: REPRISE_INT64, \
+    unsigned: REPRISE_UINT32, unsigned long: REPRISE_UINT64, unsigned long long: REPRISE_UINT64, \
+    char: REPRISE_BYTE, signed char: REPRISE_BYTE, unsigned char: REPRISE_BYTE, _Bool: REPRISE_BYTE, \
+    reprise_future: REPRISE_FUTURE)
+// clang-format on
+#define REPRISE_ARRAY(pointer, length) ((reprise_value){(void*)(pointer), (length), REPRISE_TYPE_OF(*(pointer))})
+#define REPRISE_VALUE(variable) REPRISE_ARRAY(&(variable), 1)
+/// The bytes of `variable`, such as a field handle in loop state. Its padding, if any, must be equal on every node.
+#define REPRISE_BYTES(variable) ((reprise_value){(void*)&(variable), sizeof(variable), REPRISE_BYTE})
+
+#define REPRISE_COUNT(type, ...) (sizeof((type[]){__VA_ARGS__}) / sizeof(type))
+#define REPRISE_ACCESSES(...) \
+  .accesses = (reprise_access[]){__VA_ARGS__}, .access_count = REPRISE_COUNT(reprise_access, __VA_ARGS__)
+#define REPRISE_ARGUMENTS(...) \
+  .arguments = (reprise_value[]){__VA_ARGS__}, .argument_count = REPRISE_COUNT(reprise_value, __VA_ARGS__)
+/// Issues a task. The task type is followed by designated initializers of reprise_launch_options:
+///
+///     REPRISE_LAUNCH(scale_task, REPRISE_ACCESSES({depth, tiles->tiles[i], REPRISE_READ_WRITE}),
+///                    REPRISE_ARGUMENTS(REPRISE_VALUE(factor)), .result = &maximum);
+#define REPRISE_LAUNCH(...) \
+  reprise_launch(&(reprise_launch_options){.file = __FILE__, .line = __LINE__, .task_type = __VA_ARGS__})
+
+#endif
+#endif

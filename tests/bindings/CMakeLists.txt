@@ -1,0 +1,10 @@
+add_executable(fortran_program fortran_tasks.f90 fortran_program.f90)
+add_executable(c_program c_program.c)
+foreach(program fortran_program c_program)
+  target_link_libraries(${program} PRIVATE reprise::reprise)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+endforeach()
+target_compile_options(fortran_program PRIVATE -g -std=f2018)
+target_compile_options(c_program PRIVATE -std=c11 -Wpedantic)
+
+reprise_add_test(bindings_test SOURCES bindings_test.cpp DEPENDS fortran_program c_program mixed PROCESSORS 2)
