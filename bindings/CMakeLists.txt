@@ -22,9 +22,3 @@ target_include_directories(reprise INTERFACE $<BUILD_INTERFACE:${PROJECT_BINARY_
 set(reprise_fortran_options -frecursive -fno-crossjumping -fno-tree-tail-merge)
 target_compile_options(reprise INTERFACE "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:${reprise_fortran_options}>")
 set(reprise_fortran_options ${reprise_fortran_options} PARENT_SCOPE)
-
-add_subdirectory(${PROJECT_SOURCE_DIR}/examples/heat ${PROJECT_BINARY_DIR}/examples/heat)
-add_subdirectory(${PROJECT_SOURCE_DIR}/examples/mixed ${PROJECT_BINARY_DIR}/examples/mixed)
-
-add_executable(launch-cost benchmark/main.cpp benchmark/issue_in_c.c benchmark/issue_in_fortran.f90)
-target_link_libraries(launch-cost PRIVATE reprise)

@@ -15,9 +15,13 @@ install(FILES ${PROJECT_BINARY_DIR}/fortran/reprise.mod DESTINATION ${reprise_mo
 install(FILES README.md TYPE DOC)
 install(DIRECTORY docs TYPE DOC)
 
-set(reprise_programs PROGRAMS)
-set_target_properties(${reprise_programs} PROPERTIES INSTALL_RPATH $ORIGIN/${reprise_bin_to_lib})
-install(TARGETS ${reprise_programs})
+# A project that includes Reprise through FetchContent builds only the first of these.
+foreach(program reprise_cli coastal reprise-bench)
+  if(TARGET ${program})
+    set_target_properties(${program} PROPERTIES INSTALL_RPATH $ORIGIN/${reprise_bin_to_lib})
+    install(TARGETS ${program})
+  endif()
+endforeach()
 
 install(EXPORT reprise_targets NAMESPACE reprise:: FILE reprise-config.cmake DESTINATION ${reprise_package_directory})
 write_basic_package_version_file(reprise-config-version.cmake COMPATIBILITY SameMinorVersion)
@@ -30,6 +34,9 @@ foreach(name reprise reprise-fortran)
   install(FILES ${PROJECT_BINARY_DIR}/${name}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 endforeach()
 
+if(NOT PROJECT_IS_TOP_LEVEL)
+  return()
+endif()
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "Reprise developers")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Distributed task runtime with automatic tracing")

@@ -189,7 +189,8 @@ struct SignatureOf {
     [[maybe_unused]] ParameterReader reader{context};
     [[maybe_unused]] std::size_t parameter = 0;
     // Braces evaluate from left to right.
-    std::tuple<Parameters...> values{SelectArgument<Parameters>::type::read(reader, parameter++)...};
+    std::tuple<Parameters...> values{
+        SelectArgument<Parameters>::type::read(reader, std::exchange(parameter, parameter + 1))...};
     if constexpr (std::is_void_v<Result>) {
       std::apply(Function, std::move(values));
     } else if constexpr (is_vector<Result>) {
