@@ -1,0 +1,25 @@
+find_package(CLI11 REQUIRED)
+find_library(metis_library metis REQUIRED)
+pkg_check_modules(netcdf REQUIRED IMPORTED_TARGET netcdf)
+
+add_library(coastal_common STATIC common/record_reader.cpp)
+target_include_directories(coastal_common PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(coastal_common PUBLIC reprise::reprise fmt::fmt)
+
+# The five libraries. None links another.
+foreach(library mesh solver tracers io diagnostics)
+  file(GLOB sources CONFIGURE_DEPENDS ${library}/*.cpp)
+  add_library(coastal_${library} STATIC ${sources})
+  target_link_libraries(coastal_${library} PUBLIC coastal_common)
+  # These let square roots and comparisons vectorize, and change no result.
+  target_compile_options(coastal_${library} PRIVATE -fno-math-errno -fno-trapping-math)
+endforeach()
+target_link_libraries(coastal_mesh PRIVATE ${metis_library} absl::flat_hash_map)
+target_link_libraries(coastal_io PRIVATE PkgConfig::netcdf absl::flat_hash_map)
+
+add_library(coastal_model STATIC model.cpp)
+target_link_libraries(coastal_model PUBLIC coastal_mesh coastal_solver coastal_tracers coastal_io coastal_diagnostics)
+
+add_executable(coastal main.cpp)
+target_include_directories(coastal PRIVATE ../support)
+target_link_libraries(coastal PRIVATE coastal_model CLI11::CLI11)

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+namespace coastal {
+
+/// An input file or option that the model cannot use.
+class InputError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+  InputError(std::string_view file_name, std::size_t line_number, std::string_view cause);
+};
+
+/// Throws InputError if `path` cannot be read.
+std::string read_text_file(const std::string& path);
+
+/// Reads one record a line, as Fortran list-directed input does: values are separated by blanks or a comma, and text
+/// after the last requested value is ignored. `description` parameters name the value in an InputError.
+class RecordReader {
+ public:
+  /// `text` must outlive the reader.
+  RecordReader(std::string_view text, std::string file_name);
+
+  /// Advances one line, whatever it holds. Returns false at the end of the text.
+  bool read_line();
+  /// Advances to the next line that is neither blank nor a comment. Returns false at the end of the text.
+  bool find_record();
+  /// As find_record(), but the end of the text is an error.
+  void require_record(std::string_view description);
+
+  std::int64_t read_integer(std::string_view description);
+  double read_real(std::string_view description);
+  [[nodiscard]] bool has_number() const;
+  /// Fails if the unread numbers of this record appear to come from decimal commas.
+  void reject_decimal_commas() const;
+
+  [[nodiscard]] std::size_t get_line_number() const { return line_number_; }
+  [[noreturn]] void throw_error(std::string_view cause) const;
+
+ private:
+  std::string_view read_token(std::string_view description);
+  void skip_blanks();
+
+  std::string_view text_;
+  std::string_view line_;
+  std::string file_name_;
+  std::size_t line_number_ = 0;
+  bool has_blank_separator_ = false;
+  bool has_comma_between_digits_ = false;
+};
+
+}  // namespace coastal

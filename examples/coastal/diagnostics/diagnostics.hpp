@@ -1,0 +1,50 @@
+// The diagnostics library: global sums, station time series and transect dumps.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <vector>
+
+#include "common/fields.hpp"
+
+namespace coastal::diagnostics {
+
+/// Sums over the mesh, at the indices below. Energy is in joules, relative to still water at the datum.
+using Totals = std::array<double, 3 + tracer_count>;
+inline constexpr std::size_t volume_index = 0;
+inline constexpr std::size_t energy_index = 1;
+inline constexpr std::size_t wet_area_index = 2;
+inline constexpr std::size_t first_tracer_index = 3;
+
+inline constexpr std::uint64_t sample_interval = 10;
+inline constexpr std::uint64_t dump_interval = 500;
+
+/// `step` parameters count the steps that precede the fields. With an empty `output_directory`, no file is written.
+class Diagnostics {
+ public:
+  /// `runtime` and `mesh` must outlive the diagnostics.
+  Diagnostics(reprise::Runtime& runtime, const MeshFields& mesh, const std::vector<Probe>& stations,
+              std::vector<Probe> transect, std::filesystem::path output_directory);
+
+  reprise::Future<Totals> compute_totals(const FlowFields& flow, reprise::Field<TracerMasses> masses);
+  /// Appends the totals and the stations to the time series. `step` is a multiple of `sample_interval`.
+  void record_sample(std::uint64_t step, const FlowFields& flow, reprise::Field<TracerMasses> masses);
+  /// Writes the samples up to `step` that belong to the current file, series_FIRSTSTEP.csv.
+  void write_series(std::uint64_t step);
+  /// Reads the transect, which crosses many tiles, and writes dump_STEP.csv.
+  void dump_transect(std::uint64_t step, const FlowFields& flow);
+
+ private:
+  reprise::Runtime& runtime_;
+  const MeshFields& mesh_;
+  std::filesystem::path output_directory_;
+  std::vector<Probe> transect_;
+  reprise::Subset transect_cells_;
+  reprise::Subset station_cells_;
+  std::uint64_t station_count_;
+  reprise::Partition series_tiles_;
+  reprise::Field<double> series_;
+};
+
+}  // namespace coastal::diagnostics

@@ -1,0 +1,152 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <cmath>
+#include <cstdio>
+#include <exception>
+#include <map>
+#include <string>
+
+#include "model.hpp"
+#include "step_timer.hpp"
+
+namespace coastal {
+namespace {
+
+constexpr std::uint64_t warmup_step_count = 30;
+/// Reporting blocks, so it coincides with the step timer's own blocking call.
+constexpr std::uint64_t report_interval = examples::StepTimer::batch_step_count;
+
+struct Arguments {
+  ModelOptions model;
+  std::optional<std::string> mesh_path;
+  std::optional<std::string> forcing_path;
+  mesh::Coordinates coordinates = mesh::Coordinates::automatic;
+  std::uint64_t step_count = 1100;
+  bool is_checking_mesh = false;
+};
+
+/// Unlike CLI::Range, refuses NaN.
+CLI::Validator create_range_validator(double minimum, double maximum) {
+  const auto validate_text = [=](const std::string& text) {
+    double value = 0;
+    const bool is_valid = CLI::detail::lexical_cast(text, value) && value >= minimum && value <= maximum;
+    return is_valid ? "" : fmt::format("{} is not a number from {} to {}", text, minimum, maximum);
+  };
+  return {validate_text, ""};
+}
+
+template <class T>
+void add_choice(CLI::App& app, const std::string& name, T& value, const std::map<std::string, T>& choices,
+                const std::string& description) {
+  const auto select_choice = [&value, choices](const std::string& choice) { value = choices.at(choice); };
+  app.add_option_function<std::string>(name, select_choice, description)->check(CLI::IsMember(choices));
+}
+
+void define_options(CLI::App& app, Arguments& arguments) {
+  ModelOptions& model = arguments.model;
+  const auto add_number = [&](const char* name, auto& value, double minimum, double maximum, const char* description) {
+    return app.add_option(name, value, description)
+        ->check(create_range_validator(minimum, maximum))
+        ->capture_default_str();
+  };
+  app.add_option("--mesh", arguments.mesh_path, "ADCIRC fort.14 or SCHISM hgrid.gr3 file (default: a built-in lagoon)");
+  add_choice(app, "--coordinates", arguments.coordinates,
+             {{"cartesian", mesh::Coordinates::cartesian}, {"geographic", mesh::Coordinates::geographic}},
+             "Metres or degrees in the mesh file (default: detected)");
+  add_number("--refine", model.mesh.refinement_level, 0, 14, "Times to split each triangle into four");
+  add_number("--steps", arguments.step_count, 0, 1e15, "Timesteps to run");
+  add_number("--tiles", model.mesh.tile_count, 1, 1e6, "Tile count (default: from the triangle count)")
+      ->default_str("");
+  add_choice(app, "--solver", model.solver.method,
+             {{"explicit", solver::Method::explicit_substeps}, {"implicit", solver::Method::semi_implicit}},
+             "Time integration (default: explicit)");
+  add_number("--friction", model.solver.friction.quadratic, 1e-4, 1, "Quadratic bed friction coefficient");
+  auto* tide = add_number("--tide-amplitude", model.forcing.tide_amplitude, 0, 10, "M2 amplitude in metres");
+  auto* wind = add_number("--wind", model.forcing.wind, -100, 100, "Eastward and northward wind in m/s");
+  wind->delimiter(',')->default_str("4,3");
+  app.add_option("--forcing", arguments.forcing_path, "File with rows of time, boundary elevation and optional wind")
+      ->excludes(tide, wind);
+  const auto add_stations = [&model](const std::vector<std::pair<double, double>>& stations) {
+    for (const auto& [x, y] : stations) model.mesh.stations.push_back({x, y});
+  };
+  app.add_option_function<std::vector<std::pair<double, double>>>("--station", add_stations,
+                                                                  "X,Y of a station; repeatable")
+      ->delimiter(',');
+  app.add_option("--output-directory", model.output_directory,
+                 "Directory for NetCDF and CSV files (default: no files)");
+  add_number("--snapshot-interval", model.snapshot_interval, 1, 1e15, "Steps between NetCDF snapshots");
+  app.add_flag("--check-mesh", arguments.is_checking_mesh, "Validate the mesh, print its size as JSON and exit");
+}
+
+void print_setup(const mesh::SourceMesh& source, const mesh::Mesh& mesh) {
+  fmt::print("{}: {} triangles in {} tiles, {} coordinates\n", source.name, mesh.fields.cell_tiles.get_element_count(),
+             mesh.fields.tile_count, mesh.fields.is_geographic ? "geographic" : "Cartesian");
+  if (source.flux_segment_count > 0) {
+    fmt::print("warning: {} river, weir or radiation boundary segments are treated as walls\n",
+               source.flux_segment_count);
+  }
+  for (std::size_t index = 0; index < mesh.stations.size(); ++index) {
+    const Location location = mesh.stations[index].location;
+    fmt::print("station {}: {:.8g}, {:.8g}\n", index, location.x, location.y);
+  }
+  std::fflush(stdout);
+}
+
+void print_progress(Model& model, std::uint64_t step) {
+  const diagnostics::Totals totals = model.read_totals();
+  fmt::print("step {}: time {:.3f} h, volume {:.10g} m3, energy {:.5g} J\n", step, model.read_time() / 3600,
+             totals[diagnostics::volume_index], totals[diagnostics::energy_index]);
+  std::fflush(stdout);
+}
+
+void run_model(const mesh::SourceMesh& source, const Arguments& arguments) {
+  reprise::Runtime runtime;
+  Model model(runtime, source, arguments.model);
+  print_setup(source, model.get_mesh());
+  examples::StepTimer timer(runtime, warmup_step_count);
+  for (std::uint64_t step = 0; step < arguments.step_count; ++step) {
+    model.advance_step();
+    timer.mark_step(step);
+    if ((step + 1) % report_interval == 0) print_progress(model, step + 1);
+  }
+  timer.finish();
+  if (arguments.step_count % report_interval != 0) print_progress(model, arguments.step_count);
+  model.write_final_outputs();
+  const std::uint64_t checksum = runtime.compute_checksum();
+  runtime.finish();
+  fmt::print("{}\n", timer.format_json(checksum));
+}
+
+int run_program(int argument_count, char** argument_values) {
+  CLI::App app("A depth-averaged shallow-water model on unstructured triangles", "coastal");
+  Arguments arguments;
+  define_options(app, arguments);
+  CLI11_PARSE(app, argument_count, argument_values);
+
+  mesh::SourceMesh source = arguments.mesh_path ? mesh::read_mesh(*arguments.mesh_path) : mesh::generate_lagoon();
+  if (arguments.coordinates != mesh::Coordinates::automatic) source.coordinates = arguments.coordinates;
+  if (arguments.is_checking_mesh) {
+    const mesh::Summary summary = mesh::check_mesh(std::move(source), arguments.model.mesh.refinement_level);
+    fmt::print("{{\"node_count\":{},\"triangle_count\":{},\"maximum_depth\":{}}}\n", summary.node_count,
+               summary.triangle_count, summary.maximum_depth);
+    return 0;
+  }
+  if (arguments.forcing_path) {
+    arguments.model.forcing.records = io::read_forcing(*arguments.forcing_path);
+  }
+  run_model(source, arguments);
+  return 0;
+}
+
+}  // namespace
+}  // namespace coastal
+
+int main(int argc, char** argv) {
+  try {
+    return coastal::run_program(argc, argv);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "coastal: %s\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,153 @@
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/record_reader.hpp"
+#include "mesh/source_mesh.hpp"
+
+namespace coastal::mesh {
+namespace {
+
+constexpr double maximum_absolute_depth = 20'000;
+constexpr double maximum_absolute_coordinate = 1e9;
+
+bool is_internal_weir(std::int64_t type) { return type % 10 == 4 || type % 10 == 5; }
+/// SCHISM marks the exterior and islands with 0 and 1, or -1 in some tools; ADCIRC adds 10 or 20 for the slip
+/// condition.
+bool is_wall(std::int64_t type) { return type < 30 && type % 10 <= 1; }
+
+class MeshParser {
+ public:
+  MeshParser(std::string_view text, const std::string& name) : reader_(text, name) { mesh_.name = name; }
+
+  SourceMesh parse_sections() && {
+    if (!reader_.read_line()) reader_.throw_error("the file is empty");
+    reader_.require_record("the element and node counts");
+    const std::size_t element_count = read_count("element count", 1);
+    const std::size_t node_count = read_count("node count", 3);
+    for (std::size_t index = 0; index < node_count; ++index) parse_node(node_count);
+    for (std::size_t index = 0; index < element_count; ++index) parse_element(element_count);
+    parse_boundary_section("open", &MeshParser::parse_open_segment);
+    parse_boundary_section("land", &MeshParser::parse_land_segment);
+    return std::move(mesh_);
+  }
+
+ private:
+  /// Nothing is allocated from a count, so a false one costs no more than the size of the file.
+  std::size_t read_count(std::string_view description, std::int64_t minimum) {
+    const std::int64_t count = reader_.read_integer(description);
+    if (count < minimum || count > static_cast<std::int64_t>(maximum_triangle_count)) {
+      reader_.throw_error(
+          fmt::format("{} {} is outside the range {} to {}", description, count, minimum, maximum_triangle_count));
+    }
+    return static_cast<std::size_t>(count);
+  }
+
+  double read_bounded_real(std::string_view description, double limit) {
+    const double value = reader_.read_real(description);
+    if (std::abs(value) > limit) {
+      reader_.throw_error(fmt::format("{0} {1} is outside the range -{2} to {2}", description, value, limit));
+    }
+    return value;
+  }
+
+  std::uint32_t read_node_reference() {
+    const std::int64_t id = reader_.read_integer("node id");
+    const auto found = node_indices_.find(id);
+    if (found == node_indices_.end()) reader_.throw_error(fmt::format("node id {} is not defined", id));
+    return found->second;
+  }
+
+  void require_row(std::string_view description, std::size_t index, std::size_t count) {
+    if (reader_.find_record()) return;
+    reader_.throw_error(fmt::format("unexpected end of file: expected {} {} of {}", description, index + 1, count));
+  }
+
+  void parse_node(std::size_t node_count) {
+    require_row("node", mesh_.nodes.size(), node_count);
+    const std::int64_t id = reader_.read_integer("node id");
+    if (!node_indices_.emplace(id, mesh_.nodes.size()).second) {
+      reader_.throw_error(fmt::format("duplicate node id {} in node {} of {}", id, mesh_.nodes.size() + 1, node_count));
+    }
+    SourceNode& node = mesh_.nodes.emplace_back();
+    node.location.x = read_bounded_real("x coordinate", maximum_absolute_coordinate);
+    node.location.y = read_bounded_real("y coordinate", maximum_absolute_coordinate);
+    node.depth = read_bounded_real("depth", maximum_absolute_depth);
+    reader_.reject_decimal_commas();
+  }
+
+  void parse_element(std::size_t element_count) {
+    require_row("element", mesh_.elements.size(), element_count);
+    reader_.read_integer("element id");
+    const std::int64_t node_count = reader_.read_integer("element vertex count");
+    if (node_count != 3 && node_count != 4) {
+      reader_.throw_error(fmt::format("element vertex count {} is not 3 or 4", node_count));
+    }
+    SourceElement& element = mesh_.elements.emplace_back();
+    element.node_count = static_cast<std::uint32_t>(node_count);
+    element.line_number = reader_.get_line_number();
+    for (std::uint32_t corner = 0; corner < element.node_count; ++corner) {
+      element.nodes[corner] = read_node_reference();
+      if (std::count(element.nodes.begin(), element.nodes.begin() + corner, element.nodes[corner]) != 0) {
+        reader_.throw_error(fmt::format("element vertex {} repeats an earlier node", corner + 1));
+      }
+    }
+  }
+
+  /// The node total is not verified: tools disagree on whether weir pairs and closing island nodes count.
+  void parse_boundary_section(std::string_view kind, void (MeshParser::*parse_segment)(std::size_t)) {
+    if (!reader_.find_record()) return;
+    const std::size_t segment_count = read_count(fmt::format("{} segment count", kind), 0);
+    reject_element_record();
+    if (reader_.find_record()) read_count(fmt::format("{} node total", kind), 0);
+    for (std::size_t index = 0; index < segment_count; ++index) {
+      require_row(fmt::format("{} segment", kind), index, segment_count);
+      (this->*parse_segment)(read_count("segment node count", 0));
+    }
+  }
+
+  void reject_element_record() const {
+    RecordReader rest = reader_;
+    int number_count = 0;
+    for (; number_count < 4 && rest.has_number(); ++number_count) rest.read_real("value");
+    if (number_count == 4) {
+      reader_.throw_error(fmt::format(
+          "expected a boundary segment count, found an element; element count {} is too low", mesh_.elements.size()));
+    }
+  }
+
+  void parse_open_segment(std::size_t node_count) {
+    SourceSegment& segment = mesh_.open_segments.emplace_back();
+    for (std::size_t index = 0; index < node_count; ++index) {
+      require_row("open boundary node", index, node_count);
+      segment.nodes.push_back(read_node_reference());
+      segment.line_numbers.push_back(reader_.get_line_number());
+    }
+  }
+
+  void parse_land_segment(std::size_t node_count) {
+    const std::int64_t type = reader_.has_number() ? reader_.read_integer("land segment type") : 0;
+    if (!is_wall(type)) ++mesh_.flux_segment_count;
+    for (std::size_t index = 0; index < node_count; ++index) {
+      require_row("land boundary node", index, node_count);
+      read_node_reference();
+      if (is_internal_weir(type)) read_node_reference();
+    }
+  }
+
+  RecordReader reader_;
+  SourceMesh mesh_;
+  absl::flat_hash_map<std::int64_t, std::uint32_t> node_indices_;
+};
+
+}  // namespace
+
+SourceMesh parse_mesh(std::string_view text, const std::string& name) {
+  return MeshParser(text, name).parse_sections();
+}
+
+SourceMesh read_mesh(const std::string& path) { return parse_mesh(read_text_file(path), path); }
+
+}  // namespace coastal::mesh

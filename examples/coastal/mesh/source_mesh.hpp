@@ -1,0 +1,55 @@
+// An unrefined mesh, as a file or a generator gives it.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/fields.hpp"
+
+namespace coastal::mesh {
+
+/// Limits the triangles after refinement, and the nodes and elements of a file.
+inline constexpr std::size_t maximum_triangle_count = std::size_t{1} << 28;
+
+enum class Coordinates { automatic, cartesian, geographic };
+
+struct SourceNode {
+  Location location;
+  double depth = 0;  ///< Positive downwards.
+};
+
+struct SourceElement {
+  std::array<std::uint32_t, 4> nodes{};  ///< Indices into SourceMesh::nodes, in either orientation.
+  std::uint32_t node_count = 3;
+  std::size_t line_number = 0;
+};
+
+struct SourceSegment {
+  std::vector<std::uint32_t> nodes;
+  std::vector<std::size_t> line_numbers;
+};
+
+struct SourceMesh {
+  std::string name;
+  Coordinates coordinates = Coordinates::automatic;
+  std::vector<SourceNode> nodes;
+  std::vector<SourceElement> elements;
+  std::vector<SourceSegment> open_segments;  ///< Every other boundary edge is a wall.
+  std::size_t flux_segment_count = 0;        ///< River, weir and radiation segments.
+};
+
+/// Parses an ADCIRC fort.14 or SCHISM hgrid.gr3 file. Throws InputError with the line number and the cause.
+SourceMesh parse_mesh(std::string_view text, const std::string& name);
+SourceMesh read_mesh(const std::string& path);
+
+/// A 32 km square of 8,192 triangles: a shelf, a barrier island with two inlets, and a lagoon with tidal flats.
+SourceMesh generate_lagoon();
+
+/// Triangulates `nodes`, a grid in rows of `column_count` nodes. The first row is the open boundary.
+SourceMesh triangulate_grid(std::vector<SourceNode> nodes, std::uint32_t column_count);
+
+}  // namespace coastal::mesh

@@ -1,0 +1,49 @@
+#include "model.hpp"
+
+namespace coastal {
+
+Model::Model(reprise::Runtime& runtime, const mesh::SourceMesh& source, const ModelOptions& options)
+    : runtime_(runtime),
+      options_(options),
+      mesh_(mesh::create_mesh(runtime, source, options.mesh)),
+      solver_(runtime, mesh_.fields, options.solver),
+      tracers_(runtime, mesh_.fields, get_flow()),
+      forcing_(runtime, mesh_.fields, options.forcing),
+      snapshots_(runtime, mesh_.fields, options.output_directory),
+      diagnostics_(runtime, mesh_.fields, mesh_.stations, mesh_.transect, options.output_directory) {
+  diagnostics_.record_sample(0, get_flow(), get_masses());
+}
+
+void Model::advance_step() {
+  const reprise::Field<Forcing> forcing = forcing_.update_forcing(get_flow().clocks);
+  mesh::update_wet_tiles(runtime_, mesh_.fields, get_flow().flow);
+  solver_.advance_step(forcing, [this] {
+    if (step_ > 0 && step_ % diagnostics::dump_interval == 0) diagnostics_.dump_transect(step_, get_flow());
+  });
+  tracers_.advance_step(get_flow());
+  ++step_;
+  if (step_ % diagnostics::sample_interval == 0) diagnostics_.record_sample(step_, get_flow(), get_masses());
+  if (step_ % diagnostics::dump_interval == 0) diagnostics_.write_series(step_);
+  if (step_ % options_.snapshot_interval == 0) write_snapshot();
+}
+
+void Model::write_final_outputs() {
+  if (step_ == 0 || step_ % options_.snapshot_interval != 0) write_snapshot();
+  if (step_ == 0 || step_ % diagnostics::dump_interval != 0) {
+    diagnostics_.write_series(step_);
+  } else {
+    diagnostics_.dump_transect(step_, get_flow());
+  }
+}
+
+void Model::write_snapshot() {
+  if (!options_.output_directory.empty()) snapshots_.write_snapshot(step_, get_flow(), get_masses());
+}
+
+double Model::read_time() { return runtime_.read(get_flow().clocks[mesh_.fields.tile_elements[0]]).front().time; }
+
+diagnostics::Totals Model::read_totals() {
+  return runtime_.wait(diagnostics_.compute_totals(get_flow(), get_masses()));
+}
+
+}  // namespace coastal

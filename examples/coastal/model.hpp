@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "diagnostics/diagnostics.hpp"
+#include "io/forcing.hpp"
+#include "io/snapshots.hpp"
+#include "mesh/mesh.hpp"
+#include "solver/solver.hpp"
+#include "tracers/tracers.hpp"
+
+namespace coastal {
+
+struct ModelOptions {
+  mesh::Options mesh{};
+  solver::Options solver{};
+  io::ForcingOptions forcing{};
+  std::filesystem::path output_directory{};  ///< If empty, no file is written.
+  std::uint64_t snapshot_interval = 1000;
+};
+
+/// Composes the five libraries. It is the only code that knows more than one of them.
+class Model {
+ public:
+  Model(reprise::Runtime& runtime, const mesh::SourceMesh& source, const ModelOptions& options);
+
+  void advance_step();
+  /// Writes the outputs that the last step did not.
+  void write_final_outputs();
+
+  /// Blocks.
+  double read_time();
+  /// Blocks.
+  diagnostics::Totals read_totals();
+  [[nodiscard]] const mesh::Mesh& get_mesh() const { return mesh_; }
+  [[nodiscard]] const FlowFields& get_flow() const { return solver_.get_fields(); }
+  [[nodiscard]] reprise::Field<TracerMasses> get_masses() const { return tracers_.get_masses(); }
+
+ private:
+  void write_snapshot();
+
+  reprise::Runtime& runtime_;
+  ModelOptions options_;
+  mesh::Mesh mesh_;
+  solver::Solver solver_;
+  tracers::Tracers tracers_;
+  io::ForcingInput forcing_;
+  io::SnapshotWriter snapshots_;
+  diagnostics::Diagnostics diagnostics_;
+  std::uint64_t step_ = 0;
+};
+
+}  // namespace coastal
