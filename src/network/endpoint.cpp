@@ -19,6 +19,7 @@ namespace {
 using Kind = ConnectionEvent::Kind;
 
 constexpr std::uint64_t listener_key = 0;
+constexpr std::uint64_t wake_source_key = std::uint64_t{1} << 62;
 constexpr int max_accepts_per_event = 64;
 
 struct Connection {
@@ -109,6 +110,16 @@ class Endpoint::State {
     if (!is_woken_.exchange(true) && is_blocked_) poller_->wake();
   }
 
+  void set_wake_source(Pollable& source, std::function<void()> clear_source) {
+    poller_->add(source, wake_source_key);
+    clear_wake_source_ = std::move(clear_source);
+  }
+
+  bool is_unresponsive(ConnectionId id) {
+    const Connection* connection = find_connection(id);
+    return connection != nullptr && connection->socket->is_unresponsive();
+  }
+
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId id) const {
     const Connection* connection = find_connection(id);
     return connection == nullptr ? 0 : connection->queue.get_size();
@@ -161,12 +172,13 @@ class Endpoint::State {
   }
 
   /// The owner never learns of an incoming connection that fails before it is authenticated.
-  std::optional<ConnectionEvent> fail_connection(Connection& connection, std::string reason) {
+  std::optional<ConnectionEvent> fail_connection(Connection& connection, std::string reason,
+                                                 std::error_code error = {}) {
     const bool is_known = !connection.is_incoming || !connection.handshake;
     connection.close_reason = std::move(reason);
     close(connection.id);
     if (!is_known) return std::nullopt;
-    return ConnectionEvent{Kind::closed, connection.id, connection.peer_index, connection.close_reason};
+    return ConnectionEvent{Kind::closed, connection.id, connection.peer_index, connection.close_reason, 0, error};
   }
 
   void wait_for_sockets(Duration timeout) {
@@ -206,10 +218,14 @@ class Endpoint::State {
     const Poller::Event event = pending;
     ready_sockets_.pop_front();
     if (event.key == listener_key) accept_connections();
+    if (event.key == wake_source_key) {
+      clear_wake_source_();
+      is_woken_ = true;
+    }
     if (connection == nullptr || !event.is_readable) return std::nullopt;
     if (connection->handshake) return continue_handshake(*connection);
     const IoResult result = connection->socket->read(connection->reader.prepare_buffer());
-    if (result.error) return fail_connection(*connection, result.error.message());
+    if (result.error) return fail_connection(*connection, result.error.message(), result.error);
     connection->reader.commit(result.byte_count);
     reading_connection_ = connection;
     return std::nullopt;
@@ -249,7 +265,7 @@ class Endpoint::State {
     std::string& input = connection.handshake_input;
     std::string buffer(handshake.get_expected_size() - input.size(), '\0');
     const IoResult result = connection.socket->read(buffer);
-    if (result.error) return fail_connection(connection, result.error.message());
+    if (result.error) return fail_connection(connection, result.error.message(), result.error);
     input.append(buffer, 0, result.byte_count);
     if (input.size() < handshake.get_expected_size()) return std::nullopt;
 
@@ -271,6 +287,7 @@ class Endpoint::State {
   EndpointLimits limits_;
   std::unique_ptr<Poller> poller_;
   std::unique_ptr<Listener> listener_;
+  std::function<void()> clear_wake_source_;
 
   ConnectionId last_id_ = 0;
   std::map<ConnectionId, std::unique_ptr<Connection>> connections_;
@@ -300,6 +317,10 @@ void Endpoint::close(ConnectionId connection) { state_->close(connection); }
 std::optional<ConnectionEvent> Endpoint::receive(Duration timeout) { return state_->receive(timeout); }
 std::optional<ConnectionEvent> Endpoint::pop_event() { return state_->pop_event(); }
 void Endpoint::wake() { state_->wake(); }
+void Endpoint::set_wake_source(Pollable& source, std::function<void()> clear_source) {
+  state_->set_wake_source(source, std::move(clear_source));
+}
+bool Endpoint::is_unresponsive(ConnectionId connection) { return state_->is_unresponsive(connection); }
 std::size_t Endpoint::get_queued_bytes(ConnectionId connection) const { return state_->get_queued_bytes(connection); }
 std::size_t Endpoint::get_queued_bytes() const { return state_->get_queued_bytes(); }
 void Endpoint::linger(Duration timeout) { state_->linger(timeout); }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -27,6 +28,7 @@ struct ConnectionEvent {
   std::uint32_t peer_index = any_node;
   std::string_view data;  ///< The frame, or the reason for closing. Valid until the next event is requested.
   std::uint8_t frame_type = 0;
+  std::error_code error{};  ///< Set if a socket error closed the connection.
 };
 
 struct EndpointLimits {
@@ -58,6 +60,10 @@ class Endpoint {
   std::optional<ConnectionEvent> pop_event();
   /// Makes the current receive() return, or else the next one that would block.
   void wake();
+  /// Whenever `source` is readable, receive() calls `clear_source` and returns as after wake(). At most one source.
+  void set_wake_source(Pollable& source, std::function<void()> clear_source);
+  /// See Socket::is_unresponsive.
+  bool is_unresponsive(ConnectionId connection);
   /// The size of the send queue of `connection`, for backpressure.
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId connection) const;
   /// The total size of all send queues.

@@ -49,7 +49,7 @@ std::span<char> FrameReader::prepare_buffer() {
       std::clamp(end_ == capacity_ ? 2 * capacity_ : capacity_, min_buffer_bytes, max_retained_bytes);
   const std::size_t capacity = std::max(preferred_capacity, header_bytes + (get_header() & size_mask));
   if (capacity != capacity_) {
-    auto buffer = std::make_unique_for_overwrite<char[]>(capacity);  // NOLINT(modernize-avoid-c-arrays)
+    auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
     std::copy_n(buffer_.get() + start_, pending_bytes, buffer.get());
     buffer_ = std::move(buffer);
     capacity_ = capacity;

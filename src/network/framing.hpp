@@ -56,7 +56,7 @@ class FrameReader {
   /// 0 if the header is incomplete.
   [[nodiscard]] std::uint32_t get_header() const;
 
-  std::unique_ptr<char[]> buffer_;  // NOLINT(modernize-avoid-c-arrays): unused pages stay untouched.
+  std::unique_ptr<char[]> buffer_;  ///< Uninitialized, so that unused pages cost no memory.
   std::size_t capacity_ = 0;
   std::size_t start_ = 0;
   std::size_t end_ = 0;

@@ -16,9 +16,10 @@ struct TransportOptions {
   std::vector<Address> addresses;  ///< The listener of every node of the epoch.
   /// Nodes on one host exchange frames through shared memory. Requires the system platform. May differ between nodes.
   bool is_shared_memory_enabled = false;
-  /// Optional. Called from poll() if the connection to `peer` breaks although its transport was not destroyed. Frames
-  /// may have been lost, so the epoch cannot finish even if both nodes are healthy.
+  /// Optional. Called from poll() if the connection to `peer` breaks although its transport was not destroyed, so that
+  /// frames may be lost, or if its machine has not answered for `unreachable_timeout`. Both nodes may still be healthy.
   std::function<void(std::uint32_t peer, std::string_view reason)> on_connection_lost;
+  Duration unreachable_timeout = std::chrono::seconds(5);
 };
 
 /// `listener` is bound to this node's address.

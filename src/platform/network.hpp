@@ -44,6 +44,9 @@ class Socket : public Pollable {
   virtual IoResult write(std::string_view head, std::string_view tail) = 0;
   /// Written bytes that the peer's machine has not acknowledged. Closing the socket may discard them.
   virtual std::size_t get_unacknowledged_bytes() = 0;
+  /// The peer's machine has not answered a retransmission. A peer process that merely does not read is not
+  /// unresponsive.
+  virtual bool is_unresponsive() = 0;
 };
 
 class Listener : public Pollable {

@@ -96,6 +96,15 @@ class SystemSocket final : public Socket {
     return byte_count;
   }
 
+  bool is_unresponsive() override {
+    tcp_info info{};
+    socklen_t size = sizeof info;
+    check_system_call(::getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size), "cannot get TCP_INFO");
+    // Both times are ages. A receiver that is out of buffer space drops retransmissions but answers them.
+    return info.tcpi_retransmits > 0 &&
+           (info.tcpi_state == TCP_SYN_SENT || info.tcpi_last_ack_recv > info.tcpi_last_data_sent);
+  }
+
  private:
   [[nodiscard]] IoResult convert_result(ssize_t count) const {
     if (count >= 0) return {static_cast<std::size_t>(count), {}};

@@ -1,1 +1,5 @@
 reprise_add_test(network_test SOURCES endpoint_test.cpp transport_test.cpp LABEL sanitize)
+
+add_executable(transport_benchmark transport_benchmark.cpp)
+set_target_properties(transport_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_link_libraries(transport_benchmark PRIVATE reprise reprise_internal)

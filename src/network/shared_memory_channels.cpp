@@ -1,0 +1,70 @@
+#include "network/shared_memory_channels.hpp"
+
+#include <algorithm>
+
+namespace reprise {
+
+SharedMemoryChannels::SharedMemoryChannels(Platform& platform, std::size_t node_count,
+                                           std::function<void(std::uint32_t)> wake_writer)
+    : inbox_(platform, node_count), wake_writer_(std::move(wake_writer)), outputs_(node_count) {}
+
+bool SharedMemoryChannels::attach_writer(std::uint32_t destination, std::string_view offer, std::uint32_t own_index) {
+  outputs_[destination].ring = RingWriter::attach(offer, own_index);
+  return outputs_[destination].ring != nullptr;
+}
+
+void SharedMemoryChannels::detach_writer(std::uint32_t destination) {
+  queued_bytes_ -= outputs_[destination].queue.get_size();
+  outputs_[destination] = {};
+}
+
+void SharedMemoryChannels::attach_reader(std::uint32_t source) {
+  inputs_.push_back({source, inbox_.create_reader(source), {}});
+}
+
+bool SharedMemoryChannels::send(std::uint32_t destination, std::string_view frame) {
+  Output& output = outputs_[destination];
+  if (!output.ring) return false;
+  const FrameHeader header({0, frame});
+  const std::size_t written_bytes = output.queue.get_size() == 0 ? output.ring->write(header.get_bytes(), frame) : 0;
+  if (const std::size_t remaining_bytes = sizeof header + frame.size() - written_bytes; remaining_bytes > 0) {
+    output.queue.append(header.get_bytes(), frame, written_bytes);
+    queued_bytes_ += remaining_bytes;
+  }
+  return true;
+}
+
+bool SharedMemoryChannels::poll(const Transport::FrameHandler& handler) {
+  bool has_delivered = false;
+  const auto deliver_frames = [&](Input& input) {
+    while (const auto frame = input.frames.pop_frame()) {
+      handler(input.source, frame->data);
+      has_delivered = true;
+    }
+  };
+  if (queued_bytes_ > 0) flush_queues();
+  for (Input& input : inputs_) {
+    if (!input.ring.has_bytes()) continue;
+    deliver_frames(input);  // Frames remain if the handler has thrown.
+    input.frames.commit(input.ring.read(input.frames.prepare_buffer()));
+    if (input.ring.take_space_request()) wake_writer_(input.source);
+    deliver_frames(input);
+  }
+  return has_delivered;
+}
+
+bool SharedMemoryChannels::begin_sleep() {
+  inbox_.set_sleeping(true);
+  return std::none_of(inputs_.begin(), inputs_.end(), [](const Input& input) { return input.ring.has_bytes(); });
+}
+
+void SharedMemoryChannels::flush_queues() {
+  for (Output& output : outputs_) {
+    if (output.queue.get_size() == 0) continue;
+    const std::size_t written_bytes = output.ring->write(output.queue.get_bytes(), {});
+    output.queue.consume(written_bytes);
+    queued_bytes_ -= written_bytes;
+  }
+}
+
+}  // namespace reprise

@@ -1,0 +1,10 @@
+find_package(Boost REQUIRED COMPONENTS context)
+
+# The simulated Platform. Tests of other directories link it too.
+file(GLOB simulator_sources CONFIGURE_DEPENDS simulator/*.cpp)
+add_library(reprise_simulator STATIC ${simulator_sources})
+target_include_directories(reprise_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(reprise_simulator PUBLIC reprise reprise_internal PRIVATE Boost::context)
+
+reprise_add_test(simulator_test SOURCES simulator_test.cpp transport_simulation_test.cpp
+                 LIBRARIES reprise_simulator LABEL sanitize)

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "platform/network.hpp"
+#include "simulation/simulator/scheduler.hpp"
+
+namespace reprise::simulation {
+
+/// TCP between named hosts, with random latency, segmentation, retransmission timeouts, keep-alive probes and resets.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(Scheduler& scheduler);
+
+  /// The Network of one process on `host`. Its sockets close when `group` is killed.
+  std::unique_ptr<Network> create_process_view(const std::string& host, FiberGroup& group);
+
+  /// Drops the packets from `source` to `destination`, but not those in the other direction.
+  void block_link(const std::string& source, const std::string& destination);
+  void unblock_links();
+  /// A host that is down sends nothing, not even a reset, and forgets its connections.
+  void set_host_up(const std::string& host, bool is_up);
+  /// Resets one random established connection between two hosts, as a middlebox might.
+  void reset_random_connection();
+
+  [[nodiscard]] bool is_reachable(const std::string& source, const std::string& destination) const;
+  Duration draw_latency();
+
+ private:
+  struct Source;
+  struct Stream;
+  struct Backlog;
+  class StreamSocket;
+  class BacklogListener;
+  class SourcePoller;
+  class ProcessView;
+
+  void notify_poller(const Source& source);
+  void start_transmission(const std::shared_ptr<Stream>& stream, Duration extra_delay = {});
+  /// Returns false if the packet or its acknowledgement was dropped.
+  bool transmit(Stream& stream);
+  bool establish_connection(Stream& stream);
+  void fail_stream(Stream& stream, std::errc error);
+  void close_stream(const std::shared_ptr<Stream>& stream);
+  void close_backlog(Backlog& backlog);
+
+  Scheduler& scheduler_;
+  Duration max_latency_;
+  std::size_t buffer_bytes_;
+  std::set<std::pair<std::string, std::string>> blocked_links_;
+  std::set<std::string> down_hosts_;
+  std::map<Address, std::shared_ptr<Backlog>> backlogs_;
+  std::map<std::string, std::uint16_t> last_ports_;
+  std::vector<std::shared_ptr<Stream>> streams_;
+};
+
+}  // namespace reprise::simulation
