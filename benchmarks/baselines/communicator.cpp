@@ -1,0 +1,131 @@
+#include "baselines/communicator.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+namespace bench {
+namespace {
+
+struct FrameHeader {
+  Channel channel;
+  std::uint32_t is_last;
+};
+constexpr std::size_t frame_capacity = (reprise::max_frame_bytes - sizeof(FrameHeader)) / sizeof(double);
+
+Message pop_message(std::deque<Message>& messages) {
+  Message message = std::move(messages.front());
+  messages.pop_front();
+  return message;
+}
+
+}  // namespace
+
+Communicator::Communicator(std::uint32_t fanout)
+    : context_(reprise::create_process_context()),
+      layout_{context_.options.node_index, context_.options.node_count},
+      frame_handler_([this](std::uint32_t source, std::string_view frame) { store_frame(source, frame); }) {
+  // The subtree of `root` is the nodes [root, end), and its children divide the rest of that range evenly.
+  for (std::uint32_t root = 0, end = layout_.node_count;;) {
+    const std::uint64_t descendant_count = end - root - 1;
+    const std::uint64_t child_count = std::min<std::uint64_t>(fanout, descendant_count);
+    children_.clear();
+    for (std::uint64_t child = 0; child < child_count; ++child) {
+      children_.push_back(static_cast<std::uint32_t>(root + 1 + descendant_count * child / child_count));
+    }
+    if (root == layout_.node_index) break;
+    const auto next_child = std::upper_bound(children_.begin(), children_.end(), layout_.node_index);
+    if (next_child != children_.end()) end = *next_child;
+    parent_ = std::exchange(root, next_child[-1]);
+  }
+  if (context_.supervisor) context_.supervisor->report_progress({});
+}
+
+void Communicator::send(Channel channel, std::uint32_t destination, std::span<const double> values) {
+  do {
+    const auto part = values.first(std::min(values.size(), frame_capacity));
+    values = values.subspan(part.size());
+    const FrameHeader header{channel, values.empty()};
+    frame_.assign(reinterpret_cast<const char*>(&header), sizeof(header));
+    frame_.append(reinterpret_cast<const char*>(part.data()), part.size_bytes());
+    context_.transport->send(destination, frame_);
+  } while (!values.empty());
+}
+
+void Communicator::store_frame(std::uint32_t source, std::string_view frame) {
+  FrameHeader header{};
+  std::memcpy(&header, frame.data(), sizeof(header));
+  frame.remove_prefix(sizeof(header));
+  auto& [messages, partial_message] = get_inbox(header.channel, source);
+  const std::size_t offset = partial_message.size();
+  partial_message.resize(offset + frame.size() / sizeof(double));
+  std::copy(frame.begin(), frame.end(), reinterpret_cast<char*>(partial_message.data() + offset));
+  if (header.is_last != 0) messages.push_back(std::exchange(partial_message, {}));
+}
+
+Message Communicator::receive(Channel channel, std::uint32_t source) {
+  std::deque<Message>& messages = get_inbox(channel, source).messages;
+  while (messages.empty()) poll(true);
+  return pop_message(messages);
+}
+
+void Communicator::poll(bool may_block) {
+  const bool is_blocking = may_block && !context_.options.may_spin;
+  context_.transport->poll(std::chrono::seconds(is_blocking ? 1 : 0), frame_handler_);
+  advance_allreduces();
+}
+
+void Communicator::make_progress() {
+  if (layout_.node_count == 1) return;
+  const bool is_forwarding = !children_.empty() && completed_count_ != started_count_;
+  if (is_forwarding || context_.transport->get_queued_bytes() != 0) poll(false);
+}
+
+std::uint64_t Communicator::start_allreduce(Message values, Combine combine) {
+  contributions_.push_back({std::move(values), std::move(combine)});
+  advance_allreduces();
+  return started_count_++;
+}
+
+void Communicator::advance_allreduces() {
+  const bool is_root = layout_.node_index == 0;
+  const auto has_arrived = [this](std::uint32_t child) { return !get_inbox(Channel::reduce, child).messages.empty(); };
+  while (!contributions_.empty() && std::all_of(children_.begin(), children_.end(), has_arrived)) {
+    auto& [values, combine] = contributions_.front();
+    for (const std::uint32_t child : children_) {
+      const Message message = pop_message(get_inbox(Channel::reduce, child).messages);
+      values.insert(values.end(), message.begin(), message.end());
+    }
+    combine(values, is_root);
+    is_root ? broadcast_result(std::move(values)) : send(Channel::reduce, parent_, values);
+    contributions_.pop_front();
+  }
+  std::deque<Message>& results = get_inbox(Channel::broadcast, parent_).messages;
+  while (!results.empty()) broadcast_result(pop_message(results));
+}
+
+void Communicator::broadcast_result(Message result) {
+  for (const std::uint32_t child : children_) send(Channel::broadcast, child, result);
+  results_[completed_count_++] = std::move(result);
+}
+
+Message Communicator::wait_for_allreduce(std::uint64_t request) {
+  while (completed_count_ <= request) poll(true);
+  return std::move(results_.extract(request).mapped());
+}
+
+Message Communicator::allreduce_elements(const Message& values, double (*fold)(double, double)) {
+  return wait_for_allreduce(start_allreduce(values, [size = values.size(), fold](Message& rows, bool /*is_root*/) {
+    for (std::size_t index = size; index < rows.size(); ++index) {
+      rows[index % size] = fold(rows[index % size], rows[index]);
+    }
+    rows.resize(size);
+  }));
+}
+
+void Communicator::finish() {
+  wait_for_barrier();
+  while (layout_.node_count > 1 && context_.transport->get_queued_bytes() != 0) poll(true);
+  if (context_.supervisor) context_.supervisor->report_progress({.is_final = true});
+}
+
+}  // namespace bench
