@@ -111,7 +111,8 @@ std::vector<Handle> Registry::list_live_fields() const {
 }
 
 RetiredKeys Registry::collect_retired_keys() {
-  RetiredKeys retired{fields_.quarantine_retired_keys(), subsets_.quarantine_retired_keys()};
+  const std::size_t bytes = fields_.get_retired_weight();
+  RetiredKeys retired{fields_.quarantine_retired_keys(), subsets_.quarantine_retired_keys(), bytes};
   if (fields_.get_quarantined_count() + subsets_.get_quarantined_count() > max_quarantined_keys) {
     fields_.free_quarantined_keys();
     subsets_.free_quarantined_keys();

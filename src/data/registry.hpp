@@ -72,6 +72,7 @@ class HandleTable {
 struct RetiredKeys {
   std::vector<std::uint32_t> fields;
   std::vector<std::uint32_t> subsets;
+  std::size_t bytes = 0;           ///< Of the fields, over all nodes.
   bool are_keys_recycled = false;  ///< Keys may now get another meaning, so every recorded launch must be discarded.
 };
 

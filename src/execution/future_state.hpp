@@ -21,11 +21,11 @@ using FutureHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<
 struct FutureState : detail::FutureHeader, FutureHook {
   ElementType type;
   bool is_list = false;
-  bool is_ready = false;            ///< `value` is complete on this node.
-  bool is_expected = false;         ///< This node has arranged to receive the value from its owner.
-  bool is_restored = false;         ///< Every node has loaded the value from a checkpoint.
-  bool is_acknowledgement = false;  ///< The result of request_checkpoint: `value` is set before it is ready.
-  std::uint32_t owner = 0;          ///< The node that contributes the value of a future that is not a list.
+  bool is_ready = false;     ///< `value` is complete on this node.
+  bool is_expected = false;  ///< This node has arranged to receive the value from its owner.
+  bool is_restored = false;  ///< Every node has loaded the value from a checkpoint.
+
+  std::uint32_t owner = 0;  ///< The node that contributes the value of a future that is not a list.
   std::uint32_t reference_count = 0;
   std::uint64_t point_count = 1;
   std::uint64_t pending_point_count = 0;  ///< Local points of a list that have not returned.

@@ -49,7 +49,9 @@ void Frontend::fail(const std::string& message) {
 }
 
 void Frontend::finish() {
+  if (is_finished_) return;
   call_backend([](Backend& backend) { backend.finish(); });
+  is_finished_ = true;
   close("the runtime was called after finish()");
 }
 

@@ -45,6 +45,7 @@ class Frontend : public Stream {
   std::multimap<std::string, TaskType, std::less<>> defined_tasks_;
   std::vector<std::uint64_t> launch_words_;
   bool is_closed_ = false;
+  bool is_finished_ = false;
   std::string close_reason_;
   std::unique_ptr<Backend> backend_;
 };

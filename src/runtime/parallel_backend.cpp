@@ -1,5 +1,308 @@
-#include "runtime/backend.hpp"
+// Runs the stream on one node of a cluster.
+#include <algorithm>
+
+#include "data/reduction.hpp"
+#include "runtime/checkpointer.hpp"
 
 namespace reprise {
-std::unique_ptr<Backend> create_parallel_backend(Stream& stream) { return create_sequential_backend(stream); }
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration report_interval = 250ms;
+constexpr Duration drain_timeout = 30s;
+constexpr Duration abort_drain_timeout = 1s;
+
+/// Calls that take a stream position. The values are part of the logical digest, and so of the checkpoint format.
+enum class Call : std::uint8_t {
+  replicate,
+  wait,
+  combine,
+  checkpoint,
+  loop_state,
+  mark_time,
+  collect_times,
+  statistics,
+  finish
+};
+
+auto create_fold(Reduction reduction, ScalarType scalar) {
+  return [=](std::string& total, std::string_view part) {
+    fold_values(reduction, scalar, std::as_writable_bytes(std::span(total).first(std::min(total.size(), part.size()))),
+                part.data());
+  };
+}
+
+class ParallelBackend final : public Backend {
+ public:
+  explicit ParallelBackend(Stream& stream)
+      : stream_(stream),
+        pipeline_(stream, [this](Duration now, Duration idle_duration) { on_tick(now, idle_duration); }),
+        resumer_(pipeline_),
+        checkpointer_(pipeline_, resumer_) {
+    pipeline_.messenger.set_control_handler(
+        Control::abort, [](std::uint32_t, std::string_view message) { throw Error(std::string(message)); });
+    if (!is_fast_forwarding()) pipeline_.publish_mark();
+    pipeline_.report_progress();
+  }
+  ~ParallelBackend() override { pipeline_.executor.stop(); }
+
+  void grow_arena(std::size_t size) override { pipeline_.executor.grow_arena(size); }
+  void hold_futures(const detail::LaunchRecord& record) override { pipeline_.executor.hold_futures(record); }
+
+  std::uint64_t append_launch(LaunchView launch, CallSite /*site*/) override {
+    const std::uint64_t position_count = pipeline_.tracer.count_unreleased_positions() + launch.get_position_count();
+    return pipeline_.tracer.append_launch(launch, position_count >= resumer_.get_remaining_positions()).word;
+  }
+
+  void end_fragment() override {
+    pipeline_.release_fragment();
+    pass_candidate();
+  }
+
+  void collect_retired_keys() override {
+    release_launches();
+    pipeline_.collect_retired_keys();
+    predict();
+  }
+
+  void route_future(FutureState& future, Action consumer, std::size_t ordinal) override {
+    const std::uint32_t node = pipeline_.layout.node_index;
+    const std::uint32_t destination = consumer.get_owner();
+    if (future.owner == destination || future.is_restored || is_fast_forwarding()) return;
+    const MessageKey key{stream_.position + consumer.get_position_offset(), make_tag(MessageKind::future, ordinal)};
+    if (destination == node && !std::exchange(future.is_expected, true)) {
+      pipeline_.messenger.expect(future.owner, key, create_setter(future));
+    } else if (future.owner == node &&
+               std::count(future.destinations.begin(), future.destinations.end(), destination) == 0) {
+      future.destinations.push_back(destination);
+      future.call_when_ready(
+          [this, &future, destination, key] { pipeline_.messenger.send(destination, key, future.value); });
+    }
+  }
+
+  void replicate_future(FutureState& future) override {
+    begin_call(Call::replicate, future.position);
+    start_replication(future);
+    end_call_without_candidate();
+  }
+
+  void wait_for_future(FutureState& future) override {
+    begin_call(Call::wait, future.position);
+    start_replication(future);
+    if (is_fast_forwarding()) {
+      future.value = resumer_.read_wait_result();
+    } else {
+      block_until([&] { return future.is_ready && replicating_count_ == 0; });
+      resumer_.append_wait_result(future.value);
+    }
+    pass_candidate();
+  }
+
+  DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
+                                const std::vector<detail::FutureHeader*>& futures) override {
+    Collectives::Request request;
+    std::uint64_t digest = reduction ? static_cast<std::uint64_t>(*reduction) + 1 : 0;
+    for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
+      FutureState& future = get_state(futures[ordinal]);
+      digest = detail::mix_hash(digest, future.position);
+      if (future.is_list || future.owner == pipeline_.layout.node_index) request.futures.emplace_back(ordinal, future);
+    }
+    begin_call(Call::combine, digest);
+    DynamicFuture result = create_replicated_future(result_type);
+    if (!is_fast_forwarding()) {
+      request.finish = [=](const std::string& entries) { return combine_entries(reduction, result_type, entries); };
+      request.on_result = create_setter(get_state(result.get_header()));
+      pipeline_.collectives.start(pipeline_.mark, std::move(request));
+    }
+    pass_candidate();
+    return result;
+  }
+
+  DynamicFuture request_checkpoint() override {
+    begin_call(Call::checkpoint);
+    DynamicFuture result = create_replicated_future(element_type_of<std::uint64_t>);
+    get_state(result.get_header()).value = view_bytes(pipeline_.report.task_position);
+    if (!is_fast_forwarding()) checkpointer_.request_checkpoint(get_state(result.get_header()));
+    end_call_without_candidate();
+    return result;
+  }
+
+  bool exchange_loop_state(detail::LoopState& state) override {
+    begin_call(Call::loop_state);
+    const bool has_jumped = resumer_.exchange_loop_state(state);
+    end_call_without_candidate();
+    return has_jumped;
+  }
+
+  void mark_time() override {
+    begin_call(Call::mark_time);
+    if (!is_fast_forwarding()) {
+      pipeline_.executor.call_when_retired(
+          [this] { times_.push_back(std::chrono::duration<double>(stream_.context.clock->get_time()).count()); },
+          sizeof(std::function<void()>));
+    }
+    pass_candidate();
+  }
+
+  std::vector<double> collect_times() override {
+    const auto contribute = [this] {
+      const std::vector<double> times = std::exchange(times_, {});
+      return std::string(reinterpret_cast<const char*>(times.data()), times.size() * sizeof(double));
+    };
+    return detail::decode_result<std::vector<double>>(call_collective(
+        Call::collect_times,
+        {.is_fence = true, .contribute = contribute, .merge = create_fold(Reduction::max, ScalarType::float64)}));
+  }
+
+  Statistics collect_statistics() override {
+    const auto contribute = [this] {
+      const NodeReport& report = pipeline_.report;
+      return std::string(view_bytes(Statistics{report.tasks_analyzed + report.tasks_replayed, report.tasks_analyzed,
+                                               report.tasks_replayed, report.mismatch_count}));
+    };
+    const std::string total = call_collective(
+        Call::statistics, {.contribute = contribute, .merge = create_fold(Reduction::sum, ScalarType::uint64)});
+    return total.empty() ? Statistics{} : parse_payload<Statistics>(total);
+  }
+
+  void finish() override {
+    begin_call(Call::finish);
+    if (is_fast_forwarding()) resumer_.refuse_changed_program("it ends before that position");
+    checkpointer_.wait_for_request();
+    // Every other collective finishes first, so that no node exits while another still needs it.
+    block_until([this] { return pipeline_.collectives.is_idle(); });
+    pipeline_.collectives.start(pipeline_.mark, {.is_fence = true});
+    block_until([this] { return pipeline_.collectives.is_idle(); });
+    drain_messages(drain_timeout);
+    pipeline_.executor.stop();
+    pipeline_.confirm_outputs(stream_.position);
+    if (stream_.context.outputs) stream_.context.outputs->finish_outputs();
+    pipeline_.report.is_final = true;
+    pipeline_.report_progress();
+  }
+
+  void abort_run(const std::string& message) override {
+    const NodeTree& tree = pipeline_.collectives.get_tree();
+    if (tree.parent) pipeline_.messenger.send_control(*tree.parent, Control::abort, message);
+    for (const std::uint32_t child : tree.children) pipeline_.messenger.send_control(child, Control::abort, message);
+    drain_messages(abort_drain_timeout);
+    pipeline_.executor.stop();
+  }
+
+ private:
+  [[nodiscard]] bool is_fast_forwarding() const { return pipeline_.report.is_fast_forwarding; }
+  void predict() { pipeline_.tracer.predict(resumer_.get_remaining_positions()); }
+
+  void release_launches() {
+    if (pipeline_.tracer.has_unreleased_launches()) pipeline_.release_fragment();
+  }
+
+  void begin_call(Call call, std::uint64_t argument = 0) {
+    release_launches();
+    stream_.add_to_digest(detail::mix_hash(argument, stream_.position << 8 | static_cast<std::uint64_t>(call)));
+    ++stream_.position;
+    if (!is_fast_forwarding()) pipeline_.publish_mark();
+  }
+
+  /// Ends a call or a fragment at which an automatic checkpoint may be taken.
+  void pass_candidate() {
+    if (!is_fast_forwarding()) checkpointer_.pass_candidate();
+    end_call_without_candidate();
+  }
+
+  void end_call_without_candidate() {
+    if (is_fast_forwarding()) {
+      resumer_.restore_if_reached();
+      if (++skipped_count_ % 1024 == 0) report_periodically(stream_.context.clock->get_time());
+    } else {
+      pipeline_.executor.make_progress();
+    }
+    predict();
+  }
+
+  /// The program may not call the runtime again for a long time, so nothing is left unflushed.
+  template <class Predicate>
+  void block_until(const Predicate& is_done) {
+    pipeline_.executor.run_until(is_done);
+    pipeline_.messenger.flush();
+  }
+
+  /// Blocks for the result, which is empty while fast-forwarding.
+  std::string call_collective(Call call, Collectives::Request request) {
+    begin_call(call);
+    std::optional<std::string> result;
+    if (!is_fast_forwarding()) {
+      request.on_result = [&result](std::string total) { result = std::move(total); };
+      pipeline_.collectives.start(pipeline_.mark, std::move(request));
+      block_until([&] { return result.has_value(); });
+    }
+    pass_candidate();
+    return std::move(result).value_or("");
+  }
+
+  DynamicFuture create_replicated_future(ElementType type) {
+    FutureState& future = stream_.create_future(stream_.position - 1, type);
+    future.is_replicated = true;
+    return DynamicFuture(&future);
+  }
+
+  /// A value may arrive twice, as a task's argument and by replication, and a task may already be reading it.
+  static Messenger::Handler create_setter(FutureState& state) {
+    return [future = FutureReference(state)](std::string value) {
+      if (future->is_ready) return;
+      future->value = std::move(value);
+      future->set_ready();
+    };
+  }
+
+  void start_replication(FutureState& future) {
+    if (std::exchange(future.is_replicated, true) || future.is_restored || is_fast_forwarding()) return;
+    Collectives::Request request;
+    if (future.owner == pipeline_.layout.node_index) request.futures.emplace_back(0, future);
+    request.finish = [](const std::string& entries) { return combine_entries(std::nullopt, {}, entries); };
+    // The owner has the value early, but the program sees it only after the nodes have compared their digests.
+    ++replicating_count_;
+    request.on_result = [this, set_value = create_setter(future)](std::string value) {
+      --replicating_count_;
+      set_value(std::move(value));
+    };
+    pipeline_.collectives.start(pipeline_.mark, std::move(request));
+  }
+
+  void drain_messages(Duration timeout) {
+    pipeline_.messenger.flush();
+    Transport& transport = *stream_.context.transport;
+    const Duration deadline = stream_.context.clock->get_time() + timeout;
+    while (transport.get_queued_bytes() != 0 && stream_.context.clock->get_time() < deadline) {
+      transport.poll(10ms, [](std::uint32_t, std::string_view) {});
+    }
+  }
+
+  void on_tick(Duration now, Duration idle_duration) {
+    checkpointer_.on_tick();
+    pipeline_.agreement.on_tick(now, idle_duration);
+    report_periodically(now);
+  }
+
+  void report_periodically(Duration now) {
+    if (now < next_report_time_) return;
+    next_report_time_ = now + report_interval;
+    pipeline_.report_progress();
+  }
+
+  Stream& stream_;
+  Pipeline pipeline_;
+  Resumer resumer_;
+  Checkpointer checkpointer_;
+  std::vector<double> times_;
+  std::uint64_t replicating_count_ = 0;
+  std::uint64_t skipped_count_ = 0;
+  Duration next_report_time_{};
+};
+
+}  // namespace
+
+std::unique_ptr<Backend> create_parallel_backend(Stream& stream) { return std::make_unique<ParallelBackend>(stream); }
+
 }  // namespace reprise

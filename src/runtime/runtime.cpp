@@ -34,7 +34,7 @@ Runtime::~Runtime() {
     // An exception that is already propagating describes the cause better.
     if (std::uncaught_exceptions() != 0) return;
     if (!frontend_->context.supervisor) std::fprintf(stderr, "reprise: %s\n", error.what());
-    frontend_.reset();
+    frontend_.reset();  // Removes staging files.
     std::fflush(nullptr);
     std::_Exit(1);
   }

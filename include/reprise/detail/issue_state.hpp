@@ -65,7 +65,7 @@ struct LaunchRecord {
   std::uint32_t line;
   std::uint32_t future_count;
   FutureHeader* result;
-  std::uint64_t future_mask;  ///< Bit `i` is set if parameter `i` of a typed task is passed as a future.
+  std::uint64_t future_mask;  ///< Bit `i` is set if by-value parameter `i` of a typed task is a future.
   std::size_t argument_size;
 
   [[nodiscard]] std::span<FutureHeader* const> get_futures() const {

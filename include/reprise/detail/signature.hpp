@@ -27,11 +27,11 @@ struct ParameterReader {
   const TaskContext& context;
   const std::byte* bytes = context.record->get_arguments();
   std::size_t view_index = 0;
+  std::size_t value_index = 0;
   std::size_t future_index = 0;
 
-  [[nodiscard]] bool is_future(std::size_t parameter) const {
-    return (context.record->future_mask >> parameter & 1) != 0;
-  }
+  /// Returns whether the next by-value parameter was passed as a future.
+  bool take_future_flag() { return (context.record->future_mask >> value_index++ & 1) != 0; }
   const std::byte* take_bytes(std::size_t size) { return std::exchange(bytes, bytes + round_up_to_words(size)); }
 };
 
@@ -61,9 +61,9 @@ struct Argument : ArgumentBase {
   REPRISE_INLINE void copy_to(std::byte* destination) const {
     if (!is_future) std::memcpy(destination, words.data(), sizeof(words));
   }
-  static T read(ParameterReader& reader, std::size_t parameter) {
-    return load_value<T>(reader.is_future(parameter) ? reader.context.get_future_value(reader.future_index++).data()
-                                                     : reader.take_bytes(sizeof(T)));
+  static T read(ParameterReader& reader) {
+    return load_value<T>(reader.take_future_flag() ? reader.context.get_future_value(reader.future_index++).data()
+                                                   : reader.take_bytes(sizeof(T)));
   }
 };
 
@@ -83,9 +83,9 @@ struct ArrayArgument : ArgumentBase {
     store_value(destination, values.get_bytes().size());
     ByteArguments{values.get_bytes()}.copy_to(destination + 8);
   }
-  static View read(ParameterReader& reader, std::size_t parameter) {
+  static View read(ParameterReader& reader) {
     std::span<const std::byte> bytes;
-    if (reader.is_future(parameter)) {
+    if (reader.take_future_flag()) {
       bytes = reader.context.get_future_value(reader.future_index++);
     } else {
       const auto size = load_value<std::size_t>(reader.take_bytes(8));
@@ -101,7 +101,7 @@ struct AccessArgument : ArgumentBase {
   DynamicAccess access;
 
   REPRISE_INLINE explicit AccessArgument(const Access<T>& value) : access{value.field, value.subset, AccessPrivilege} {}
-  static View read(ParameterReader& reader, std::size_t /*parameter*/) {
+  static View read(ParameterReader& reader) {
     const DynamicView& view = reader.context.views[reader.view_index++];
     return {static_cast<T*>(view.data), view.size};
   }
@@ -109,7 +109,7 @@ struct AccessArgument : ArgumentBase {
 
 struct PointArgument : ArgumentBase {
   explicit PointArgument(PointIndex /*point*/) {}
-  static PointIndex read(ParameterReader& reader, std::size_t /*parameter*/) { return {reader.context.point}; }
+  static PointIndex read(ParameterReader& reader) { return {reader.context.point}; }
 };
 
 struct OutputArgument : ArgumentBase {
@@ -117,7 +117,7 @@ struct OutputArgument : ArgumentBase {
   std::string_view path;
 
   explicit OutputArgument(std::string_view path) : path(path) {}
-  static OutputFile read(ParameterReader& reader, std::size_t /*parameter*/) { return {reader.context.staging_path}; }
+  static OutputFile read(ParameterReader& reader) { return {reader.context.staging_path}; }
 };
 
 constexpr Privilege get_privilege(Reduction reduction) {
@@ -187,10 +187,8 @@ struct SignatureOf {
 
   static void invoke(const TaskContext& context) {
     [[maybe_unused]] ParameterReader reader{context};
-    [[maybe_unused]] std::size_t parameter = 0;
     // Braces evaluate from left to right.
-    std::tuple<Parameters...> values{
-        SelectArgument<Parameters>::type::read(reader, std::exchange(parameter, parameter + 1))...};
+    std::tuple<Parameters...> values{SelectArgument<Parameters>::type::read(reader)...};
     if constexpr (std::is_void_v<Result>) {
       std::apply(Function, std::move(values));
     } else if constexpr (is_vector<Result>) {
@@ -234,18 +232,17 @@ struct SignatureOf {
     std::array<FutureHeader*, (1 + ... + !Arguments::is_access)> futures{};
     std::size_t access_count = 0;
     std::size_t future_count = 0;
-    std::size_t parameter = 0;
+    std::size_t value_index = 0;
     [[maybe_unused]] const auto classify = [&]<class Type>(const Type& argument) {
       if constexpr (Type::is_access) {
         accesses[access_count++] = argument.access;
       } else if constexpr (Type::is_output) {
         options.has_output = true;
         options.output_path = argument.path;
-      } else if (argument.is_future) {
-        futures[future_count++] = argument.future;
-        options.future_mask |= std::uint64_t{1} << parameter;
+      } else if constexpr (!std::is_same_v<Type, PointArgument>) {
+        if (argument.is_future) futures[future_count++] = argument.future;
+        options.future_mask |= std::uint64_t{argument.is_future} << value_index++;
       }
-      ++parameter;
     };
     (classify(arguments), ...);
     return issue_launch(state, task, options, accesses, {futures.data(), future_count},

@@ -1,0 +1,247 @@
+#include "analysis/analyzer.hpp"
+
+#include "data/reduction.hpp"
+
+namespace reprise {
+namespace {
+
+/// 1 + the index of the last write to `tile` in `writes`, or 0.
+std::uint32_t find_last_write(const std::vector<Coherence::Invalidation>& writes, const Tile& tile) {
+  return tile.analyzer_index < writes.size() && writes[tile.analyzer_index].tile == &tile ? tile.analyzer_index + 1 : 0;
+}
+
+}  // namespace
+
+void Analyzer::reset() {
+  draft_.coherence.preconditions.clear();
+  draft_.coherence.invalidations.clear();
+  draft_.coherence.valid_copies.clear();
+  draft_.coherence.watch_version = share_.get_watch_version();
+  draft_.operations.clear();
+  draft_.views.clear();
+  draft_.access_types.clear();
+  draft_.staged_plans.clear();
+  draft_.task_count = 0;
+  draft_.transfer_bytes = 0;
+  links_.reset();
+  copy_uses_.clear();
+  previous_writes_.clear();
+}
+
+std::shared_ptr<Recording> Analyzer::finish() {
+  for (const CopyUse& use : copy_uses_) {
+    if (!is_overwritten(*use.copy->piece, use.write_count)) draft_.coherence.valid_copies.push_back(use.copy);
+  }
+  auto recording = std::make_shared<Recording>(draft_);
+  recording->id = ++recording_count_;
+  if (!recording->operations.empty()) recording->links = links_.finish();
+  std::size_t offset = 0;
+  for (OperationPlan& operation : recording->operations) {
+    operation.views = recording->views.data() + offset;
+    operation.access_types = recording->access_types.data() + offset;
+    operation.staged_plans = recording->staged_plans.data() + offset;
+    offset += operation.access_count;
+  }
+  return recording;
+}
+
+std::shared_ptr<Recording> Analyzer::analyze(std::span<const std::uint64_t> words) {
+  // A first copy of a tile makes earlier writes of the fragment relevant, so the analysis then starts again.
+  do {
+    reset();
+    std::uint32_t record_index = 0;
+    for_each_launch(words, [&](LaunchView launch) {
+      for (std::uint64_t point = 0; point < launch.get_point_count(); ++point)
+        analyze_point(launch, point, record_index);
+      if (launch.get_action().is_local()) ++record_index;
+    });
+  } while (draft_.coherence.watch_version != share_.get_watch_version());
+  return finish();
+}
+
+void Analyzer::refresh_invalidations(std::span<const std::uint64_t> words, Coherence& coherence) {
+  reset();
+  for_each_launch(words, [&](LaunchView launch) {
+    for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+      if (launch.get_access(index).is_read_only()) continue;
+      for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) {
+        const AccessPlan* plan = find_relevant_plan(launch.get_access(index), point, false);
+        if (plan == nullptr) continue;
+        for (const Piece& piece : plan->pieces) log_write(piece);
+      }
+    }
+  });
+  coherence.invalidations = draft_.coherence.invalidations;
+  coherence.watch_version = draft_.coherence.watch_version;
+}
+
+std::shared_ptr<Recording> Analyzer::plan_snapshot(std::span<const std::unique_ptr<AccessPlan>> plans) {
+  reset();
+  for (const std::unique_ptr<AccessPlan>& plan : plans) {
+    for (const Piece& piece : plan->pieces) {
+      const Placement placement{piece.tile->index, static_cast<std::uint32_t>(plan->field->entry->get_tile_count())};
+      draft_.operations.push_back(
+          {.kind = OperationKind::snapshot, .worker = choose_worker(placement), .piece = &piece});
+      add_piece_use(piece, false);
+      links_.finish_operation();
+    }
+  }
+  return finish();
+}
+
+AccessPlan* Analyzer::find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task) {
+  FieldShare& field = share_.get_field(access.get_field_key());
+  const std::uint32_t key = registry_.resolve_point(access.get_subset_key(), point);
+  if (!is_local_task) {
+    const IndexSet& indices = registry_.get_subset(key).indices;
+    if (!indices.intersects(field.local_elements) &&
+        (access.is_read_only() || !field.touches_watched_remote_tile(indices))) {
+      return nullptr;
+    }
+  }
+  return &share_.get_plan(field, key);
+}
+
+void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::uint32_t record_index) {
+  Point point{launch.get_action().get_position_offset() + point_index, static_cast<std::uint32_t>(point_index),
+              launch.get_action().get_owner()};
+  Placement placement;
+  if (launch.is_index() || (worker_count_ > 1 && point.owner == layout_.node_index)) {
+    placement = place_task(registry_, launch, point_index);
+    point.owner = layout_.get_home(placement.tile, placement.tile_count);
+  }
+  const bool is_local = point.owner == layout_.node_index;
+  point_plans_.clear();
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    const AccessWord access = launch.get_access(index);
+    AccessPlan* plan = point_plans_.emplace_back(find_relevant_plan(access, point_index, is_local));
+    // A write fetches too, so that elements which the task does not assign keep their values.
+    if (plan != nullptr && !is_reduction(access.get_privilege())) fetch_pieces(point, index, *plan);
+  }
+  if (is_local) add_task(launch, point, placement, record_index);
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    const AccessWord access = launch.get_access(index);
+    if (point_plans_[index] != nullptr && !access.is_read_only()) {
+      update_pieces(point, index, access.get_privilege(), *point_plans_[index]);
+    }
+  }
+}
+
+void Analyzer::fetch_pieces(const Point& point, std::size_t access_index, AccessPlan& plan) {
+  const bool is_local = point.owner == layout_.node_index;
+  for (Piece& piece : plan.pieces) {
+    const std::uint32_t home = piece.tile->home;
+    if (is_local == (home == layout_.node_index) || use_copy(share_.get_copy(piece, point.owner))) continue;
+    const std::uint64_t tag = make_tag(MessageKind::fetch, access_index, &piece - plan.pieces.data());
+    add_transfer(is_local ? OperationKind::receive : OperationKind::send, point, tag, is_local ? home : point.owner,
+                 piece);
+  }
+}
+
+void Analyzer::add_task(LaunchView launch, const Point& point, Placement placement, std::uint32_t record_index) {
+  const TaskType& task = launch.get_task();
+  bool is_plain = !task.has_result && !launch.has_output();
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    const Privilege privilege = launch.get_access(index).get_privilege();
+    AccessPlan& plan = *point_plans_[index];
+    std::byte* direct_memory = nullptr;
+    if (is_reduction(privilege)) {
+      draft_.transfer_bytes += plan.element_count * plan.field->type.size;
+    } else {
+      for (const Piece& piece : plan.pieces) add_piece_use(piece, privilege != Privilege::read);
+      const Segments& segments = Share::get_view_segments(plan);
+      if (segments.size() == 1) direct_memory = segments[0].data();
+    }
+    const bool is_staged = direct_memory == nullptr && plan.element_count != 0;
+    is_plain = is_plain && !is_staged;
+    draft_.views.push_back({direct_memory, plan.element_count});
+    draft_.access_types.push_back({plan.field->type, privilege});
+    draft_.staged_plans.push_back(is_staged ? &plan : nullptr);
+  }
+  links_.finish_operation();
+  draft_.operations.push_back({.is_index = launch.is_index(),
+                               .is_plain = is_plain,
+                               .has_output = launch.has_output(),
+                               .worker = choose_worker(placement),
+                               .access_count = static_cast<std::uint16_t>(launch.get_access_count()),
+                               .point = point.index,
+                               .record_index = record_index,
+                               .position_offset = point.position_offset,
+                               .task = &task});
+  if (!task.is_internal) ++draft_.task_count;
+}
+
+void Analyzer::update_pieces(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan) {
+  const bool is_local = point.owner == layout_.node_index;
+  for (Piece& piece : plan.pieces) {
+    log_write(piece);
+    const bool is_home = piece.tile->home == layout_.node_index;
+    const std::uint64_t tag = make_tag(MessageKind::update, access_index, &piece - plan.pieces.data());
+    if (is_reduction(privilege)) {
+      if (is_home)
+        add_transfer(OperationKind::fold, point, tag, point.owner, piece).reduction = get_reduction(privilege);
+    } else if (is_local != is_home) {
+      // The task wrote its copy, which therefore stays valid.
+      Copy& copy = share_.get_copy(piece, point.owner);
+      copy_uses_[copy.analyzer_index].write_count = static_cast<std::uint32_t>(previous_writes_.size());
+      add_transfer(is_local ? OperationKind::send : OperationKind::receive, point, tag,
+                   is_local ? piece.tile->home : point.owner, piece);
+    }
+  }
+}
+
+OperationPlan& Analyzer::add_transfer(OperationKind kind, const Point& point, std::uint64_t tag, std::uint32_t peer,
+                                      Piece& piece) {
+  add_piece_use(piece, kind != OperationKind::send);
+  links_.finish_operation();
+  draft_.transfer_bytes += piece.byte_count;
+  return draft_.operations.emplace_back(
+      OperationPlan{.kind = kind, .position_offset = point.position_offset, .piece = &piece, .tag = tag, .peer = peer});
+}
+
+void Analyzer::add_piece_use(const Piece& piece, bool is_write) {
+  if (piece.tile->home == layout_.node_index) {
+    links_.add_use(*piece.tile, piece.get_elements(), is_write);
+  } else {
+    links_.add_use(*piece.copies.find(layout_.node_index)->second, nullptr, is_write);
+  }
+}
+
+std::uint16_t Analyzer::choose_worker(Placement placement) const {
+  if (worker_count_ == 1) return 0;
+  const Run tiles = layout_.get_local_tiles(placement.tile_count);
+  return static_cast<std::uint16_t>((placement.tile - tiles.begin) * worker_count_ / tiles.get_size());
+}
+
+void Analyzer::log_write(const Piece& piece) {
+  if (!piece.tile->is_watched) return;
+  std::vector<Coherence::Invalidation>& writes = draft_.coherence.invalidations;
+  previous_writes_.push_back(find_last_write(writes, *piece.tile));
+  piece.tile->analyzer_index = static_cast<std::uint32_t>(writes.size());
+  writes.push_back({piece.tile, piece.get_elements()});
+}
+
+bool Analyzer::is_overwritten(const Piece& piece, std::uint32_t since_write_count) const {
+  const std::vector<Coherence::Invalidation>& writes = draft_.coherence.invalidations;
+  for (std::uint32_t write = find_last_write(writes, *piece.tile); write > since_write_count;
+       write = previous_writes_[write - 1]) {
+    if (overlaps(writes[write - 1].elements, piece.get_elements())) return true;
+  }
+  return false;
+}
+
+bool Analyzer::use_copy(Copy& copy) {
+  const bool is_first_use = copy.analyzer_index >= copy_uses_.size() || copy_uses_[copy.analyzer_index].copy != &copy;
+  if (is_first_use) {
+    copy.analyzer_index = static_cast<std::uint32_t>(copy_uses_.size());
+    copy_uses_.push_back({&copy, 0});
+  }
+  const auto write_count = static_cast<std::uint32_t>(previous_writes_.size());
+  if (is_overwritten(*copy.piece, std::exchange(copy_uses_[copy.analyzer_index].write_count, write_count)))
+    return false;
+  if (!is_first_use) return true;
+  draft_.coherence.preconditions.push_back({&copy, copy.is_valid});
+  return copy.is_valid;
+}
+
+}  // namespace reprise

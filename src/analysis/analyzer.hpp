@@ -1,0 +1,68 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "analysis/recording.hpp"
+#include "data/launch.hpp"
+
+namespace reprise {
+
+/// Turns launches into this node's operations. Analysis changes neither the histories nor the validity of copies:
+/// releasing a Recording does, in the same way whether it is fresh or replayed.
+class Analyzer {
+ public:
+  Analyzer(const Registry& registry, Share& share, NodeLayout layout, std::uint32_t worker_count)
+      : registry_(registry), share_(share), layout_(layout), worker_count_(worker_count) {}
+
+  /// Analyzes the launches of `words` for the current validity of copies.
+  std::shared_ptr<Recording> analyze(std::span<const std::uint64_t> words);
+  /// Completes the invalidations of a recording of `words` after more tiles have become watched.
+  void refresh_invalidations(std::span<const std::uint64_t> words, Coherence& coherence);
+  /// One snapshot operation for each piece of `plans`, which must be whole local tiles.
+  std::shared_ptr<Recording> plan_snapshot(std::span<const std::unique_ptr<AccessPlan>> plans);
+
+ private:
+  struct Point {
+    std::uint64_t position_offset;
+    std::uint32_t index;
+    std::uint32_t owner;
+  };
+  struct CopyUse {
+    Copy* copy;
+    std::uint32_t write_count;  ///< Logged writes when the copy last became valid.
+  };
+
+  void reset();
+  std::shared_ptr<Recording> finish();
+  void analyze_point(LaunchView launch, std::uint64_t point_index, std::uint32_t record_index);
+  /// Returns null if the access is outside this node's share.
+  AccessPlan* find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task);
+  void fetch_pieces(const Point& point, std::size_t access_index, AccessPlan& plan);
+  void add_task(LaunchView launch, const Point& point, Placement placement, std::uint32_t record_index);
+  void update_pieces(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan);
+  OperationPlan& add_transfer(OperationKind kind, const Point& point, std::uint64_t tag, std::uint32_t peer,
+                              Piece& piece);
+  void add_piece_use(const Piece& piece, bool is_write);
+  [[nodiscard]] std::uint16_t choose_worker(Placement placement) const;
+
+  void log_write(const Piece& piece);
+  [[nodiscard]] bool is_overwritten(const Piece& piece, std::uint32_t since_write_count) const;
+  /// Notes that `copy` is valid from here on, and returns whether it was before.
+  bool use_copy(Copy& copy);
+
+  const Registry& registry_;
+  Share& share_;
+  NodeLayout layout_;
+  std::uint32_t worker_count_;
+  std::uint64_t recording_count_ = 0;
+
+  // State of the analysis in progress.
+  Recording draft_;
+  LinkBuilder links_;
+  std::vector<AccessPlan*> point_plans_;
+  std::vector<CopyUse> copy_uses_;
+  std::vector<std::uint32_t> previous_writes_;  ///< For each invalidation, 1 + the tile's previous one, or 0.
+};
+
+}  // namespace reprise

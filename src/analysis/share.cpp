@@ -1,0 +1,170 @@
+#include "analysis/share.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace reprise {
+namespace {
+
+constexpr std::size_t cache_line_bytes = 64;
+
+void append_segment(Segments& segments, std::span<std::byte> segment) {
+  if (!segments.empty() && segments.back().data() + segments.back().size() == segment.data()) {
+    segments.back() = {segments.back().data(), segments.back().size() + segment.size()};
+  } else {
+    segments.push_back(segment);
+  }
+}
+
+auto find_first_run_after(const std::vector<Run>& runs, std::size_t index) {
+  return std::partition_point(runs.begin(), runs.end(), [index](Run run) { return run.end <= index; });
+}
+
+}  // namespace
+
+void Tile::invalidate_copies(const IndexSet* written_elements) {
+  std::erase_if(valid_copies, [written_elements](Copy* copy) {
+    copy->is_valid = !overlaps(written_elements, copy->piece->get_elements());
+    return !copy->is_valid;
+  });
+}
+
+void Copy::validate() {
+  if (!std::exchange(is_valid, true)) piece->tile->valid_copies.push_back(this);
+}
+
+bool FieldShare::touches_watched_remote_tile(const IndexSet& indices) const {
+  const Run bounds = indices.get_bounds();
+  for (auto run = find_first_run_after(watched_remote_elements, bounds.begin);
+       run != watched_remote_elements.end() && run->begin < bounds.end; ++run) {
+    if (indices.intersects(*run)) return true;
+  }
+  return false;
+}
+
+FieldShare& Share::create_field(std::uint32_t key) {
+  auto field = std::make_unique<FieldShare>();
+  const FieldEntry& entry = registry_.get_field(key);
+  const Run tiles = layout_.get_local_tiles(entry.get_tile_count());
+  field->entry = &entry;
+  field->type = entry.type;
+  field->slot = entry.slot;
+  field->local_elements = {entry.offsets[tiles.begin], entry.offsets[tiles.end]};
+  // The field's first task zeroes the storage, on the worker that will use it.
+  const std::size_t bytes =
+      (field->local_elements.get_size() * entry.type.size / cache_line_bytes + 1) * cache_line_bytes;
+  field->storage.reset(static_cast<std::byte*>(std::aligned_alloc(cache_line_bytes, bytes)));
+  if (!field->storage) {
+    throw Error(
+        fmt::format("node {} cannot allocate {} bytes for field \"{}\"", layout_.node_index, bytes, entry.name));
+  }
+  if (key >= fields_.size()) fields_.resize(key + 1);
+  return *(fields_[key] = std::move(field));
+}
+
+Tile& Share::get_tile(FieldShare& field, std::uint32_t index) const {
+  std::unique_ptr<Tile>& tile = field.tiles[index];
+  if (!tile) {
+    tile = std::make_unique<Tile>();
+    tile->field = &field;
+    tile->index = index;
+    tile->home = layout_.get_home(index, field.entry->get_tile_count());
+  }
+  return *tile;
+}
+
+std::unique_ptr<AccessPlan> Share::create_plan(FieldShare& field, const IndexSet& indices) const {
+  auto plan = std::make_unique<AccessPlan>();
+  plan->field = &field;
+  plan->element_count = indices.get_size();
+  std::vector<TilePart> parts = split_by_tile(indices, field.entry->offsets);
+  plan->pieces.resize(parts.size());
+  for (std::size_t index = 0; index < parts.size(); ++index) {
+    Piece& piece = plan->pieces[index];
+    piece.tile = &get_tile(field, parts[index].tile);
+    piece.indices = IndexSet(std::move(parts[index].elements));
+    piece.ordinals = std::move(parts[index].ordinals);
+    piece.byte_count = piece.indices.get_size() * field.type.size;
+    piece.is_whole_tile = !piece.indices.get_duplicate() &&
+                          piece.indices.get_size() == field.get_tile_elements(piece.tile->index).get_size();
+    if (piece.tile->home != layout_.node_index) continue;
+    for (const Run run : piece.indices.get_runs()) piece.segments.push_back(field.get_memory(run));
+  }
+  return plan;
+}
+
+Copy& Share::get_copy(Piece& piece, std::uint32_t holder) {
+  std::unique_ptr<Copy>& copy = piece.copies[holder];
+  if (copy) return *copy;
+  copy = std::make_unique<Copy>();
+  copy->piece = &piece;
+  const bool is_holder = holder == layout_.node_index;
+  if (is_holder) {
+    copy->storage.resize(piece.byte_count);
+    piece.segments.assign(1, copy->storage);
+  }
+  if (!std::exchange(piece.tile->is_watched, true)) {
+    ++watch_version_;
+    if (is_holder) {
+      FieldShare& field = *piece.tile->field;
+      const Run elements = field.get_tile_elements(piece.tile->index);
+      field.watched_remote_elements.insert(find_first_run_after(field.watched_remote_elements, elements.begin),
+                                           elements);
+    }
+  }
+  return *copy;
+}
+
+const Segments& Share::get_view_segments(AccessPlan& plan) {
+  if (!plan.view_segments.empty()) return plan.view_segments;
+  // Cut each piece's memory at the boundaries of its ordinals, then put the cuts of all pieces in view order.
+  std::vector<std::pair<std::size_t, std::span<std::byte>>> cuts;
+  const std::size_t element_size = plan.field->type.size;
+  for (const Piece& piece : plan.pieces) {
+    auto next_segment = piece.segments.begin();
+    std::span<std::byte> memory;
+    for (Run ordinals : piece.ordinals) {
+      while (ordinals.begin < ordinals.end) {
+        if (memory.empty()) memory = *next_segment++;
+        const std::size_t count = std::min(ordinals.get_size(), memory.size() / element_size);
+        cuts.emplace_back(ordinals.begin, memory.first(count * element_size));
+        memory = memory.subspan(count * element_size);
+        ordinals.begin += count;
+      }
+    }
+  }
+  std::sort(cuts.begin(), cuts.end(), [](const auto& left, const auto& right) { return left.first < right.first; });
+  for (const auto& cut : cuts) append_segment(plan.view_segments, cut.second);
+  return plan.view_segments;
+}
+
+std::shared_ptr<void> Share::remove_keys(const RetiredKeys& keys) {
+  struct Removed {
+    std::vector<std::unique_ptr<FieldShare>> fields;
+    std::vector<std::unique_ptr<AccessPlan>> plans;
+  };
+  auto removed = std::make_shared<Removed>();
+  for (const std::uint32_t key : keys.fields) {
+    if (key < fields_.size()) removed->fields.push_back(std::move(fields_[key]));
+  }
+  for (const std::unique_ptr<FieldShare>& field : fields_) {
+    if (!field) continue;
+    const std::size_t first_plan = removed->plans.size();
+    for (const std::uint32_t key : keys.subsets) {
+      if (auto node = field->plans.extract(key)) removed->plans.push_back(std::move(node.mapped()));
+    }
+    if (removed->plans.size() == first_plan) continue;
+    for (const auto& plan : std::span(removed->plans).subspan(first_plan)) {
+      for (const Piece& piece : plan->pieces) {
+        for (const auto& [holder, copy] : piece.copies) copy->is_valid = false;
+      }
+    }
+    for (const auto& [index, tile] : field->tiles) {
+      std::erase_if(tile->valid_copies, [](const Copy* copy) { return !copy->is_valid; });
+    }
+  }
+  return removed;
+}
+
+}  // namespace reprise

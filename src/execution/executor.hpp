@@ -1,0 +1,112 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "execution/future_state.hpp"
+#include "execution/messenger.hpp"
+#include "execution/scheduler.hpp"
+
+namespace reprise {
+
+/// The issuing thread's event loop. It releases recordings as operations, and whenever issuing must block, it runs
+/// operations and moves messages.
+class Executor {
+ public:
+  /// Called about once a millisecond while the loop runs, with the time since the node last ran an operation.
+  using TickHandler = std::function<void(Duration now, Duration idle_duration)>;
+
+  Executor(const ExecutionOptions& options, detail::IssueState& state, std::size_t max_record_count, Clock& clock,
+           Transport& transport, Messenger& messenger, TickHandler on_tick);
+
+  // The launch records of the unreleased fragment.
+  void grow_arena(std::size_t size);
+  void hold_futures(const detail::LaunchRecord& record);
+  /// Frees the records once all operations issued so far have finished.
+  void retire_records();
+
+  /// Blocks while the bytes in flight exceed the window.
+  void wait_for_memory();
+  /// From now until release() returns, `position` counts as unfinished.
+  void begin_release(std::uint64_t position) { releasing_position_ = position; }
+  /// Issues the operations of a fragment that starts at `position`. Blocks while the window is full.
+  void release(const Release& release, std::uint64_t position);
+  /// Calls `callback` once all operations issued so far have finished. Until then, `bytes` count against the window.
+  void call_when_retired(std::function<void()> callback, std::size_t bytes = 0);
+  void retain(std::shared_ptr<void> memory) {
+    call_when_retired([memory = std::move(memory)] {});
+  }
+
+  template <class Predicate>
+  void run_until(const Predicate& is_done) {
+    if (is_done()) return;
+    begin_loop();
+    while (!is_done()) {
+      if (!run_batch() && !is_done()) wait_for_event();
+    }
+  }
+  /// Keeps messages and operations moving while the program issues without blocking. Cheap; call it often.
+  void make_progress() {
+    if (++progress_call_count_ % 16 == 0) service_from_issue();
+  }
+
+  [[nodiscard]] std::uint64_t get_issued_count() const { return scheduler_.get_issued_count(); }
+  [[nodiscard]] std::uint64_t get_first_pending() const { return scheduler_.get_first_pending(); }
+  [[nodiscard]] bool is_drained() const { return get_first_pending() == get_issued_count(); }
+  /// The position of the oldest operation that is unfinished or still being released, or the largest value.
+  std::uint64_t get_oldest_position();
+  void stop() { scheduler_.stop(); }
+
+ private:
+  struct Retention {
+    std::uint64_t operation_limit;
+    std::size_t bytes;
+    std::function<void()> callback;
+  };
+
+  std::span<const std::uint32_t> link_entry_uses(std::span<const std::uint32_t> distances,
+                                                 std::span<const ResourceUse> uses);
+  void gate_operation(Operation& operation);
+  void open_gate(std::uint64_t index);
+  /// Returns whether other workers had posted results.
+  bool retire();
+  void begin_loop();
+  /// Returns false if the thread has nothing to do until the next event.
+  bool run_batch();
+  void wait_for_event();
+  void exchange_messages(Duration now);
+  void service_from_issue();
+  void tick(Duration now);
+
+  ExecutionOptions options_;
+  detail::IssueState& state_;
+  Clock& clock_;
+  Messenger& messenger_;
+  TickHandler on_tick_;
+
+  std::vector<detail::LaunchRecord*> records_;
+  std::vector<FutureReference> held_futures_;
+  std::shared_ptr<std::byte[]> arena_block_;  // NOLINT(modernize-avoid-c-arrays)
+  std::size_t arena_block_bytes_ = 0;
+  std::vector<Retention> full_arena_blocks_;
+  std::vector<std::uint32_t> entry_distances_;
+  std::deque<Retention> retentions_;
+  std::size_t retained_bytes_ = 0;
+  std::uint64_t releasing_position_ = ~std::uint64_t{0};
+
+  std::size_t batch_size_ = 1;
+  bool is_loop_start_ = false;
+  std::uint64_t progress_call_count_ = 0;
+  Duration now_{};  ///< When the clock was last read.
+  Duration last_run_time_{};
+  Duration next_exchange_time_{};
+  Duration exchange_cost_{};
+  Duration next_tick_time_{};
+
+  OperationRunner runner_;
+  Scheduler scheduler_;  ///< Last, so that its workers stop before the memory that they use is freed.
+};
+
+}  // namespace reprise

@@ -1,0 +1,144 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "data/placement.hpp"
+#include "network/transport.hpp"
+
+namespace reprise {
+
+/// With the source node, names a message. Both ends derive it from the stream, never from a trace.
+struct MessageKey {
+  std::uint64_t position = 0;
+  std::uint64_t tag = 0;
+};
+
+/// A boundary of the stream, and the digest of everything before it.
+struct StreamMark {
+  std::uint64_t position = 0;
+  std::uint64_t digest = 0;
+};
+
+/// Messages that do not belong to a stream position. They are small, and take no credit.
+enum class Control : std::uint8_t {
+  mark,
+  credit_request,
+  abort,
+  probe,
+  probe_reply,
+  checkpoint_proposal,
+  checkpoint_bid,
+  checkpoint_decision,
+  count
+};
+
+template <class T>
+std::string_view view_bytes(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof(T)};
+}
+
+/// Matches messages with their consumers in any order of arrival, coalesces them for each peer, and limits how many
+/// bytes a peer receives before it has released their consumers. Only the issuing thread uses it.
+class Messenger {
+ public:
+  using Handler = std::function<void(std::string payload)>;
+  using ControlHandler = std::function<void(std::uint32_t source, std::string_view payload)>;
+
+  Messenger(Transport& transport, NodeLayout layout, std::size_t credit_bytes);
+
+  /// `destination` may be this node. The message leaves at the next flush at which the peer has credit for it.
+  void send(std::uint32_t destination, MessageKey key, std::string_view payload);
+  /// Calls `handler` with the message: now, if it has arrived.
+  void expect(std::uint32_t source, MessageKey key, Handler handler);
+  void send_control(std::uint32_t destination, Control type, std::string_view payload);
+  void set_control_handler(Control type, ControlHandler handler) {
+    control_handlers_[static_cast<int>(type)] = std::move(handler);
+  }
+
+  /// Everything before `mark` is released. Every frame carries the latest mark, which also returns credit.
+  void set_mark(StreamMark mark) {
+    mark_ = mark;
+    if (mark.position > first_requested_position_) answer_credit_requests();
+  }
+
+  [[nodiscard]] bool has_unflushed_messages() const { return !unflushed_peers_.empty(); }
+  void flush();
+  /// Returns whether a frame arrived.
+  bool poll(Duration timeout);
+
+  /// Bytes that wait for credit or for the transport.
+  [[nodiscard]] std::size_t get_backlog_bytes() const { return deferred_bytes_ + transport_.get_queued_bytes(); }
+  /// The position of the oldest message that is expected or waits for credit.
+  [[nodiscard]] std::optional<std::uint64_t> find_oldest_open_position() const;
+  /// For each source, the position of the oldest message that is expected from it.
+  [[nodiscard]] std::map<std::uint32_t, std::uint64_t> list_expectations() const;
+
+ private:
+  static constexpr std::uint64_t no_position = ~std::uint64_t{0};
+
+  struct Peer {
+    std::string outgoing;
+    std::string incoming;  ///< The start of a message that spans frames.
+    std::uint64_t released_position = 0;
+    /// Bytes sent ahead of released_position, grouped by frame: (last position, bytes).
+    std::deque<std::pair<std::uint64_t, std::size_t>> early_groups;
+    bool is_early_group_open = false;
+    std::size_t early_bytes = 0;
+    std::multimap<std::uint64_t, std::string> deferred;  ///< Encoded messages that wait for credit, by position.
+    std::uint64_t sent_request = no_position;
+    std::uint64_t received_request = no_position;  ///< The peer waits for a mark beyond this position.
+  };
+  /// Either a handler that waits for its message, or the reverse.
+  struct Slot {
+    Handler handler;
+    std::string payload;
+  };
+  using SlotKey = std::pair<std::uint64_t, std::uint64_t>;
+
+  Peer& get_peer(std::uint32_t node);
+  std::string& get_outgoing(std::uint32_t node);
+  bool take_credit(Peer& peer, std::uint64_t position, std::size_t bytes) const;
+  void request_credit(std::uint32_t node);
+  void return_credit(std::uint32_t node, std::uint64_t released_position);
+  void answer_credit_requests();
+  void receive_frame(std::uint32_t source, std::string_view frame);
+  void receive_control(std::uint32_t source, Control type, std::string_view payload);
+  void deliver(std::uint32_t source, MessageKey key, std::string_view payload);
+
+  Transport& transport_;
+  NodeLayout layout_;
+  std::size_t credit_bytes_;
+  Transport::FrameHandler frame_handler_;
+  std::array<ControlHandler, static_cast<int>(Control::count)> control_handlers_;
+  std::vector<std::unique_ptr<Peer>> peers_;
+  std::vector<std::uint32_t> unflushed_peers_;
+  std::vector<std::uint32_t> requesting_peers_;
+  absl::flat_hash_map<SlotKey, Slot> slots_;
+  StreamMark mark_;
+  std::uint64_t first_requested_position_ = no_position;
+  std::size_t deferred_bytes_ = 0;
+  std::uint64_t frame_count_ = 0;
+};
+
+[[noreturn]] void throw_divergence(std::uint32_t node, std::uint32_t other_node, std::uint64_t position);
+
+/// Reads a control payload.
+template <class T>
+T parse_payload(std::string_view payload) {
+  if (payload.size() < sizeof(T)) throw Error("a control message is truncated");
+  T value;
+  payload.copy(reinterpret_cast<char*>(&value), sizeof(T));
+  return value;
+}
+
+}  // namespace reprise

@@ -1,0 +1,170 @@
+#include "execution/operation_runner.hpp"
+
+#include <cstring>
+
+#include "data/reduction.hpp"
+#include "execution/future_state.hpp"
+
+namespace reprise {
+namespace {
+
+constexpr std::size_t staging_alignment = 16;
+
+/// Index lists are mostly runs of one element, for which a call of memcpy would cost more than the copy.
+inline void copy_bytes(void* destination, const void* source, std::size_t size) {
+  if (size == 8) {
+    std::memcpy(destination, source, 8);
+  } else if (size == 16) {
+    std::memcpy(destination, source, 16);
+  } else {
+    std::memcpy(destination, source, size);
+  }
+}
+
+void gather_segments(const Segments& segments, void* destination) {
+  auto* cursor = static_cast<std::byte*>(destination);
+  for (const std::span<std::byte> segment : segments) {
+    copy_bytes(cursor, segment.data(), segment.size());
+    cursor += segment.size();
+  }
+}
+
+void scatter_segments(const Segments& segments, const void* source) {
+  const auto* cursor = static_cast<const std::byte*>(source);
+  for (const std::span<std::byte> segment : segments) {
+    copy_bytes(segment.data(), cursor, segment.size());
+    cursor += segment.size();
+  }
+}
+
+std::size_t get_view_bytes(const OperationPlan& plan, std::size_t access) {
+  return plan.views[access].size * plan.access_types[access].element.size;
+}
+
+/// Gives each staged access its private buffer, filled with the elements or with the reduction's identity.
+void stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
+  const auto get_padded_bytes = [&](std::size_t access) {
+    return plan.staged_plans[access] == nullptr
+               ? 0
+               : (get_view_bytes(plan, access) + staging_alignment - 1) & ~(staging_alignment - 1);
+  };
+  std::size_t total_bytes = 0;
+  for (std::size_t access = 0; access < plan.access_count; ++access) total_bytes += get_padded_bytes(access);
+  if (scratch.staging.size() < total_bytes) scratch.staging.resize(total_bytes);
+  scratch.views.assign(plan.views, plan.views + plan.access_count);
+  std::byte* buffer = scratch.staging.data();
+  for (std::size_t access = 0; access < plan.access_count; ++access) {
+    if (plan.staged_plans[access] == nullptr) continue;
+    const AccessType& type = plan.access_types[access];
+    if (is_reduction(type.privilege)) {
+      fill_identity(get_reduction(type.privilege), type.element.scalar, {buffer, get_view_bytes(plan, access)});
+    } else {
+      gather_segments(plan.staged_plans[access]->view_segments, buffer);
+    }
+    scratch.views[access].data = buffer;
+    buffer += get_padded_bytes(access);
+  }
+}
+
+}  // namespace
+
+void OperationRunner::run_general(const OperationInput& input, std::string& message, WorkerScratch& scratch) {
+  const OperationPlan& plan = *input.plan;
+  switch (plan.kind) {
+    case OperationKind::task:
+      run_task(input, scratch);
+      return;
+    case OperationKind::send:
+      scratch.bytes.resize(plan.piece->byte_count);
+      gather_segments(plan.piece->segments, scratch.bytes.data());
+      post_result({nullptr, plan.peer, {input.position, plan.tag}}, scratch);
+      return;
+    case OperationKind::snapshot: {
+      const std::span<std::byte> tile = plan.piece->segments.front();
+      options_.checkpoints->save_tile({plan.piece->tile->field->slot, plan.piece->tile->index},
+                                      std::string(reinterpret_cast<const char*>(tile.data()), tile.size()));
+      return;
+    }
+    case OperationKind::receive:
+      scatter_segments(plan.piece->segments, message.data());
+      break;
+    case OperationKind::fold: {
+      const char* operands = message.data();
+      for (const std::span<std::byte> segment : plan.piece->segments) {
+        fold_values(plan.reduction, plan.piece->tile->field->type.scalar, segment, operands);
+        operands += segment.size();
+      }
+      break;
+    }
+  }
+  std::string().swap(message);
+}
+
+void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scratch) {
+  const OperationPlan& plan = *input.plan;
+  stage_views(plan, scratch);
+  TaskContext context = create_context(input);
+  context.views = scratch.views;
+  context.result = &scratch.bytes;
+  if (plan.has_output) {
+    invoke_output_task(*plan.task, context, plan.is_index, options_.outputs, input.position);
+  } else {
+    invoke_task(*plan.task, context, plan.is_index);
+  }
+  if (plan.task->has_result) post_result({input.record->result, 0, {input.position, 0}}, scratch);
+  for (std::size_t access = 0; access < plan.access_count; ++access) {
+    const Privilege privilege = plan.access_types[access].privilege;
+    if (plan.staged_plans[access] == nullptr || privilege == Privilege::read) continue;
+    if (is_reduction(privilege)) {
+      send_reduction(input, access, scratch);
+    } else {
+      scatter_segments(plan.staged_plans[access]->view_segments, scratch.views[access].data);
+    }
+  }
+}
+
+void OperationRunner::send_reduction(const OperationInput& input, std::size_t access, WorkerScratch& scratch) {
+  const AccessPlan& plan = *input.plan->staged_plans[access];
+  const auto* buffer = static_cast<const char*>(scratch.views[access].data);
+  const std::size_t element_size = plan.field->type.size;
+  for (std::size_t index = 0; index < plan.pieces.size(); ++index) {
+    scratch.bytes.clear();
+    for (const Run run : plan.pieces[index].ordinals) {
+      scratch.bytes.append(buffer + run.begin * element_size, run.get_size() * element_size);
+    }
+    post_result(
+        {nullptr, plan.pieces[index].tile->home, {input.position, make_tag(MessageKind::update, access, index)}},
+        scratch);
+  }
+}
+
+void OperationRunner::post_result(const Result& result, WorkerScratch& scratch) {
+  if (scratch.is_issuer) {
+    deliver_result(result, scratch.bytes);
+    return;
+  }
+  {
+    const std::lock_guard guard(mutex_);
+    posted_results_.emplace_back(result, std::move(scratch.bytes));
+    has_posted_results_.store(true);
+  }
+  notify_issuer_();
+}
+
+void OperationRunner::deliver_posted_results() {
+  std::unique_lock guard(mutex_);
+  const auto results = std::exchange(posted_results_, {});
+  has_posted_results_.store(false);
+  guard.unlock();
+  for (const auto& [result, bytes] : results) deliver_result(result, bytes);
+}
+
+void OperationRunner::deliver_result(const Result& result, std::string_view bytes) {
+  if (result.future != nullptr) {
+    get_state(result.future).add_result(result.key.position, bytes);
+  } else {
+    messenger_.send(result.destination, result.key, bytes);
+  }
+}
+
+}  // namespace reprise

@@ -1,0 +1,93 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "analysis/recording.hpp"
+#include "checkpoint/checkpoint_service.hpp"
+#include "execution/invocation.hpp"
+#include "execution/messenger.hpp"
+
+namespace reprise {
+
+struct ExecutionOptions {
+  NodeLayout layout;
+  std::uint32_t worker_count = 1;
+  std::uint32_t window_size = 0;
+  std::size_t window_bytes = 0;
+  bool may_spin = false;
+  std::uint64_t initial_position = 0;
+  OutputService* outputs = nullptr;
+  CheckpointService* checkpoints = nullptr;
+};
+
+/// What one instance of an operation adds to its plan.
+struct OperationInput {
+  const OperationPlan* plan = nullptr;
+  const detail::LaunchRecord* record = nullptr;
+  std::uint64_t position = 0;
+};
+
+/// Memory that one worker reuses from operation to operation.
+struct WorkerScratch {
+  bool is_issuer = false;
+  std::vector<DynamicView> views;
+  std::vector<std::byte> staging;
+  std::string bytes;
+};
+
+/// Performs operations on any worker. Messages and futures belong to the issuing thread, so other workers post them.
+class OperationRunner {
+ public:
+  OperationRunner(const ExecutionOptions& options, Messenger& messenger, std::function<void()> notify_issuer)
+      : options_(options), messenger_(messenger), notify_issuer_(std::move(notify_issuer)) {}
+
+  /// Consumes `message` if the operation is a receive or a fold.
+  void run(const OperationInput& input, std::string& message, WorkerScratch& scratch) {
+    const OperationPlan& plan = *input.plan;
+    if (plan.is_plain) [[likely]] {
+      TaskContext context = create_context(input);
+      invoke_task(*plan.task, context, plan.is_index);
+    } else {
+      run_general(input, message, scratch);
+    }
+  }
+
+  [[nodiscard]] bool has_posted_results() const { return has_posted_results_.load(); }
+  /// Delivers what other workers have posted. An operation posts before it finishes.
+  void deliver_posted_results();
+
+ private:
+  /// Bytes for a future if `future` is set, or else for the message `key` to node `destination`.
+  struct Result {
+    detail::FutureHeader* future;
+    std::uint32_t destination;
+    MessageKey key;
+  };
+
+  static TaskContext create_context(const OperationInput& input) {
+    const OperationPlan& plan = *input.plan;
+    return {.views = {plan.views, plan.access_count},
+            .access_types = plan.access_types,
+            .record = input.record,
+            .point = plan.point};
+  }
+  void run_general(const OperationInput& input, std::string& message, WorkerScratch& scratch);
+  void run_task(const OperationInput& input, WorkerScratch& scratch);
+  void send_reduction(const OperationInput& input, std::size_t access, WorkerScratch& scratch);
+  /// Delivers `scratch.bytes`.
+  void post_result(const Result& result, WorkerScratch& scratch);
+  void deliver_result(const Result& result, std::string_view bytes);
+
+  ExecutionOptions options_;
+  Messenger& messenger_;
+  std::function<void()> notify_issuer_;
+  alignas(64) std::atomic<bool> has_posted_results_ = false;
+  std::mutex mutex_;
+  std::vector<std::pair<Result, std::string>> posted_results_;
+};
+
+}  // namespace reprise

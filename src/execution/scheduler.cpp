@@ -1,0 +1,279 @@
+#include "execution/scheduler.hpp"
+
+#include <algorithm>
+#include <chrono>
+
+namespace reprise {
+namespace {
+
+constexpr auto max_spin_duration = std::chrono::microseconds(200);
+
+void pause_processor() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#endif
+}
+
+/// Guards a ready heap, which is held for a few nanoseconds.
+template <bool IsConcurrent>
+class SpinGuard {
+ public:
+  explicit SpinGuard(std::atomic<bool>& is_locked) : is_locked_(is_locked) {
+    if constexpr (!IsConcurrent) return;
+    for (int attempt = 0;
+         is_locked_.load(std::memory_order_relaxed) || is_locked_.exchange(true, std::memory_order_acquire);
+         ++attempt) {
+      attempt < 100 ? pause_processor() : std::this_thread::yield();
+    }
+  }
+  ~SpinGuard() {
+    if constexpr (IsConcurrent) is_locked_.store(false, std::memory_order_release);
+  }
+
+ private:
+  std::atomic<bool>& is_locked_;
+};
+
+}  // namespace
+
+Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, std::function<void()> wake_issuer)
+    : runner_(runner),
+      wake_issuer_(std::move(wake_issuer)),
+      window_size_(options.window_size),
+      ring_mask_(2 * window_size_ - 1),
+      is_concurrent_(options.worker_count > 1),
+      may_spin_(options.may_spin),
+      ring_(2 * window_size_),
+      messages_(window_size_),
+      workers_(options.worker_count),
+      issued_count_(options.initial_position),
+      first_pending_(options.initial_position) {
+  workers_[0].scratch.is_issuer = true;
+  for (Worker& worker : workers_) worker.queue = std::vector<std::atomic<std::uint32_t>>(window_size_);
+  for (std::size_t index = 1; index < workers_.size(); ++index) {
+    workers_[index].thread = std::thread([this, index] { run_worker(index); });
+  }
+}
+
+void Scheduler::stop() {
+  is_stopping_.store(true);
+  for (std::size_t index = 1; index < workers_.size(); ++index) {
+    wake_worker(index);
+    if (workers_[index].thread.joinable()) workers_[index].thread.join();
+  }
+}
+
+/// Returns true if all predecessors have finished. Otherwise the operation is parked, and belongs to whoever finishes
+/// the predecessor.
+template <bool IsConcurrent>
+inline bool Scheduler::check_predecessors(Operation& operation) {
+  const std::uint32_t* distance = operation.distances;
+  for (const std::uint32_t* end = distance + operation.distance_count; distance != end;) {
+    if (*distance >= window_size_) {
+      ++distance;
+      continue;
+    }
+    std::atomic<std::uint32_t>& state = get_operation(operation.index - *distance++).state;
+    std::uint32_t first_waiter = state.load(std::memory_order_acquire);
+    while (first_waiter != Operation::finished_state) {
+      operation.distances = distance;
+      operation.distance_count = static_cast<std::uint32_t>(end - distance);
+      operation.next_waiter = first_waiter;
+      if constexpr (IsConcurrent) {
+        if (state.compare_exchange_weak(first_waiter, get_slot(operation) + 1)) return false;
+      } else {
+        state.store(get_slot(operation) + 1, std::memory_order_relaxed);
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
+template <bool IsConcurrent>
+void Scheduler::push_ready(Operation& operation) {
+  const std::size_t worker_index = operation.plan->worker;
+  Worker& worker = workers_[worker_index];
+  // Transfers are short and other work waits for them; the rest run oldest first.
+  const std::int64_t key = (operation.plan->kind != OperationKind::task ? std::int64_t{1} << 62 : 0) -
+                           static_cast<std::int64_t>(operation.index);
+  {
+    const SpinGuard<IsConcurrent> guard(worker.is_locked);
+    worker.ready.push_back({key, get_slot(operation)});
+    std::push_heap(worker.ready.begin(), worker.ready.end());
+    worker.ready_count.store(worker.ready.size(), IsConcurrent ? std::memory_order_seq_cst : std::memory_order_relaxed);
+  }
+  if constexpr (IsConcurrent) wake_for_work(worker_index);
+}
+
+template <bool IsConcurrent>
+inline Operation* Scheduler::take_operation(Worker& worker) {
+  if (worker.ready_count.load(std::memory_order_relaxed) != 0) {
+    const SpinGuard<IsConcurrent> guard(worker.is_locked);
+    if (!worker.ready.empty()) {
+      std::pop_heap(worker.ready.begin(), worker.ready.end());
+      const std::uint32_t slot = worker.ready.back().slot;
+      worker.ready.pop_back();
+      worker.ready_count.store(worker.ready.size(), std::memory_order_relaxed);
+      return &ring_[slot];
+    }
+  }
+  std::uint64_t head = worker.head.load(std::memory_order_relaxed);
+  while (head < worker.tail.load(std::memory_order_acquire)) {
+    Operation& operation = ring_[worker.queue[head & (window_size_ - 1)].load(std::memory_order_relaxed)];
+    if constexpr (IsConcurrent) {
+      if (!worker.head.compare_exchange_weak(head, head + 1)) continue;
+    } else {
+      worker.head.store(head + 1, std::memory_order_relaxed);
+    }
+    ++head;
+    if (check_predecessors<IsConcurrent>(operation)) return &operation;
+  }
+  return nullptr;
+}
+
+template <bool IsConcurrent>
+inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
+  const std::uint64_t index = operation.index;
+  runner_.run(operation, get_message(index), worker.scratch);
+  std::uint32_t waiter = 0;
+  if constexpr (IsConcurrent) {
+    waiter = operation.state.exchange(Operation::finished_state);
+    if (awaited_operation_.load() == index) notify_issuer();
+  } else {
+    waiter = operation.state.load(std::memory_order_relaxed);
+    operation.state.store(Operation::finished_state, std::memory_order_relaxed);
+  }
+  while (waiter != 0) {
+    Operation& successor = ring_[waiter - 1];
+    waiter = successor.next_waiter;
+    if (check_predecessors<IsConcurrent>(successor)) push_ready<IsConcurrent>(successor);
+  }
+}
+
+void Scheduler::publish() {
+  if (!is_concurrent_) {
+    workers_[0].tail.store(workers_[0].unpublished_tail, std::memory_order_relaxed);
+    return;
+  }
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    Worker& worker = workers_[index];
+    if (worker.tail.load(std::memory_order_relaxed) == worker.unpublished_tail) continue;
+    worker.tail.store(worker.unpublished_tail);
+    wake_for_work(index);
+  }
+}
+
+void Scheduler::activate(Operation& operation) {
+  if (is_concurrent_) {
+    if (check_predecessors<true>(operation)) push_ready<true>(operation);
+  } else if (check_predecessors<false>(operation)) {
+    push_ready<false>(operation);
+  }
+}
+
+Operation* Scheduler::find_operation(std::size_t worker_index) {
+  for (std::size_t offset = 0; offset < workers_.size(); ++offset) {
+    const std::size_t victim = worker_index + offset - (worker_index + offset < workers_.size() ? 0 : workers_.size());
+    if (Operation* operation = take_operation<true>(workers_[victim])) {
+      // The victim may have more than the awake workers can take.
+      if (sleeping_worker_count_.load(std::memory_order_relaxed) != 0 && has_work()) wake_for_work(victim);
+      return operation;
+    }
+  }
+  return nullptr;
+}
+
+std::size_t Scheduler::run_operations(std::size_t limit) {
+  std::size_t count = 0;
+  if (is_concurrent_) {
+    for (Operation* operation = nullptr; count < limit && (operation = find_operation(0)) != nullptr; ++count) {
+      run_operation<true>(*operation, workers_[0]);
+    }
+  } else {
+    for (Operation* operation = nullptr; count < limit && (operation = take_operation<false>(workers_[0])) != nullptr;
+         ++count) {
+      run_operation<false>(*operation, workers_[0]);
+    }
+  }
+  return count;
+}
+
+bool Scheduler::has_work() const {
+  return std::any_of(workers_.begin(), workers_.end(), [](const Worker& worker) {
+    return worker.ready_count.load() != 0 || worker.head.load() < worker.tail.load();
+  });
+}
+
+bool Scheduler::wake_worker(std::size_t worker_index) {
+  std::atomic<bool>& is_sleeping = workers_[worker_index].is_sleeping;
+  if (!is_sleeping.load() || !is_sleeping.exchange(false)) return false;
+  if (worker_index == 0) {
+    wake_issuer_();
+  } else {
+    is_sleeping.notify_one();
+  }
+  return true;
+}
+
+void Scheduler::wake_for_work(std::size_t worker_index) {
+  if (wake_worker(worker_index)) return;
+  if (sleeping_worker_count_.load() != 0) {
+    for (std::size_t index = 1; index < workers_.size(); ++index) {
+      if (wake_worker(index)) return;
+    }
+  }
+  wake_worker(0);
+}
+
+bool Scheduler::announce_sleep() {
+  if (!is_concurrent_) return true;
+  awaited_operation_.store(first_pending_);
+  workers_[0].is_sleeping.store(true);
+  const bool can_retire =
+      first_pending_ != issued_count_ && get_operation(first_pending_).state.load() == Operation::finished_state;
+  if (!can_retire && !has_work() && !is_stopping_.load()) return true;
+  announce_wakeup();
+  return false;
+}
+
+void Scheduler::wait_for_work(Worker& worker) {
+  if (may_spin_) {
+    const auto deadline = std::chrono::steady_clock::now() + max_spin_duration;
+    do {
+      for (int count = 0; count < 16; ++count) pause_processor();
+      if (has_work()) return;
+    } while (std::chrono::steady_clock::now() < deadline);
+  }
+  sleeping_worker_count_.fetch_add(1);
+  worker.is_sleeping.store(true);
+  if (!has_work() && !is_stopping_.load()) worker.is_sleeping.wait(true);
+  worker.is_sleeping.store(false);
+  sleeping_worker_count_.fetch_sub(1);
+}
+
+void Scheduler::run_worker(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  try {
+    while (!is_stopping_.load(std::memory_order_relaxed)) {
+      if (Operation* operation = find_operation(worker_index)) {
+        run_operation<true>(*operation, worker);
+      } else {
+        wait_for_work(worker);
+      }
+    }
+  } catch (const std::exception&) {
+    const std::lock_guard guard(failure_mutex_);
+    if (!failure_) failure_ = std::current_exception();
+    is_stopping_.store(true);
+    notify_issuer();
+  }
+}
+
+void Scheduler::rethrow_failure() const {
+  if (!is_stopping_.load(std::memory_order_relaxed)) return;
+  const std::lock_guard guard(failure_mutex_);
+  if (failure_) std::rethrow_exception(failure_);
+}
+
+}  // namespace reprise

@@ -1,0 +1,149 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <span>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "analysis/recording.hpp"
+#include "execution/operation_runner.hpp"
+
+namespace reprise {
+
+/// One instance of an OperationPlan.
+struct alignas(64) Operation : OperationInput {
+  const std::uint32_t* distances = nullptr;  ///< To the predecessors that are not yet known to have finished.
+  std::uint32_t distance_count = 0;
+  std::uint32_t gate_count = 0;  ///< Messages and futures that have not arrived. Only the issuing thread uses it.
+  /// finished_state, or else 1 + the slot of the first operation that waits for this one, or 0.
+  std::atomic<std::uint32_t> state = 0;
+  std::uint32_t next_waiter = 0;
+  std::uint64_t index = 0;
+  std::atomic<std::int32_t> rank = 0;  ///< Of two ready operations, that with the higher rank runs first.
+
+  static constexpr std::uint32_t finished_state = ~std::uint32_t{0};
+  [[nodiscard]] bool is_finished() const { return state.load(std::memory_order_acquire) == finished_state; }
+};
+
+/// Runs operations once their predecessors have finished. Operations live in a ring, and name their predecessors by
+/// distance, so a replayed one needs no successor list and no counter: a worker reads the predecessors' states, and
+/// parks the operation on the first unfinished one. The issuing thread is worker 0, and makes all calls.
+class Scheduler {
+ public:
+  /// `wake_issuer` is called from other threads when the issuing thread has announced that it sleeps.
+  Scheduler(const ExecutionOptions& options, OperationRunner& runner, std::function<void()> wake_issuer);
+  ~Scheduler() { stop(); }
+
+  [[nodiscard]] std::uint64_t get_issued_count() const { return issued_count_; }
+  /// All operations before this one have finished.
+  [[nodiscard]] std::uint64_t get_first_pending() const { return first_pending_; }
+  [[nodiscard]] std::uint64_t get_free_count() const { return window_size_ - (issued_count_ - first_pending_); }
+  Operation& get_operation(std::uint64_t index) { return ring_[index & ring_mask_]; }
+  /// Where a receive or a fold finds its message.
+  std::string& get_message(std::uint64_t index) { return messages_[index & (window_size_ - 1)]; }
+
+  /// Adds an operation; there must be a free slot. Follow with enqueue() or activate().
+  Operation& add_operation(const OperationInput& input, std::span<const std::uint32_t> distances) {
+    Operation& operation = get_operation(issued_count_);
+    static_cast<OperationInput&>(operation) = input;
+    operation.distances = distances.data();
+    operation.distance_count = static_cast<std::uint32_t>(distances.size());
+    operation.state.store(0, std::memory_order_relaxed);
+    operation.rank.store(0, std::memory_order_relaxed);
+    operation.index = issued_count_++;
+    return operation;
+  }
+  /// The worker looks at the operation in program order, after the next publish().
+  void enqueue(const Operation& operation) {
+    Worker& worker = workers_[operation.plan->worker];
+    worker.queue[worker.unpublished_tail++ & (window_size_ - 1)].store(get_slot(operation), std::memory_order_relaxed);
+  }
+  void publish();
+  /// Makes the operation ready as soon as its predecessors have finished, ahead of enqueued ones.
+  void activate(Operation& operation);
+
+  /// Runs up to `limit` operations on the calling thread, and returns their number.
+  std::size_t run_operations(std::size_t limit);
+  /// Advances get_first_pending().
+  void retire_operations() {
+    std::uint64_t index = first_pending_;
+    while (index != issued_count_ && get_operation(index).is_finished()) ++index;
+    first_pending_ = index;
+  }
+
+  /// Returns false, and announces nothing, if there is already a reason to wake.
+  bool announce_sleep();
+  void announce_wakeup() { workers_[0].is_sleeping.store(false); }
+  /// Thread-safe. Wakes the issuing thread if it sleeps.
+  void notify_issuer() { wake_worker(0); }
+  /// Rethrows the exception of a task that failed on another worker.
+  void rethrow_failure() const;
+  /// Joins the workers after their current operations.
+  void stop();
+
+ private:
+  struct ReadyEntry {
+    std::int64_t key;
+    std::uint32_t slot;
+    bool operator<(const ReadyEntry& other) const { return key < other.key; }
+  };
+
+  // Members are grouped on cache lines by the thread that writes them.
+  struct Worker {                                               // NOLINT(clang-analyzer-optin.performance.Padding)
+    alignas(64) std::vector<std::atomic<std::uint32_t>> queue;  ///< Slots; thieves take from the head too.
+    alignas(64) std::uint64_t unpublished_tail = 0;
+    alignas(64) std::atomic<std::uint64_t> tail = 0;
+    alignas(64) std::atomic<std::uint64_t> head = 0;
+    alignas(64) std::atomic<bool> is_locked = false;
+    std::atomic<std::uint32_t> ready_count = 0;
+    std::vector<ReadyEntry> ready;  ///< A heap.
+    alignas(64) std::atomic<bool> is_sleeping = false;
+    alignas(64) WorkerScratch scratch;
+    std::thread thread;
+  };
+
+  [[nodiscard]] std::uint32_t get_slot(const Operation& operation) const {
+    return static_cast<std::uint32_t>(&operation - ring_.data());
+  }
+  template <bool IsConcurrent>
+  bool check_predecessors(Operation& operation);
+  template <bool IsConcurrent>
+  void push_ready(Operation& operation);
+  template <bool IsConcurrent>
+  Operation* take_operation(Worker& worker);
+  template <bool IsConcurrent>
+  void run_operation(Operation& operation, Worker& worker);
+  Operation* find_operation(std::size_t worker_index);
+  [[nodiscard]] bool has_work() const;
+  bool wake_worker(std::size_t worker_index);
+  void wake_for_work(std::size_t worker_index);
+  void run_worker(std::size_t worker_index);
+  void wait_for_work(Worker& worker);
+
+  OperationRunner& runner_;
+  std::function<void()> wake_issuer_;
+  std::uint64_t window_size_;
+  std::uint64_t ring_mask_;
+  bool is_concurrent_;
+  bool may_spin_;
+  /// Twice the window, so the slot of a predecessor within the window is never reused while its successor is pending.
+  std::vector<Operation> ring_;
+  std::vector<std::string> messages_;
+  std::vector<Worker> workers_;
+
+  alignas(64) std::uint64_t issued_count_;
+  std::uint64_t first_pending_;
+
+  alignas(64) std::atomic<std::uint32_t> sleeping_worker_count_ = 0;
+  std::atomic<std::uint64_t> awaited_operation_ = ~std::uint64_t{0};  ///< Finishing it wakes the issuing thread.
+  std::atomic<bool> is_stopping_ = false;
+  mutable std::mutex failure_mutex_;
+  std::exception_ptr failure_;
+};
+
+}  // namespace reprise

@@ -1,0 +1,54 @@
+#include "runtime/checkpoint_metadata.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "reprise/error.hpp"
+
+namespace reprise {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ElementType, size, scalar)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamState, position, task_count, token_digest, argument_digest, log_size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoopFuture, position, point_count, type, is_list)
+
+namespace {
+
+/// Also covers the formulas of the digests and the numbering of stream positions.
+constexpr int format_version = 1;
+
+nlohmann::json to_binary(const std::string& bytes) { return nlohmann::json::binary({bytes.begin(), bytes.end()}); }
+std::string from_binary(const nlohmann::json& value) { return {value.get_binary().begin(), value.get_binary().end()}; }
+
+}  // namespace
+
+std::string encode_metadata(const CheckpointMetadata& metadata) {
+  nlohmann::json document{
+      {"version", format_version}, {"stream", metadata.stream}, {"future_values", to_binary(metadata.future_values)}};
+  if (const auto& loop = metadata.loop) {
+    document["loop"] = {{"first_call", loop->first_call},
+                        {"stream", loop->stream},
+                        {"bytes", to_binary(loop->bytes)},
+                        {"futures", loop->futures},
+                        {"replicated_positions", loop->replicated_positions}};
+  }
+  std::string bytes;
+  nlohmann::json::to_cbor(document, bytes);
+  return bytes;
+}
+
+CheckpointMetadata decode_metadata(const std::string& bytes) {
+  const nlohmann::json document = nlohmann::json::from_cbor(bytes);
+  if (const int version = document.at("version"); version != format_version) {
+    throw Error(fmt::format("the checkpoint has metadata version {}, and this runtime reads version {}", version,
+                            format_version));
+  }
+  CheckpointMetadata metadata{document.at("stream"), from_binary(document.at("future_values")), std::nullopt};
+  if (const auto loop = document.find("loop"); loop != document.end()) {
+    metadata.loop = {loop->at("first_call"), loop->at("stream"), from_binary(loop->at("bytes")), loop->at("futures"),
+                     loop->at("replicated_positions")};
+  }
+  return metadata;
+}
+
+}  // namespace reprise

@@ -1,0 +1,49 @@
+// The runtime's part of a checkpoint, besides the tiles and the log. docs/checkpoint-format.md describes the encoding.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "reprise/data.hpp"
+
+namespace reprise {
+
+/// Everything that the runtime derives from the stream up to one position, and that a resume does not recompute.
+struct StreamState {
+  std::uint64_t position = 0;
+  std::uint64_t task_count = 0;
+  std::uint64_t token_digest = 0;
+  std::uint64_t argument_digest = 0;
+  std::uint64_t log_size = 0;
+  bool operator==(const StreamState&) const = default;
+};
+
+/// A future among the registered loop variables. A point count of 0 without `is_list` stands for an empty future.
+struct LoopFuture {
+  std::uint64_t position = 0;
+  std::uint64_t point_count = 0;
+  ElementType type;
+  bool is_list = false;
+};
+
+/// The latest call of register_loop_state before a checkpoint.
+struct LoopMark {
+  StreamState first_call;
+  StreamState stream;
+  std::string bytes;
+  std::vector<LoopFuture> futures;
+  std::vector<std::uint64_t> replicated_positions;  ///< Of the live futures that were sent to every node, ascending.
+};
+
+struct CheckpointMetadata {
+  StreamState stream;
+  std::string future_values;  ///< Entries of the live futures, keyed by stream position.
+  std::optional<LoopMark> loop;
+};
+
+std::string encode_metadata(const CheckpointMetadata& metadata);
+CheckpointMetadata decode_metadata(const std::string& bytes);
+
+}  // namespace reprise

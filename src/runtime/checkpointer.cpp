@@ -1,0 +1,139 @@
+#include "runtime/checkpointer.hpp"
+
+namespace reprise {
+
+Checkpointer::Checkpointer(Pipeline& pipeline, const Resumer& resumer)
+    : pipeline_(pipeline), resumer_(resumer), service_(pipeline.stream.context.checkpoints.get()) {
+  Messenger& messenger = pipeline_.messenger;
+  messenger.set_control_handler(Control::checkpoint_proposal, [this](std::uint32_t, std::string_view payload) {
+    propose(parse_payload<Choice>(payload));
+  });
+  messenger.set_control_handler(Control::checkpoint_bid, [this](std::uint32_t, std::string_view payload) {
+    add_bid(parse_payload<std::uint64_t>(payload));
+  });
+  messenger.set_control_handler(Control::checkpoint_decision, [this](std::uint32_t, std::string_view payload) {
+    decide(parse_payload<Choice>(payload));
+  });
+}
+
+void Checkpointer::on_tick() {
+  if (service_ == nullptr) return;
+  if (unacknowledged_position_ && service_->get_acknowledged_position() >= *unacknowledged_position_) {
+    unacknowledged_position_.reset();
+    if (should_stop_ && pipeline_.stream.context.supervisor) {
+      pipeline_.executor.stop();
+      pipeline_.stream.context.supervisor->stop_run();
+    }
+    if (acknowledgement_) (*acknowledgement_)->set_ready();
+    acknowledgement_.reset();
+  }
+  if (pipeline_.layout.node_index != 0 || choice_ || unacknowledged_position_) return;
+  if (const auto request = service_->poll_request(); request != CheckpointService::Request::none) {
+    propose({.should_stop = request == CheckpointService::Request::checkpoint_and_stop ? 1U : 0U});
+  }
+}
+
+void Checkpointer::propose(Choice choice) {
+  const NodeTree& tree = pipeline_.collectives.get_tree();
+  for (const std::uint32_t child : tree.children)
+    pipeline_.messenger.send_control(child, Control::checkpoint_proposal, view_bytes(choice));
+  choice_ = choice;
+  is_decided_ = false;
+  missing_bid_count_ = tree.children.size() + 1;
+  add_bid(0);
+}
+
+void Checkpointer::add_bid(std::uint64_t candidate) {
+  Choice& choice = choice_.value();
+  choice.candidate = std::max({choice.candidate, candidate, candidate_count_});
+  if (--missing_bid_count_ != 0) return;
+  pending_candidate_ = choice.candidate;
+  if (const auto parent = pipeline_.collectives.get_tree().parent) {
+    pipeline_.messenger.send_control(*parent, Control::checkpoint_bid, view_bytes(choice.candidate));
+  } else {
+    decide(choice);
+  }
+}
+
+void Checkpointer::decide(Choice choice) {
+  for (const std::uint32_t child : pipeline_.collectives.get_tree().children) {
+    pipeline_.messenger.send_control(child, Control::checkpoint_decision, view_bytes(choice));
+  }
+  pending_candidate_ = choice.candidate;
+  is_decided_ = true;
+}
+
+void Checkpointer::stop_at_candidate() {
+  pipeline_.executor.run_until([this] { return is_decided_; });
+  if (candidate_count_++ != pending_candidate_) return;
+  pending_candidate_ = no_candidate;
+  pipeline_.executor.run_until([this] { return !unacknowledged_position_; });
+  should_stop_ = std::exchange(choice_, std::nullopt).value().should_stop != 0;
+  start_checkpoint(nullptr);
+}
+
+void Checkpointer::request_checkpoint(FutureState& acknowledgement) {
+  if (service_ == nullptr) {
+    acknowledgement.set_ready();
+    return;
+  }
+  pipeline_.executor.run_until([this] { return !unacknowledged_position_; });
+  acknowledgement_.emplace(acknowledgement);
+  start_checkpoint(&acknowledgement);
+}
+
+void Checkpointer::wait_for_request() {
+  pipeline_.executor.run_until([this] { return !acknowledgement_; });
+}
+
+void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
+  const std::uint64_t position = pipeline_.stream.position;
+  unacknowledged_position_ = position;
+  service_->begin_checkpoint({position, pipeline_.report.task_position});
+  release_snapshot();
+
+  Collectives::Request request{.purpose = Collectives::Purpose::checkpoint, .is_fence = true};
+  auto metadata = std::make_shared<CheckpointMetadata>(resumer_.create_metadata());
+  for (FutureState& future : pipeline_.stream.live_futures) {
+    if (&future == acknowledgement) {
+      append_entry(metadata->future_values, future.position, future.value);
+    } else if (future.is_list || future.owner == pipeline_.layout.node_index) {
+      request.futures.emplace_back(future.position, future);
+    }
+  }
+  request.finish = [metadata](const std::string& future_values) {
+    metadata->future_values += future_values;
+    return std::string();
+  };
+  request.on_result = [this, position, metadata](const std::string&) {
+    pipeline_.confirm_outputs(position);
+    service_->finish_checkpoint(pipeline_.layout.node_index == 0 ? encode_metadata(*metadata) : std::string());
+  };
+  pipeline_.collectives.start(pipeline_.mark, std::move(request));
+}
+
+void Checkpointer::release_snapshot() {
+  struct Snapshot {
+    std::vector<std::unique_ptr<AccessPlan>> plans;
+    std::shared_ptr<Recording> recording;
+  };
+  auto snapshot = std::make_shared<Snapshot>();
+  const Registry& registry = pipeline_.stream.registry;
+  for (const Handle handle : registry.list_live_fields()) {
+    FieldShare& field = pipeline_.share.get_field(registry.find_field_key(handle));
+    std::vector<Run> runs;
+    append_run(runs, field.local_elements);
+    snapshot->plans.push_back(pipeline_.share.create_plan(field, IndexSet(std::move(runs))));
+  }
+  snapshot->recording = pipeline_.analyzer.plan_snapshot(snapshot->plans);
+  const Recording& recording = *snapshot->recording;
+  Executor& executor = pipeline_.executor;
+  const std::uint64_t first_operation = executor.get_issued_count();
+  pipeline_.replayer.leave_trace();
+  executor.begin_release(pipeline_.stream.position - 1);
+  executor.release({&recording, &recording.links}, pipeline_.stream.position - 1);
+  recording.links.apply_exit(first_operation, executor.get_first_pending());
+  executor.retain(std::move(snapshot));
+}
+
+}  // namespace reprise

@@ -1,0 +1,132 @@
+#include "runtime/pipeline.hpp"
+
+#include <fmt/format.h>
+
+#include <bit>
+
+namespace reprise {
+namespace {
+
+constexpr std::uint32_t max_node_count = 1 << 20;
+constexpr std::uint32_t max_worker_count = 4096;
+
+NodeLayout validate_context(const NodeContext& context) {
+  const RuntimeOptions& options = context.options;
+  const auto require = [](bool condition, std::string_view name, std::uint64_t value, std::string_view expected) {
+    if (!condition) throw Error(fmt::format("the runtime option {} is {}, but must be {}", name, value, expected));
+  };
+  require(options.node_count >= 1 && options.node_count <= max_node_count, "node_count", options.node_count,
+          "1 to 2^20");
+  require(options.node_index < options.node_count, "node_index", options.node_index, "below node_count");
+  require(options.worker_count >= 1 && options.worker_count <= max_worker_count, "worker_count", options.worker_count,
+          "1 to 4096");
+  require(std::has_single_bit(options.window_size) && options.window_size <= 1U << 24, "window_size",
+          options.window_size, "a power of two up to 2^24");
+  require(options.mean_fragment_length >= 1 && options.mean_fragment_length <= 1U << 16, "mean_fragment_length",
+          options.mean_fragment_length, "1 to 65536");
+  if (!context.transport) throw Error("a parallel runtime needs a transport");
+  return {options.node_index, options.node_count};
+}
+
+TracerOptions get_tracer_options(const RuntimeOptions& options) {
+  return {options.is_tracing, options.is_hash_constant, options.mean_fragment_length, options.trace_cache_bytes};
+}
+
+ExecutionOptions get_execution_options(const NodeContext& context) {
+  const RuntimeOptions& options = context.options;
+  return {.layout = {options.node_index, options.node_count},
+          .worker_count = options.worker_count,
+          .window_size = options.window_size,
+          .window_bytes = options.window_bytes,
+          .may_spin = options.may_spin,
+          .initial_position = options.initial_position,
+          .outputs = context.outputs.get(),
+          .checkpoints = context.checkpoints.get()};
+}
+
+}  // namespace
+
+Pipeline::Pipeline(Stream& stream, Executor::TickHandler on_tick)
+    : stream(stream),
+      layout(validate_context(stream.context)),
+      share(stream.registry, layout),
+      analyzer(stream.registry, share, layout, stream.context.options.worker_count),
+      replayer(analyzer, share,
+               {.is_enabled = !stream.context.options.is_replay_disabled,
+                // A launch that runs here takes about four times more memory recorded than as words.
+                .cache_bytes = 4 * stream.context.options.trace_cache_bytes,
+                .retain = [this](std::shared_ptr<void> memory) { executor.retain(std::move(memory)); },
+                .get_first_pending = [this] { return executor.get_first_pending(); }}),
+      tracer(stream.registry, layout, get_tracer_options(stream.context.options), stream.state.cursor,
+             {[this](Fragment& fragment) { replayer.discard_recordings(fragment); },
+              [this](Trace& trace) { replayer.discard_links(trace); }}),
+      messenger(*stream.context.transport, layout, stream.context.options.peer_credit_bytes),
+      executor(get_execution_options(stream.context), stream.state,
+               Tracer::get_max_fragment_length(get_tracer_options(stream.context.options)) + 1, *stream.context.clock,
+               *stream.context.transport, messenger, std::move(on_tick)),
+      collectives(layout, messenger, executor),
+      agreement(layout, stream.context.options.stall_report_interval, messenger, executor, collectives) {}
+
+void Pipeline::release_fragment() {
+  const Tracer::Occurrence occurrence = tracer.end_fragment();
+  const Fragment& fragment = *occurrence.fragment;
+  const std::uint64_t position = stream.position;
+  token_digest = token_digest * fragment.digest_factor + fragment.digest;
+  stream.position += fragment.position_count;
+  report.task_position += fragment.task_count;
+  if (!report.is_fast_forwarding) {
+    const Release release = replayer.begin_fragment(occurrence, executor.get_issued_count());
+    const Recording& recording = *release.recording;
+    if (release.is_replayed) {
+      report.tasks_replayed += recording.task_count;
+    } else {
+      report.tasks_analyzed += recording.task_count;
+      if (occurrence.is_mispredicted) ++report.mismatch_count;
+      if (const Duration delay = stream.context.options.analysis_delay; delay.count() != 0) {
+        stream.context.clock->sleep_for(delay * recording.task_count);
+      }
+    }
+    if (recording.operations.empty()) {
+      publish_mark();
+    } else {
+      executor.wait_for_memory();
+      executor.begin_release(position);
+      publish_mark();
+      executor.release(release, position);
+    }
+    replayer.end_fragment(occurrence, tracer);
+  }
+  const bool ends_with_output = fragment.ends_with_output;
+  executor.retire_records();
+  if (stream.registry.should_collect()) collect_retired_keys();
+  if (ends_with_output && !report.is_fast_forwarding) {
+    collectives.start(mark, {.purpose = Collectives::Purpose::output,
+                             .is_fence = true,
+                             .on_result = [this, end = mark.position](const std::string&) { confirm_outputs(end); }});
+  }
+}
+
+void Pipeline::publish_mark() {
+  mark = {stream.position, detail::mix_hash(get_logical_digest(), tracer.get_boundary_digest())};
+  agreement.add_mark(mark);
+}
+
+void Pipeline::collect_retired_keys() {
+  replayer.leave_trace();
+  const RetiredKeys keys = stream.registry.collect_retired_keys();
+  executor.call_when_retired([memory = share.remove_keys(keys)] {}, keys.bytes / layout.node_count);
+  if (keys.are_keys_recycled) tracer.clear();
+}
+
+void Pipeline::confirm_outputs(std::uint64_t position) {
+  if (position <= confirmed_position_ || !stream.context.outputs) return;
+  confirmed_position_ = position;
+  stream.context.outputs->confirm_outputs(position);
+}
+
+void Pipeline::report_progress() {
+  report.boundary_digest = tracer.get_boundary_digest();
+  if (stream.context.supervisor) stream.context.supervisor->report_progress(report);
+}
+
+}  // namespace reprise

@@ -1,0 +1,179 @@
+#include "runtime/resumer.hpp"
+
+#include <fmt/format.h>
+
+#include <cstring>
+#include <map>
+
+namespace reprise {
+namespace {
+
+/// Precedes each value in the log. The digest finds a changed program before it acts on another program's value.
+struct LogHeader {
+  std::uint64_t digest = 0;
+  std::uint64_t size = 0;
+};
+
+}  // namespace
+
+Resumer::Resumer(Pipeline& pipeline) : pipeline_(pipeline) {
+  if (!pipeline_.stream.context.checkpoints) return;
+  if (const auto point = pipeline_.stream.context.checkpoints->get_resume_point()) {
+    target_ = decode_metadata(point->metadata);
+    pipeline_.report.is_fast_forwarding = true;
+  }
+}
+
+StreamState Resumer::get_stream_state() const {
+  const Stream& stream = pipeline_.stream;
+  return {stream.position, pipeline_.report.task_position, pipeline_.token_digest, stream.state.argument_digest,
+          log_size_};
+}
+
+void Resumer::refuse_changed_program(std::string_view evidence) const {
+  throw Error(
+      fmt::format("cannot resume from the checkpoint after {} tasks, because the program or its input has changed: {}",
+                  target_->stream.task_count, evidence));
+}
+
+void Resumer::restore_if_reached() {
+  if (pipeline_.stream.position < target_->stream.position) return;
+  if (get_stream_state() != target_->stream)
+    refuse_changed_program("the digest of the calls and their arguments differs");
+  restore_futures();
+  restore_fields();
+  target_.reset();
+  pipeline_.report.is_fast_forwarding = false;
+  pipeline_.publish_mark();
+  pipeline_.stream.context.checkpoints->finish_resume();
+  pipeline_.report_progress();
+}
+
+void Resumer::restore_futures() {
+  const std::vector<ValueEntry> entries = parse_entries(target_->future_values);
+  for (FutureState& future : pipeline_.stream.live_futures) {
+    auto entry = std::partition_point(entries.begin(), entries.end(),
+                                      [&](const ValueEntry& other) { return other.key < future.position; });
+    future.value.clear();
+    for (std::uint64_t point = 0; point < future.point_count; ++point, ++entry) {
+      if (entry == entries.end() || entry->key != future.position + point) {
+        refuse_changed_program(
+            fmt::format("it holds the future of stream position {}, which the checkpoint lacks", future.position));
+      }
+      if (!future.is_list) {
+        future.value = entry->value;
+      } else if (pipeline_.layout.node_index == 0) {
+        append_entry(future.value, entry->key, entry->value);
+      }
+    }
+    future.owner = 0;
+    future.is_ready = future.is_restored = true;
+  }
+}
+
+void Resumer::restore_fields() {
+  const Registry& registry = pipeline_.stream.registry;
+  std::vector<TileKey> keys;
+  std::map<std::uint32_t, const FieldShare*> fields;
+  for (const Handle handle : registry.list_live_fields()) {
+    const FieldShare& field = pipeline_.share.get_field(registry.find_field_key(handle));
+    fields[field.slot] = &field;
+    const Run tiles = pipeline_.layout.get_local_tiles(field.entry->get_tile_count());
+    for (auto tile = static_cast<std::uint32_t>(tiles.begin); tile < tiles.end; ++tile) {
+      if (field.get_tile_elements(tile).get_size() != 0) keys.push_back({field.slot, tile});
+    }
+  }
+  pipeline_.stream.context.checkpoints->load_tiles(keys, [&](TileKey key, std::string_view bytes) {
+    const FieldShare& field = *fields.at(key.field);
+    const std::span<std::byte> memory = field.get_memory(field.get_tile_elements(key.tile));
+    if (bytes.size() != memory.size()) {
+      refuse_changed_program(fmt::format("tile {} of field \"{}\" has {} bytes, and had {}", key.tile,
+                                         field.entry->name, memory.size(), bytes.size()));
+    }
+    std::memcpy(memory.data(), bytes.data(), bytes.size());
+  });
+}
+
+void Resumer::append_wait_result(std::string_view value) {
+  log_size_ += sizeof(LogHeader) + value.size();
+  if (pipeline_.layout.node_index != 0 || !pipeline_.stream.context.checkpoints) return;
+  pipeline_.stream.context.checkpoints->append_log(view_bytes(LogHeader{pipeline_.get_logical_digest(), value.size()}));
+  pipeline_.stream.context.checkpoints->append_log(value);
+}
+
+std::string Resumer::read_wait_result() {
+  const auto read = [this](std::uint64_t size) {
+    if (size > target_->stream.log_size - log_size_)
+      refuse_changed_program("it waits for more values than the checkpoint's log holds");
+    return pipeline_.stream.context.checkpoints->read_log(std::exchange(log_size_, log_size_ + size), size);
+  };
+  const auto header = parse_payload<LogHeader>(read(sizeof(LogHeader)));
+  if (header.digest != pipeline_.get_logical_digest()) {
+    refuse_changed_program(fmt::format("the digest differs at a wait after {} tasks", pipeline_.report.task_position));
+  }
+  return header.size == 0 ? std::string() : read(header.size);
+}
+
+bool Resumer::exchange_loop_state(detail::LoopState& state) {
+  const std::uint64_t live_digest = pipeline_.stream.registry.get_live_digest();
+  if (!loop_) {
+    loop_ = {state.site, live_digest, get_stream_state()};
+    if (target_ && target_->loop) {
+      loop_mark_ = target_->loop;
+      jump_to(*loop_mark_, state);
+      return true;
+    }
+  }
+  // A jump re-creates neither handles nor another loop's variables. Without a mark here, a resume jumps to the
+  // previous one and fast-forwards from there.
+  if (pipeline_.layout.node_index != 0 || live_digest != loop_->live_digest || state.site.line != loop_->site.line ||
+      std::strcmp(state.site.file, loop_->site.file) != 0) {
+    return false;
+  }
+  loop_mark_ = {loop_->first_call, get_stream_state(), state.bytes, {}, {}};
+  for (const FutureState& future : pipeline_.stream.live_futures) {
+    if (future.is_replicated) loop_mark_->replicated_positions.push_back(future.position);
+  }
+  std::sort(loop_mark_->replicated_positions.begin(), loop_mark_->replicated_positions.end());
+  for (const DynamicFuture& handle : state.futures) {
+    LoopFuture& saved = loop_mark_->futures.emplace_back();
+    if (handle.is_empty()) continue;
+    const FutureState& future = get_state(handle.get_header());
+    saved = {future.position, future.point_count, future.type, future.is_list};
+  }
+  return false;
+}
+
+void Resumer::jump_to(const LoopMark& mark, detail::LoopState& state) {
+  if (get_stream_state() != mark.first_call)
+    refuse_changed_program("the digest differs at the first register_loop_state");
+  Stream& stream = pipeline_.stream;
+  stream.position = mark.stream.position;
+  stream.state.argument_digest = mark.stream.argument_digest;
+  pipeline_.token_digest = mark.stream.token_digest;
+  pipeline_.report.task_position = mark.stream.task_count;
+  log_size_ = mark.stream.log_size;
+
+  std::map<std::uint64_t, FutureState*> futures;
+  for (FutureState& future : stream.live_futures) futures[future.position] = &future;
+  std::vector<DynamicFuture> handles;
+  for (const LoopFuture& saved : mark.futures) {
+    FutureState* future = nullptr;
+    if (saved.is_list || saved.point_count != 0) {
+      FutureState*& shared = futures[saved.position];
+      if (shared == nullptr) shared = &stream.create_future(saved.position, saved.type);
+      future = shared;
+      future->point_count = saved.point_count;
+      future->is_list = saved.is_list;
+    }
+    handles.emplace_back(future);
+  }
+  for (const auto& [position, future] : futures) {
+    future->is_replicated =
+        std::binary_search(mark.replicated_positions.begin(), mark.replicated_positions.end(), position);
+  }
+  state.bytes = mark.bytes;
+  state.futures = std::move(handles);
+}
+
+}  // namespace reprise

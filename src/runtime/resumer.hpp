@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "runtime/checkpoint_metadata.hpp"
+#include "runtime/pipeline.hpp"
+
+namespace reprise {
+
+/// Brings a restarted program back to its checkpoint, and keeps what a later restart needs for that: the log of wait
+/// results and the registered loop state.
+class Resumer {
+ public:
+  /// Starts to fast-forward if the epoch has a checkpoint.
+  explicit Resumer(Pipeline& pipeline);
+
+  /// Positions left to skip, or the largest value if the node is not fast-forwarding.
+  [[nodiscard]] std::uint64_t get_remaining_positions() const {
+    return target_ ? target_->stream.position - pipeline_.stream.position : ~std::uint64_t{0};
+  }
+  /// While fast-forwarding, call this after each fragment and each call. At the checkpoint's position it loads the
+  /// fields and the futures, and ends the fast-forward.
+  void restore_if_reached();
+  [[noreturn]] void refuse_changed_program(std::string_view evidence) const;
+
+  void append_wait_result(std::string_view value);
+  std::string read_wait_result();
+  /// See Runtime::exchange_loop_state.
+  bool exchange_loop_state(detail::LoopState& state);
+
+  /// The metadata of a checkpoint at the current position, apart from the futures' values.
+  [[nodiscard]] CheckpointMetadata create_metadata() const { return {get_stream_state(), {}, loop_mark_}; }
+
+ private:
+  struct Loop {
+    CallSite site;
+    std::uint64_t live_digest;
+    StreamState first_call;
+  };
+
+  [[nodiscard]] StreamState get_stream_state() const;
+  void restore_futures();
+  void restore_fields();
+  void jump_to(const LoopMark& mark, detail::LoopState& state);
+
+  Pipeline& pipeline_;
+  std::optional<CheckpointMetadata> target_;
+  std::uint64_t log_size_ = 0;
+  std::optional<Loop> loop_;
+  std::optional<LoopMark> loop_mark_;
+};
+
+}  // namespace reprise

@@ -1,0 +1,54 @@
+// The two units of repetition. Their `compiled` members are this node's own; the rest is equal on every node, apart
+// from addresses and the local bit of actions.
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <vector>
+
+#include "analysis/recording.hpp"
+#include "tracing/dictionary.hpp"
+
+namespace reprise {
+
+struct Trace;
+
+/// A short sequence of launches: the unit of analysis, verification and fall-back.
+struct Fragment : DictionaryEntry {
+  std::vector<std::uint64_t> words;  ///< The launches, then a zero word, which no launch matches.
+  std::uint64_t position_count = 0;
+  std::uint64_t task_count = 0;
+  std::uint64_t last_token = 0;
+  /// A polynomial hash of the tokens: appending the fragment turns digest d into d * digest_factor + digest. The digest
+  /// of a stream therefore does not depend on where it was cut.
+  std::uint64_t digest = 0;
+  std::uint64_t digest_factor = 1;
+  bool ends_with_output = false;
+  EntryReference<Fragment> successor;  ///< What followed it last time.
+  EntryReference<Trace> trace;         ///< The last trace that started with it.
+
+  /// One recording for each state of the copies on entry, the most recently used first.
+  absl::InlinedVector<std::shared_ptr<Recording>, 1> compiled;
+
+  [[nodiscard]] std::span<const std::uint64_t> get_launches() const { return {words.data(), words.size() - 1}; }
+  [[nodiscard]] bool has_same_content(const Fragment& other) const { return words == other.words; }
+};
+
+/// The dependences among consecutive recordings, resolved once.
+struct TraceLinks {
+  std::vector<std::uint64_t> recording_ids;
+  Links links;
+};
+
+/// A long sequence of fragments. It predicts each next fragment, and its links replace most look-ups in the histories.
+struct Trace : DictionaryEntry {
+  std::vector<EntryReference<Fragment>> fragments;
+
+  std::shared_ptr<TraceLinks> compiled;
+  std::uint64_t last_recordings_hash = 0;  ///< Of the recordings that its last occurrence used.
+
+  [[nodiscard]] bool has_same_content(const Trace& other) const { return fragments == other.fragments; }
+};
+
+}  // namespace reprise

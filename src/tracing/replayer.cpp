@@ -1,0 +1,144 @@
+#include "tracing/replayer.hpp"
+
+#include <algorithm>
+
+namespace reprise {
+namespace {
+
+constexpr std::size_t max_recordings_per_fragment = 8;
+/// Longer traces consist of large index launches, and their links would only take memory.
+constexpr std::size_t max_trace_operations = std::size_t{1} << 18;
+
+}  // namespace
+
+Recording* Replayer::find_recording(Fragment& fragment) {
+  for (auto recording = fragment.compiled.begin(); recording != fragment.compiled.end(); ++recording) {
+    if (!(*recording)->coherence.is_satisfied()) continue;
+    std::rotate(fragment.compiled.begin(), recording, recording + 1);
+    Coherence& coherence = fragment.compiled.front()->coherence;
+    if (coherence.watch_version != share_.get_watch_version())
+      analyzer_.refresh_invalidations(fragment.get_launches(), coherence);
+    return fragment.compiled.front().get();
+  }
+  return nullptr;
+}
+
+Recording* Replayer::analyze_fragment(Fragment& fragment) {
+  std::shared_ptr<Recording> recording = analyzer_.analyze(fragment.get_launches());
+  if (fragment.id == 0 || !options_.is_enabled) {
+    leave_trace();
+    unstored_recording_ = std::move(recording);
+    return unstored_recording_.get();
+  }
+  if (fragment.compiled.size() == max_recordings_per_fragment) {
+    discard_recording(std::move(fragment.compiled.back()));
+    fragment.compiled.pop_back();
+  }
+  compiled_bytes_ += recording->get_bytes();
+  return fragment.compiled.insert(fragment.compiled.begin(), std::move(recording))->get();
+}
+
+Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint64_t first_operation) {
+  if (occurrence.starts_trace) {
+    members_.clear();
+    is_composable_ = true;
+    trace_links_ = occurrence.predicted_trace != nullptr ? occurrence.predicted_trace->compiled.get() : nullptr;
+    trace_first_operation_ = first_operation;
+  }
+  Recording* recording = find_recording(*occurrence.fragment);
+  Release release{.is_replayed = recording != nullptr};
+  if (recording == nullptr) recording = analyze_fragment(*occurrence.fragment);
+  recording->coherence.apply_exit();
+  release.recording = recording_ = recording;
+  first_operation_ = first_operation;
+
+  if (trace_links_ != nullptr && (members_.size() == trace_links_->recording_ids.size() ||
+                                  trace_links_->recording_ids[members_.size()] != recording->id)) {
+    apply_deferred_exits();
+  }
+  release.links = trace_links_ != nullptr ? &trace_links_->links : &recording->links;
+  release.link_offset = trace_links_ != nullptr ? first_operation - trace_first_operation_ : 0;
+  if (is_composable_) members_.push_back(recording);
+  return release;
+}
+
+void Replayer::end_fragment(const Tracer::Occurrence& occurrence, Tracer& tracer) {
+  if (trace_links_ == nullptr && !recording_->operations.empty()) {
+    recording_->links.apply_exit(first_operation_, options_.get_first_pending());
+  }
+  if (unstored_recording_) {
+    if (!unstored_recording_->operations.empty()) options_.retain(std::move(unstored_recording_));
+    unstored_recording_.reset();
+  }
+  if (occurrence.ends_trace) {
+    if (trace_links_ != nullptr && members_.size() == trace_links_->recording_ids.size()) {
+      std::exchange(trace_links_, nullptr)->links.apply_exit(trace_first_operation_, options_.get_first_pending());
+      if (occurrence.finished_trace != nullptr) occurrence.finished_trace->last_recordings_hash = 0;
+    } else {
+      apply_deferred_exits();
+      if (is_composable_ && occurrence.finished_trace != nullptr) compile_trace(*occurrence.finished_trace);
+    }
+  }
+  if (compiled_bytes_ > options_.cache_bytes) evict_compiled_shares(tracer);
+}
+
+void Replayer::apply_deferred_exits() {
+  if (std::exchange(trace_links_, nullptr) == nullptr) return;
+  const std::uint64_t first_pending = options_.get_first_pending();
+  std::uint64_t first_operation = trace_first_operation_;
+  for (const Recording* member : members_) {
+    member->links.apply_exit(first_operation, first_pending);
+    first_operation += member->operations.size();
+  }
+}
+
+void Replayer::leave_trace() {
+  apply_deferred_exits();
+  is_composable_ = false;
+}
+
+/// Compiles the links once two consecutive occurrences have used the same recordings.
+void Replayer::compile_trace(Trace& trace) {
+  std::vector<std::uint64_t> ids;
+  std::size_t operation_count = 0;
+  for (const Recording* member : members_) {
+    ids.push_back(member->id);
+    operation_count += member->operations.size();
+  }
+  const std::uint64_t hash = detail::hash_bytes(std::as_bytes(std::span(ids)));
+  if (std::exchange(trace.last_recordings_hash, hash) != hash || operation_count > max_trace_operations) return;
+  if (trace.compiled && trace.compiled->recording_ids == ids) return;
+  link_builder_.reset();
+  for (const Recording* member : members_) link_builder_.append_links(member->links);
+  discard_links(trace);
+  trace.compiled = std::make_shared<TraceLinks>(TraceLinks{std::move(ids), link_builder_.finish()});
+  compiled_bytes_ += trace.compiled->links.get_bytes();
+}
+
+void Replayer::discard_recording(std::shared_ptr<Recording> recording) {
+  leave_trace();
+  compiled_bytes_ -= recording->get_bytes();
+  options_.retain(std::move(recording));
+}
+
+void Replayer::discard_recordings(Fragment& fragment) {
+  for (std::shared_ptr<Recording>& recording : fragment.compiled) discard_recording(std::move(recording));
+  fragment.compiled.clear();
+}
+
+void Replayer::discard_links(Trace& trace) {
+  if (!trace.compiled) return;
+  if (trace.compiled.get() == trace_links_) apply_deferred_exits();
+  compiled_bytes_ -= trace.compiled->links.get_bytes();
+  options_.retain(std::move(trace.compiled));
+}
+
+void Replayer::evict_compiled_shares(Tracer& tracer) {
+  // Links save less for each byte than recordings do.
+  for (Trace& trace : tracer.get_traces()) discard_links(trace);
+  std::deque<Fragment>& fragments = tracer.get_fragments();
+  while (compiled_bytes_ > options_.cache_bytes / 8 * 7)
+    discard_recordings(fragments[clock_hand_++ % fragments.size()]);
+}
+
+}  // namespace reprise

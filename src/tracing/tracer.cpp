@@ -1,0 +1,167 @@
+#include "tracing/tracer.hpp"
+
+namespace reprise {
+namespace {
+
+constexpr std::uint64_t no_prediction = 0;
+constexpr std::uint64_t digest_base = 0x9fb21c651e98df25;
+
+/// Counted in fragments. A trace must be long against the distance of most dependences for its links to pay.
+constexpr Chunker::Limits trace_limits{.mean_weight = 64, .min_length = 256, .min_loop_weight = 0, .max_length = 1024};
+
+Chunker::Limits get_fragment_limits(const TracerOptions& options) {
+  return {.mean_weight = options.mean_fragment_length,
+          .min_length = 1,
+          .min_loop_weight = options.mean_fragment_length,
+          .max_length = Tracer::get_max_fragment_length(options)};
+}
+
+}  // namespace
+
+Tracer::Tracer(const Registry& registry, NodeLayout layout, const TracerOptions& options, const std::uint64_t*& cursor,
+               Listener listener)
+    : registry_(registry),
+      layout_(layout),
+      options_(options),
+      cursor_(cursor),
+      fragments_(options.cache_bytes, options.cache_bytes / 12, std::move(listener.on_fragment_evicted)),
+      fragment_chunker_(get_fragment_limits(options)),
+      traces_(options.cache_bytes / 16, options.cache_bytes / 128, std::move(listener.on_trace_evicted)),
+      trace_chunker_(trace_limits) {
+  cursor_ = &no_prediction;
+}
+
+bool Tracer::add_to_draft(LaunchView launch) {
+  const std::uint64_t token = compute_token(registry_, launch);
+  draft_.digest = draft_.digest * digest_base + token;
+  draft_.digest_factor *= digest_base;
+  draft_.last_token = options_.is_hash_constant ? 1 : token;
+  draft_.position_count += launch.get_position_count();
+  if (!launch.get_task().is_internal) draft_.task_count += launch.get_point_count();
+  draft_.ends_with_output = launch.has_output();
+  return fragment_chunker_.append(draft_.last_token, launch.get_position_count());
+}
+
+void Tracer::abandon_prediction() {
+  if (predicted_ == nullptr) return;
+  draft_.words.assign(static_cast<const std::uint64_t*>(predicted_->words.data()), cursor_);
+  for_each_launch(draft_.words, [this](LaunchView launch) { add_to_draft(launch); });
+  predicted_ = nullptr;
+  cursor_ = &no_prediction;
+  is_mispredicted_ = true;
+}
+
+std::uint64_t Tracer::count_unreleased_positions() {
+  abandon_prediction();
+  return draft_.position_count;
+}
+
+Action Tracer::append_launch(LaunchView launch, bool is_last) {
+  abandon_prediction();
+  std::uint64_t action = draft_.position_count << detail::position_offset_shift;
+  if (launch.is_index() || layout_.node_count == 1) {
+    action |= detail::action_is_local;
+  } else {
+    const Placement placement = place_task(registry_, launch, 0);
+    const std::uint32_t owner = layout_.get_home(placement.tile, placement.tile_count);
+    action |= std::uint64_t{owner} << detail::owner_shift | (owner == layout_.node_index ? detail::action_is_local : 0);
+  }
+  if (add_to_draft(launch) || launch.has_output() || is_last) action |= detail::action_is_last;
+  for (const std::uint64_t word : launch.get_words()) draft_.words.push_back(word);
+  draft_.words.push_back(action);
+  return {action};
+}
+
+Fragment& Tracer::identify_fragment() {
+  if (predicted_ != nullptr && *cursor_ == 0) {
+    fragments_.record_hit(*predicted_);
+    return *predicted_;
+  }
+  abandon_prediction();
+  draft_.words.push_back(0);
+  if (!options_.is_enabled) return draft_;
+  draft_.hash = options_.is_hash_constant ? 1 : detail::mix_hash(draft_.digest, draft_.words.size());
+  draft_.bytes = sizeof(Fragment) + draft_.words.size() * sizeof(std::uint64_t);
+  Fragment* stored = fragments_.find_or_admit(draft_);
+  return stored != nullptr ? *stored : draft_;
+}
+
+Tracer::Occurrence Tracer::end_fragment() {
+  Fragment& fragment = identify_fragment();
+  Occurrence occurrence{.fragment = &fragment, .is_mispredicted = std::exchange(is_mispredicted_, false)};
+  predicted_ = nullptr;
+  cursor_ = &no_prediction;
+  fragment_chunker_.start_chunk(fragment.last_token);
+  if (options_.is_enabled) {
+    if (Fragment* previous = previous_.get()) previous->successor = EntryReference(fragment);
+    previous_ = EntryReference(fragment);
+    compose(occurrence);
+  }
+  boundary_digest_ = detail::mix_hash(
+      boundary_digest_, (fragment.id << 24) + fragment.position_count * 2 + (occurrence.ends_trace ? 1 : 0));
+  return occurrence;
+}
+
+void Tracer::compose(Occurrence& occurrence) {
+  Fragment& fragment = *occurrence.fragment;
+  const EntryReference reference(fragment);
+  const std::size_t index = trace_draft_.fragments.size();
+  if (index == 0) {
+    predicted_trace_ = fragment.trace;
+    occurrence.starts_trace = true;
+    occurrence.predicted_trace = predicted_trace_.get();
+  } else if (const Trace* trace = predicted_trace_.get();
+             trace != nullptr && (index >= trace->fragments.size() || trace->fragments[index] != reference)) {
+    predicted_trace_ = {};
+  }
+  trace_draft_.fragments.push_back(reference);
+  trace_draft_.hash = detail::mix_hash(trace_draft_.hash, fragment.hash);
+  if (!trace_chunker_.append(fragment.hash, 1)) return;
+
+  occurrence.ends_trace = true;
+  trace_chunker_.start_chunk(fragment.hash);
+  const auto is_stored = [](const EntryReference<Fragment>& member) { return member != EntryReference<Fragment>(); };
+  if (std::all_of(trace_draft_.fragments.begin(), trace_draft_.fragments.end(), is_stored)) {
+    trace_draft_.bytes = sizeof(Trace) + trace_draft_.fragments.size() * sizeof(reference);
+    occurrence.finished_trace = traces_.find_or_admit(trace_draft_);
+  }
+  if (Fragment* first = trace_draft_.fragments.front().get();
+      first != nullptr && occurrence.finished_trace != nullptr) {
+    // A trace that has never recurred does not displace one that has.
+    const Trace* current = first->trace.get();
+    if (current == nullptr || current->hit_count == 0 || occurrence.finished_trace->hit_count != 0) {
+      first->trace = EntryReference(*occurrence.finished_trace);
+    }
+  }
+  trace_draft_.fragments.clear();
+  trace_draft_.hash = 0;
+  predicted_trace_ = {};
+}
+
+void Tracer::predict(std::uint64_t position_limit) {
+  if (!draft_.words.empty()) {
+    std::vector<std::uint64_t> words = std::move(draft_.words);
+    words.clear();
+    draft_ = Fragment();
+    draft_.words = std::move(words);
+  }
+  predicted_ = nullptr;
+  cursor_ = &no_prediction;
+  Fragment* next = nullptr;
+  const std::size_t index = trace_draft_.fragments.size();
+  if (const Trace* trace = predicted_trace_.get(); trace != nullptr && index < trace->fragments.size()) {
+    next = trace->fragments[index].get();
+  }
+  if (const Fragment* previous = previous_.get(); next == nullptr && previous != nullptr)
+    next = previous->successor.get();
+  if (next == nullptr || next->position_count >= position_limit) return;
+  predicted_ = next;
+  cursor_ = next->words.data();
+}
+
+void Tracer::clear() {
+  traces_.clear();
+  fragments_.clear();
+}
+
+}  // namespace reprise

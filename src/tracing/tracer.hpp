@@ -1,0 +1,93 @@
+#pragma once
+
+#include <functional>
+
+#include "data/placement.hpp"
+#include "tracing/chunker.hpp"
+#include "tracing/fragment.hpp"
+
+namespace reprise {
+
+struct TracerOptions {
+  bool is_enabled = true;  ///< If not, the stream is still cut into fragments, but none is stored.
+  bool is_hash_constant = false;
+  std::uint32_t mean_fragment_length = 32;
+  std::size_t cache_bytes = 0;
+};
+
+/// Cuts the stream into fragments, recognizes those that recur, composes them into traces and predicts the next
+/// launch. Every decision is a pure function of the stream, so all nodes agree without a message.
+class Tracer {
+ public:
+  struct Listener {
+    std::function<void(Fragment&)> on_fragment_evicted;
+    std::function<void(Trace&)> on_trace_evicted;
+  };
+
+  /// A finished fragment. Its pointers are valid until the next call of end_fragment or clear.
+  struct Occurrence {
+    Fragment* fragment = nullptr;  ///< Its id is 0 if it is not stored.
+    bool is_mispredicted = false;  ///< The stream left a prediction during this fragment.
+    bool starts_trace = false;
+    Trace* predicted_trace = nullptr;  ///< Set if `starts_trace` and a stored trace starts with this fragment.
+    bool ends_trace = false;
+    Trace* finished_trace = nullptr;  ///< Set if `ends_trace` and the trace is stored.
+  };
+
+  /// The tracer points `cursor` at the predicted launch; the inline launch path advances it.
+  Tracer(const Registry& registry, NodeLayout layout, const TracerOptions& options, const std::uint64_t*& cursor,
+         Listener listener);
+
+  /// Appends a launch that differs from the prediction, and returns its action. With `is_last`, it ends the fragment.
+  Action append_launch(LaunchView launch, bool is_last);
+  [[nodiscard]] bool has_unreleased_launches() const {
+    return predicted_ != nullptr ? cursor_ != predicted_->words.data() : !draft_.words.empty();
+  }
+  /// The launch that is predicted next, if any.
+  [[nodiscard]] std::optional<LaunchView> get_predicted_launch() const {
+    return *cursor_ != 0 ? std::optional(LaunchView(cursor_)) : std::nullopt;
+  }
+  /// Ends the fragment, which must have a launch. Call predict() before the next launch.
+  Occurrence end_fragment();
+  /// Predicts the next fragment, unless that has more than `position_limit` positions.
+  void predict(std::uint64_t position_limit);
+  /// Forgets all fragments and traces. Allowed between end_fragment() and predict().
+  void clear();
+
+  /// Covers every boundary of a fragment or a trace so far.
+  [[nodiscard]] std::uint64_t get_boundary_digest() const { return boundary_digest_; }
+  /// Positions taken by the unreleased launches, once the stream has left the prediction.
+  std::uint64_t count_unreleased_positions();
+  std::deque<Fragment>& get_fragments() { return fragments_.get_entries(); }
+  std::deque<Trace>& get_traces() { return traces_.get_entries(); }
+  [[nodiscard]] static std::size_t get_max_fragment_length(const TracerOptions& options) {
+    return 8 * options.mean_fragment_length;
+  }
+
+ private:
+  void abandon_prediction();
+  /// Adds the launch to the draft's totals, and returns whether the chunker ends the fragment after it.
+  bool add_to_draft(LaunchView launch);
+  Fragment& identify_fragment();
+  void compose(Occurrence& occurrence);
+
+  const Registry& registry_;
+  NodeLayout layout_;
+  TracerOptions options_;
+  const std::uint64_t*& cursor_;
+  std::uint64_t boundary_digest_ = 0;
+
+  Dictionary<Fragment> fragments_;
+  Chunker fragment_chunker_;
+  Fragment* predicted_ = nullptr;  ///< While set, the unreleased launches are its words up to the cursor.
+  bool is_mispredicted_ = false;
+  Fragment draft_;  ///< Otherwise they are here.
+  EntryReference<Fragment> previous_;
+
+  Dictionary<Trace> traces_;
+  Chunker trace_chunker_;
+  Trace trace_draft_;
+  EntryReference<Trace> predicted_trace_;  ///< Set while trace_draft_ is a prefix of it.
+};
+
+}  // namespace reprise
