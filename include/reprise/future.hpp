@@ -12,6 +12,7 @@ namespace detail {
 struct FutureHeader {
   std::uint64_t position = 0;  ///< Stream position of the producer; the same on every node.
   std::uint64_t handle_count = 0;
+  bool is_list = false;        ///< The results of an index launch.
   bool is_replicated = false;  ///< Every node receives the value.
 };
 void release_future(FutureHeader* future) noexcept;

@@ -103,8 +103,9 @@ struct TaskType {
   void (*invoke)(const TaskContext&) = nullptr;
   void* user_data = nullptr;
   bool has_result = false;
-  ElementType result_type;   ///< Size 0 for a result of variable length.
-  bool is_internal = false;  ///< Issued by the runtime itself, and left out of the task counts.
+  ElementType result_type;                     ///< Size 0 for a result of variable length.
+  bool is_internal = false;                    ///< Issued by the runtime itself, and left out of the task counts.
+  const ElementType* element_types = nullptr;  ///< One for each access, if the signature fixes them.
 };
 
 }  // namespace reprise

@@ -62,6 +62,10 @@ class Validator {
       refuse("access {} to field \"{}\" passes a list of {} subsets to {} points", index, field.name,
              subset.members.size(), launch_.get_point_count());
     }
+    if (const ElementType* types = launch_.get_task().element_types; types != nullptr && types[index] != field.type) {
+      refuse("the parameter of access {} has another element type ({} bytes) than field \"{}\" ({} bytes)", index,
+             types[index].size, field.name, field.type.size);
+    }
     if (is_reduction(handles.privilege) && field.type.scalar == ScalarType::none) {
       refuse("access {} reduces into field \"{}\", whose elements are not numbers", index, field.name);
     }

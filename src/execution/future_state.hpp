@@ -20,7 +20,7 @@ using FutureHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<
 /// thread changes it; a task reads `value` after it is ready.
 struct FutureState : detail::FutureHeader, FutureHook {
   ElementType type;
-  bool is_list = false;
+
   bool is_ready = false;     ///< `value` is complete on this node.
   bool is_expected = false;  ///< This node has arranged to receive the value from its owner.
   bool is_restored = false;  ///< Every node has loaded the value from a checkpoint.

@@ -91,6 +91,9 @@ void IssueState::prepare_future(FutureHeader* future, const TaskType& task, Call
   if (future == nullptr) {
     throw Error(describe_task(task, site) + ": an argument is an empty future, which was destroyed or never assigned");
   }
+  if (future->is_list)
+    throw Error(describe_task(task, site) +
+                ": an argument is the future list of an index launch; reduce or gather it first");
   frontend->call_backend([future](Backend& backend) { backend.replicate_future(get_state(future)); });
 }
 

@@ -59,12 +59,7 @@ DynamicFuture Runtime::launch_dynamic(const TaskType& task, const DynamicLaunch&
   }
   if (launch.placement && launch.point_count) refuse("an index launch cannot have a placement");
   absl::InlinedVector<detail::FutureHeader*, 8> futures;
-  for (const DynamicFuture& future : launch.futures) {
-    if (!future.is_empty() && get_state(future.get_header()).is_list) {
-      refuse("an argument is the future list of an index launch; reduce or gather it first");
-    }
-    futures.push_back(future.get_header());
-  }
+  for (const DynamicFuture& future : launch.futures) futures.push_back(future.get_header());
   detail::LaunchOptions options{
       .has_output = !launch.output_path.empty(), .output_path = launch.output_path, .site = site};
   if (launch.placement) {

@@ -106,7 +106,7 @@ struct IssueState {
   /// Validates a launch that was not predicted, appends it to the stream and returns its action.
   [[nodiscard]] std::uint64_t append_launch(std::uint64_t header, std::uint64_t form_value,
                                             std::span<const DynamicAccess> accesses, CallSite site) const;
-  /// Refuses an empty future, and sends one that an index launch needs to every node.
+  /// Refuses an empty future or a list, and sends one that an index launch needs to every node.
   void prepare_future(FutureHeader* future, const TaskType& task, CallSite site) const;
   void route_future(FutureHeader* future, std::uint64_t action, std::size_t ordinal) const;
   [[nodiscard]] FutureHeader* create_future(const TaskType& task, Form form, std::uint64_t form_value,
@@ -149,7 +149,7 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
                                           const Accesses& accesses, std::span<FutureHeader* const> futures,
                                           const Arguments& arguments) {
   for (FutureHeader* future : futures) {
-    if (future == nullptr || (options.form == Form::index && !future->is_replicated)) [[unlikely]] {
+    if (future == nullptr || future->is_list || (options.form == Form::index && !future->is_replicated)) [[unlikely]] {
       state.prepare_future(future, task, options.site);
     }
   }

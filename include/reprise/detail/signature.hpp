@@ -38,6 +38,7 @@ struct ParameterReader {
 /// Default behaviour of Argument<Parameter>, the launch argument for one task parameter.
 struct ArgumentBase {
   static constexpr bool is_access = false, is_output = false;
+  static constexpr ElementType element_type{};
   bool is_future = false;
   FutureHeader* future = nullptr;
 
@@ -98,6 +99,7 @@ struct ArrayArgument : ArgumentBase {
 template <class View, class T, Privilege AccessPrivilege>
 struct AccessArgument : ArgumentBase {
   static constexpr bool is_access = true;
+  static constexpr ElementType element_type = element_type_of<T>;
   DynamicAccess access;
 
   REPRISE_INLINE explicit AccessArgument(const Access<T>& value) : access{value.field, value.subset, AccessPrivilege} {}
@@ -209,9 +211,23 @@ struct SignatureOf {
     }
   }
 
-  static constexpr TaskType task{
-      get_task_name<Function>(), hash_name(get_task_name<Function>()), &invoke, nullptr, !std::is_void_v<Result>,
-      get_result_type()};
+  static constexpr std::array<ElementType, arity + 1> element_types = [] {
+    std::array<ElementType, arity + 1> types{};
+    [[maybe_unused]] std::size_t count = 0;
+    ((types[count] = SelectArgument<Parameters>::type::element_type,
+      count += SelectArgument<Parameters>::type::is_access),
+     ...);
+    return types;
+  }();
+
+  static constexpr TaskType task{get_task_name<Function>(),
+                                 hash_name(get_task_name<Function>()),
+                                 &invoke,
+                                 nullptr,
+                                 !std::is_void_v<Result>,
+                                 get_result_type(),
+                                 false,
+                                 element_types.data()};
 
   template <Form LaunchForm, class... Values>
   [[gnu::flatten]] REPRISE_INLINE static auto launch(IssueState& state, std::uint64_t form_value, CallSite site,
