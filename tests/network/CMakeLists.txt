@@ -1,4 +1,4 @@
-reprise_add_test(network_test SOURCES endpoint_test.cpp transport_test.cpp LABEL sanitize)
+reprise_add_test(network_test SOURCES endpoint_test.cpp shared_memory_test.cpp transport_test.cpp LABEL sanitize)
 
 add_executable(transport_benchmark transport_benchmark.cpp)
 set_target_properties(transport_benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

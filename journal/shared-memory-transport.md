@@ -1,0 +1,53 @@
+# Transport between nodes: TCP, and shared memory on one host
+
+## Problem
+
+A task takes 50 to 200 us, and the METG target is 2 us with 16 one-core nodes on one host. A loopback TCP message cost
+10 us of CPU with both ends spinning and 20 to 55 us with blocking ends, so TCP alone cannot reach that target.
+
+## Measurement
+
+`transport_benchmark`: in each round every process sends one frame to each neighbour and waits for theirs. Three
+alternating runs of each path on a 32-core VM that other jobs kept busy (load average 12 at the start), hence the wide
+ranges for blocking runs.
+
+| Processes, neighbours, frame | Waiting | TCP round, us | Shared round, us | TCP CPU per message, us | Shared CPU per message, us |
+| --- | --- | --- | --- | --- | --- |
+| 2, 1, 256 B | spin | 8.8, 10.2, 10.6 | 0.69, 0.63, 0.70 | 8.8-10.5 | 0.62-0.69 |
+| 2, 1, 256 B | block | 110, 55, 41 | 42, 54, 35 | 21-38 | 14-20 |
+| 16, 6, 256 B | spin | 84, 76, 81 | 7.6, 5.1, 6.5 | 12.6-13.9 | 0.84-1.24 |
+| 16, 6, 256 B | block | 865, 1129, 319 | 720, 221, 163 | 21-55 | 7-22 |
+| 800, 6, 256 B | block | 11889, 11714, 16277 | 11233, 8520, 9231 | 24-36 | 19-22 |
+| 2, 1, 1 MiB | block | 811, 695, 693 | 523, 627, 790 | 567-705 | 334-428 |
+
+Shared memory is 11 to 16 times faster when nodes spin, and uses less CPU in every pair of runs, so it is the default.
+With large frames its latency is within the noise of TCP's.
+
+Wrong guess: I expected a large gain with blocking nodes too, because a pipe write is much cheaper than a TCP segment.
+The gain at 800 processes is only 1.1 to 1.8 times. The spinning rows show that the ring itself costs under 1.3 us, so
+nearly all the rest is putting a process to sleep and waking it. A node with a core of its own should therefore spin
+before it blocks.
+
+## Choices, by reasoning and not by measurement
+
+- **One inbox for each node, with a ring for each sender**, instead of one file for each pair. It needs one sleep flag,
+  so of six neighbours only the first pays for the wake-up, and frames outlive their sender's exit.
+- **`memfd` opened through `/proc/PID/fd`.** A file in `/dev/shm` leaks if the process is killed between creating and
+  unlinking it. `SCM_RIGHTS` needs a Unix socket with a second authentication. A random name, checked with `readlink`,
+  proves that both ends share a host; boot ids and host names are equal on cloned VMs. The network namespaces must match
+  too, or a partition between namespaces would not cut the data path.
+- **A pipe for wake-ups.** A futex cannot be waited for together with sockets, and an eventfd cannot be opened through
+  `/proc`.
+- **A byte stream, copied once more on reception.** Frames of any size then share the framing code with TCP.
+
+## TCP details that protect against loss
+
+- In a halo exchange both nodes connect at the same moment. Keeping both connections would make every acknowledgement a
+  packet of its own, so the lower index selects one, and nothing is sent before that.
+- A client-first handshake is half a round trip shorter, but its client finishes before the server does. If the server
+  times out while the client runs a long task, the client's first frames are lost. The server therefore speaks first,
+  and a transport never abandons a connection after sending its proof.
+- `close()` with unread input resets the connection and discards unsent bytes, so the destructor waits until the peer's
+  kernel has acknowledged everything.
+- `TCP_USER_TIMEOUT` also expires on a zero window, which a peer causes by running a long task. Unreachable peers are
+  detected from unanswered retransmissions in `TCP_INFO` instead.

@@ -1,0 +1,1 @@
+reprise_add_test(platform_test SOURCES platform_test.cpp LABEL sanitize)
