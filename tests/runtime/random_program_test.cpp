@@ -1,0 +1,95 @@
+// Seeded random programs give the result of the sequential mode under every setting.
+#include <gtest/gtest.h>
+
+#include "runtime/script.hpp"
+#include "runtime/seeds.hpp"
+
+namespace reprise::testing {
+namespace {
+
+constexpr ScriptProfile mutating_loops{};
+/// Bodies of up to about 1,000 launches that recur long enough to be composed into long traces.
+constexpr ScriptProfile stable_loops{
+    .operation_count = 6000, .max_body_length = 400, .min_iteration_count = 20, .mutation_interval = 12};
+/// Short bodies that recur hundreds of times, so that one trace spans many iterations.
+constexpr ScriptProfile short_stable_loops{
+    .operation_count = 6000, .max_body_length = 16, .min_iteration_count = 300, .mutation_interval = 150};
+
+struct Variant {
+  const char* name;
+  void (*configure)(ClusterConfig&);
+  bool is_replay_expected = true;
+};
+
+void disable_replay_on_some_nodes(ClusterConfig& config) {
+  config.configure_node = [seed = config.seed](NodeContext& context) {
+    context.options.is_replay_disabled = mix_words(seed, context.options.node_index) % 3 == 0;
+  };
+}
+
+void vary_settings_between_nodes(ClusterConfig& config) {
+  config.configure_node = [seed = config.seed](NodeContext& context) {
+    std::mt19937_64 random(mix_words(seed, context.options.node_index));
+    context.options.worker_count = 1 + random() % 4;
+    context.options.window_size = 16U << (random() % 10);
+    context.options.window_bytes = std::size_t{256} << (random() % 16);
+    context.options.is_replay_disabled = random() % 4 == 0;
+  };
+  config.options.peer_credit_bytes = 4096;
+  config.options.stall_report_interval = std::chrono::milliseconds(1);
+}
+
+const std::array variants{
+    Variant{"Defaults", [](ClusterConfig&) {}},
+    Variant{"TracingOff", [](ClusterConfig& config) { config.options.is_tracing = false; }, false},
+    Variant{"ConstantHash", [](ClusterConfig& config) { config.options.is_hash_constant = true; }},
+    Variant{"TinyTraceCache", [](ClusterConfig& config) { config.options.trace_cache_bytes = 64 << 10; }},
+    Variant{"TinyWindow", [](ClusterConfig& config) { config.options.window_size = 16; }},
+    Variant{"TinyWindowBytes", [](ClusterConfig& config) { config.options.window_bytes = 64; }},
+    Variant{"TinyCredits", [](ClusterConfig& config) { config.options.peer_credit_bytes = 64; }},
+    Variant{"SomeNodesAnalyze", disable_replay_on_some_nodes},
+    Variant{"UnequalNodes", vary_settings_between_nodes},
+};
+
+class RandomProgram : public ::testing::TestWithParam<Variant> {
+ protected:
+  static void check_profile(const ScriptProfile& profile, std::uint64_t seed_count) {
+    std::uint64_t replayed_count = 0;
+    std::uint64_t mismatch_count = 0;
+    check_seeds(seed_count, [&](std::uint64_t seed) {
+      ClusterConfig config = create_random_config(seed);
+      GetParam().configure(config);
+      const Script script = generate_script(hash_value(seed, std::string_view(GetParam().name)), profile);
+      const ClusterResult result = check_against_sequential(config, [&](Node& node) { run_script(script, node); });
+      replayed_count += result.count_replayed();
+      mismatch_count += result.count_mismatches();
+    });
+    EXPECT_EQ(replayed_count > 0, GetParam().is_replay_expected);
+    EXPECT_EQ(mismatch_count > 0, GetParam().is_replay_expected);
+  }
+};
+
+TEST_P(RandomProgram, MutatingLoops) { check_profile(mutating_loops, 16); }
+TEST_P(RandomProgram, StableLoops) { check_profile(stable_loops, 4); }
+TEST_P(RandomProgram, ShortStableLoops) { check_profile(short_stable_loops, 4); }
+
+INSTANTIATE_TEST_SUITE_P(, RandomProgram, ::testing::ValuesIn(variants),
+                         [](const auto& info) { return info.param.name; });
+
+TEST(TraceBoundaries, DependOnTheStreamAlone) {
+  check_seeds(4, [](std::uint64_t seed) {
+    const Script script = generate_script(seed, mutating_loops);
+    ClusterConfig config = create_random_config(seed + 2);
+    const auto get_boundary_digest = [&] {
+      return run_cluster(config, [&](Node& node) { run_script(script, node); }).nodes[0].report.boundary_digest;
+    };
+    const std::uint64_t expected = get_boundary_digest();
+    EXPECT_NE(expected, 0U);
+    config.max_message_delay += std::chrono::microseconds(100);
+    vary_settings_between_nodes(config);
+    EXPECT_EQ(get_boundary_digest(), expected) << config.description;
+  });
+}
+
+}  // namespace
+}  // namespace reprise::testing
