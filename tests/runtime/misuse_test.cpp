@@ -258,6 +258,17 @@ TEST_P(MisusedCall, WrongKindOfHandleIsRefused) {
   });
 }
 
+TEST_P(MisusedCall, CallFromATaskEndsTheRun) {
+  const ClusterResult result = run_cluster(GetParam().config, [](Node& node) {
+    const auto call_runtime = [](const TaskContext& context) {
+      static_cast<Runtime*>(context.user_data)->create_range(0, 1);
+    };
+    node.runtime.launch_dynamic(node.runtime.define_task("call_runtime", call_runtime, &node.runtime), {});
+  });
+  for (const NodeResult& node : result.nodes)
+    EXPECT_THAT(node.error, AllOf(HasSubstr("call_runtime"), HasSubstr("must not")));
+}
+
 TEST_P(MisusedCall, CallAfterFinishIsRefused) {
   run_program([](Node& node) {
     const Ring ring(node, 6);
