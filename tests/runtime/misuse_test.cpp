@@ -217,7 +217,7 @@ TEST_P(MisusedCall, InvalidCreationIsRefused) {
     for (const std::size_t index : {SIZE_MAX, (std::size_t{1} << 32) + 1}) {
       const auto field = ring.fields[0];
       const std::string error = CATCH_ERROR(runtime.read(field[runtime.create_subset(Indices{index})]));
-      EXPECT_THAT(error, HasSubstr(std::to_string(index)));
+      EXPECT_THAT(error, HasSubstr(std::to_string(static_cast<std::int64_t>(index))));
     }
   });
 }
