@@ -32,18 +32,20 @@ void BlockRelay::clear_cache() {
 }
 
 Reply BlockRelay::fetch_uncached_block(std::span<const StoragePeer> peers, const Pack& pack, const Block& block) {
-  Request request{.operation = Operation::relay_block, .pack = pack, .blocks = {block}};
-  const auto is_valid = [&](const StoragePeer&, std::string_view bytes) {
-    return matches_blocks(bytes, request.blocks);
-  };
+  const Request request{.operation = Operation::read_blocks, .pack = pack, .blocks = {block}};
+  const auto is_valid = [&](const StoragePeer&, std::string_view bytes) { return matches_blocks(bytes, request.blocks); };
   const auto self = std::find_if(peers.begin(), peers.end(), [&](const auto& peer) { return peer.id == self_; });
-  if (self != peers.begin() && self != peers.end()) {
-    const auto rank = static_cast<std::size_t>(self - peers.begin());
-    Reply reply = channel_.call(peers[(rank - 1) / relay_fan_out], request);
-    if (reply.is_success && matches_blocks(reply.data, request.blocks)) return reply;
-  }
-  request.operation = Operation::read_blocks;
-  return channel_.search_copies(peers, self_, request, is_valid);
+  if (self == peers.begin() || self == peers.end()) return channel_.search_copies(peers, self_, request, is_valid);
+
+  const StoragePeer& parent = peers[static_cast<std::size_t>(self - peers.begin() - 1) / relay_fan_out];
+  Reply relayed = channel_.call(parent, {.operation = Operation::relay_block, .pack = pack, .blocks = {block}});
+  if (relayed.is_success && is_valid(parent, relayed.data)) return relayed;
+
+  // Only the root asks every node: otherwise the search for a lost pack would be all-to-all.
+  std::vector<StoragePeer> holders;
+  std::copy_if(peers.begin(), peers.end(), std::back_inserter(holders),
+               [&](const StoragePeer& peer) { return peer.id == self_ || is_holder(pack, peer.id); });
+  return channel_.search_copies(holders, self_, request, is_valid);
 }
 
 }  // namespace reprise::storage

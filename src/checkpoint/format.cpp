@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "reprise/error.hpp"
 
 namespace reprise::storage {
@@ -27,6 +29,10 @@ const Pack& get_pack(const PackTable& table, const PackId& id) {
                             id.writer_index, id.epoch));
   }
   return entry->second;
+}
+
+bool is_holder(const Pack& pack, NodeId id) {
+  return std::find(pack.holders.begin(), pack.holders.end(), id) != pack.holders.end();
 }
 
 std::string format_file_name(const Pack& pack) {

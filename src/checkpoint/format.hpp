@@ -56,6 +56,7 @@ using PackTable = std::map<PackId, Pack>;
 void insert_packs(PackTable& table, std::span<const Pack> packs);
 /// Throws Error if `id` is not in `table`.
 const Pack& get_pack(const PackTable& table, const PackId& id);
+bool is_holder(const Pack& pack, NodeId id);
 std::string format_file_name(const Pack& pack);
 
 /// A range of a pack: the unit of reading and of deduplication.

@@ -33,7 +33,6 @@ PackUpload::PackUpload(Disk& disk, const Path& directory, Pack pack, std::string
       temporary_path_(fmt::format("{}.{}.tmp", final_path_.string(), token)),
       hash_state_(XXH3_createState(), XXH3_freeState) {
   XXH3_128bits_reset(hash_state_.get());
-  if (!disk_.exists(directory)) create_directories(disk_, directory);
   file_ = disk_.open_file(temporary_path_, OpenMode::replace);
 }
 

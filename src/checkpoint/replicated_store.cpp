@@ -18,10 +18,6 @@ constexpr Duration first_retry_pause = 10ms;
 constexpr Duration max_retry_pause = 2s;
 constexpr Duration status_delay = 1s;  // Shorter waits are normal while a failed node is being removed.
 
-bool is_holder(const Pack& pack, NodeId id) {
-  return std::find(pack.holders.begin(), pack.holders.end(), id) != pack.holders.end();
-}
-
 /// Returns the longest prefix of `blocks` that one request can read.
 std::span<const Block> get_first_batch(std::span<const Block> blocks) {
   std::size_t count = 1;

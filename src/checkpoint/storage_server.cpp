@@ -145,6 +145,7 @@ class Server final : public StorageServer {
   void write_chunk(ConnectionId connection, const Request& request, std::string_view data) {
     if (request.index == 0) {
       uploads_.erase(connection);
+      prepare_directory();
       uploads_.try_emplace(connection, disk_, options_.directory, request.pack,
                            fmt::format("{}-{}", upload_token_, connection));
     }
@@ -162,8 +163,17 @@ class Server final : public StorageServer {
     if (entry != verification_times_.end() && clock_.get_time() < entry->second + options_.scrub_interval) return;
     verify_pack(*file, pack);
     // The upload may have failed, or its process may have crashed, between the rename and this call.
+    prepare_directory();
     disk_.sync_directory(options_.directory);
     record_verification(pack);
+  }
+
+  void prepare_directory() {
+    if (is_directory_durable_ && disk_.exists(options_.directory)) return;
+    is_directory_durable_ = false;
+    create_directories(disk_, options_.directory);
+    disk_.sync_directory(std::filesystem::absolute(options_.directory).parent_path());  // It may have existed, unsynced.
+    is_directory_durable_ = true;
   }
 
   void record_verification(const Pack& pack) {
@@ -241,6 +251,7 @@ class Server final : public StorageServer {
   // Used by the serving thread.
   Endpoint endpoint_;
   std::uint64_t epoch_ = 0;
+  bool is_directory_durable_ = false;
   std::map<ConnectionId, PackUpload> uploads_;
   std::map<std::string, Mailbox> mailboxes_;
   std::map<std::string, Duration> verification_times_;
