@@ -33,7 +33,9 @@ void BlockRelay::clear_cache() {
 
 Reply BlockRelay::fetch_uncached_block(std::span<const StoragePeer> peers, const Pack& pack, const Block& block) {
   const Request request{.operation = Operation::read_blocks, .pack = pack, .blocks = {block}};
-  const auto is_valid = [&](const StoragePeer&, std::string_view bytes) { return matches_blocks(bytes, request.blocks); };
+  const auto is_valid = [&](const StoragePeer&, std::string_view bytes) {
+    return matches_blocks(bytes, request.blocks);
+  };
   const auto self = std::find_if(peers.begin(), peers.end(), [&](const auto& peer) { return peer.id == self_; });
   if (self == peers.begin() || self == peers.end()) return channel_.search_copies(peers, self_, request, is_valid);
 

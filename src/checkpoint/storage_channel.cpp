@@ -69,7 +69,8 @@ Reply StorageChannel::search_copies(std::span<const StoragePeer> peers, NodeId s
       if (holder_states.contains(peer.id)) holder_states[peer.id] = reply.is_success ? "checksum mismatch" : reply.data;
     }
   }
-  std::string message = fmt::format("no running node has an intact copy of checkpoint file {}", format_file_name(request.pack));
+  std::string message =
+      fmt::format("no running node has an intact copy of checkpoint file {}", format_file_name(request.pack));
   for (const auto& [holder, state] : holder_states) message += fmt::format("; node {}: {}", holder, state);
   return {false, message};
 }

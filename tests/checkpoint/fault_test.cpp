@@ -1,0 +1,316 @@
+// SimulatedRun checks the durable copies at every commit, and ModelProgram checks all data at every resume.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "checkpoint/checkpoint_writer.hpp"
+#include "checkpoint/simulated_run.hpp"
+
+namespace reprise::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::AllOf;
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+void change_files(SimulatedRun& run, NodeId id, const std::function<void(const Path&, std::string&)>& change) {
+  auto snapshot = run.get_disk(id).get_visible_snapshot();
+  for (auto& [path, content] : snapshot) {
+    if (content && path.parent_path() == store_directory) change(path, *content);
+  }
+  run.get_disk(id).restore_snapshot(snapshot);
+}
+
+/// Interrupts the run, and blocks the calling thread for good, at the disk change number `index` from now.
+void interrupt_at_disk_change(SimulatedRun& run, int index, NodeId& interrupted_node) {
+  run.disk_hook = [&run, &interrupted_node, index](NodeId id) mutable {
+    if (index-- != 0) return;
+    interrupted_node = id;
+    run.is_interrupted = true;
+    run.simulation.get_scheduler().sleep_for(no_timeout);
+  };
+}
+
+void expect_complete_run(SimulatedRun& run, NodeId publisher, std::uint64_t step, const Workload& workload = {}) {
+  const std::uint64_t acknowledged_step = run.get_acknowledged_step();
+  ASSERT_TRUE(run.run_to_step(step));
+  EXPECT_EQ(run.resumed_step, acknowledged_step);
+  ASSERT_TRUE(run.finish_run());
+  EXPECT_EQ(run.list_files(publisher, "/output"), get_expected_outputs(workload, step));
+}
+
+TEST(CrashTest, PowerLossAtEveryDiskChangeOfTwoCheckpoints) {
+  int index = 0;
+  for (;; ++index) {
+    SCOPED_TRACE(index);
+    SimulatedRun run({.seed = static_cast<std::uint64_t>(index)});
+    NodeId interrupted_node = 0;
+    interrupt_at_disk_change(run, index, interrupted_node);
+    run.start_epoch({0, 1, 2, 3});
+    if (run.run_to_step(2)) break;
+    run.lose_all_power();
+    run.get_disk((interrupted_node + 1) % 4).restore_snapshot({});
+    run.get_disk((interrupted_node + 2) % 4).restore_snapshot({});
+    run.start_epoch({0, 3, 2, 1});
+    ASSERT_NO_FATAL_FAILURE(expect_complete_run(run, 0, 3));
+  }
+  EXPECT_GT(index, 300);
+}
+
+TEST(CrashTest, PowerLossAtEveryDiskChangeOfARecovery) {
+  int index = 0;
+  for (;; ++index) {
+    SCOPED_TRACE(index);
+    SimulatedRun run({.node_count = 5, .seed = static_cast<std::uint64_t>(index)});
+    run.start_epoch({0, 1, 2, 3});
+    ASSERT_TRUE(run.run_to_step(2));
+    run.lose_power(0);
+    NodeId interrupted_node = 0;
+    interrupt_at_disk_change(run, index, interrupted_node);
+    run.start_epoch({4, 1, 2, 3});
+    if (run.run_to_step(2)) break;
+    run.lose_all_power();
+    run.get_disk(1).restore_snapshot({});
+    run.start_epoch({4, 1, 2, 3});
+    ASSERT_NO_FATAL_FAILURE(expect_complete_run(run, 4, 3));
+  }
+  EXPECT_GT(index, 50);
+}
+
+TEST(CrashTest, DiskErrorAtEveryChangeOfACheckpoint) {
+  for (int index = 0; index < 100; ++index) {
+    SCOPED_TRACE(index);
+    SimulatedRun run({.node_count = 3, .workload = {.output_bytes = 0}, .seed = static_cast<std::uint64_t>(index)});
+    run.disk_hook = [remaining_count = index](NodeId) mutable {
+      if (remaining_count-- == 0) throw std::system_error(std::make_error_code(std::errc::io_error));
+    };
+    run.start_epoch({0, 1, 2});
+    ASSERT_TRUE(run.run_to_step(2));
+  }
+}
+
+TEST(CrashTest, NodeLossDuringRestore) {
+  for (Duration delay = 100us; delay < 100ms; delay *= 2) {
+    SimulatedRun run({.node_count = 5, .workload = {.constant_tile_bytes = 50'000}});
+    run.start_epoch_on_first_nodes(5);
+    ASSERT_TRUE(run.run_to_step(2));
+    run.start_epoch({0, 1, 2}, {3, 4});
+    run.simulation.run_for(delay);
+    run.lose_power(3);
+    run.start_epoch({4, 2, 1, 0});
+    ASSERT_NO_FATAL_FAILURE(expect_complete_run(run, 4, 3));
+  }
+}
+
+TEST(CrashTest, ConnectionResetsOnlyCostTime) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    SimulatedRun run({.seed = seed});
+    auto& scheduler = run.simulation.get_scheduler();
+    run.disk_hook = [&](NodeId) {
+      if (scheduler.draw_chance(0.1)) run.simulation.get_network().reset_random_connection();
+    };
+    run.start_epoch({0, 1, 2, 3});
+    ASSERT_TRUE(run.run_to_step(3));
+    ASSERT_TRUE(run.finish_run());
+    EXPECT_EQ(run.list_files(0, "/output"), get_expected_outputs({}, 3));
+  }
+}
+
+TEST(DiskFaultTest, ResumesWithPermutedDisksAndAReplacementNode) {
+  SimulatedRun run({.node_count = 8});
+  run.start_epoch_on_first_nodes(7);
+  ASSERT_TRUE(run.run_to_step(3));
+  run.lose_all_power();
+  std::vector<simulation::DiskSnapshot> snapshots(7);
+  for (NodeId id = 1; id < 7; ++id) snapshots[id] = run.get_disk(id).get_visible_snapshot();
+  for (NodeId id = 0; id < 7; ++id) run.get_disk(id).restore_snapshot(snapshots[(id + 3) % 7]);
+  run.start_epoch({7, 6, 5, 3, 2, 1, 0});
+  expect_complete_run(run, 7, 4);
+}
+
+TEST(DiskFaultTest, CorruptCopiesAreSkippedAndRebuilt) {
+  for (std::uint64_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedRun run({.node_count = 3, .seed = seed});
+    run.start_epoch({0, 1, 2});
+    ASSERT_TRUE(run.run_to_step(2));
+    run.lose_all_power();
+    const auto intact_node = static_cast<NodeId>(seed % 3);
+    auto& scheduler = run.simulation.get_scheduler();
+    change_files(run, (intact_node + 1) % 3, [&](const Path&, std::string& content) {
+      const auto offset = scheduler.draw_integer(seed % 2 == 0 ? content.size() : 64);
+      content[offset] = static_cast<char>(content[offset] ^ (1 << scheduler.draw_integer(8)));
+    });
+    change_files(run, (intact_node + 2) % 3,
+                 [&](const Path&, std::string& content) { content.resize(scheduler.draw_integer(content.size())); });
+    run.start_epoch({0, 1, 2});
+    ASSERT_TRUE(run.run_to_step(2));
+
+    run.lose_all_power();
+    run.get_disk(intact_node).restore_snapshot({});
+    run.start_epoch({2, 1, 0});
+    ASSERT_NO_FATAL_FAILURE(expect_complete_run(run, 2, 3));
+  }
+}
+
+TEST(DiskFaultTest, WaitsAndNamesTheFileIfNoCopyIsIntact) {
+  SimulatedRun run({.node_count = 3, .workload = {.output_bytes = 0}});
+  run.start_epoch({0, 1, 2});
+  ASSERT_TRUE(run.run_to_step(1));
+  for (const std::string& name : run.list_referenced_packs()) {
+    SimulatedRun damaged_run({.node_count = 3, .workload = {.output_bytes = 0}});
+    damaged_run.start_epoch({0, 1, 2});
+    ASSERT_TRUE(damaged_run.run_to_step(1));
+    damaged_run.lose_all_power();
+    for (const NodeId id : {0, 1}) {
+      change_files(damaged_run, id, [&](const Path& path, std::string& content) {
+        if (path.filename() == name) content[70] = static_cast<char>(content[70] ^ 1);
+      });
+    }
+    damaged_run.start_epoch({0, 1});
+    ASSERT_FALSE(damaged_run.run_to_step(2));
+    EXPECT_THAT(damaged_run.status_messages, Contains(AllOf(HasSubstr(name), HasSubstr("node 0: checksum mismatch"),
+                                                            HasSubstr("node 2: not running"))));
+    damaged_run.start_epoch({0, 1}, {2});
+    ASSERT_TRUE(damaged_run.run_to_step(2));
+    EXPECT_EQ(damaged_run.resumed_step, 1);
+  }
+}
+
+TEST(DiskFaultTest, RolledBackDisksAreRepaired) {
+  SimulatedRun run({});
+  run.start_epoch({0, 1, 2, 3});
+  ASSERT_TRUE(run.run_to_step(1));
+  const std::array snapshots{run.get_disk(0).get_visible_snapshot(), run.get_disk(1).get_visible_snapshot()};
+  ASSERT_TRUE(run.run_to_step(4));
+  run.lose_all_power();
+  for (const NodeId id : {0, 1}) run.get_disk(id).restore_snapshot(snapshots[id]);
+  run.start_epoch({0, 1, 2, 3});
+  expect_complete_run(run, 0, 4);
+}
+
+TEST(DiskFaultTest, SurvivesLosingEveryOriginalNodeTwoAtATime) {
+  const Workload workload{.log_bytes_per_step = storage::log_block_bytes * 2 / 3};
+  SimulatedRun run({.node_count = 8, .workload = workload});
+  run.start_epoch({0, 1, 2, 3});
+  ASSERT_TRUE(run.run_to_step(2));
+  for (const NodeId first : {0, 2}) {
+    run.lose_power(first);
+    run.lose_power(first + 1);
+    run.start_epoch({first + 2, first + 3, first + 4, first + 5});
+    ASSERT_TRUE(run.run_to_step(2));
+  }
+  expect_complete_run(run, 4, 3, workload);
+}
+
+TEST(DiskFaultTest, CopiesOfUnchangedDataLostWithinAnEpochAreRebuilt) {
+  SimulatedRun run({.workload = {.constant_tile_bytes = 20'000, .log_bytes_per_step = storage::log_block_bytes}});
+  run.start_epoch({0, 1, 2, 3});
+  ASSERT_TRUE(run.run_to_step(2));
+  run.get_disk(1).restore_snapshot({});
+  ASSERT_TRUE(run.run_to_step(3));
+
+  change_files(run, 2, [](const Path&, std::string& content) { content.back() = static_cast<char>(~content.back()); });
+  run.simulation.run_for(StorageServerOptions{}.scrub_interval);
+  ASSERT_TRUE(run.run_to_step(4));
+}
+
+TEST(FullDiskTest, OtherDisksTakeTheCopies) {
+  for (const bool has_spare : {false, true}) {
+    SimulatedRun run({.workload = {.output_bytes = 0}});
+    has_spare ? run.start_epoch({0, 1, 2}, {3}) : run.start_epoch({0, 1, 2, 3});
+    ASSERT_TRUE(run.run_to_step(1));
+    run.get_disk(0).set_full(true);
+    EXPECT_TRUE(run.run_to_step(4));
+    EXPECT_THAT(run.status_messages, IsEmpty());
+  }
+}
+
+TEST(FullDiskTest, NothingIsAcknowledgedOrLostUntilSpaceReturns) {
+  SimulatedRun run({.node_count = 3, .workload = {.output_bytes = 0}});
+  run.start_epoch({0, 1, 2});
+  ASSERT_TRUE(run.run_to_step(1));
+  const auto files = run.list_files(1);
+  run.get_disk(1).set_full(true);
+  ASSERT_FALSE(run.run_to_step(2));
+  EXPECT_THAT(run.status_messages, Contains(AllOf(HasSubstr("2 of the 3 required"), HasSubstr("No space left"))));
+  EXPECT_EQ(run.list_files(1), files);
+
+  run.start_epoch({0, 1, 2});
+  ASSERT_FALSE(run.run_to_step(2));
+  EXPECT_EQ(run.resumed_step, 1);
+  run.get_disk(1).set_full(false);
+  ASSERT_TRUE(run.run_to_step(2));
+  EXPECT_EQ(run.status_messages.back(), "");
+}
+
+TEST(FullDiskTest, FinishedProgramDoesNotWaitForItsLastCheckpoint) {
+  SimulatedRun run({.node_count = 3});
+  run.disk_hook = [&](NodeId) {
+    // Node 2 stages both files of step 1 first.
+    const auto files = run.list_files(2, "/staging");
+    if (files.size() == 2 && !files.rbegin()->second.empty()) run.get_disk(2).set_full(true);
+  };
+  run.start_epoch({0, 1, 2});
+  ASSERT_FALSE(run.run_to_step(1));
+  ASSERT_TRUE(run.finish_run());
+  EXPECT_EQ(run.get_acknowledged_step(), 0);
+  EXPECT_EQ(run.list_files(0, "/output"), get_expected_outputs({}, 1));
+}
+
+TEST(FencingTest, StaleAcknowledgementDeletesNothingThatIsNeeded) {
+  SimulatedRun run({.node_count = 3});
+  run.start_epoch({0, 1, 2});
+  ASSERT_TRUE(run.run_to_step(1));
+  const CommitRecord stale_record = *run.record;
+  const auto old_files = run.get_disk(0).get_visible_snapshot();
+  ASSERT_TRUE(run.run_to_step(3));
+  run.lose_all_power();
+  auto snapshot = run.get_disk(0).get_visible_snapshot();
+  snapshot.insert(old_files.begin(), old_files.end());  // The stale manifest must be readable.
+  run.get_disk(0).restore_snapshot(snapshot);
+  const auto files = run.list_files(1);
+
+  const auto record = std::exchange(run.record, std::nullopt);
+  run.start_epoch({0, 1, 2});
+  for (const NodeId id : {0, 1, 2}) run.get_server(id).collect_garbage(stale_record);
+  run.simulation.run_for(1min);
+  EXPECT_EQ(run.list_files(1), files);
+  run.record = record;
+  run.start_epoch({0, 1, 2});
+  expect_complete_run(run, 0, 4);
+}
+
+// The paused node resumes after the others have published later versions on the shared file system.
+TEST(FencingTest, PausedPublisherOfAnOldEpochChangesNothing) {
+  const Workload workload{.output_directory = "/shared/output"};
+  int index = 0;
+  for (bool is_paused = true; is_paused; ++index) {
+    SCOPED_TRACE(index);
+    SimulatedRun run({.workload = workload, .seed = static_cast<std::uint64_t>(index)});
+    run.start_epoch({0, 1, 2, 3});
+    ASSERT_TRUE(run.run_to_step(1));
+    run.disk_hook = [&, remaining_count = index](NodeId id) mutable {
+      if (id != 0 || remaining_count-- != 0) return;
+      run.is_interrupted = true;
+      run.set_paused(0, true);
+      run.simulation.get_scheduler().sleep_for(1ms);
+    };
+    is_paused = !run.run_to_step(2);
+    if (!is_paused) break;
+    run.start_epoch({1, 2, 3});
+    ASSERT_TRUE(run.run_to_step(4));
+    const auto files = run.list_files(1);
+    run.set_paused(0, false);
+    run.simulation.run_for(1min);
+    EXPECT_EQ(run.list_files(1), files);
+    EXPECT_THAT(run.errors, IsEmpty());
+    EXPECT_THAT(run.list_files(1, workload.output_directory),
+                ::testing::IsSupersetOf(get_expected_outputs(workload, 4)));
+  }
+  EXPECT_GT(index, 40);
+}
+
+}  // namespace
+}  // namespace reprise::testing

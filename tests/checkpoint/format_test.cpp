@@ -1,0 +1,63 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "checkpoint/format.hpp"
+#include "checkpoint/simulated_run.hpp"
+#include "reprise/error.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace reprise::testing {
+namespace {
+
+CommitRecord create_record() { return {3, {(std::uint64_t{1} << 63) + 1, 6'000'000'000}, "[[],[]]"}; }
+
+TEST(CommitRecordTest, RoundTrips) {
+  const CommitRecord record = create_record();
+  const auto decoded = decode_commit_record(encode_commit_record(record));
+  ASSERT_TRUE(decoded);
+  EXPECT_EQ(decoded->epoch, record.epoch);
+  EXPECT_EQ(decoded->id.position, record.id.position);
+  EXPECT_EQ(decoded->id.task_count, record.id.task_count);
+  EXPECT_EQ(decoded->manifest_location, record.manifest_location);
+}
+
+TEST(CommitRecordTest, EveryBitFlipAndTruncationIsDetected) {
+  const std::string text = encode_commit_record(create_record());
+  for (std::size_t offset = 0; offset < text.size(); ++offset) {
+    EXPECT_FALSE(decode_commit_record(text.substr(0, offset))) << offset;
+    for (int bit = 0; bit < 8; ++bit) {
+      std::string damaged = text;
+      damaged[offset] = static_cast<char>(damaged[offset] ^ (1 << bit));
+      EXPECT_FALSE(decode_commit_record(damaged)) << damaged;
+    }
+  }
+}
+
+TEST(CommitRecordTest, UnknownVersionIsAnErrorRatherThanCorruption) {
+  nlohmann::json fields = {{"format_version", 99}};
+  const std::string checksum = storage::format_checksum(storage::compute_checksum(fields.dump()));
+  fields["checksum"] = checksum;
+  EXPECT_THAT([&] { decode_commit_record(fields.dump()); },
+              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("format_version 99")));
+}
+
+// The fixture is step 3 of the default Workload, written by three nodes in epoch 1. Never regenerate it.
+TEST(FormatTest, OpensVersion1) {
+  const Path fixture = Path(REPRISE_SOURCE_DIRECTORY) / "tests/checkpoint/format-version-1";
+  simulation::DiskSnapshot snapshot{{store_directory, std::nullopt}};
+  for (const auto& entry : std::filesystem::directory_iterator(fixture)) {
+    snapshot[store_directory / entry.path().filename()] = read_file(entry.path());
+  }
+  SimulatedRun run({.node_count = 2});
+  run.start_epoch({0, 1});
+  run.lose_all_power();
+  run.get_disk(1).restore_snapshot(snapshot);
+  run.record = decode_commit_record(read_file(fixture / "commit-record.json"));
+  run.start_epoch({0, 1});
+  ASSERT_TRUE(run.run_to_step(4));
+  EXPECT_EQ(run.resumed_step, 3);
+  EXPECT_EQ(run.list_files(0, "/output"), get_expected_outputs({}, 4));
+}
+
+}  // namespace
+}  // namespace reprise::testing

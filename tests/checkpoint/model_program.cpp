@@ -1,0 +1,104 @@
+#include "checkpoint/model_program.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+namespace reprise::testing {
+namespace {
+
+// The committed format fixture depends on these values.
+std::string generate_bytes(std::uint64_t kind, std::uint64_t index, std::uint64_t step, std::size_t size) {
+  std::mt19937_64 random((kind << 56) + (index << 32) + step);
+  std::string bytes(size, '\0');
+  std::uint64_t word = 0;
+  for (std::size_t offset = 0; offset < size; ++offset, word >>= 8) {
+    if (offset % 8 == 0) word = random();
+    bytes[offset] = static_cast<char>(word);
+  }
+  return bytes;
+}
+
+std::string generate_tile(const Workload& workload, TileKey key, std::uint64_t step) {
+  if (key.field == 0) return generate_bytes(0, key.tile, 0, workload.constant_tile_bytes);
+  const std::uint64_t version = workload.is_one_tile_changed_per_step ? std::uint64_t{step >= key.tile} : step;
+  return generate_bytes(1, key.tile, version, key.field == 1 ? workload.changing_tile_bytes : 0);
+}
+
+std::string generate_log(const Workload& workload, std::uint64_t step) {
+  return generate_bytes(2, 0, step, workload.log_bytes_per_step);
+}
+
+std::string format_metadata(std::uint64_t step) { return fmt::format("metadata of step {}", step); }
+
+}  // namespace
+
+std::map<Path, std::string> get_expected_outputs(const Workload& workload, std::uint64_t step) {
+  std::map<Path, std::string> files;
+  for (std::uint64_t index = 1; index <= step && workload.output_bytes != 0; ++index) {
+    files[workload.output_directory / fmt::format("step-{}", index)] =
+        generate_bytes(3, 0, index, workload.output_bytes);
+    files[workload.output_directory / "latest"] = fmt::format("last version of step {}", index);
+  }
+  return files;
+}
+
+std::vector<TileKey> ModelProgram::get_own_tiles() const {
+  std::vector<TileKey> keys;
+  for (std::uint32_t tile = 0; tile < workload_.tile_count; ++tile) {
+    if (tile * node_count_ / workload_.tile_count != node_index_) continue;
+    for (std::uint32_t field = 0; field < 3; ++field) keys.push_back({field, tile});
+  }
+  return keys;
+}
+
+std::uint64_t ModelProgram::resume_program() {
+  const auto point = client_.get_resume_point();
+  if (!point) return 0;
+  const std::uint64_t step = point->id.task_count;
+  EXPECT_EQ(point->id.position, step * positions_per_step);
+  EXPECT_EQ(point->metadata, format_metadata(step));
+  const std::size_t size = workload_.log_bytes_per_step;
+  for (std::uint64_t index = 1; index <= step; ++index) {
+    EXPECT_TRUE(client_.read_log((index - 1) * size, size) == generate_log(workload_, index))
+        << "log of step " << index;
+  }
+  EXPECT_THROW(client_.read_log(step * size, 1), std::runtime_error);
+
+  const auto keys = get_own_tiles();
+  std::set<TileKey> missing_keys(keys.begin(), keys.end());
+  client_.load_tiles(keys, [&](TileKey key, std::string_view bytes) {
+    EXPECT_EQ(missing_keys.erase(key), 1);
+    EXPECT_TRUE(bytes == generate_tile(workload_, key, step)) << "tile " << key.tile << " of field " << key.field;
+  });
+  EXPECT_TRUE(missing_keys.empty());
+  client_.finish_resume();
+  return step;
+}
+
+void ModelProgram::run_step(std::uint64_t step) {
+  const std::uint64_t position = step * positions_per_step;
+  if (workload_.output_bytes != 0) {
+    const auto files = get_expected_outputs(workload_, step);
+    const Path step_path = workload_.output_directory / fmt::format("step-{}", step);
+    const Path latest_path = workload_.output_directory / "latest";
+    const auto rank = static_cast<std::uint32_t>((node_index_ + step) % node_count_);
+    if (rank == 0) write_output(position - node_count_ - 1, step_path, files.at(step_path));
+    write_output(position - 1 - rank, latest_path, rank == 0 ? files.at(latest_path) : "superseded");
+  }
+  if (node_index_ == 0) client_.append_log(generate_log(workload_, step));
+  client_.begin_checkpoint({position, step});
+  for (const TileKey key : get_own_tiles()) client_.save_tile(key, generate_tile(workload_, key, step));
+  client_.confirm_outputs(position);
+  client_.finish_checkpoint(node_index_ == 0 ? format_metadata(step) : "");
+}
+
+void ModelProgram::write_output(std::uint64_t position, const Path& path, const std::string& content) {
+  const std::string staging_path = client_.create_staging_path(position, path);
+  disk_.open_file(staging_path, OpenMode::replace)->write(0, content);
+  client_.stage_output(position, staging_path, path);
+}
+
+}  // namespace reprise::testing
