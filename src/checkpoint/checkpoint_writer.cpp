@@ -15,6 +15,7 @@ namespace {
 constexpr std::uint32_t report_fan_out = 16;
 constexpr std::size_t max_files_per_batch = 256;
 constexpr std::size_t scrubbed_packs_per_checkpoint = 16;
+constexpr std::uint64_t end_position = std::numeric_limits<std::uint64_t>::max();
 constexpr const char* finished_topic = "finished";
 
 std::string get_report_topic(std::uint32_t node_index) { return fmt::format("report-{}", node_index); }
@@ -45,10 +46,15 @@ std::vector<std::uint32_t> CheckpointWriter::get_children() const {
 
 std::uint32_t CheckpointWriter::get_parent() const { return (options_.node_index - 1) / report_fan_out; }
 
-CheckpointWriter::Report CheckpointWriter::gather_reports() {
+CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position) {
   Report merged;
+  merged.position = position;
   for (const std::uint32_t child : get_children()) {
     const auto report = decode<Report>(store_.receive_message(get_report_topic(child)));
+    if (report.position != position) {
+      throw Error(fmt::format("node {} saved stream position {} while node {} saved {}", child, report.position,
+                              options_.node_index, position));
+    }
     merged.is_complete &= report.is_complete;
     append_all(merged.packs, report.packs);
     append_all(merged.shards, report.shards);
@@ -67,7 +73,7 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
     own_report.is_complete &= store_.repair_copies(manifest.packs[index]).is_success;
     own_report.packs.push_back(manifest.packs[index]);
   }
-  Report report = gather_reports();
+  Report report = gather_reports(id_.position);
   report.is_complete &= own_report.is_complete;
   append_all(report.packs, own_report.packs);
   if (!is_root()) return send_report(report);
@@ -98,7 +104,7 @@ void CheckpointWriter::finish_checkpoint(std::string_view metadata) {
   Report report;
   if (is_root()) {
     // A node posts its files before its report, so the catalog is complete only after the reports.
-    report = gather_reports();
+    report = gather_reports(id_.position);
     const OutputBatch catalog = publisher_->flush_outputs(store_, id_.position);
     manifest.log = log_;
     manifest.log.resize(covered_log_block_count_);
@@ -111,7 +117,7 @@ void CheckpointWriter::finish_checkpoint(std::string_view metadata) {
   previous_contents_ = std::move(shard_writer_->get_contents());
   shard_writer_.reset();
 
-  if (!is_root()) report = gather_reports();
+  if (!is_root()) report = gather_reports(id_.position);
   report.is_complete &= !replicator_.is_degraded();
   report.shards.push_back(shard);
   for (const auto& [id, pack] : previous_contents_.packs) report.packs.push_back(pack);
@@ -193,9 +199,9 @@ Blob CheckpointWriter::save_output(PackWriter& writer, const StagedOutput& outpu
 }
 
 void CheckpointWriter::finish_outputs() {
-  const Report report = gather_reports();
+  const Report report = gather_reports(end_position);
   if (is_root()) {
-    publisher_->flush_outputs(store_, std::numeric_limits<std::uint64_t>::max());
+    publisher_->flush_outputs(store_, end_position);
   } else {
     send_report(report);
     store_.receive_message(finished_topic);

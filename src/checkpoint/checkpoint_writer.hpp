@@ -47,16 +47,17 @@ class CheckpointWriter {
 
  private:
   struct Report {
+    std::uint64_t position = 0;
     bool is_complete = true;  ///< Every pack has the required copies.
     std::vector<Pack> packs;
     std::vector<Shard> shards;
-    static auto get_fields(auto& self) { return std::tie(self.is_complete, self.packs, self.shards); }
+    static auto get_fields(auto& self) { return std::tie(self.position, self.is_complete, self.packs, self.shards); }
   };
 
   [[nodiscard]] bool is_root() const { return options_.node_index == 0; }
   [[nodiscard]] std::vector<std::uint32_t> get_children() const;
   [[nodiscard]] std::uint32_t get_parent() const;
-  Report gather_reports();
+  Report gather_reports(std::uint64_t position);
   void send_report(const Report& report);
   void retain_packs(const OutputBatch& catalog, const Blob& log, Report& report);
   void commit_manifest(const Manifest& manifest);

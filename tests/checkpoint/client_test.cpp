@@ -1,0 +1,152 @@
+// Storage on real threads, sockets and files, for the sanitizers and for what the simulator does not model.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <mutex>
+#include <thread>
+
+#include "checkpoint/model_program.hpp"
+#include "checkpoint/storage_channel.hpp"
+#include "reprise/error.hpp"
+#include "support/command.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace reprise::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+using Request = CheckpointService::Request;
+
+class RecordingObserver final : public StorageObserver {
+ public:
+  void commit_checkpoint(const CommitRecord& record) override {
+    const std::scoped_lock lock(mutex_);
+    record_ = record;
+  }
+  void report_storage_status(const std::string& /*message*/) override {}
+  std::optional<CommitRecord> get_record() {
+    const std::scoped_lock lock(mutex_);
+    return record_;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::optional<CommitRecord> record_;
+};
+
+class ClientTest : public ::testing::Test {
+ protected:
+  ClientTest() {
+    options.credentials = {"secret", "run", "", 0, any_node};
+    options.observer = observer;
+    for (NodeId id = 0; id < 4; ++id) {
+      auto listener = platform.get_network().listen({"127.0.0.1", 0});
+      options.members.push_back({id, std::to_string(id), {"127.0.0.1", listener->get_port()}});
+      servers.push_back(create_storage_server(platform, std::move(listener),
+                                              {id, options.credentials, directory / std::to_string(id), false, {}}));
+    }
+    for (const auto& server : servers) server->set_membership(1, options.members);
+  }
+
+  std::shared_ptr<StorageClient> create_client(std::uint32_t node_index) {
+    StorageClientOptions node_options = options;
+    node_options.node_index = node_index;
+    node_options.staging_directory = directory / ("staging-" + std::to_string(node_index));
+    return create_storage_client(platform, node_options);
+  }
+
+  void run_node(std::uint32_t node_index, std::uint64_t resumed_step, std::uint64_t last_step) {
+    const auto client = create_client(node_index);
+    ModelProgram program(platform.get_disk(), *client, workload, node_index,
+                         static_cast<std::uint32_t>(options.members.size()));
+    ASSERT_EQ(program.resume_program(), resumed_step);
+    for (std::uint64_t step = resumed_step + 1; step <= last_step; ++step) {
+      program.run_step(step);
+      ASSERT_TRUE(wait_until([&] { return observer->get_record().value_or(CommitRecord{}).id.task_count == step; }));
+      client->acknowledge_checkpoint(step * positions_per_step);
+      servers[node_index]->collect_garbage(*observer->get_record());
+    }
+    client->finish_outputs();
+  }
+
+  void run_epoch(std::uint64_t resumed_step, std::uint64_t last_step) {
+    std::vector<std::jthread> threads;
+    for (std::uint32_t index = 0; index < options.members.size(); ++index) {
+      threads.emplace_back([=, this] { run_node(index, resumed_step, last_step); });
+    }
+  }
+
+  Platform& platform = get_system_platform();
+  TemporaryDirectory directory;
+  Workload workload{
+      .constant_tile_bytes = 700'000, .log_bytes_per_step = 200'000, .output_directory = directory / "out"};
+  std::shared_ptr<RecordingObserver> observer = std::make_shared<RecordingObserver>();
+  StorageClientOptions options;
+  std::vector<std::unique_ptr<StorageServer>> servers;
+};
+
+TEST_F(ClientTest, SavesAndResumesAfterLosingTwoDirectories) {
+  run_epoch(0, 3);
+  for (const char* name : {"0", "1", "out"}) std::filesystem::remove_all(directory / name);
+  options.epoch = 2;
+  options.members.pop_back();
+  options.resume_record = observer->get_record();
+  run_epoch(3, 5);
+  for (const auto& [path, content] : get_expected_outputs(workload, 5)) EXPECT_EQ(read_file(path), content);
+}
+
+TEST_F(ClientTest, RequestsFollowTheIntervalAndTheStopSignal) {
+  options.checkpoint_interval = 0s;
+  const auto client = create_client(0);
+  EXPECT_EQ(client->poll_request(), Request::none);
+  client->request_stop();
+  EXPECT_EQ(client->poll_request(), Request::checkpoint_and_stop);
+
+  options.checkpoint_interval = 1h;
+  EXPECT_EQ(create_client(0)->poll_request(), Request::none);
+  options.checkpoint_interval = 1ms;
+  const auto frequent_client = create_client(0);
+  EXPECT_TRUE(wait_until([&] { return frequent_client->poll_request() == Request::checkpoint; }));
+}
+
+TEST_F(ClientTest, UnconfirmedFileIsNotPublished) {
+  options.members.resize(1);
+  const auto client = create_client(0);
+  for (const std::uint64_t position : {4, 5}) {
+    const std::string path = directory / std::to_string(position + 10);
+    const std::string staging_path = client->create_staging_path(position, path);
+    EXPECT_THAT([&] { client->stage_output(position, staging_path, path); }, ThrowsMessage<Error>(HasSubstr(path)));
+    write_file(staging_path, "");
+    client->stage_output(position, staging_path, path);
+  }
+  client->confirm_outputs(5);
+  client->finish_outputs();
+  EXPECT_EQ(read_file(directory / "14"), "");
+  EXPECT_FALSE(std::filesystem::exists(directory / "15"));
+}
+
+TEST_F(ClientTest, EpochMustBeNewerThanTheCheckpoint) {
+  options.resume_record = CommitRecord{options.epoch, {}, {}};
+  EXPECT_THAT([&] { create_client(0); }, ThrowsMessage<Error>(HasSubstr("epoch 1 is not newer than epoch 1")));
+}
+
+TEST_F(ClientTest, ServerRefusesStaleCorruptAndUnauthenticatedWrites) {
+  storage::StorageChannel channel(platform, options.credentials, 1min);
+  storage::Request request{.operation = storage::Operation::write_chunk,
+                           .epoch = 1,
+                           .pack = {{1, 0, 1}, 1, 4, storage::compute_checksum("data"), {}}};
+  const StoragePeer& server = options.members[0];
+  EXPECT_THAT(channel.call(server, request, "date").data, HasSubstr("checksum mismatch"));
+  servers[0]->set_membership(2, options.members);
+  EXPECT_THAT(channel.call(server, request, "data").data, HasSubstr("epoch 1 is stale"));
+  request.epoch = 2;
+  storage::StorageChannel foreign_channel(platform, {"other secret", "run", "", 0, any_node}, 1min);
+  EXPECT_FALSE(foreign_channel.call(server, request, "data").is_success);
+  EXPECT_TRUE(std::filesystem::is_empty(directory / "0"));
+  EXPECT_TRUE(channel.call(server, request, "data").is_success);
+}
+
+}  // namespace
+}  // namespace reprise::testing
