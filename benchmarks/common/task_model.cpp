@@ -6,7 +6,7 @@
 #include <atomic>
 #include <chrono>
 #include <cmath>
-#include <ctime>
+#include <limits>
 #include <thread>
 #include <vector>
 
@@ -16,39 +16,35 @@ namespace {
 struct TaskModel {
   CommonOptions options;
   std::vector<bool> hot_tiles;
-  double iterations_per_us = 0;
+  double clock_read_ns = 0;
   std::atomic<std::int64_t> overshoot_ns = 0;
   std::atomic<std::int64_t> sleep_count = 0;
 } model;
 
-/// Fixed CPU work, so a descheduled task makes no progress. The loop's exit depends on the chain of multiplications,
-/// which keeps the processor from overlapping the chain with the code that follows the task.
-[[gnu::noinline]] void spin(std::uint64_t iteration_count) {
-  std::uint64_t factor = 1;
-  asm volatile("" : "+r"(factor));
-  while (iteration_count != 0) {
-    iteration_count = iteration_count * factor - 1;
-    asm volatile("" : "+r"(iteration_count));
+std::int64_t read_clock_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
+
+/// Cost of one clock read: the lowest mean of several trials.
+double measure_clock_read_ns() {
+  constexpr int read_count = 200;
+  double lowest_ns = std::numeric_limits<double>::max();
+  for (int trial = 0; trial < 20; ++trial) {
+    const std::int64_t start_ns = read_clock_ns();
+    for (int read = 1; read < read_count; ++read) read_clock_ns();
+    lowest_ns = std::min(lowest_ns, static_cast<double>(read_clock_ns() - start_ns) / read_count);
   }
+  return lowest_ns;
 }
 
-double get_thread_cpu_us() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return 1e6 * static_cast<double>(time.tv_sec) + 1e-3 * static_cast<double>(time.tv_nsec);
-}
-
-/// Uses the fastest trial, so that a task is never shorter than its nominal duration at this clock frequency.
-double calibrate_spin() {
-  constexpr std::uint64_t iteration_count = 500'000;
-  double fastest_rate = 0;
-  for (int trial = 0; trial < 10; ++trial) {
-    const double start_us = get_thread_cpu_us();
-    spin(iteration_count);
-    const double elapsed_us = get_thread_cpu_us() - start_us;
-    fastest_rate = std::max(fastest_rate, iteration_count / elapsed_us);
+/// Consumes time on the CPU. A long gap between two clock reads means that the thread was descheduled or interrupted,
+/// and does not count, so tasks that share a core do not overlap. See journal/stand-in-task-duration.md.
+void spin(double duration_ns) {
+  const auto maximum_gap_ns = static_cast<std::int64_t>(8 * model.clock_read_ns);
+  // One read lies outside the measured intervals, and the last interval overshoots by half a read on average.
+  auto remaining_ns = static_cast<std::int64_t>(duration_ns - 1.5 * model.clock_read_ns);
+  for (std::int64_t previous_ns = read_clock_ns(); remaining_ns > 0;) {
+    const std::int64_t now_ns = read_clock_ns();
+    remaining_ns -= std::min(now_ns - std::exchange(previous_ns, now_ns), maximum_gap_ns);
   }
-  return fastest_rate;
 }
 
 std::vector<bool> choose_hot_tiles(const CommonOptions& options) {
@@ -70,7 +66,7 @@ void configure_task_model(const CommonOptions& options) {
   if (options.is_sleeping) {
     prctl(PR_SET_TIMERSLACK, 1);  // The default of 50 us is as long as a task. New threads inherit it.
   } else if (!detail::is_task_empty) {
-    model.iterations_per_us = calibrate_spin();
+    model.clock_read_ns = measure_clock_read_ns();
   }
 }
 
@@ -88,7 +84,7 @@ double get_sleep_overshoot_us() {
 }
 
 void detail::consume_time(double duration_us) {
-  if (!model.options.is_sleeping) return spin(static_cast<std::int64_t>(duration_us * model.iterations_per_us));
+  if (!model.options.is_sleeping) return spin(1e3 * duration_us);
   const std::chrono::nanoseconds duration(static_cast<std::int64_t>(1e3 * duration_us));
   const auto start = std::chrono::steady_clock::now();
   std::this_thread::sleep_for(duration);
