@@ -80,6 +80,24 @@ void for_each_launch(std::span<const std::uint64_t> words, const Visitor& visit)
 /// Hashes everything that analysis depends on. The result holds no address, key or node index.
 std::uint64_t compute_token(const Registry& registry, LaunchView launch);
 
+/// What a sequence of launches adds to the stream.
+struct LaunchTotals {
+  std::uint64_t position_count = 0;
+  std::uint64_t task_count = 0;
+  /// A polynomial hash of the tokens: the launches turn digest d into d * digest_factor + digest. The digest of a
+  /// stream therefore does not depend on where it was cut.
+  std::uint64_t digest = 0;
+  std::uint64_t digest_factor = 1;
+
+  void add_launch(LaunchView launch, std::uint64_t token) {
+    constexpr std::uint64_t base = 0x9fb21c651e98df25;
+    position_count += launch.get_position_count();
+    if (!launch.get_task().is_internal) task_count += launch.get_point_count();
+    digest = digest * base + token;
+    digest_factor *= base;
+  }
+};
+
 /// Throws Error if `launch` is misuse of the API. `accesses` are the handles that it was encoded from.
 void validate_launch(const Registry& registry, LaunchView launch, std::span<const DynamicAccess> accesses,
                      CallSite site);

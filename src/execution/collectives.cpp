@@ -43,13 +43,7 @@ void Collectives::complete_input(Table::iterator collective) {
   Collective& state = collective->second;
   if (--state.pending_count != 0) return;
   if (state.request.contribute) merge_part(state, state.request.contribute());
-  for (const auto& [key, future] : state.request.futures) {
-    if (future->is_list) {
-      state.total += future->value;
-    } else {
-      append_entry(state.total, key, future->value);
-    }
-  }
+  for (const auto& [key, future] : state.request.futures) future->append_entries(state.total, key);
   if (tree_.parent) {
     messenger_.send(*tree_.parent, get_key(collective, MessageKind::gather),
                     state.total.insert(0, view_bytes(state.digest)));

@@ -23,6 +23,14 @@ void FutureState::add_result(std::uint64_t task_position, std::string_view resul
   set_ready();
 }
 
+void FutureState::append_entries(std::string& entries, std::uint64_t key) const {
+  if (is_list) {
+    entries += value;
+  } else {
+    append_entry(entries, key, value);
+  }
+}
+
 void FutureState::call_when_ready(std::function<void()> waiter) {
   if (is_ready) {
     waiter();

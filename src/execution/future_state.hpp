@@ -37,6 +37,8 @@ struct FutureState : detail::FutureHeader, FutureHook {
   void set_ready();
   /// Accepts the result of the task at `task_position`.
   void add_result(std::uint64_t task_position, std::string_view result);
+  /// Appends the value under `key`, or the values of a list under their own keys.
+  void append_entries(std::string& entries, std::uint64_t key) const;
   /// Calls `waiter` once the value is ready. The waiter must not own this future, which would then never be freed.
   void call_when_ready(std::function<void()> waiter);
 };

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "data/bytes.hpp"
 #include "data/placement.hpp"
 #include "network/transport.hpp"
 
@@ -41,11 +42,6 @@ enum class Control : std::uint8_t {
   checkpoint_decision,
   count
 };
-
-template <class T>
-std::string_view view_bytes(const T& value) {
-  return {reinterpret_cast<const char*>(&value), sizeof(T)};
-}
 
 /// Matches messages with their consumers in any order of arrival, coalesces them for each peer, and limits how many
 /// bytes a peer receives before it has released their consumers. Only the issuing thread uses it.
@@ -131,14 +127,5 @@ class Messenger {
 };
 
 [[noreturn]] void throw_divergence(std::uint32_t node, std::uint32_t other_node, std::uint64_t position);
-
-/// Reads a control payload.
-template <class T>
-T parse_payload(std::string_view payload) {
-  if (payload.size() < sizeof(T)) throw Error("a control message is truncated");
-  T value;
-  payload.copy(reinterpret_cast<char*>(&value), sizeof(T));
-  return value;
-}
 
 }  // namespace reprise

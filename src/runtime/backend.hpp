@@ -4,36 +4,13 @@
 #include <optional>
 #include <vector>
 
-#include "data/launch.hpp"
-#include "execution/future_state.hpp"
 #include "reprise/runtime.hpp"
-#include "runtime/node_context.hpp"
+#include "runtime/stream.hpp"
 
 namespace reprise {
 
-/// What the front end and its backend share.
-struct Stream {
-  Stream(detail::IssueState& state, NodeContext context)
-      : state(state), context(std::move(context)), registry(state), position(this->context.options.initial_position) {}
-
-  detail::IssueState& state;
-  NodeContext context;
-  Registry registry;
-  FutureRegistry live_futures;
-  /// Position of the first unreleased launch. Each task takes one position, and so does each blocking or collective
-  /// call.
-  std::uint64_t position;
-
-  FutureState& create_future(std::uint64_t future_position, ElementType type) {
-    auto* future = new FutureState;
-    future->position = future_position;
-    future->type = type;
-    live_futures.push_back(*future);
-    return *future;
-  }
-  void add_to_digest(std::uint64_t value) { state.argument_digest = detail::mix_hash(state.argument_digest, value); }
-};
-
+/// The argument of Call::combine.
+std::uint64_t hash_combination(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures);
 /// Folds or concatenates `entries` in key order.
 std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string_view entries);
 

@@ -89,7 +89,7 @@ void Checkpointer::wait_for_request() {
 void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
   const std::uint64_t position = pipeline_.stream.position;
   unacknowledged_position_ = position;
-  service_->begin_checkpoint({position, pipeline_.report.task_position});
+  service_->begin_checkpoint({position, pipeline_.stream.report.task_position});
   release_snapshot();
 
   Collectives::Request request{.purpose = Collectives::Purpose::checkpoint, .is_fence = true};
@@ -106,7 +106,7 @@ void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
     return std::string();
   };
   request.on_result = [this, position, metadata](const std::string&) {
-    pipeline_.confirm_outputs(position);
+    pipeline_.stream.confirm_outputs(position);
     service_->finish_checkpoint(pipeline_.layout.node_index == 0 ? encode_metadata(*metadata) : std::string());
   };
   pipeline_.collectives.start(pipeline_.mark, std::move(request));

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "runtime/pipeline.hpp"
 #include "runtime/resumer.hpp"
 
 namespace reprise {

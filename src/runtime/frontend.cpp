@@ -6,6 +6,12 @@
 
 namespace reprise {
 
+std::uint64_t hash_combination(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures) {
+  std::uint64_t hash = reduction ? static_cast<std::uint64_t>(*reduction) + 1 : 0;
+  for (const detail::FutureHeader* future : futures) hash = detail::mix_hash(hash, future->position);
+  return hash;
+}
+
 std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string_view entries) {
   std::string result;
   for (const ValueEntry& entry : parse_entries(entries)) {

@@ -27,6 +27,9 @@ class Frontend : public Stream {
       return function(*backend_);
     } catch (const std::exception& exception) {
       fail(exception.what());
+    } catch (...) {
+      close("the run was stopped");
+      throw;
     }
   }
 

@@ -9,22 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration report_interval = 250ms;
 constexpr Duration drain_timeout = 30s;
 constexpr Duration abort_drain_timeout = 1s;
-
-/// Calls that take a stream position. The values are part of the logical digest, and so of the checkpoint format.
-enum class Call : std::uint8_t {
-  replicate,
-  wait,
-  combine,
-  checkpoint,
-  loop_state,
-  mark_time,
-  collect_times,
-  statistics,
-  finish
-};
 
 auto create_fold(Reduction reduction, ScalarType scalar) {
   return [=](std::string& total, std::string_view part) {
@@ -38,12 +24,13 @@ class ParallelBackend final : public Backend {
   explicit ParallelBackend(Stream& stream)
       : stream_(stream),
         pipeline_(stream, [this](Duration now, Duration idle_duration) { on_tick(now, idle_duration); }),
-        resumer_(pipeline_),
+        resumer_(stream, [this](std::uint32_t key,
+                                Run elements) { return pipeline_.share.get_field(key).get_memory(elements); }),
         checkpointer_(pipeline_, resumer_) {
     pipeline_.messenger.set_control_handler(
         Control::abort, [](std::uint32_t, std::string_view message) { throw Error(std::string(message)); });
     if (!is_fast_forwarding()) pipeline_.publish_mark();
-    pipeline_.report_progress();
+    stream_.report_progress();
   }
   ~ParallelBackend() override { pipeline_.executor.stop(); }
 
@@ -102,14 +89,14 @@ class ParallelBackend final : public Backend {
   DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
                                 const std::vector<detail::FutureHeader*>& futures) override {
     Collectives::Request request;
-    std::uint64_t digest = reduction ? static_cast<std::uint64_t>(*reduction) + 1 : 0;
+
     for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
       FutureState& future = get_state(futures[ordinal]);
-      digest = detail::mix_hash(digest, future.position);
+
       if (future.is_list || future.owner == pipeline_.layout.node_index) request.futures.emplace_back(ordinal, future);
     }
-    begin_call(Call::combine, digest);
-    DynamicFuture result = create_replicated_future(result_type);
+    begin_call(Call::combine, hash_combination(reduction, futures));
+    DynamicFuture result = stream_.create_call_result(result_type);
     if (!is_fast_forwarding()) {
       request.finish = [=](const std::string& entries) { return combine_entries(reduction, result_type, entries); };
       request.on_result = create_setter(get_state(result.get_header()));
@@ -121,8 +108,8 @@ class ParallelBackend final : public Backend {
 
   DynamicFuture request_checkpoint() override {
     begin_call(Call::checkpoint);
-    DynamicFuture result = create_replicated_future(element_type_of<std::uint64_t>);
-    get_state(result.get_header()).value = view_bytes(pipeline_.report.task_position);
+    DynamicFuture result = stream_.create_call_result(element_type_of<std::uint64_t>);
+    get_state(result.get_header()).value = view_bytes(stream_.report.task_position);
     if (!is_fast_forwarding()) checkpointer_.request_checkpoint(get_state(result.get_header()));
     end_call_without_candidate();
     return result;
@@ -157,7 +144,7 @@ class ParallelBackend final : public Backend {
 
   Statistics collect_statistics() override {
     const auto contribute = [this] {
-      const NodeReport& report = pipeline_.report;
+      const NodeReport& report = stream_.report;
       return std::string(view_bytes(Statistics{report.tasks_analyzed + report.tasks_replayed, report.tasks_analyzed,
                                                report.tasks_replayed, report.mismatch_count}));
     };
@@ -176,10 +163,7 @@ class ParallelBackend final : public Backend {
     block_until([this] { return pipeline_.collectives.is_idle(); });
     drain_messages(drain_timeout);
     pipeline_.executor.stop();
-    pipeline_.confirm_outputs(stream_.position);
-    if (stream_.context.outputs) stream_.context.outputs->finish_outputs();
-    pipeline_.report.is_final = true;
-    pipeline_.report_progress();
+    stream_.finish();
   }
 
   void abort_run(const std::string& message) override {
@@ -191,7 +175,7 @@ class ParallelBackend final : public Backend {
   }
 
  private:
-  [[nodiscard]] bool is_fast_forwarding() const { return pipeline_.report.is_fast_forwarding; }
+  [[nodiscard]] bool is_fast_forwarding() const { return stream_.report.is_fast_forwarding; }
   void predict() { pipeline_.tracer.predict(resumer_.get_remaining_positions()); }
 
   void release_launches() {
@@ -200,8 +184,7 @@ class ParallelBackend final : public Backend {
 
   void begin_call(Call call, std::uint64_t argument = 0) {
     release_launches();
-    stream_.add_to_digest(detail::mix_hash(argument, stream_.position << 8 | static_cast<std::uint64_t>(call)));
-    ++stream_.position;
+    stream_.add_call(call, argument);
     if (!is_fast_forwarding()) pipeline_.publish_mark();
   }
 
@@ -213,8 +196,8 @@ class ParallelBackend final : public Backend {
 
   void end_call_without_candidate() {
     if (is_fast_forwarding()) {
-      resumer_.restore_if_reached();
-      if (++skipped_count_ % 1024 == 0) report_periodically(stream_.context.clock->get_time());
+      if (resumer_.restore_if_reached()) pipeline_.publish_mark();
+      if (++skipped_count_ % 1024 == 0) stream_.report_periodically(stream_.context.clock->get_time());
     } else {
       pipeline_.executor.make_progress();
     }
@@ -239,12 +222,6 @@ class ParallelBackend final : public Backend {
     }
     pass_candidate();
     return std::move(result).value_or("");
-  }
-
-  DynamicFuture create_replicated_future(ElementType type) {
-    FutureState& future = stream_.create_future(stream_.position - 1, type);
-    future.is_replicated = true;
-    return DynamicFuture(&future);
   }
 
   /// A value may arrive twice, as a task's argument and by replication, and a task may already be reading it.
@@ -282,13 +259,7 @@ class ParallelBackend final : public Backend {
   void on_tick(Duration now, Duration idle_duration) {
     checkpointer_.on_tick();
     pipeline_.agreement.on_tick(now, idle_duration);
-    report_periodically(now);
-  }
-
-  void report_periodically(Duration now) {
-    if (now < next_report_time_) return;
-    next_report_time_ = now + report_interval;
-    pipeline_.report_progress();
+    stream_.report_periodically(now);
   }
 
   Stream& stream_;
@@ -298,7 +269,6 @@ class ParallelBackend final : public Backend {
   std::vector<double> times_;
   std::uint64_t replicating_count_ = 0;
   std::uint64_t skipped_count_ = 0;
-  Duration next_report_time_{};
 };
 
 }  // namespace

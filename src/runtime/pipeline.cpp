@@ -71,9 +71,9 @@ void Pipeline::release_fragment() {
   const Tracer::Occurrence occurrence = tracer.end_fragment();
   const Fragment& fragment = *occurrence.fragment;
   const std::uint64_t position = stream.position;
-  token_digest = token_digest * fragment.digest_factor + fragment.digest;
-  stream.position += fragment.position_count;
-  report.task_position += fragment.task_count;
+  NodeReport& report = stream.report;
+  stream.add_launches(fragment);
+  report.boundary_digest = tracer.get_boundary_digest();
   if (!report.is_fast_forwarding) {
     const Release release = replayer.begin_fragment(occurrence, executor.get_issued_count());
     const Recording& recording = *release.recording;
@@ -100,14 +100,15 @@ void Pipeline::release_fragment() {
   executor.retire_records();
   if (stream.registry.should_collect()) collect_retired_keys();
   if (ends_with_output && !report.is_fast_forwarding) {
-    collectives.start(mark, {.purpose = Collectives::Purpose::output,
-                             .is_fence = true,
-                             .on_result = [this, end = mark.position](const std::string&) { confirm_outputs(end); }});
+    collectives.start(mark,
+                      {.purpose = Collectives::Purpose::output,
+                       .is_fence = true,
+                       .on_result = [this, end = mark.position](const std::string&) { stream.confirm_outputs(end); }});
   }
 }
 
 void Pipeline::publish_mark() {
-  mark = {stream.position, detail::mix_hash(get_logical_digest(), tracer.get_boundary_digest())};
+  mark = {stream.position, detail::mix_hash(stream.get_logical_digest(), tracer.get_boundary_digest())};
   agreement.add_mark(mark);
 }
 
@@ -116,17 +117,6 @@ void Pipeline::collect_retired_keys() {
   const RetiredKeys keys = stream.registry.collect_retired_keys();
   executor.call_when_retired([memory = share.remove_keys(keys)] {}, keys.bytes / layout.node_count);
   if (keys.are_keys_recycled) tracer.clear();
-}
-
-void Pipeline::confirm_outputs(std::uint64_t position) {
-  if (position <= confirmed_position_ || !stream.context.outputs) return;
-  confirmed_position_ = position;
-  stream.context.outputs->confirm_outputs(position);
-}
-
-void Pipeline::report_progress() {
-  report.boundary_digest = tracer.get_boundary_digest();
-  if (stream.context.supervisor) stream.context.supervisor->report_progress(report);
 }
 
 }  // namespace reprise

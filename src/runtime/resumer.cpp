@@ -5,6 +5,8 @@
 #include <cstring>
 #include <map>
 
+#include "data/bytes.hpp"
+
 namespace reprise {
 namespace {
 
@@ -16,17 +18,16 @@ struct LogHeader {
 
 }  // namespace
 
-Resumer::Resumer(Pipeline& pipeline) : pipeline_(pipeline) {
-  if (!pipeline_.stream.context.checkpoints) return;
-  if (const auto point = pipeline_.stream.context.checkpoints->get_resume_point()) {
+Resumer::Resumer(Stream& stream, MemoryLookup get_memory) : stream_(stream), get_memory_(std::move(get_memory)) {
+  if (!stream_.context.checkpoints) return;
+  if (const auto point = stream_.context.checkpoints->get_resume_point()) {
     target_ = decode_metadata(point->metadata);
-    pipeline_.report.is_fast_forwarding = true;
+    stream_.report.is_fast_forwarding = true;
   }
 }
 
 StreamState Resumer::get_stream_state() const {
-  const Stream& stream = pipeline_.stream;
-  return {stream.position, pipeline_.report.task_position, pipeline_.token_digest, stream.state.argument_digest,
+  return {stream_.position, stream_.report.task_position, stream_.token_digest, stream_.state.argument_digest,
           log_size_};
 }
 
@@ -36,22 +37,23 @@ void Resumer::refuse_changed_program(std::string_view evidence) const {
                   target_->stream.task_count, evidence));
 }
 
-void Resumer::restore_if_reached() {
-  if (pipeline_.stream.position < target_->stream.position) return;
+bool Resumer::restore_if_reached() {
+  if (stream_.position < target_->stream.position) return false;
   if (get_stream_state() != target_->stream)
     refuse_changed_program("the digest of the calls and their arguments differs");
   restore_futures();
   restore_fields();
   target_.reset();
-  pipeline_.report.is_fast_forwarding = false;
-  pipeline_.publish_mark();
-  pipeline_.stream.context.checkpoints->finish_resume();
-  pipeline_.report_progress();
+  stream_.report.is_fast_forwarding = false;
+
+  stream_.context.checkpoints->finish_resume();
+  stream_.report_progress();
+  return true;
 }
 
 void Resumer::restore_futures() {
   const std::vector<ValueEntry> entries = parse_entries(target_->future_values);
-  for (FutureState& future : pipeline_.stream.live_futures) {
+  for (FutureState& future : stream_.live_futures) {
     auto entry = std::partition_point(entries.begin(), entries.end(),
                                       [&](const ValueEntry& other) { return other.key < future.position; });
     future.value.clear();
@@ -62,7 +64,7 @@ void Resumer::restore_futures() {
       }
       if (!future.is_list) {
         future.value = entry->value;
-      } else if (pipeline_.layout.node_index == 0) {
+      } else if (stream_.layout.node_index == 0) {
         append_entry(future.value, entry->key, entry->value);
       }
     }
@@ -71,24 +73,27 @@ void Resumer::restore_futures() {
   }
 }
 
-void Resumer::restore_fields() {
-  const Registry& registry = pipeline_.stream.registry;
-  std::vector<TileKey> keys;
-  std::map<std::uint32_t, const FieldShare*> fields;
-  for (const Handle handle : registry.list_live_fields()) {
-    const FieldShare& field = pipeline_.share.get_field(registry.find_field_key(handle));
-    fields[field.slot] = &field;
-    const Run tiles = pipeline_.layout.get_local_tiles(field.entry->get_tile_count());
+void Resumer::for_each_local_tile(const std::function<void(TileKey, std::span<std::byte>)>& visit) const {
+  for (const Handle handle : stream_.registry.list_live_fields()) {
+    const std::uint32_t key = stream_.registry.find_field_key(handle);
+    const FieldEntry& field = stream_.registry.get_field(key);
+    const Run tiles = stream_.layout.get_local_tiles(field.get_tile_count());
     for (auto tile = static_cast<std::uint32_t>(tiles.begin); tile < tiles.end; ++tile) {
-      if (field.get_tile_elements(tile).get_size() != 0) keys.push_back({field.slot, tile});
+      const Run elements{field.offsets[tile], field.offsets[tile + 1]};
+      if (elements.get_size() != 0) visit({field.slot, tile}, get_memory_(key, elements));
     }
   }
-  pipeline_.stream.context.checkpoints->load_tiles(keys, [&](TileKey key, std::string_view bytes) {
-    const FieldShare& field = *fields.at(key.field);
-    const std::span<std::byte> memory = field.get_memory(field.get_tile_elements(key.tile));
+}
+
+void Resumer::restore_fields() {
+  std::vector<TileKey> keys;
+  std::map<TileKey, std::span<std::byte>> destinations;
+  for_each_local_tile([&](TileKey key, std::span<std::byte> memory) { destinations[keys.emplace_back(key)] = memory; });
+  stream_.context.checkpoints->load_tiles(keys, [&](TileKey key, std::string_view bytes) {
+    const std::span<std::byte> memory = destinations.at(key);
     if (bytes.size() != memory.size()) {
-      refuse_changed_program(fmt::format("tile {} of field \"{}\" has {} bytes, and had {}", key.tile,
-                                         field.entry->name, memory.size(), bytes.size()));
+      refuse_changed_program(fmt::format("tile {} of the field in slot {} has {} bytes, and had {}", key.tile,
+                                         key.field, memory.size(), bytes.size()));
     }
     std::memcpy(memory.data(), bytes.data(), bytes.size());
   });
@@ -96,26 +101,26 @@ void Resumer::restore_fields() {
 
 void Resumer::append_wait_result(std::string_view value) {
   log_size_ += sizeof(LogHeader) + value.size();
-  if (pipeline_.layout.node_index != 0 || !pipeline_.stream.context.checkpoints) return;
-  pipeline_.stream.context.checkpoints->append_log(view_bytes(LogHeader{pipeline_.get_logical_digest(), value.size()}));
-  pipeline_.stream.context.checkpoints->append_log(value);
+  if (stream_.layout.node_index != 0 || !stream_.context.checkpoints) return;
+  stream_.context.checkpoints->append_log(view_bytes(LogHeader{stream_.get_logical_digest(), value.size()}));
+  stream_.context.checkpoints->append_log(value);
 }
 
 std::string Resumer::read_wait_result() {
   const auto read = [this](std::uint64_t size) {
     if (size > target_->stream.log_size - log_size_)
       refuse_changed_program("it waits for more values than the checkpoint's log holds");
-    return pipeline_.stream.context.checkpoints->read_log(std::exchange(log_size_, log_size_ + size), size);
+    return stream_.context.checkpoints->read_log(std::exchange(log_size_, log_size_ + size), size);
   };
   const auto header = parse_payload<LogHeader>(read(sizeof(LogHeader)));
-  if (header.digest != pipeline_.get_logical_digest()) {
-    refuse_changed_program(fmt::format("the digest differs at a wait after {} tasks", pipeline_.report.task_position));
+  if (header.digest != stream_.get_logical_digest()) {
+    refuse_changed_program(fmt::format("the digest differs at a wait after {} tasks", stream_.report.task_position));
   }
   return header.size == 0 ? std::string() : read(header.size);
 }
 
 bool Resumer::exchange_loop_state(detail::LoopState& state) {
-  const std::uint64_t live_digest = pipeline_.stream.registry.get_live_digest();
+  const std::uint64_t live_digest = stream_.registry.get_live_digest();
   if (!loop_) {
     loop_ = {state.site, live_digest, get_stream_state()};
     if (target_ && target_->loop) {
@@ -126,12 +131,12 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   }
   // A jump re-creates neither handles nor another loop's variables. Without a mark here, a resume jumps to the
   // previous one and fast-forwards from there.
-  if (pipeline_.layout.node_index != 0 || live_digest != loop_->live_digest || state.site.line != loop_->site.line ||
+  if (stream_.layout.node_index != 0 || live_digest != loop_->live_digest || state.site.line != loop_->site.line ||
       std::strcmp(state.site.file, loop_->site.file) != 0) {
     return false;
   }
   loop_mark_ = {loop_->first_call, get_stream_state(), state.bytes, {}, {}};
-  for (const FutureState& future : pipeline_.stream.live_futures) {
+  for (const FutureState& future : stream_.live_futures) {
     if (future.is_replicated) loop_mark_->replicated_positions.push_back(future.position);
   }
   std::sort(loop_mark_->replicated_positions.begin(), loop_mark_->replicated_positions.end());
@@ -147,21 +152,21 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
 void Resumer::jump_to(const LoopMark& mark, detail::LoopState& state) {
   if (get_stream_state() != mark.first_call)
     refuse_changed_program("the digest differs at the first register_loop_state");
-  Stream& stream = pipeline_.stream;
-  stream.position = mark.stream.position;
-  stream.state.argument_digest = mark.stream.argument_digest;
-  pipeline_.token_digest = mark.stream.token_digest;
-  pipeline_.report.task_position = mark.stream.task_count;
+
+  stream_.position = mark.stream.position;
+  stream_.state.argument_digest = mark.stream.argument_digest;
+  stream_.token_digest = mark.stream.token_digest;
+  stream_.report.task_position = mark.stream.task_count;
   log_size_ = mark.stream.log_size;
 
   std::map<std::uint64_t, FutureState*> futures;
-  for (FutureState& future : stream.live_futures) futures[future.position] = &future;
+  for (FutureState& future : stream_.live_futures) futures[future.position] = &future;
   std::vector<DynamicFuture> handles;
   for (const LoopFuture& saved : mark.futures) {
     FutureState* future = nullptr;
     if (saved.is_list || saved.point_count != 0) {
       FutureState*& shared = futures[saved.position];
-      if (shared == nullptr) shared = &stream.create_future(saved.position, saved.type);
+      if (shared == nullptr) shared = &stream_.create_future(saved.position, saved.type);
       future = shared;
       future->point_count = saved.point_count;
       future->is_list = saved.is_list;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
+#include "reprise/detail/values.hpp"
 #include "runtime/checkpoint_metadata.hpp"
-#include "runtime/pipeline.hpp"
+#include "runtime/stream.hpp"
 
 namespace reprise {
 
@@ -11,16 +13,19 @@ namespace reprise {
 /// results and the registered loop state.
 class Resumer {
  public:
+  /// Returns the memory of local `elements` of the field with `key`.
+  using MemoryLookup = std::function<std::span<std::byte>(std::uint32_t key, Run elements)>;
+
   /// Starts to fast-forward if the epoch has a checkpoint.
-  explicit Resumer(Pipeline& pipeline);
+  Resumer(Stream& stream, MemoryLookup get_memory);
 
   /// Positions left to skip, or the largest value if the node is not fast-forwarding.
   [[nodiscard]] std::uint64_t get_remaining_positions() const {
-    return target_ ? target_->stream.position - pipeline_.stream.position : ~std::uint64_t{0};
+    return target_ ? target_->stream.position - stream_.position : ~std::uint64_t{0};
   }
   /// While fast-forwarding, call this after each fragment and each call. At the checkpoint's position it loads the
-  /// fields and the futures, and ends the fast-forward.
-  void restore_if_reached();
+  /// fields and the futures, ends the fast-forward and returns true.
+  bool restore_if_reached();
   [[noreturn]] void refuse_changed_program(std::string_view evidence) const;
 
   void append_wait_result(std::string_view value);
@@ -28,6 +33,8 @@ class Resumer {
   /// See Runtime::exchange_loop_state.
   bool exchange_loop_state(detail::LoopState& state);
 
+  /// Visits the tiles that this node saves and loads: the non-empty local ones of the live fields.
+  void for_each_local_tile(const std::function<void(TileKey, std::span<std::byte>)>& visit) const;
   /// The metadata of a checkpoint at the current position, apart from the futures' values.
   [[nodiscard]] CheckpointMetadata create_metadata() const { return {get_stream_state(), {}, loop_mark_}; }
 
@@ -43,7 +50,8 @@ class Resumer {
   void restore_fields();
   void jump_to(const LoopMark& mark, detail::LoopState& state);
 
-  Pipeline& pipeline_;
+  Stream& stream_;
+  MemoryLookup get_memory_;
   std::optional<CheckpointMetadata> target_;
   std::uint64_t log_size_ = 0;
   std::optional<Loop> loop_;

@@ -2,18 +2,24 @@
 // use it as their oracle.
 #include <cstring>
 
+#include "data/bytes.hpp"
 #include "data/reduction.hpp"
 #include "execution/invocation.hpp"
 #include "runtime/backend.hpp"
+#include "runtime/resumer.hpp"
 
 namespace reprise {
 namespace {
 
+constexpr Duration poll_interval = std::chrono::milliseconds(1);
+
 class SequentialBackend final : public Backend {
  public:
-  explicit SequentialBackend(Stream& stream) : stream_(stream) {
+  explicit SequentialBackend(Stream& stream)
+      : stream_(stream),
+        resumer_(stream, [this](std::uint32_t key, Run elements) { return get_memory(key, elements); }) {
     stream_.state.record_cursor = &record_;
-    report_progress(false);
+    stream_.report_progress();
   }
 
   void grow_arena(std::size_t size) override {
@@ -28,22 +34,44 @@ class SequentialBackend final : public Backend {
 
   void end_fragment() override {
     const LaunchView launch(words_.data());
-    if (record_->result != nullptr) get_state(record_->result).pending_point_count = launch.get_point_count();
-    for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) run_task(launch, point);
-    stream_.position += launch.get_position_count();
-    if (!launch.get_task().is_internal) task_count_ += launch.get_point_count();
-    if (launch.has_output() && stream_.context.outputs) stream_.context.outputs->confirm_outputs(stream_.position);
+    LaunchTotals totals;
+    totals.add_launch(launch, compute_token(stream_.registry, launch));
+    if (!is_fast_forwarding()) {
+      if (record_->result != nullptr) get_state(record_->result).pending_point_count = launch.get_point_count();
+      for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) run_task(launch, point);
+      stream_.report.tasks_analyzed += totals.task_count;
+      if (launch.has_output()) stream_.confirm_outputs(stream_.position + totals.position_count);
+    }
+    stream_.add_launches(totals);
     stream_.state.record_cursor = &record_;
     reset_arena();
-    if (++launch_count_ % 64 == 0 && stream_.context.clock->get_time() >= next_report_time_) report_progress(false);
+    pass_candidate();
   }
 
   void route_future(FutureState& /*future*/, Action /*consumer*/, std::size_t /*ordinal*/) override {}
   void hold_futures(const detail::LaunchRecord& /*record*/) override {}
-  void replicate_future(FutureState& future) override { future.is_replicated = true; }
-  void wait_for_future(FutureState& /*future*/) override {}
-  bool exchange_loop_state(detail::LoopState& /*state*/) override { return false; }
   void abort_run(const std::string& /*message*/) override {}
+
+  void replicate_future(FutureState& future) override {
+    stream_.add_call(Call::replicate, future.position);
+    future.is_replicated = true;
+  }
+
+  void wait_for_future(FutureState& future) override {
+    stream_.add_call(Call::wait, future.position);
+    future.is_replicated = true;
+    if (is_fast_forwarding()) {
+      future.value = resumer_.read_wait_result();
+    } else {
+      resumer_.append_wait_result(future.value);
+    }
+    pass_candidate();
+  }
+
+  bool exchange_loop_state(detail::LoopState& state) override {
+    stream_.add_call(Call::loop_state, 0);
+    return resumer_.exchange_loop_state(state);
+  }
 
   void collect_retired_keys() override {
     for (const std::uint32_t key : stream_.registry.collect_retired_keys().fields) {
@@ -54,54 +82,100 @@ class SequentialBackend final : public Backend {
   DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
                                 const std::vector<detail::FutureHeader*>& futures) override {
     std::string entries;
-    for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
-      const FutureState& future = get_state(futures[ordinal]);
-      if (future.is_list) {
-        entries = future.value;
-      } else {
-        append_entry(entries, ordinal, future.value);
-      }
-    }
-    return create_ready_future(result_type, combine_entries(reduction, result_type, entries));
+    for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal)
+      get_state(futures[ordinal]).append_entries(entries, ordinal);
+    stream_.add_call(Call::combine, hash_combination(reduction, futures));
+    DynamicFuture result =
+        create_ready_result(result_type, is_fast_forwarding() ? "" : combine_entries(reduction, result_type, entries));
+    pass_candidate();
+    return result;
   }
 
   DynamicFuture request_checkpoint() override {
-    return create_ready_future(element_type_of<std::uint64_t>,
-                               std::string(reinterpret_cast<const char*>(&task_count_), sizeof(task_count_)));
+    stream_.add_call(Call::checkpoint, 0);
+    DynamicFuture result =
+        create_ready_result(element_type_of<std::uint64_t>, view_bytes(stream_.report.task_position));
+    if (is_fast_forwarding()) {
+      resumer_.restore_if_reached();
+    } else if (stream_.context.checkpoints) {
+      save_checkpoint();
+    }
+    return result;
   }
 
   void mark_time() override {
-    times_.push_back(std::chrono::duration<double>(stream_.context.clock->get_time()).count());
+    stream_.add_call(Call::mark_time, 0);
+    if (!is_fast_forwarding())
+      times_.push_back(std::chrono::duration<double>(stream_.context.clock->get_time()).count());
+    pass_candidate();
   }
-  std::vector<double> collect_times() override { return std::exchange(times_, {}); }
-  Statistics collect_statistics() override { return {.tasks_issued = task_count_, .tasks_analyzed = task_count_}; }
+
+  std::vector<double> collect_times() override {
+    stream_.add_call(Call::collect_times, 0);
+    pass_candidate();
+    return std::exchange(times_, {});
+  }
+
+  Statistics collect_statistics() override {
+    stream_.add_call(Call::statistics, 0);
+    pass_candidate();
+    return {.tasks_issued = stream_.report.tasks_analyzed, .tasks_analyzed = stream_.report.tasks_analyzed};
+  }
 
   void finish() override {
-    if (stream_.context.outputs) {
-      stream_.context.outputs->confirm_outputs(stream_.position + 1);
-      stream_.context.outputs->finish_outputs();
-    }
-    report_progress(true);
+    stream_.add_call(Call::finish, 0);
+    if (is_fast_forwarding()) resumer_.refuse_changed_program("it ends before that position");
+    stream_.finish();
   }
 
  private:
+  [[nodiscard]] bool is_fast_forwarding() const { return stream_.report.is_fast_forwarding; }
+
   void reset_arena() {
     stream_.state.arena_cursor = arena_.data();
     stream_.state.arena_end = arena_.data() + arena_.size();
   }
 
-  void report_progress(bool is_final) {
-    next_report_time_ = stream_.context.clock->get_time() + std::chrono::milliseconds(250);
-    if (!stream_.context.supervisor) return;
-    stream_.context.supervisor->report_progress(
-        {.task_position = task_count_, .tasks_analyzed = task_count_, .is_final = is_final});
+  DynamicFuture create_ready_result(ElementType type, std::string_view value) {
+    DynamicFuture result = stream_.create_call_result(type);
+    get_state(result.get_header()).add_result(0, value);
+    return result;
   }
 
-  DynamicFuture create_ready_future(ElementType type, std::string value) {
-    FutureState& future = stream_.create_future(stream_.position++, type);
-    future.value = std::move(value);
-    future.is_replicated = future.is_ready = true;
-    return DynamicFuture(&future);
+  std::span<std::byte> get_memory(std::uint32_t key, Run elements) {
+    const FieldEntry& entry = stream_.registry.get_field(key);
+    if (key >= fields_.size()) fields_.resize(key + 1);
+    fields_[key].resize(entry.offsets.back() * entry.type.size);
+    return std::span(fields_[key]).subspan(elements.begin * entry.type.size, elements.get_size() * entry.type.size);
+  }
+
+  /// A point at which an automatic checkpoint may be taken or resumed.
+  void pass_candidate() {
+    const bool was_fast_forwarding = is_fast_forwarding();
+    if (was_fast_forwarding) resumer_.restore_if_reached();
+    if (++candidate_count_ % 16 != 0) return;
+    const Duration now = stream_.context.clock->get_time();
+    stream_.report_periodically(now);
+    if (was_fast_forwarding || !stream_.context.checkpoints || now < next_poll_time_) return;
+    next_poll_time_ = now + poll_interval;
+    const CheckpointService::Request request = stream_.context.checkpoints->poll_request();
+    if (request != CheckpointService::Request::none) save_checkpoint();
+    if (request == CheckpointService::Request::checkpoint_and_stop) stream_.context.supervisor->stop_run();
+  }
+
+  /// Blocks until the checkpoint is acknowledged.
+  void save_checkpoint() {
+    CheckpointService& service = *stream_.context.checkpoints;
+    service.begin_checkpoint({stream_.position, stream_.report.task_position});
+    resumer_.for_each_local_tile([&](TileKey key, std::span<std::byte> memory) {
+      service.save_tile(key, std::string(reinterpret_cast<const char*>(memory.data()), memory.size()));
+    });
+    CheckpointMetadata metadata = resumer_.create_metadata();
+    for (const FutureState& future : stream_.live_futures)
+      future.append_entries(metadata.future_values, future.position);
+    stream_.confirm_outputs(stream_.position);
+    service.finish_checkpoint(encode_metadata(metadata));
+    while (service.get_acknowledged_position() < stream_.position) stream_.context.clock->sleep_for(poll_interval);
   }
 
   /// One access of the running task.
@@ -125,9 +199,7 @@ class SequentialBackend final : public Backend {
   DynamicView bind_access(AccessWord access, std::uint64_t point, Binding& binding) {
     const Registry& registry = stream_.registry;
     const FieldEntry& entry = registry.get_field(access.get_field_key());
-    if (access.get_field_key() >= fields_.size()) fields_.resize(access.get_field_key() + 1);
-    fields_[access.get_field_key()].resize(entry.offsets.back() * entry.type.size);
-    binding.field = fields_[access.get_field_key()].data();
+    binding.field = get_memory(access.get_field_key(), {}).data();
     binding.type = entry.type;
     binding.indices = &registry.get_subset(registry.resolve_point(access.get_subset_key(), point)).indices;
     const std::size_t size = binding.indices->get_size();
@@ -177,6 +249,7 @@ class SequentialBackend final : public Backend {
   }
 
   Stream& stream_;
+  Resumer resumer_;
   std::vector<std::vector<std::byte>> fields_;  ///< By key.
   std::vector<std::uint64_t> words_;
   std::vector<std::byte> arena_;
@@ -186,9 +259,8 @@ class SequentialBackend final : public Backend {
   std::vector<AccessType> access_types_;
   std::string result_;
   std::vector<double> times_;
-  std::uint64_t task_count_ = 0;
-  std::uint64_t launch_count_ = 0;
-  Duration next_report_time_{};
+  std::uint64_t candidate_count_ = 0;
+  Duration next_poll_time_{};
 };
 
 }  // namespace

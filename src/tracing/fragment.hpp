@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "analysis/recording.hpp"
+#include "data/launch.hpp"
 #include "tracing/dictionary.hpp"
 
 namespace reprise {
@@ -15,15 +16,9 @@ namespace reprise {
 struct Trace;
 
 /// A short sequence of launches: the unit of analysis, verification and fall-back.
-struct Fragment : DictionaryEntry {
+struct Fragment : DictionaryEntry, LaunchTotals {
   std::vector<std::uint64_t> words;  ///< The launches, then a zero word, which no launch matches.
-  std::uint64_t position_count = 0;
-  std::uint64_t task_count = 0;
   std::uint64_t last_token = 0;
-  /// A polynomial hash of the tokens: appending the fragment turns digest d into d * digest_factor + digest. The digest
-  /// of a stream therefore does not depend on where it was cut.
-  std::uint64_t digest = 0;
-  std::uint64_t digest_factor = 1;
   bool ends_with_output = false;
   EntryReference<Fragment> successor;  ///< What followed it last time.
   EntryReference<Trace> trace;         ///< The last trace that started with it.

@@ -4,7 +4,6 @@ namespace reprise {
 namespace {
 
 constexpr std::uint64_t no_prediction = 0;
-constexpr std::uint64_t digest_base = 0x9fb21c651e98df25;
 
 /// Counted in fragments. A trace must be long against the distance of most dependences for its links to pay.
 constexpr Chunker::Limits trace_limits{.mean_weight = 64, .min_length = 256, .min_loop_weight = 0, .max_length = 1024};
@@ -33,11 +32,8 @@ Tracer::Tracer(const Registry& registry, NodeLayout layout, const TracerOptions&
 
 bool Tracer::add_to_draft(LaunchView launch) {
   const std::uint64_t token = compute_token(registry_, launch);
-  draft_.digest = draft_.digest * digest_base + token;
-  draft_.digest_factor *= digest_base;
+  draft_.add_launch(launch, token);
   draft_.last_token = options_.is_hash_constant ? 1 : token;
-  draft_.position_count += launch.get_position_count();
-  if (!launch.get_task().is_internal) draft_.task_count += launch.get_point_count();
   draft_.ends_with_output = launch.has_output();
   return fragment_chunker_.append(draft_.last_token, launch.get_position_count());
 }

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <cstdint>
+
+#include "data/launch.hpp"
+#include "data/placement.hpp"
+#include "execution/future_state.hpp"
+#include "runtime/node_context.hpp"
+
+namespace reprise {
+
+/// Calls that take a stream position. The values are part of the logical digest, and so of the checkpoint format.
+enum class Call : std::uint8_t {
+  replicate,
+  wait,
+  combine,
+  checkpoint,
+  loop_state,
+  mark_time,
+  collect_times,
+  statistics,
+  finish
+};
+
+/// The program's progress on one node, which the front end and either backend share.
+struct Stream {
+  Stream(detail::IssueState& state, NodeContext context)
+      : state(state),
+        context(std::move(context)),
+        layout{this->context.options.node_index, this->context.options.node_count},
+        registry(state),
+        position(this->context.options.initial_position) {}
+
+  detail::IssueState& state;
+  NodeContext context;
+  NodeLayout layout;
+  Registry registry;
+  FutureRegistry live_futures;
+  /// Position of the first unreleased launch. Each task takes one position, and so does each Call.
+  std::uint64_t position;
+  std::uint64_t token_digest = 0;
+  NodeReport report;  ///< While `is_fast_forwarding` is set, launches are hashed but not run.
+
+  /// Covers every launch, argument and call so far. It depends on neither the node count nor the boundaries.
+  [[nodiscard]] std::uint64_t get_logical_digest() const {
+    return detail::mix_hash(token_digest, state.argument_digest);
+  }
+  void add_to_digest(std::uint64_t value) { state.argument_digest = detail::mix_hash(state.argument_digest, value); }
+
+  void add_launches(const LaunchTotals& totals) {
+    token_digest = token_digest * totals.digest_factor + totals.digest;
+    position += totals.position_count;
+    report.task_position += totals.task_count;
+  }
+  /// No launch may be unreleased.
+  void add_call(Call call, std::uint64_t argument) {
+    add_to_digest(detail::mix_hash(argument, position++ << 8 | static_cast<std::uint64_t>(call)));
+  }
+
+  FutureState& create_future(std::uint64_t future_position, ElementType type) {
+    auto* future = new FutureState;
+    future->position = future_position;
+    future->type = type;
+    live_futures.push_back(*future);
+    return *future;
+  }
+  /// The result of the latest call, which every node receives.
+  DynamicFuture create_call_result(ElementType type) {
+    FutureState& future = create_future(position - 1, type);
+    future.is_replicated = true;
+    return DynamicFuture(&future);
+  }
+
+  void report_progress() const {
+    if (context.supervisor) context.supervisor->report_progress(report);
+  }
+  /// Reports if the last periodic report is old enough.
+  void report_periodically(Duration now) {
+    if (now < next_report_time_) return;
+    next_report_time_ = now + std::chrono::milliseconds(250);
+    report_progress();
+  }
+  /// Lets the output service publish the files of the tasks before `end_position`.
+  void confirm_outputs(std::uint64_t end_position) {
+    if (end_position <= confirmed_position_ || !context.outputs) return;
+    confirmed_position_ = end_position;
+    context.outputs->confirm_outputs(end_position);
+  }
+  /// Publishes all output files, and sends the final report.
+  void finish() {
+    confirm_outputs(position);
+    if (context.outputs) context.outputs->finish_outputs();
+    report.is_final = true;
+    report_progress();
+  }
+
+ private:
+  Duration next_report_time_{};
+  std::uint64_t confirmed_position_ = 0;
+};
+
+}  // namespace reprise
