@@ -47,7 +47,6 @@ target_include_directories(reprise PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR
 target_compile_features(reprise PUBLIC cxx_std_20)
 target_compile_options(reprise PRIVATE -fno-semantic-interposition)
 target_link_options(reprise PRIVATE LINKER:-Bsymbolic-functions)
-target_link_options(reprise INTERFACE $<BUILD_INTERFACE:LINKER:--allow-shlib-undefined>)
 target_link_libraries(reprise PRIVATE reprise_internal OpenSSL::SSL)
 
 if(REPRISE_BUILD_TESTS)

@@ -32,12 +32,12 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
   std::uint32_t node_index_;
 };
 
-/// Marks standard output at the two program points that correspond across a restart.
+/// Marks standard output at the two program points that correspond across a restart, and times the restore.
 class OutputMarkingService final : public CheckpointService {
  public:
-  OutputMarkingService(std::shared_ptr<CheckpointService> service, std::shared_ptr<AgentLink> link,
+  OutputMarkingService(std::shared_ptr<CheckpointService> service, std::shared_ptr<AgentLink> link, Clock& clock,
                        std::uint64_t resume_position)
-      : service_(std::move(service)), link_(std::move(link)), resume_position_(resume_position) {}
+      : service_(std::move(service)), link_(std::move(link)), clock_(clock), resume_position_(resume_position) {}
 
   void begin_checkpoint(CheckpointId id) override {
     link_->mark_output(id.position);
@@ -57,22 +57,29 @@ class OutputMarkingService final : public CheckpointService {
   std::string read_log(std::uint64_t offset, std::size_t size) override { return service_->read_log(offset, size); }
   void load_tiles(std::span<const TileKey> keys,
                   const std::function<void(TileKey key, std::string_view bytes)>& consume) override {
+    const Duration start_time = clock_.get_time();
     service_->load_tiles(keys, consume);
+    link_->send_message(RestoreTime{clock_.get_time() - start_time});
   }
 
  private:
   std::shared_ptr<CheckpointService> service_;
   std::shared_ptr<AgentLink> link_;
+  Clock& clock_;
   std::uint64_t resume_position_;
 };
 
 std::shared_ptr<Transport> connect_nodes(Platform& platform, const ProgramConfig& config,
-                                         const Credentials& credentials) {
+                                         const Credentials& credentials, const std::shared_ptr<AgentLink>& link) {
   if (config.options.node_count == 1) return create_single_node_transport(platform);
   TransportOptions options;
   options.credentials = credentials;
   options.addresses = config.addresses;
   options.is_shared_memory_enabled = config.is_shared_memory_enabled;
+  options.unreachable_timeout = config.peer_timeout;
+  options.on_connection_lost = [link](std::uint32_t peer, std::string_view /*reason*/) {
+    link->send_message(UnreachablePeer{peer});
+  };
   return create_transport(platform, platform.get_network().listen(config.listen_address), std::move(options));
 }
 
@@ -83,7 +90,7 @@ SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& c
   const std::uint32_t node_index = config.options.node_index;
   const Credentials credentials{config.secret, config.run_id, "transport", config.epoch, node_index};
   const auto supervisor = std::make_shared<LinkSupervisor>(link, node_index);
-  const auto transport = connect_nodes(platform, config, credentials);
+  const auto transport = connect_nodes(platform, config, credentials, link);
 
   StorageClientOptions options;
   options.credentials = credentials;
@@ -107,7 +114,8 @@ SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& c
   node.context.outputs = storage;
   node.context.checkpoints = storage;
   if (node_index == 0)
-    node.context.checkpoints = std::make_shared<OutputMarkingService>(storage, link, resume_position);
+    node.context.checkpoints =
+        std::make_shared<OutputMarkingService>(storage, link, platform.get_clock(), resume_position);
   node.handle_command = [weak_storage = std::weak_ptr(storage), resume_position](const ProgramCommand& command) {
     const auto client = weak_storage.lock();
     if (!client) return;

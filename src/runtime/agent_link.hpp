@@ -32,6 +32,7 @@ struct ProgramConfig {
   std::string staging_directory;
   std::string resume_record;  ///< From encode_commit_record(), or empty.
   Duration checkpoint_interval{0};
+  Duration peer_timeout = std::chrono::seconds(5);
   std::string output_mark_prefix;  ///< Random text that identifies a mark within standard output.
 };
 
@@ -60,7 +61,16 @@ struct Diagnostics {
 struct ProgramStop {
   bool is_stopped = true;
 };
-using ProgramMessage = std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop>;
+/// A connection of the transport is lost, although both agents may be healthy.
+struct UnreachablePeer {
+  std::uint32_t node_index = 0;
+};
+/// The time spent loading tiles.
+struct RestoreTime {
+  Duration duration{0};
+};
+using ProgramMessage = std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop,
+                                    UnreachablePeer, RestoreTime>;
 
 class AgentLink {
  public:

@@ -16,12 +16,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch, listen_address, addresses,
                                    storage_peers, is_shared_memory_enabled, is_directory_shared, staging_directory,
-                                   resume_record, checkpoint_interval, output_mark_prefix)
+                                   resume_record, checkpoint_interval, peer_timeout, output_mark_prefix)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnostics, node_index, name, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramStop, is_stopped)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnreachablePeer, node_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreTime, duration)
 
 }  // namespace reprise

@@ -1,0 +1,6 @@
+find_package(CLI11 REQUIRED)
+file(GLOB cli_sources CONFIGURE_DEPENDS *.cpp)
+add_executable(reprise_cli ${cli_sources})
+set_target_properties(reprise_cli PROPERTIES OUTPUT_NAME reprise)
+target_compile_definitions(reprise_cli PRIVATE REPRISE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(reprise_cli PRIVATE reprise_cluster_system CLI11::CLI11)

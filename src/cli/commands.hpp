@@ -1,0 +1,25 @@
+// The subcommands. Each returns the exit status, and throws std::exception with a message for the user.
+#pragma once
+
+#include "cli/run_options.hpp"
+
+namespace reprise::cli {
+
+/// `reprise run` on this machine.
+int run_local_nodes(RunOptions options, std::uint32_t node_count);
+
+struct NodeOptions {
+  std::vector<std::string> hosts;
+  std::string host_file;
+  NodeId index = 0;
+  std::uint16_t port = 7400;
+  std::string secret_file;
+};
+
+/// `reprise node`.
+[[noreturn]] void run_node(const RunOptions& options, const NodeOptions& node_options);
+
+/// `reprise status`.
+int print_status(const std::string& run_directory, bool is_json);
+
+}  // namespace reprise::cli

@@ -1,0 +1,58 @@
+#include "cli/host_list.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <regex>
+#include <set>
+#include <sstream>
+
+#include "cluster/agent_config.hpp"
+#include "platform/disk.hpp"
+
+namespace reprise::cli {
+
+std::vector<std::string> read_host_file(const std::string& path) {
+  std::string text = read_file(get_system_disk(), path);
+  if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
+  std::istringstream lines(text);
+  std::vector<std::string> entries;
+  for (std::string line, word; std::getline(lines, line);) {
+    if (std::istringstream(line.substr(0, line.find('#'))) >> word) entries.push_back(word);
+  }
+  return entries;
+}
+
+std::vector<Address> parse_hosts(const std::vector<std::string>& entries, std::uint16_t default_port) {
+  static const std::regex pattern(R"((?:(\w[\w.-]*)|\[([0-9A-Fa-f:.]+)\])(?::(\d{1,5}))?)");
+  std::vector<Address> nodes;
+  std::map<std::string, std::uint32_t> block_counts;
+  std::set<Address> used_ports;
+  for (const std::string& entry : entries) {
+    std::smatch match;
+    if (!std::regex_match(entry, match, pattern)) {
+      throw std::invalid_argument(fmt::format("invalid host \"{}\": expected HOST, HOST:PORT or [IPV6]:PORT", entry));
+    }
+    const std::string host = match.str(1) + match.str(2);
+    const std::uint32_t port =
+        match[3].matched ? std::stoul(match.str(3)) : default_port + cluster::ports_per_node * block_counts[host]++;
+    for (std::uint32_t next = port; next < port + cluster::ports_per_node; ++next) {
+      if (next == 0 || next > 65535 || !used_ports.insert({host, static_cast<std::uint16_t>(next)}).second) {
+        throw std::invalid_argument(
+            fmt::format("host \"{}\" needs {} ports from {}, but port {} is invalid or repeated", entry,
+                        cluster::ports_per_node, port, next));
+      }
+    }
+    nodes.push_back({host, static_cast<std::uint16_t>(port)});
+  }
+  return nodes;
+}
+
+std::string get_listen_host(const std::string& host) {
+  if (host == "localhost") return "127.0.0.1";
+  if (host.starts_with("127.") || host == "::1") return host;
+  // A machine's own name often resolves to a loopback address there.
+  return host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+}
+
+}  // namespace reprise::cli

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "platform/network.hpp"
+
+namespace reprise::cli {
+
+/// Returns the first word of each line. Blank lines and text after `#` are ignored.
+std::vector<std::string> read_host_file(const std::string& path);
+
+/// Parses entries of the form HOST or HOST:PORT. A host that recurs without a port gets the next block of ports.
+/// Throws std::invalid_argument.
+std::vector<Address> parse_hosts(const std::vector<std::string>& entries, std::uint16_t default_port);
+
+/// The address on which a node named `host` listens: only `host` if that is a loopback address, and else all addresses.
+std::string get_listen_host(const std::string& host);
+
+}  // namespace reprise::cli

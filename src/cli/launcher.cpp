@@ -1,0 +1,196 @@
+#include "cli/launcher.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "cluster/codec.hpp"
+#include "cluster/system/agent_process.hpp"
+#include "runtime/line_stream.hpp"
+
+namespace reprise::cli {
+namespace {
+
+constexpr Duration exit_timeout = std::chrono::seconds(2);
+constexpr Duration stable_lifetime = std::chrono::seconds(10);
+constexpr Duration first_restart_delay = std::chrono::milliseconds(50);
+constexpr std::uint32_t max_early_error_count = 8;
+
+Duration get_time() { return get_system_clock().get_time(); }
+
+struct AgentSlot {
+  Descriptor channel;
+  std::optional<LineReader> reader;
+  std::optional<cluster::ChildProcess> process;
+  bool is_restart = false;
+  Duration start_time{0};
+  std::optional<Duration> restart_time;
+  std::uint32_t early_error_count = 0;
+};
+
+/// Kills and reaps the descendants that this process has inherited as a subreaper.
+void remove_orphans() {
+  while (waitpid(-1, nullptr, WNOHANG) >= 0) {
+    std::ifstream children(fmt::format("/proc/self/task/{}/children", getpid()));
+    if (!children) return;
+    for (pid_t pid = 0; children >> pid;) {
+      kill(pid, SIGKILL);
+      waitpid(pid, nullptr, 0);
+    }
+  }
+}
+
+class Launcher {
+ public:
+  Launcher(const AgentStarter& starter, RunRecorder& recorder)
+      : starter_(starter), recorder_(recorder), slots_(starter.agent_count) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal_number : {SIGTERM, SIGINT, SIGCHLD}) sigaddset(&signals, signal_number);
+    sigprocmask(SIG_BLOCK, &signals, nullptr);
+    signals_ = Descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+    std::signal(SIGPIPE, SIG_IGN);
+    prctl(PR_SET_CHILD_SUBREAPER, 1);
+  }
+  ~Launcher() {
+    for (const AgentSlot& slot : slots_) {
+      if (slot.process) slot.process->send_signal(SIGKILL);
+    }
+    slots_.clear();
+    remove_orphans();
+  }
+
+  void run() {
+    for (NodeId id = 0; id < slots_.size(); ++id) start_agent(id);
+    std::optional<Duration> exit_time;
+    const auto is_active = [](const AgentSlot& slot) { return slot.process || slot.restart_time; };
+    while (!is_aborted_ && std::ranges::any_of(slots_, is_active)) {
+      const bool has_events = handle_events();
+      if (recorder_.has_output_failed()) abort_run(1, "");
+      if (recorder_.get_outcome() && (!exit_time || has_events)) exit_time = get_time() + exit_timeout;
+      if (exit_time && get_time() >= *exit_time) break;
+      for (NodeId id = 0; id < slots_.size(); ++id) {
+        auto& restart_time = slots_[id].restart_time;
+        if (exit_time || is_terminating_) restart_time.reset();
+        if (restart_time && get_time() >= *restart_time) start_agent(id);
+      }
+    }
+    abort_run(cluster::stopped_exit_status, "stopped without a final checkpoint");
+  }
+
+ private:
+  /// Does not replace an outcome that the agents have reported.
+  void abort_run(int exit_status, const std::string& message) {
+    is_aborted_ = true;
+    recorder_.record(cluster::Outcome{0, exit_status, exit_status != 1, message, {}, {}});
+  }
+
+  void start_agent(NodeId id) {
+    AgentSlot& slot = slots_[id];
+    auto [channel, agent_channel] = cluster::create_socket_pair();
+    cluster::ChildProcess::Options options;
+    options.arguments = starter_.create_command(id);
+    options.descriptors = {{agent_channel.get(), STDIN_FILENO}, {agent_channel.get(), STDOUT_FILENO}};
+    // An agent exits at the end of its standard input, for which a suspended one must first continue.
+    options.parent_death_signal = SIGCONT;
+    slot.process.emplace(std::move(options));
+    agent_channel = Descriptor();
+    slot.channel = std::move(channel);
+    slot.reader.emplace(slot.channel.get());
+    slot.start_time = get_time();
+    slot.restart_time.reset();
+    cluster::ProcessConfig config = starter_.create_config(id);
+    config.agent.has_launcher = true;
+    config.agent.is_restart = std::exchange(slot.is_restart, true);
+    write_all(slot.channel.get(), cluster::encode_line(config));
+  }
+
+  void handle_agent_exit(NodeId id) {
+    AgentSlot& slot = slots_[id];
+    const cluster::ProgramExit exit = slot.process->wait();
+    slot.process.reset();
+    slot.channel = Descriptor();
+    const bool is_early_error = exit.signal_number != SIGKILL && exit.exit_status != cluster::stopped_exit_status &&
+                                get_time() - slot.start_time < stable_lifetime;
+    slot.early_error_count = is_early_error ? slot.early_error_count + 1 : 0;
+    if (slot.early_error_count < max_early_error_count) {
+      slot.restart_time = get_time() + slot.early_error_count * first_restart_delay;
+    } else {
+      abort_run(1, fmt::format("the agent of node {} failed {} times in a row", id, max_early_error_count));
+    }
+  }
+
+  void handle_signals() {
+    signalfd_siginfo received{};
+    while (read(signals_.get(), &received, sizeof(received)) > 0) {
+      if (received.ssi_signo == SIGINT) abort_run(128 + SIGINT, "interrupted");
+      if (received.ssi_signo != SIGTERM) continue;
+      is_terminating_ = true;
+      for (const AgentSlot& slot : slots_) {
+        if (slot.process) slot.process->send_signal(SIGTERM);
+      }
+    }
+    // Reap the children of dead agents. The agents themselves are reaped at the end of their channels.
+    siginfo_t child{};
+    while (waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 && child.si_pid != 0 &&
+           std::ranges::none_of(slots_, [&](const AgentSlot& slot) {
+             return slot.process && slot.process->get_pid() == child.si_pid;
+           })) {
+      kill(-child.si_pid, SIGKILL);
+      waitpid(std::exchange(child.si_pid, 0), nullptr, 0);
+    }
+  }
+
+  /// Returns whether an agent had events.
+  bool handle_events() {
+    std::vector<pollfd> sources;
+    sources.reserve(slots_.size() + 1);
+    for (const AgentSlot& slot : slots_) sources.push_back({slot.channel.get(), POLLIN, 0});
+    sources.push_back({signals_.get(), POLLIN, 0});
+    const bool is_restarting = std::ranges::any_of(slots_, [](const AgentSlot& slot) { return !!slot.restart_time; });
+    poll(sources.data(), sources.size(), is_restarting ? 10 : 500);
+    bool has_events = false;
+    for (NodeId id = 0; id < slots_.size(); ++id) {
+      if (sources[id].revents == 0) continue;
+      has_events = true;
+      LineReader& reader = *slots_[id].reader;
+      if (!reader.fill_buffer()) handle_agent_exit(id);
+      while (const auto line = reader.take_line()) recorder_.record(cluster::decode_line<cluster::Event>(*line));
+    }
+    handle_signals();
+    return has_events;
+  }
+
+  const AgentStarter& starter_;
+  RunRecorder& recorder_;
+  std::vector<AgentSlot> slots_;
+  Descriptor signals_;
+  bool is_terminating_ = false;
+  bool is_aborted_ = false;
+};
+
+}  // namespace
+
+int supervise_agents(const AgentStarter& starter, RunRecorder& recorder) {
+  cluster::raise_descriptor_limit();
+  Launcher(starter, recorder).run();
+  return recorder.finish();
+}
+
+void run_launched_agent() {
+  const auto line = LineReader(STDIN_FILENO).read_line();
+  if (!line) throw std::invalid_argument("expected the agent's configuration on standard input");
+  cluster::run_agent_process(
+      cluster::decode_line<cluster::ProcessConfig>(*line),
+      [](const cluster::Event& event) { write_all(STDOUT_FILENO, cluster::encode_line(event)); },
+      [](const cluster::Outcome& outcome) { return outcome.exit_status; });
+}
+
+}  // namespace reprise::cli

@@ -1,0 +1,142 @@
+#include <CLI/CLI.hpp>
+#include <cstdio>
+
+#include "cli/commands.hpp"
+#include "cli/launcher.hpp"
+
+namespace reprise::cli {
+namespace {
+
+constexpr std::uint32_t max_node_count = 4000;
+constexpr std::uint32_t max_worker_count = 1024;
+constexpr double max_seconds = 1e9;
+
+/// Unlike CLI::Range, this refuses NaN.
+CLI::Validator create_seconds_validator(double minimum) {
+  const auto validate = [minimum](const std::string& text) {
+    const double value = std::strtod(text.c_str(), nullptr);
+    return value >= minimum && value <= max_seconds
+               ? ""
+               : text + " is not a number of seconds from " + CLI::detail::to_string(minimum) + " to 1e9";
+  };
+  return {validate, ""};
+}
+
+void add_run_options(CLI::App& command, RunOptions& options) {
+  command
+      .add_option("--workers", options.worker_count, "Worker threads of each node [default: its share of the cores]")
+      ->check(CLI::Range(1U, max_worker_count));
+  command.add_option("--spares", options.spare_count, "Nodes that stand by to replace failed ones")
+      ->check(CLI::Range(0U, max_node_count));
+  command.add_flag("--sequential", options.is_sequential, "Run each task inside its launch call, on one node");
+  command.add_option("--tracing", options.tracing, "Find and replay repeated fragments")
+      ->check(CLI::IsMember({"on", "off"}))
+      ->capture_default_str();
+  auto* resume = command.add_flag("--resume", options.is_resume, "Continue from the last acknowledged checkpoint");
+  command.add_flag("--overwrite", options.is_overwrite, "Delete an earlier run in the run directory")->excludes(resume);
+  command
+      .add_option("--checkpoint-interval", options.checkpoint_interval_seconds,
+                  "Seconds between automatic checkpoints; 0 disables them")
+      ->check(create_seconds_validator(0))
+      ->capture_default_str();
+  command.add_option("--checkpoint-directory", options.checkpoint_directory,
+                     "Keep this run's checkpoints in a directory that all nodes share, instead of on three nodes");
+  command.add_option("--report", options.report_path, "Write task counts, memory use and recoveries to this JSON file");
+  command.add_flag("--quiet", options.is_quiet, "Print no progress lines");
+  command
+      .add_option("--failure-timeout", options.failure_timeout_seconds,
+                  "Seconds of silence after which a node has failed [default: 4, or 10 above 64 nodes]")
+      ->check(create_seconds_validator(0.2));
+  command
+      .add_option("--startup-timeout", options.startup_timeout_seconds,
+                  "Seconds for which a majority of newly started nodes waits for the others")
+      ->check(create_seconds_validator(0))
+      ->capture_default_str();
+  command.add_option("--transport", options.transport, "auto uses shared memory within a machine")
+      ->check(CLI::IsMember({"auto", "tcp"}))
+      ->capture_default_str();
+  command.add_option("--option", options.runtime_options, "Set a runtime parameter: [NODE:]NAME=VALUE")
+      ->allow_extra_args(false);
+  auto* endpoints = command.add_option("--etcd-endpoints", options.store_endpoints, "URLs of the site's etcd")
+                        ->delimiter(',')
+                        ->allow_extra_args(false);
+  for (const auto& [name, path, description] :
+       {std::tuple("--etcd-ca-file", &options.store_tls.authority, "The authority of the site's etcd"),
+        std::tuple("--etcd-cert-file", &options.store_tls.certificate, "The client certificate for the site's etcd"),
+        std::tuple("--etcd-key-file", &options.store_tls.key, "The key of that certificate")}) {
+    command.add_option(name, *path, description)->check(CLI::ExistingFile)->needs(endpoints);
+  }
+  command.add_option("program", options.command, "The program and its arguments, after --")->required();
+  command.positionals_at_end();
+}
+
+void add_run_command(CLI::App& app, int& exit_status) {
+  auto* command = app.add_subcommand("run", "Start all nodes of a run, and exit with the program's status");
+  const auto options = std::make_shared<RunOptions>();
+  const auto node_count = std::make_shared<std::uint32_t>(1);
+  command->add_option("--nodes", *node_count, "Nodes that run the program")
+      ->check(CLI::Range(1U, max_node_count))
+      ->capture_default_str();
+  command->add_option("--run-directory", options->run_directory,
+                      "Holds checkpoints, status and logs [default: reprise-runs/DATE-TIME]");
+  add_run_options(*command, *options);
+  command->callback([=, &exit_status] { exit_status = run_local_nodes(*options, *node_count); });
+}
+
+void add_node_command(CLI::App& app) {
+  auto* command = app.add_subcommand("node", "Run one node; every machine gets the same options except --index");
+  const auto options = std::make_shared<RunOptions>();
+  const auto node = std::make_shared<NodeOptions>();
+  auto* hosts = command->add_option("--hosts", node->hosts, "All nodes, spares last: HOST[:PORT],...")
+                    ->delimiter(',')
+                    ->allow_extra_args(false);
+  command->add_option("--hostfile", node->host_file, "The same, with one node on each line")->excludes(hosts);
+  command->add_option("--index", node->index, "This node's position among the hosts, from 0")->required();
+  command->add_option("--port", node->port, "The first of the 5 ports of a node")->capture_default_str();
+  command->add_option("--secret-file", node->secret_file, "At least 16 random bytes, with mode 0600")->required();
+  command->add_option("--run-directory", options->run_directory, "This node keeps its data in node-INDEX/ there")
+      ->required();
+  add_run_options(*command, *options);
+  command->callback([=] {
+    if (node->hosts.empty() && node->host_file.empty()) throw CLI::RequiredError("--hosts or --hostfile");
+    run_node(*options, *node);
+  });
+}
+
+void add_status_command(CLI::App& app, int& exit_status) {
+  auto* command = app.add_subcommand("status", "Show the epoch, the last checkpoint and the nodes of a run");
+  auto* run_directory = command->add_option("--run-directory")->description("The run's directory")->required();
+  auto* json = command->add_flag("--json")->description("Print one line of JSON");
+  command->callback(
+      [=, &exit_status] { exit_status = print_status(run_directory->as<std::string>(), !json->empty()); });
+}
+
+int run_command_line(int argument_count, char** arguments) {
+  // A launcher starts agents as `reprise agent NODE`. The argument only labels the process.
+  if (argument_count > 1 && std::string_view(arguments[1]) == "agent") run_launched_agent();
+  CLI::App app("Runs a sequential program's tasks in parallel across a cluster.", "reprise");
+  app.set_version_flag("--version", "reprise " REPRISE_VERSION);
+  app.require_subcommand(1);
+  int exit_status = 0;
+  add_run_command(app, exit_status);
+  add_node_command(app);
+  add_status_command(app, exit_status);
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  return exit_status;
+}
+
+}  // namespace
+}  // namespace reprise::cli
+
+int main(int argument_count, char** arguments) {
+  try {
+    return reprise::cli::run_command_line(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "reprise: %s\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,64 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/commands.hpp"
+#include "cli/host_list.hpp"
+#include "cli/run_directory.hpp"
+#include "cli/run_recorder.hpp"
+#include "cluster/system/agent_process.hpp"
+
+namespace reprise::cli {
+namespace {
+
+constexpr std::size_t min_secret_bytes = 16;
+
+std::string read_secret(const std::string& path) {
+  using std::filesystem::perms;
+  std::string secret = read_file(get_system_disk(), path);
+  if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
+    throw std::invalid_argument(fmt::format("other users can access the secret file {}; set its mode to 0600", path));
+  }
+  secret.erase(secret.find_last_not_of("\r\n") + 1);
+  if (secret.size() < min_secret_bytes) {
+    throw std::invalid_argument(
+        fmt::format("the secret in {} has {} bytes; at least {} are required", path, secret.size(), min_secret_bytes));
+  }
+  return secret;
+}
+
+}  // namespace
+
+void run_node(const RunOptions& options, const NodeOptions& node_options) {
+  const NodeId id = node_options.index;
+  const std::vector<Address> nodes = parse_hosts(
+      node_options.host_file.empty() ? node_options.hosts : read_host_file(node_options.host_file), node_options.port);
+  if (id >= nodes.size()) {
+    throw std::invalid_argument(fmt::format("--index {} is not below the number of hosts, {}", id, nodes.size()));
+  }
+  if (options.spare_count >= nodes.size()) {
+    throw std::invalid_argument(
+        fmt::format("--spares {} leaves none of the {} hosts to run the program", options.spare_count, nodes.size()));
+  }
+  check_environment(options);
+  cluster::ProcessConfig config =
+      create_process_config(options, nodes, id, std::ranges::count(nodes, nodes[id].host, &Address::host));
+  config.agent.secret = read_secret(node_options.secret_file);
+  config.agent.listen_host = get_listen_host(nodes[id].host);
+
+  const Path directory = config.agent.directory;
+  Descriptor lock = lock_directory(directory);
+  if (options.is_overwrite) {
+    remove_all(directory);
+    lock = lock_directory(directory);
+  }
+  RunRecorder recorder(options, nodes, directory, false);
+  cluster::run_agent_process(
+      config, [&](const cluster::Event& event) { recorder.record(event); },
+      [&](const cluster::Outcome& outcome) {
+        recorder.record(outcome);
+        return recorder.finish();
+      });
+}
+
+}  // namespace reprise::cli

@@ -1,0 +1,123 @@
+#include "cli/run_directory.hpp"
+
+#include <fcntl.h>
+#include <fmt/chrono.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <regex>
+
+#include "cluster/system/child_process.hpp"
+
+namespace reprise::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* lock_file_name = "reprise.lock";
+constexpr const char* default_parent_directory = "reprise-runs";
+
+/// The entries of `directory` that a run creates. Others are never touched.
+std::vector<Path> list_run_files(const Path& directory) {
+  static const std::regex pattern(
+      R"(node-\d+|diagnostics|status\.json|reprise\.log|printed-lines|checkpoints|agent-states)");
+  std::vector<Path> paths;
+  if (!exists(directory)) return paths;
+  for (const auto& entry : fs::directory_iterator(directory)) {
+    if (std::regex_match(entry.path().filename().string(), pattern)) paths.push_back(entry.path());
+  }
+  return paths;
+}
+
+Descriptor prepare_directory(const RunOptions& options, const Path& directory) {
+  const bool is_own = exists(directory / lock_file_name) || !list_node_directories(directory).empty();
+  const std::vector<Path> run_files = list_run_files(directory);
+  if (!run_files.empty() && !is_own && !options.is_resume) {
+    throw std::invalid_argument(run_files.front().string() +
+                                " exists and does not belong to a run; use another directory");
+  }
+  Descriptor lock = lock_directory(directory);
+  if (run_files.empty() || options.is_resume) return lock;
+  if (!options.is_overwrite) {
+    throw std::invalid_argument(directory.string() +
+                                " holds an earlier run; pass --resume to continue it or --overwrite to delete it");
+  }
+  for (const Path& path : run_files) remove_all(path);
+  return lock;
+}
+
+Path create_default_directory() {
+  fs::create_directory(default_parent_directory);
+  const std::string stem = fmt::format("{}/{:%Y%m%d-%H%M%S}", default_parent_directory, fmt::localtime(time(nullptr)));
+  Path path = stem;
+  for (int suffix = 2; !create_directory(path); ++suffix) path = fmt::format("{}-{}", stem, suffix);
+  return path;
+}
+
+flock get_whole_file_lock() {
+  flock lock{};
+  lock.l_type = F_WRLCK;
+  return lock;
+}
+
+}  // namespace
+
+Path get_node_directory(const Path& run_directory, NodeId id) { return run_directory / fmt::format("node-{}", id); }
+
+std::vector<NodeId> list_node_directories(const Path& run_directory) {
+  std::vector<NodeId> ids;
+  for (const Path& path : list_run_files(run_directory)) {
+    const std::string name = path.filename();
+    if (name.starts_with("node-") && name.size() < 15) ids.push_back(std::stoul(name.substr(5)));
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+Path get_diagnostics_path(const Path& run_directory, const std::string& name, std::uint32_t node_index) {
+  return run_directory / "diagnostics" / Path(name).filename() / std::to_string(node_index);
+}
+
+Descriptor lock_directory(const Path& directory) {
+  create_directories(get_system_disk(), fs::absolute(directory));
+  Descriptor file = cluster::open_descriptor(directory / lock_file_name, O_RDWR | O_CREAT);
+  flock lock = get_whole_file_lock();
+  // Some parallel file systems have no locks, and report another error.
+  if (fcntl(file.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) {
+    throw std::invalid_argument(directory.string() + " is in use by a run that is still active");
+  }
+  return file;
+}
+
+bool is_directory_locked(const Path& directory) {
+  if (!exists(directory / lock_file_name)) return false;
+  const Descriptor file = cluster::open_descriptor(directory / lock_file_name, O_RDONLY);
+  flock lock = get_whole_file_lock();
+  return fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type != F_UNLCK;
+}
+
+std::vector<Descriptor> prepare_run_directory(RunOptions& options) {
+  const bool has_shared_directory = !options.checkpoint_directory.empty();
+  if (options.is_resume && !has_shared_directory) {
+    if (options.run_directory.empty()) throw std::invalid_argument("--resume requires --run-directory");
+    if (list_run_files(options.run_directory).empty()) {
+      throw std::invalid_argument("cannot resume: " + options.run_directory + " holds no acknowledged checkpoint");
+    }
+  }
+  if (options.run_directory.empty()) options.run_directory = create_default_directory();
+  std::vector<Descriptor> locks;
+  locks.push_back(prepare_directory(options, options.run_directory));
+  if (has_shared_directory && !(fs::exists(options.checkpoint_directory) &&
+                                fs::equivalent(options.checkpoint_directory, options.run_directory))) {
+    locks.push_back(prepare_directory(options, options.checkpoint_directory));
+  }
+  return locks;
+}
+
+void replace_file(const Path& path, std::string_view content) {
+  const Path temporary_path = path.parent_path() / fmt::format(".{}.{}.tmp", path.filename().string(), getpid());
+  get_system_disk().open_file(temporary_path, OpenMode::replace)->write(0, content);
+  fs::rename(temporary_path, path);
+}
+
+}  // namespace reprise::cli

@@ -1,0 +1,30 @@
+// The layout of a run directory. docs/running.md lists its files.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "checkpoint/storage.hpp"
+#include "cli/run_options.hpp"
+#include "platform/descriptor.hpp"
+
+namespace reprise::cli {
+
+Path get_node_directory(const Path& run_directory, NodeId id);
+/// The nodes that have a directory, in ascending order.
+std::vector<NodeId> list_node_directories(const Path& run_directory);
+/// Document `name` of the node with rank `node_index`.
+Path get_diagnostics_path(const Path& run_directory, const std::string& name, std::uint32_t node_index);
+
+/// Creates `directory` and locks it until the result is destroyed. Throws if another process holds the lock.
+Descriptor lock_directory(const Path& directory);
+bool is_directory_locked(const Path& directory);
+
+/// Makes the directories of a launcher's run ready, and returns their locks. Chooses a new run directory if `options`
+/// names none. Throws rather than overwrite anything that the options do not allow.
+std::vector<Descriptor> prepare_run_directory(RunOptions& options);
+
+/// Replaces `path` atomically, but not durably.
+void replace_file(const Path& path, std::string_view content);
+
+}  // namespace reprise::cli

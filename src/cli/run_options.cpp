@@ -1,0 +1,94 @@
+#include "cli/run_options.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <regex>
+
+#include "cli/run_directory.hpp"
+#include "cluster/system/child_process.hpp"
+#include "runtime/agent_link_serialization.hpp"
+
+namespace reprise::cli {
+namespace {
+
+Duration to_duration(double seconds) {
+  return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));
+}
+
+void apply_runtime_option(const std::string& assignment, NodeId id, RuntimeOptions& options) {
+  static const std::regex pattern(R"((?:(\d{1,9}):)?(\w+)=(.*))");
+  nlohmann::json values = options;
+  nlohmann::json settable_values = values;
+  settable_values.erase("node_index");
+  settable_values.erase("node_count");
+  std::smatch match;
+  if (!std::regex_match(assignment, match, pattern) || !settable_values.contains(match.str(2))) {
+    throw std::invalid_argument(fmt::format("--option {}: expected [NODE:]NAME=VALUE; the names and defaults are {}",
+                                            assignment, settable_values.dump()));
+  }
+  auto& target = values[match.str(2)];
+  const auto value = nlohmann::json::parse(match.str(3), nullptr, false);
+  const bool has_type = target.is_boolean() ? value.is_boolean() : value.is_number_unsigned();
+  const char* type_name = target.is_boolean() ? "true or false" : "a non-negative integer within the option's range";
+  if (has_type) target = value;
+  if (!has_type || nlohmann::json(values.get<RuntimeOptions>()) != values) {
+    throw std::invalid_argument(fmt::format("--option {}: the value must be {}", assignment, type_name));
+  }
+  if (!match[1].matched || std::stoul(match.str(1)) == id) options = values.get<RuntimeOptions>();
+}
+
+}  // namespace
+
+cluster::ProcessConfig create_process_config(const RunOptions& options, const std::vector<Address>& nodes, NodeId id,
+                                             std::size_t colocated_count) {
+  cluster::ProcessConfig config{{}, options.command, options.store_endpoints, options.store_tls};
+  cluster::AgentConfig& agent = config.agent;
+  agent.id = id;
+  agent.nodes = nodes;
+  agent.target_worker_count = options.is_sequential ? 1 : nodes.size() - options.spare_count;
+  agent.directory = get_node_directory(std::filesystem::absolute(options.run_directory), id);
+  if (!options.checkpoint_directory.empty()) {
+    agent.shared_directory = std::filesystem::absolute(options.checkpoint_directory);
+  }
+  agent.is_resume = options.is_resume;
+  agent.is_store_external = !options.store_endpoints.empty();
+  agent.is_shared_memory_enabled = options.transport == "auto";
+  agent.checkpoint_interval = to_duration(options.checkpoint_interval_seconds);
+  agent.failure_timeout = options.failure_timeout_seconds ? to_duration(*options.failure_timeout_seconds)
+                                                          : cluster::get_default_failure_timeout(nodes.size());
+  agent.startup_timeout = to_duration(options.startup_timeout_seconds);
+
+  const std::size_t core_count = get_allowed_core_count();
+  RuntimeOptions& runtime = agent.options;
+  runtime.is_sequential = options.is_sequential;
+  runtime.is_tracing = options.tracing == "on";
+  runtime.worker_count = options.worker_count.value_or(std::max<std::size_t>(1, core_count / colocated_count));
+  // On a single core, spinning would hold off the kernel's network processing and the agent.
+  runtime.may_spin = core_count > 1 && runtime.worker_count * colocated_count <= core_count;
+  for (const auto& assignment : options.runtime_options) apply_runtime_option(assignment, id, runtime);
+  return config;
+}
+
+void check_environment(const RunOptions& options) {
+  const std::string& program = options.command.at(0);
+  if (!cluster::find_executable(program)) {
+    throw std::invalid_argument(fmt::format("cannot find an executable program \"{}\"{}", program,
+                                            cluster::find_executable("./" + program) ? "; use ./" + program : ""));
+  }
+  if (options.store_endpoints.empty() && !cluster::find_executable("etcd")) {
+    throw std::invalid_argument("etcd is not on PATH; install it (Debian: etcd-server) or pass --etcd-endpoints");
+  }
+  if (options.report_path.empty()) return;
+  const Path report_path = std::filesystem::absolute(options.report_path);
+  const Path report_directory = report_path.parent_path();
+  const bool is_in_run_directory =
+      !options.run_directory.empty() && weakly_canonical(report_directory / "") ==
+                                            weakly_canonical(std::filesystem::absolute(options.run_directory) / "");
+  if (is_directory(report_path) ||
+      (!is_in_run_directory && access((exists(report_path) ? report_path : report_directory).c_str(), W_OK) != 0)) {
+    throw std::invalid_argument("--report: cannot write " + options.report_path);
+  }
+}
+
+}  // namespace reprise::cli

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cluster/process_config.hpp"
+
+namespace reprise::cli {
+
+/// The options that `reprise run` and `reprise node` share.
+struct RunOptions {
+  std::vector<std::string> command;
+  std::uint32_t spare_count = 0;
+  std::optional<std::uint32_t> worker_count;
+  bool is_sequential = false;
+  std::string tracing = "on";
+  std::string transport = "auto";
+  std::vector<std::string> runtime_options;  ///< [NODE:]NAME=VALUE
+  std::string run_directory;
+  std::string checkpoint_directory;
+  bool is_resume = false;
+  bool is_overwrite = false;
+  double checkpoint_interval_seconds = 60;
+  std::optional<double> failure_timeout_seconds;
+  double startup_timeout_seconds = 30;
+  std::string report_path;
+  bool is_quiet = false;
+  std::vector<std::string> store_endpoints;
+  cluster::TlsFiles store_tls;
+};
+
+/// The configuration of node `id` of `nodes`, apart from its secret. The cores that this process may use are divided
+/// among `colocated_count` nodes. Throws std::invalid_argument.
+cluster::ProcessConfig create_process_config(const RunOptions& options, const std::vector<Address>& nodes, NodeId id,
+                                             std::size_t colocated_count);
+
+/// Throws std::invalid_argument if the program or etcd is missing on this machine, or the report cannot be written.
+void check_environment(const RunOptions& options);
+
+}  // namespace reprise::cli

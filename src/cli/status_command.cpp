@@ -1,0 +1,74 @@
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.hpp"
+#include "cli/run_directory.hpp"
+
+namespace reprise::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+/// Returns null if `directory` has no status.
+Json read_status(const Path& directory) {
+  std::ifstream file(directory / "status.json");
+  Json status = Json::parse(file, nullptr, false);
+  if (!status.is_object()) return nullptr;
+  const std::string state = status.at("state");
+  if (state == "finished" || state == "failed" || state == "stopped" || is_directory_locked(directory)) return status;
+  // Its writer was killed, and the process ids may have been reused since.
+  status["state"] = "interrupted";
+  for (Json& node : status.at("nodes")) node.update({{"state", "interrupted"}, {"pid", nullptr}});
+  return status;
+}
+
+/// Without a launcher, every node writes what it knows. The coordinator knows all process ids.
+Json merge_node_statuses(const Path& run_directory) {
+  const auto get_key = [](const Json& status) {
+    const auto pid_count =
+        std::ranges::count_if(status.at("nodes"), [](const Json& node) { return !node.at("pid").is_null(); });
+    return std::tuple(status.at("state") != "interrupted", status.at("epoch").get<std::uint64_t>(), pid_count);
+  };
+  Json best;
+  std::uint64_t position = 0;
+  for (const NodeId id : list_node_directories(run_directory)) {
+    const Json status = read_status(get_node_directory(run_directory, id));
+    if (status.is_null()) continue;
+    position = std::max<std::uint64_t>(position, status.at("last_acknowledged_position"));
+    if (best.is_null() || get_key(status) > get_key(best)) best = status;
+  }
+  if (!best.is_null()) best["last_acknowledged_position"] = position;
+  return best;
+}
+
+std::string format_cell(const Json& value) {
+  if (value.is_null()) return "-";
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+}  // namespace
+
+int print_status(const std::string& run_directory, bool is_json) {
+  Json status = read_status(run_directory);
+  if (status.is_null()) status = merge_node_statuses(run_directory);
+  if (status.is_null()) throw std::invalid_argument(run_directory + " is not the directory of a run");
+  if (is_json) {
+    fmt::print("{}\n", status.dump());
+    return 0;
+  }
+  const std::uint64_t position = status.at("last_acknowledged_position");
+  fmt::print("{}, epoch {}, {}\n", format_cell(status.at("state")), format_cell(status.at("epoch")),
+             position == 0 ? "no checkpoint" : fmt::format("last checkpoint at task {}", position));
+  if (const std::string message = status.at("message"); !message.empty()) fmt::print("{}\n", message);
+  constexpr const char* row_format = "{:>5}  {:>5}  {:<11}  {:>8}  {}\n";
+  fmt::print(row_format, "node", "rank", "state", "pid", "host");
+  for (const Json& node : status.at("nodes")) {
+    fmt::print(row_format, format_cell(node.at("index")), format_cell(node.at("rank")), format_cell(node.at("state")),
+               format_cell(node.at("pid")), format_cell(node.at("host")));
+  }
+  return 0;
+}
+
+}  // namespace reprise::cli

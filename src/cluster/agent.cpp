@@ -1,0 +1,344 @@
+#include "cluster/agent.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <bit>
+
+#include "cluster/coordinator.hpp"
+#include "cluster/election.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+/// Nodes below this id hold elections even while a candidate without a quorum probes them, since they may reach more.
+constexpr NodeId independent_candidate_count = 5;
+
+/// At any time an agent is a member of an epoch, idle (and perhaps a candidate), or finishing.
+class Agent {
+ public:
+  Agent(Platform& platform, const AgentConfig& config, Host& host)
+      : node_(platform, config, host), config_(config), idle_time_(node_.get_time()) {
+    for (NodeId id = 0; id < config.nodes.size(); ++id) expected_nodes_.insert(id);
+    election_time_ = idle_time_;
+    if (config.id != 0) postpone_election(config.failure_timeout);
+  }
+
+  Outcome run() {
+    Duration tick_time = node_.get_time();
+    while (!is_done_) {
+      Duration wake_time = tick_time;
+      if (is_idle() && !election_) wake_time = std::min(wake_time, election_time_);
+      if (const auto delivery = node_.peers.receive(std::max(Duration(0), wake_time - node_.get_time()))) {
+        delivery->message ? dispatch(delivery->peer, *delivery->message) : handle_lost_peer(delivery->peer);
+      }
+      if (node_.get_time() >= tick_time) {
+        tick_time = node_.get_time() + config_.get_heartbeat_interval();
+        handle_tick();
+      }
+      advance();
+    }
+    return outcome_.value_or(Outcome{0, stopped_exit_status, true, "", {}, {}});
+  }
+
+ private:
+  [[nodiscard]] bool is_idle() const { return !member_ && !outcome_; }
+
+  /// Delays grow with `order`, so that usually only one agent becomes a candidate.
+  [[nodiscard]] Duration get_election_delay(std::uint32_t order) const {
+    const Duration interval = config_.get_heartbeat_interval();
+    if (order == 0) return {};
+    return std::bit_width(order) * interval + Duration(node_.generate_random_number() % (interval.count() / 4 + 1));
+  }
+
+  void postpone_election(Duration delay) {
+    election_time_ = std::max(election_time_, node_.get_time() + delay + get_election_delay(config_.id + 1));
+  }
+
+  void cancel_election() {
+    election_.reset();
+    postpone_election(config_.failure_timeout);
+  }
+
+  void dispatch(NodeId peer, const Message& message) {
+    if (const auto* farewell = std::get_if<Farewell>(&message)) return handle_farewell(peer, *farewell);
+    if (const auto* outcome = std::get_if<Outcome>(&message)) return handle_outcome(peer, *outcome);
+    if (outcome_) {
+      const bool is_uninformed = std::holds_alternative<Join>(message) || std::holds_alternative<Probe>(message);
+      if (is_uninformed) node_.peers.send(peer, *outcome_);
+      return;
+    }
+    if (const auto* join = std::get_if<Join>(&message)) return handle_join(peer, *join);
+    if (const auto* redirect = std::get_if<Redirect>(&message)) return handle_redirect(*redirect);
+    if (const auto* probe = std::get_if<Probe>(&message)) return handle_probe(peer, *probe);
+    if (const auto* prepare = std::get_if<Prepare>(&message)) return handle_prepare(peer, *prepare);
+    if (const auto* start = std::get_if<EpochStart>(&message)) return handle_start(peer, *start);
+    if (member_) return member_->handle_message(peer, message);
+    if (!election_) return;
+    if (const auto* presence = std::get_if<Presence>(&message)) election_->handle_presence(peer, *presence);
+    if (const auto* promise = std::get_if<Promise>(&message)) election_->handle_promise(peer, *promise);
+  }
+
+  void handle_lost_peer(NodeId peer) {
+    if (member_) member_->handle_lost_peer(peer);
+    if (election_) election_->handle_lost_peer(peer);
+    if (awaited_farewells_) awaited_farewells_->erase(peer);
+  }
+
+  void handle_tick() {
+    node_.peers.close_unanswered_connections();
+    node_.check_store_member();
+    if (member_) member_->handle_tick();
+    if (election_) election_->handle_tick();
+    const std::string error = node_.state_file.get_error();
+    if (!error.empty() && state_error_.empty()) {
+      node_.log(fmt::format("{} is unavailable until it can write: {}", node_.describe(config_.id), error));
+    }
+    state_error_ = error;
+    if (is_idle()) send_join();
+    check_termination();
+  }
+
+  // Finding or forming an epoch
+
+  void send_join() {
+    if (!node_.state_file.get_error().empty() || node_.get_time() < promise_expiry_time_) return;
+    std::set<NodeId> targets{coordinator_};
+    if (config_.is_restart || node_.get_time() - idle_time_ > config_.failure_timeout / 2) {
+      targets.insert(node_.generate_random_number() % config_.nodes.size());
+    }
+    targets.erase(config_.id);
+    node_.peers.send({targets.begin(), targets.end()}, Join{node_.incarnation, node_.state.promised_epoch});
+  }
+
+  void handle_join(NodeId peer, const Join& join) {
+    if (member_) member_->handle_join(peer, join);
+    if (election_ && !election_->has_presence(peer)) election_->send_probe(peer);
+  }
+
+  void handle_redirect(const Redirect& redirect) {
+    if (member_ || redirect.coordinator == config_.id || (election_ && !election_->is_probing())) return;
+    const bool was_candidate = election_ != nullptr;
+    election_.reset();
+    // If this coordinator cannot be reached, the next election follows after the delay.
+    if (was_candidate || coordinator_ != redirect.coordinator) postpone_election(config_.failure_timeout);
+    if (std::exchange(coordinator_, redirect.coordinator) != redirect.coordinator || was_candidate) send_join();
+  }
+
+  [[nodiscard]] Presence create_presence() const {
+    return {node_.incarnation,
+            is_current_,
+            config_.is_resume,
+            config_.is_restart,
+            node_.state,
+            node_.get_store_config(),
+            node_.is_store_member_running(),
+            last_failure_};
+  }
+
+  void handle_probe(NodeId peer, const Probe& probe) {
+    if (member_ && member_->get_state().epoch > probe.failed_epoch) {
+      node_.peers.send(peer, Redirect{member_->get_workers()[0].node});
+      return;
+    }
+    if (member_) leave_epoch(peer, " has left the epoch");
+    if (peer != promised_peer_ && node_.get_time() < promise_expiry_time_) return;
+    if (election_ && peer != config_.id) {
+      if (!election_->is_probing()) return;
+      if (config_.id < peer && election_->is_viable()) return election_->send_probe(peer);
+      const bool is_inferior = probe.is_viable || (peer < config_.id && config_.id >= independent_candidate_count);
+      if (is_inferior) election_.reset();
+    }
+    if (probe.is_viable || config_.id >= independent_candidate_count) postpone_election(config_.failure_timeout);
+    node_.check_store_member();
+    if (node_.state_file.get_error().empty()) node_.peers.send(peer, create_presence());
+  }
+
+  void handle_prepare(NodeId peer, const Prepare& prepare) {
+    if (prepare.epoch <= node_.state.promised_epoch) return node_.peers.send(peer, Promise{prepare.epoch, {}});
+    if (member_) leave_epoch(peer, " has begun a new epoch");
+    if (peer != config_.id) election_.reset();
+    node_.state.promised_epoch = prepare.epoch;
+    promised_peer_ = peer;
+    promise_version_ = node_.save_state();
+    promise_expiry_time_ = node_.get_time() + config_.failure_timeout;
+    postpone_election(config_.failure_timeout);
+  }
+
+  /// A promise is sent once it is durable, so that no two starts of the program have the same epoch.
+  void send_promise() {
+    if (!promise_version_) return;
+    const bool is_saved = node_.state_file.is_saved(*promise_version_);
+    if (!is_saved && node_.state_file.get_error().empty()) return;
+    promise_version_.reset();
+    node_.peers.send(promised_peer_,
+                     Promise{node_.state.promised_epoch, is_saved ? std::optional(create_presence()) : std::nullopt});
+  }
+
+  void advance_election() {
+    if (!election_ && node_.get_time() >= election_time_) {
+      const NodeState& state = node_.state;
+      const std::uint64_t failed_epoch = state.rank || state.last_epoch == 0 ? state.last_epoch : state.last_epoch - 1;
+      election_ = std::make_unique<Election>(node_, Probe{failed_epoch, true}, expected_nodes_, idle_time_);
+    }
+    if (!election_) return;
+    const auto plan = election_->advance();
+    if (plan && std::holds_alternative<Outcome>(*plan)) {
+      announce_outcome(std::get<Outcome>(*plan), election_->get_present_nodes());
+    } else if (plan) {
+      const auto& start = std::get<EpochStart>(*plan);
+      node_.peers.send(start.workers[0].node, start);
+      cancel_election();
+    } else if (election_->is_lost()) {
+      election_.reset();
+      election_time_ = node_.get_time();
+      postpone_election(config_.get_heartbeat_interval());
+    }
+  }
+
+  // Within an epoch
+
+  void handle_start(NodeId peer, const EpochStart& start) {
+    const std::uint64_t epoch = start.state.epoch;
+    if (member_ && member_->get_state().epoch >= epoch) return;
+    const auto worker = std::ranges::find(start.workers, config_.id, &Member::node);
+    const bool is_worker = worker != start.workers.end();
+    if (is_worker && (worker->incarnation != node_.incarnation || epoch != node_.state.promised_epoch ||
+                      epoch == node_.state.last_epoch)) {
+      node_.peers.send(peer, Failure{epoch, Failure::Kind::node_lost, config_.id,
+                                     node_.describe(config_.id) + " did not accept the epoch"});
+      return;
+    }
+    if (epoch < node_.state.promised_epoch) return;
+    election_.reset();
+    member_.reset();
+    promise_version_.reset();
+    promise_expiry_time_ = {};
+    last_failure_.reset();
+    termination_tick_count_ = 0;
+    is_current_ = true;
+    coordinator_ = start.workers[0].node;
+    if (worker == start.workers.begin()) {
+      member_ = std::make_unique<Coordinator>(node_, start);
+    } else {
+      const auto rank = is_worker ? std::optional<std::uint32_t>(worker - start.workers.begin()) : std::nullopt;
+      member_ = std::make_unique<EpochMember>(node_, start, rank);
+    }
+  }
+
+  void leave_epoch(NodeId peer, const std::string& cause) {
+    member_->advance();
+    leave_epoch(member_->get_failure().value_or(
+        Failure{member_->get_state().epoch, Failure::Kind::node_lost, peer, node_.describe(peer) + cause}));
+  }
+
+  void leave_epoch(const Failure& failure) {
+    member_->forward_failure(failure);
+    const std::vector<NodeId> workers = get_node_ids(member_->get_workers());
+    expected_nodes_ = {workers.begin(), workers.end()};
+    if (node_.state.rank == 0 || !config_.has_launcher) {
+      RunStatus status = member_->create_status();
+      status.state = "recovering";
+      status.message = failure.message;
+      std::ranges::fill(status.pids, 0);
+      node_.host.emit_event(std::move(status));
+    }
+    last_failure_ = failure;
+    idle_time_ = node_.get_time();
+    member_.reset();
+    election_time_ = node_.get_time() + get_election_delay(node_.state.rank.value_or(config_.nodes.size()));
+  }
+
+  /// An agent that is terminated alone leaves as a failed node. Without an epoch there is nothing to checkpoint.
+  void check_termination() {
+    if (!node_.host.is_termination_requested() || outcome_ || (member_ && member_->get_state().is_stopping)) return;
+    const bool is_recovering = !member_ && is_current_;
+    if (++termination_tick_count_ > (is_recovering ? 2 : 1) * heartbeats_per_timeout) is_done_ = true;
+  }
+
+  // Ending the run. Agents stay until all have the outcome, so that none is left waiting for a quorum.
+
+  void finish(const Outcome& outcome) {
+    outcome_ = outcome;
+    exit_time_ = node_.get_time() + 2 * config_.failure_timeout;
+    election_.reset();
+    member_.reset();
+    node_.host.emit_event(outcome);
+    if (config_.has_launcher || !is_current_) return;
+    // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
+    if (!outcome.is_stopped) node_.state.printed_line_count = 0;
+    node_.save_state();
+  }
+
+  void announce_outcome(const Outcome& outcome, const std::vector<NodeId>& members) {
+    awaited_farewells_.emplace(members.begin(), members.end());
+    awaited_farewells_->erase(config_.id);
+    finish(outcome);
+    exit_time_ = node_.get_time() + config_.failure_timeout;
+    node_.peers.send(get_other_nodes(), *outcome_);
+  }
+
+  void handle_outcome(NodeId peer, const Outcome& outcome) {
+    if (!outcome_ && (outcome.epoch >= node_.state.last_epoch || !is_current_)) finish(outcome);
+    node_.peers.send(peer, Farewell{false});
+  }
+
+  void handle_farewell(NodeId peer, const Farewell& farewell) {
+    if (farewell.is_reply) is_done_ = outcome_.has_value();
+    if (awaited_farewells_) awaited_farewells_->erase(peer);
+  }
+
+  [[nodiscard]] std::vector<NodeId> get_other_nodes() const {
+    std::vector<NodeId> nodes;
+    for (NodeId id = 0; id < config_.nodes.size(); ++id) {
+      if (id != config_.id) nodes.push_back(id);
+    }
+    return nodes;
+  }
+
+  void advance() {
+    send_promise();
+    if (member_) member_->advance();
+    if (member_ && member_->get_outcome()) {
+      std::vector<NodeId> members = get_node_ids(member_->get_workers());
+      for (const Member& spare : member_->get_state().spares) members.push_back(spare.node);
+      announce_outcome(Outcome(*member_->get_outcome()), members);
+    }
+    if (member_ && member_->get_failure()) leave_epoch(Failure(*member_->get_failure()));
+    if (is_idle()) advance_election();
+    if (outcome_ && (node_.get_time() >= exit_time_ || (awaited_farewells_ && awaited_farewells_->empty()))) {
+      if (awaited_farewells_) node_.peers.send(get_other_nodes(), Farewell{true});
+      is_done_ = true;
+    }
+  }
+
+  Node node_;
+  const AgentConfig& config_;
+  std::unique_ptr<EpochMember> member_;
+  bool is_current_ = false;
+  std::optional<Failure> last_failure_;
+  std::string state_error_;
+  std::uint32_t termination_tick_count_ = 0;
+
+  Duration idle_time_;        ///< When the agent last found itself without an epoch.
+  Duration election_time_{};  ///< When it becomes a candidate.
+  NodeId coordinator_ = 0;    ///< The last known one.
+  std::set<NodeId> expected_nodes_;
+  std::unique_ptr<Election> election_;
+  NodeId promised_peer_ = 0;
+  std::optional<std::uint64_t> promise_version_;  ///< Set while a promise waits for the state file.
+  Duration promise_expiry_time_{};                ///< Until then, other candidates get no answer.
+
+  std::optional<Outcome> outcome_;
+  std::optional<std::set<NodeId>> awaited_farewells_;  ///< Set on the agent that announces the outcome.
+  Duration exit_time_{};
+  bool is_done_ = false;
+};
+
+}  // namespace
+
+Outcome run_agent(Platform& platform, const AgentConfig& config, Host& host) {
+  return Agent(platform, config, host).run();
+}
+
+}  // namespace reprise::cluster

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "checkpoint/storage.hpp"
+#include "runtime/node_context.hpp"
+
+namespace reprise::cluster {
+
+/// A node listens on consecutive ports, in this order.
+enum class Service : std::uint16_t { agent, storage, transport, store_client, store_peer };
+inline constexpr std::uint16_t ports_per_node = 5;
+
+inline Duration get_default_failure_timeout(std::size_t node_count) {
+  return std::chrono::seconds(node_count <= 64 ? 4 : 10);
+}
+
+/// A peer has failed after this many heartbeat intervals of silence.
+inline constexpr std::uint32_t heartbeats_per_timeout = 8;
+
+struct AgentConfig {
+  NodeId id = 0;
+  std::vector<Address> nodes;  ///< The first port of every node, spares included. Equal on all nodes.
+  std::string listen_host;
+  std::uint32_t target_worker_count = 1;  ///< The number of nodes that run the program, if that many are available.
+  std::string secret;
+  std::string directory;
+  std::string shared_directory;                ///< If set, checkpoints are stored there and not replicated.
+  std::vector<std::string> extra_directories;  ///< The `directory` of nodes that an earlier, larger local run had.
+  bool is_local = false;                       ///< Every node counts as a machine of its own for checkpoint copies.
+  bool has_launcher = false;                   ///< One process receives all agents' events and removes repeated output.
+  bool is_resume = false;                      ///< The run must start from a checkpoint.
+  bool is_restart = false;                     ///< The launcher has restarted this agent within the run.
+  bool is_store_external = false;              ///< The site provides etcd, so the agents start no members.
+  RuntimeOptions options;
+  bool is_shared_memory_enabled = false;
+  Duration checkpoint_interval = std::chrono::seconds(60);
+  Duration failure_timeout = get_default_failure_timeout(1);
+  /// How long a majority of newly started agents waits for the others.
+  Duration startup_timeout = std::chrono::seconds(30);
+
+  [[nodiscard]] Address get_address(NodeId node, Service service) const {
+    return {nodes.at(node).host, static_cast<std::uint16_t>(nodes[node].port + static_cast<std::uint16_t>(service))};
+  }
+  [[nodiscard]] Address get_listen_address(Service service) const {
+    return {listen_host, get_address(id, service).port};
+  }
+  [[nodiscard]] StoragePeer get_storage_peer(NodeId node) const {
+    return {node, is_local ? std::to_string(node) : nodes.at(node).host, get_address(node, Service::storage)};
+  }
+  [[nodiscard]] Duration get_heartbeat_interval() const { return failure_timeout / heartbeats_per_timeout; }
+  /// Any two quorums have a node in common: a quorum is a majority, or exactly half of the nodes with node 0.
+  [[nodiscard]] bool is_quorum(std::size_t node_count, bool has_node_zero) const {
+    return 2 * node_count + (has_node_zero ? 1 : 0) > nodes.size();
+  }
+};
+
+}  // namespace reprise::cluster

@@ -1,0 +1,87 @@
+#include "cluster/codec.hpp"
+
+#include "cluster/events.hpp"
+#include "cluster/process_config.hpp"
+#include "runtime/agent_link_serialization.hpp"
+
+namespace reprise::cluster {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputPosition, line_count, partial_line)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, record, output)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_position, redone_task_count, cause, detection_time, election_time,
+                                   fast_forward_time, restore_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count, kill_count,
+                                   link_failure_count, excluded_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, promised_epoch, last_epoch, rank, checkpoint, history, printed_line_count,
+                                   task_position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreMember, node, incarnation, name, is_founder, is_voter)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreConfig, epoch, version, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Presence, incarnation, is_current, is_resume, is_restart, state, store,
+                                   is_store_member_running, failure)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, presence)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, store, spares,
+                                   is_stopping)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, workers, printed_line_count, state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_reply_requested, printed_line_count, task_position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Milestones, saved_sequence, is_all_running, is_all_exited, has_runtime,
+                                   has_exit_without_runtime, has_stopped, terminating_count, failed_store_members,
+                                   storage_status)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, milestones, report)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Farewell, is_reply)
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputLines, first_index, lines)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, is_shown, text)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogMessage, text)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, report)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, workers, pids, spares,
+                                   store_nodes)
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_worker_count, secret, directory,
+                                   shared_directory, extra_directories, is_local, has_launcher, is_resume, is_restart,
+                                   is_store_external, options, is_shared_memory_enabled, checkpoint_interval,
+                                   failure_timeout, startup_timeout)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, store_endpoints, store_tls)
+
+template <class T>
+std::string encode(const T& value) {
+  return serialize(value);
+}
+template <class T>
+T decode(std::string_view bytes) {
+  return deserialize<T>(bytes);
+}
+template <class T>
+std::string encode_line(const T& value) {
+  return serialize_line(value);
+}
+template <class T>
+T decode_line(std::string_view line) {
+  return deserialize_line<T>(line);
+}
+
+template std::string encode(const Message&);
+template Message decode(std::string_view);
+template std::string encode(const Checkpoint&);
+template Checkpoint decode(std::string_view);
+template std::string encode(const NodeState&);
+template NodeState decode(std::string_view);
+template std::string encode_line(const Event&);
+template Event decode_line(std::string_view);
+template std::string encode_line(const ProcessConfig&);
+template ProcessConfig decode_line(std::string_view);
+template std::string encode_line(const ProgramConfig&);
+template std::string encode_line(const ProgramCommand&);
+template ProgramMessage decode_line(std::string_view);
+
+}  // namespace reprise::cluster

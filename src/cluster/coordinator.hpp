@@ -1,0 +1,47 @@
+#pragma once
+
+#include "cluster/epoch_member.hpp"
+#include "cluster/output_tracker.hpp"
+
+namespace reprise::cluster {
+
+/// The member with rank 0. It commits checkpoints, prints standard output, admits spares and ends the run.
+class Coordinator final : public EpochMember {
+ public:
+  Coordinator(Node& node, EpochStart start);
+  ~Coordinator() override;
+
+  void handle_join(NodeId peer, const Join& join) override;
+  void handle_tick() override;
+  void advance() override;
+
+ private:
+  void handle_program_event(const ProgramEvent& event) override;
+  void handle_relay(const Relay& relay) override;
+  void handle_lost_child(NodeId child, const std::string& cause, Duration detection_time) override;
+  [[nodiscard]] bool is_output_blocked() const override;
+
+  /// Whether the workers and the spares that have saved `sequence` are a quorum.
+  [[nodiscard]] bool has_quorum(std::uint64_t sequence) const;
+  [[nodiscard]] bool is_printed(std::uint64_t line_count) const;
+  void print_output(bool is_urgent);
+  void drive_store(const Milestones& milestones);
+  void acknowledge_checkpoint();
+  void complete_recovery();
+  void check_end(const SubtreeState& total);
+
+  Duration start_time_;
+  OutputTracker output_;
+  Duration reply_request_time_{0};
+  std::uint64_t saved_line_count_ = 0;
+  std::string requested_record_;               ///< From the program, until its output mark is known and printed.
+  std::optional<Checkpoint> next_checkpoint_;  ///< Being committed to the metadata store.
+  Duration restore_time_{0};
+  bool is_recovering_;
+  std::string storage_status_;
+  std::string store_error_;
+  std::uint32_t no_quorum_tick_count_ = 0;
+  std::optional<std::pair<Outcome, Duration>> relayed_error_;  ///< With the time of its arrival.
+};
+
+}  // namespace reprise::cluster

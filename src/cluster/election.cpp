@@ -1,0 +1,192 @@
+#include "cluster/election.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/codec.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+constexpr Duration report_interval = std::chrono::seconds(20);
+constexpr std::size_t max_listed_nodes = 8;
+
+}  // namespace
+
+Election::Election(Node& node, Probe probe, std::set<NodeId> expected_nodes, Duration idle_time)
+    : node_(node),
+      probe_(probe),
+      expected_nodes_(std::move(expected_nodes)),
+      idle_time_(idle_time),
+      start_time_(node.get_time()),
+      progress_time_(start_time_),
+      report_time_(start_time_ + node.config.failure_timeout) {
+  handle_tick();
+}
+
+Election::~Election() { node_.store_driver.clear_goal(); }
+
+bool Election::is_viable() const {
+  return node_.get_time() - start_time_ < node_.config.failure_timeout || majority_time_.has_value();
+}
+
+std::vector<NodeId> Election::get_present_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& entry : presences_) nodes.push_back(entry.first);
+  return nodes;
+}
+
+void Election::send_probe(NodeId peer) {
+  if (is_probing()) node_.peers.send(peer, Probe{probe_.failed_epoch, is_viable()});
+}
+
+void Election::handle_presence(NodeId peer, const Presence& presence) {
+  if (!is_probing()) return;
+  if (presences_.insert_or_assign(peer, presence).second) progress_time_ = node_.get_time();
+  answer_ticks_[peer] = tick_count_;
+  expected_nodes_.erase(peer);
+  if (presence.failure && presence.failure->kind == Failure::Kind::node_lost) {
+    expected_nodes_.erase(presence.failure->suspect);
+  }
+}
+
+void Election::handle_promise(NodeId peer, const Promise& promise) {
+  if (stage_ != Stage::preparing || promise.epoch != proposal_.epoch || awaited_promises_.erase(peer) == 0) return;
+  if (promise.presence) presences_[peer] = *promise.presence;
+  progress_time_ = node_.get_time();
+}
+
+void Election::handle_lost_peer(NodeId peer) {
+  expected_nodes_.erase(peer);
+  awaited_promises_.erase(peer);
+  presences_.erase(peer);
+}
+
+void Election::handle_tick() {
+  if (!is_probing()) return;
+  ++tick_count_;
+  // Repeated probes keep the answers fresh, and keep the other agents from starting elections of their own.
+  std::vector<NodeId> targets;
+  for (NodeId peer = 0; peer < node_.config.nodes.size(); ++peer) {
+    const std::uint32_t age = tick_count_ - answer_ticks_[peer];
+    if (age > heartbeats_per_timeout) presences_.erase(peer);
+    if (!presences_.contains(peer) || age >= heartbeats_per_timeout / 2) targets.push_back(peer);
+  }
+  node_.peers.send(targets, Probe{probe_.failed_epoch, is_viable()});
+  if (node_.get_time() >= report_time_) report_missing_nodes();
+}
+
+void Election::report_missing_nodes() {
+  report_time_ = node_.get_time() + report_interval;
+  const std::size_t node_count = node_.config.nodes.size();
+  std::vector<std::string> names;
+  for (NodeId peer = 0; peer < node_count && names.size() <= max_listed_nodes; ++peer) {
+    if (!presences_.contains(peer)) names.push_back(names.size() < max_listed_nodes ? node_.describe(peer) : "...");
+  }
+  RunStatus status;
+  status.epoch = node_.state.last_epoch;
+  status.state = status.epoch == 0 ? "starting" : "recovering";
+  status.last_acknowledged_position = node_.state.history.acknowledged_task_count;
+  status.spares = get_present_nodes();
+  status.message = fmt::format("waiting for nodes: {} of {} are available; no answer from {}", presences_.size(),
+                               node_count, fmt::join(names, ", "));
+  node_.log(status.message);
+  node_.host.emit_event(std::move(status));
+}
+
+bool Election::is_startup_timed_out() const {
+  return majority_time_ && node_.get_time() - *majority_time_ >= node_.config.startup_timeout;
+}
+
+bool Election::is_probing_complete() const {
+  if (presences_.size() == node_.config.nodes.size()) return true;
+  // The minimum wait lets an agent that its launcher restarts take part at once.
+  const Duration now = node_.get_time();
+  const Duration timeout = node_.config.failure_timeout;
+  if (now - start_time_ < timeout / 4 || (!expected_nodes_.empty() && now - progress_time_ < timeout / 2)) return false;
+  return can_form_epoch(node_.config, presences_, is_startup_timed_out());
+}
+
+void Election::start_claim() {
+  const Presence& best = get_best_informed(presences_);
+  proposal_.claim_token = fmt::format("{:016x}", node_.generate_random_number());
+  proposal_.run_id = best.state.history.run_id.empty() ? proposal_.claim_token : best.state.history.run_id;
+  proposal_.epoch = node_.highest_claimed_epoch + 1;
+  StoreConfig& store = proposal_.store;
+  for (const auto& [peer, presence] : presences_) {
+    proposal_.epoch = std::max(proposal_.epoch, presence.state.promised_epoch + 1);
+    if (std::pair(presence.store.epoch, presence.store.version) > std::pair(store.epoch, store.version)) {
+      store = presence.store;
+    }
+  }
+  StoreConfig reachable_store;
+  for (const StoreMember& member : store.members) {
+    const auto host = presences_.find(member.node);
+    if (member.is_voter && host != presences_.end() && host->second.is_store_member_running) {
+      reachable_store.members.push_back(member);
+    }
+  }
+  const auto voter_count = std::ranges::count(store.members, true, &StoreMember::is_voter);
+  if (!node_.config.is_store_external && 2 * std::ssize(reachable_store.members) <= voter_count) {
+    store.members.clear();
+    start_prepare();
+    return;
+  }
+  node_.store_driver.set_goal({proposal_.run_id, {proposal_.epoch, proposal_.claim_token}, "", {}, {}},
+                              reachable_store);
+  stage_ = Stage::claiming;
+  progress_time_ = node_.get_time();
+}
+
+void Election::check_claim() {
+  const StoreDriver::Result result = node_.store_driver.get_result();
+  if (result.contents && result.contents->claim.token == proposal_.claim_token) {
+    if (!result.contents->record.empty()) proposal_.stored_checkpoint = decode<Checkpoint>(result.contents->record);
+    start_prepare();
+  } else if (result.contents) {
+    // Another candidate holds this epoch. If it has failed, the next attempt must claim a higher one.
+    node_.highest_claimed_epoch = result.contents->claim.epoch;
+    stage_ = Stage::lost;
+  } else if (node_.config.is_store_external && !result.error.empty()) {
+    node_.log("waiting for etcd: " + result.error);
+    stage_ = Stage::lost;
+  } else if (!node_.config.is_store_external && node_.get_time() - progress_time_ > node_.config.failure_timeout / 2) {
+    proposal_.store.members.clear();  // The coordinator founds a new cluster.
+    start_prepare();
+  }
+}
+
+void Election::start_prepare() {
+  node_.store_driver.clear_goal();
+  const std::vector<NodeId> nodes = get_present_nodes();
+  awaited_promises_.insert(nodes.begin(), nodes.end());
+  presences_.clear();
+  node_.peers.send(nodes, Prepare{proposal_.epoch});
+  stage_ = Stage::preparing;
+  progress_time_ = node_.get_time();
+}
+
+std::optional<std::variant<EpochStart, Outcome>> Election::advance() {
+  if (stage_ == Stage::probing) {
+    if (!node_.config.is_quorum(presences_.size(), presences_.contains(0))) {
+      majority_time_.reset();
+    } else if (!majority_time_) {
+      majority_time_ = node_.get_time();
+    }
+    if (is_probing_complete()) start_claim();
+  }
+  if (stage_ == Stage::claiming) check_claim();
+  if (stage_ != Stage::preparing) return std::nullopt;
+  if (!awaited_promises_.empty() && node_.get_time() - progress_time_ < node_.config.failure_timeout) {
+    return std::nullopt;
+  }
+  if (!can_form_epoch(node_.config, presences_, is_startup_timed_out())) {
+    stage_ = Stage::lost;
+    return std::nullopt;
+  }
+  proposal_.election_time = node_.get_time() - idle_time_;
+  return plan_epoch(node_.config, proposal_, presences_);
+}
+
+}  // namespace reprise::cluster

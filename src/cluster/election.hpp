@@ -1,0 +1,61 @@
+#pragma once
+
+#include <set>
+
+#include "cluster/epoch_plan.hpp"
+#include "cluster/node.hpp"
+
+namespace reprise::cluster {
+
+/// One attempt to form an epoch: find the available agents, claim the epoch in the metadata store, and collect the
+/// promises of a quorum, which fence the previous epoch and reveal its last checkpoint.
+class Election {
+ public:
+  /// The election does not wait long for nodes outside `expected_nodes`. `idle_time` is when the last epoch ended.
+  Election(Node& node, Probe probe, std::set<NodeId> expected_nodes, Duration idle_time);
+  ~Election();
+  Election(const Election&) = delete;
+  Election& operator=(const Election&) = delete;
+
+  void send_probe(NodeId peer);
+  void handle_presence(NodeId peer, const Presence& presence);
+  void handle_promise(NodeId peer, const Promise& promise);
+  void handle_lost_peer(NodeId peer);
+  /// Call once in each heartbeat interval.
+  void handle_tick();
+  /// Returns the plan once it is complete.
+  std::optional<std::variant<EpochStart, Outcome>> advance();
+
+  [[nodiscard]] bool is_probing() const { return stage_ == Stage::probing; }
+  [[nodiscard]] bool is_lost() const { return stage_ == Stage::lost; }
+  [[nodiscard]] bool is_viable() const;
+  [[nodiscard]] bool has_presence(NodeId peer) const { return presences_.contains(peer); }
+  [[nodiscard]] std::vector<NodeId> get_present_nodes() const;
+
+ private:
+  enum class Stage { probing, claiming, preparing, lost };
+
+  [[nodiscard]] bool is_probing_complete() const;
+  [[nodiscard]] bool is_startup_timed_out() const;
+  void report_missing_nodes();
+  void start_claim();
+  void check_claim();
+  void start_prepare();
+
+  Node& node_;
+  Probe probe_;
+  std::set<NodeId> expected_nodes_;
+  Duration idle_time_;
+  Duration start_time_;
+  Duration progress_time_;  ///< When the stage began or the last new answer arrived.
+  Duration report_time_;
+  std::optional<Duration> majority_time_;  ///< Since when a quorum has been present.
+  std::uint32_t tick_count_ = 0;
+  Stage stage_ = Stage::probing;
+  Presences presences_;
+  std::map<NodeId, std::uint32_t> answer_ticks_;
+  std::set<NodeId> awaited_promises_;
+  EpochProposal proposal_;
+};
+
+}  // namespace reprise::cluster

@@ -1,0 +1,250 @@
+#include "cluster/epoch_member.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace reprise::cluster {
+namespace {
+
+constexpr std::uint32_t tree_fan_out = 8;
+constexpr std::size_t max_pending_event_count = 256;
+
+void merge_subtree(SubtreeState& total, const SubtreeState& part) {
+  Milestones& milestones = total.milestones;
+  const Milestones& other = part.milestones;
+  milestones.saved_sequence = std::min(milestones.saved_sequence, other.saved_sequence);
+  milestones.is_all_running &= other.is_all_running;
+  milestones.is_all_exited &= other.is_all_exited;
+  milestones.has_runtime |= other.has_runtime;
+  milestones.has_exit_without_runtime |= other.has_exit_without_runtime;
+  milestones.has_stopped |= other.has_stopped;
+  milestones.terminating_count += other.terminating_count;
+  std::ranges::copy(other.failed_store_members, std::back_inserter(milestones.failed_store_members));
+  if (milestones.storage_status.empty()) milestones.storage_status = other.storage_status;
+  total.report.tasks_analyzed += part.report.tasks_analyzed;
+  total.report.tasks_replayed += part.report.tasks_replayed;
+  total.report.peak_rss_bytes = std::max(total.report.peak_rss_bytes, part.report.peak_rss_bytes);
+}
+
+}  // namespace
+
+EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32_t> rank)
+    : node_(node), start_(std::move(start)), printed_line_count_(start_.printed_line_count), rank_(rank) {
+  const auto& workers = start_.workers;
+  if (rank != 0) parent_ = workers[rank ? (*rank - 1) / tree_fan_out : 0].node;
+  if (rank) {
+    const std::size_t first_child = std::size_t{*rank} * tree_fan_out + 1;
+    for (std::size_t child = first_child; child < std::min(first_child + tree_fan_out, workers.size()); ++child) {
+      children_[workers[child].node];
+    }
+    awaited_process_id_count_ += children_.size();
+  }
+  if (rank == 0) {
+    for (const Member& spare : start_.state.spares) children_[spare.node].is_spare = true;
+  }
+  node.peers.send(get_child_ids(), start_);
+
+  NodeState& durable = node.state;
+  if (durable.history.run_id != start_.state.history.run_id) durable.checkpoint.reset();
+  durable.promised_epoch = durable.last_epoch = start_.state.epoch;
+  durable.rank = rank;
+  durable.printed_line_count = printed_line_count_;
+  durable.task_position = 0;
+  state_ = start_.state;
+  update_storage_membership();
+  save_state();
+  node.apply_store_config(state_.store);
+  if (!rank) return;
+  program_.emplace(node, start_, *rank);
+  add_process_ids({{{*rank, program_->get_pid()}}});
+}
+
+std::vector<NodeId> EpochMember::get_child_ids() const {
+  std::vector<NodeId> ids;
+  for (const auto& entry : children_) ids.push_back(entry.first);
+  return ids;
+}
+
+void EpochMember::save_state() {
+  keep_newer(node_.state.checkpoint, state_.checkpoint);
+  node_.state.history = state_.history;
+  state_version_ = node_.save_state();
+}
+
+void EpochMember::update_storage_membership() {
+  std::vector<StoragePeer> peers;
+  for (const auto* members : {&start_.workers, &std::as_const(state_).spares}) {
+    for (const Member& member : *members) peers.push_back(node_.config.get_storage_peer(member.node));
+  }
+  node_.storage_server->set_membership(state_.epoch, std::move(peers));
+}
+
+void EpochMember::apply_state(EpochState state) {
+  node_.peers.send(get_child_ids(), state);
+  const EpochState previous = std::exchange(state_, std::move(state));
+  node_.state.history = state_.history;
+  if (state_.spares != previous.spares) update_storage_membership();
+  if (state_.sequence != previous.sequence) save_state();
+  node_.apply_store_config(state_.store);
+  const bool is_new = state_.sequence != previous.sequence || !previous.is_acknowledged;
+  if (state_.is_acknowledged && is_new && state_.checkpoint) {
+    const CommitRecord record = state_.checkpoint->get_record();
+    acknowledged_position_ = record.id.position;
+    node_.storage_server->collect_garbage(record);
+  }
+  // The status must not lag behind an acknowledgement that the program has seen.
+  if (rank_ == 0 || (!node_.config.has_launcher && state_.is_acknowledged)) node_.host.emit_event(create_status());
+  if (program_) program_->send_command({acknowledged_position_, state_.is_stopping});
+}
+
+void EpochMember::handle_message(NodeId peer, const Message& message) {
+  const bool is_of_epoch = std::visit(
+      [&](const auto& content) {
+        if constexpr (requires { content.epoch; }) return content.epoch == state_.epoch;
+        return false;
+      },
+      message);
+  if (!is_of_epoch) return;
+  if (const auto* failure = std::get_if<Failure>(&message); failure && !failure_) failure_ = *failure;
+  if (peer == parent_) {
+    parent_silent_tick_count_ = 0;
+    if (const auto* state = std::get_if<EpochState>(&message)) apply_state(*state);
+    if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) handle_heartbeat(*heartbeat);
+  } else if (const auto child = children_.find(peer); child != children_.end()) {
+    child->second.silent_tick_count = 0;
+    if (const auto* subtree = std::get_if<SubtreeState>(&message)) child->second.subtree = *subtree;
+    if (const auto* relay = std::get_if<Relay>(&message)) {
+      const auto* ids = std::get_if<ProcessIds>(&relay->content);
+      ids != nullptr ? add_process_ids(*ids) : handle_relay(*relay);
+    }
+  }
+}
+
+void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {
+  parent_heartbeat_time_ = heartbeat.time;
+  node_.state.printed_line_count = printed_line_count_ = heartbeat.printed_line_count;
+  node_.state.task_position = heartbeat.task_position;
+  if (heartbeat.is_reply_requested) report_to_parent(true);
+}
+
+void EpochMember::add_process_ids(const ProcessIds& ids) {
+  std::ranges::copy(ids.pids_by_rank, std::back_inserter(process_ids_.pids_by_rank));
+  if (--awaited_process_id_count_ != 0) return;
+  if (parent_) {
+    node_.peers.send(*parent_, Relay{state_.epoch, process_ids_});
+  } else {
+    node_.host.emit_event(create_status());
+  }
+}
+
+void EpochMember::handle_relay(const Relay& relay) { node_.peers.send(*parent_, relay); }
+
+void EpochMember::handle_join(NodeId peer, const Join& /*join*/) {
+  if (rank_) node_.peers.send(peer, Redirect{start_.workers[0].node});
+}
+
+void EpochMember::fail(Failure::Kind kind, NodeId suspect, std::string message, Duration detection_time) {
+  if (!failure_) failure_ = Failure{state_.epoch, kind, suspect, std::move(message), detection_time};
+}
+
+void EpochMember::handle_lost_child(NodeId child, const std::string& cause, Duration detection_time) {
+  fail(Failure::Kind::node_lost, child, node_.describe(child) + cause, detection_time);
+}
+
+void EpochMember::handle_lost_peer(NodeId peer) {
+  const std::string cause = " closed its connection";
+  if (peer == parent_) fail(Failure::Kind::node_lost, peer, node_.describe(peer) + cause);
+  if (children_.contains(peer)) handle_lost_child(peer, cause, {});
+}
+
+void EpochMember::forward_failure(const Failure& failure) {
+  if (!rank_) return;  // The epoch does not depend on a spare.
+  std::vector<NodeId> neighbours = get_child_ids();
+  if (parent_) neighbours.push_back(*parent_);
+  node_.peers.send(neighbours, failure);
+}
+
+void EpochMember::send_heartbeat(bool is_reply_requested) {
+  node_.peers.send(get_child_ids(), Heartbeat{state_.epoch, node_.get_time(), is_reply_requested, printed_line_count_,
+                                              node_.state.task_position});
+}
+
+void EpochMember::handle_tick() {
+  // Silence is counted in this agent's own ticks, so a stall of the whole machine is not held against a peer.
+  const Duration timeout = node_.config.failure_timeout;
+  const std::string cause = fmt::format(" has been silent for {:g} s", std::chrono::duration<double>(timeout).count());
+  if (parent_ && ++parent_silent_tick_count_ > heartbeats_per_timeout) {
+    fail(Failure::Kind::node_lost, *parent_, node_.describe(*parent_) + cause, timeout);
+  }
+  for (const NodeId child : get_child_ids()) {
+    if (++children_[child].silent_tick_count > heartbeats_per_timeout) handle_lost_child(child, cause, timeout);
+  }
+  if (program_) program_->handle_tick();
+  if (!parent_) return;
+  send_heartbeat(false);
+  report_to_parent(true);
+}
+
+SubtreeState EpochMember::aggregate_subtree() const {
+  SubtreeState total{state_.epoch, parent_heartbeat_time_, {}, {}};
+  total.milestones.saved_sequence = saved_sequence_;
+  total.milestones.terminating_count = node_.host.is_termination_requested() ? 1 : 0;
+  if (const auto name = node_.get_failed_store_member()) total.milestones.failed_store_members = {*name};
+  if (program_) {
+    program_->fill_milestones(total.milestones);
+    total.report = program_->get_run_report();
+  }
+  for (const auto& [id, child] : children_) {
+    if (!child.is_spare) merge_subtree(total, child.subtree);
+  }
+  return total;
+}
+
+void EpochMember::report_to_parent(bool is_forced) {
+  const SubtreeState subtree = aggregate_subtree();
+  if (std::exchange(reported_milestones_, subtree.milestones) != subtree.milestones || is_forced) {
+    node_.peers.send(*parent_, subtree);
+  }
+}
+
+void EpochMember::advance() {
+  if (node_.state_file.is_saved(state_version_)) {
+    saved_sequence_ = state_.sequence;
+  } else if (const std::string error = node_.state_file.get_error(); !error.empty()) {
+    fail(Failure::Kind::node_lost, node_.config.id, node_.describe(node_.config.id) + " cannot write: " + error);
+  }
+  while (program_ && node_.host.get_pending_event_count() < max_pending_event_count && !is_output_blocked()) {
+    const auto event = program_->take_event();
+    if (!event) break;
+    handle_program_event(*event);
+    if (!std::holds_alternative<ProgramExit>(*event) || !parent_ || node_.config.has_launcher) continue;
+    for (const auto& [name, diagnostics] : program_->get_diagnostics()) {
+      if (diagnostics.content.size() < max_frame_bytes / 2) handle_relay({state_.epoch, diagnostics});
+    }
+  }
+  if (program_ && program_->get_failure() && !failure_) failure_ = program_->get_failure();
+  if (!parent_) return;
+  if (program_ && program_->get_error() && !std::exchange(is_end_relayed_, true)) {
+    handle_relay({state_.epoch, *program_->get_error()});
+  }
+  report_to_parent(false);
+}
+
+RunStatus EpochMember::create_status() const {
+  RunStatus status;
+  status.epoch = state_.epoch;
+  status.state = parent_ || awaited_process_id_count_ == 0 ? "running" : "starting";
+  status.message = aggregate_subtree().milestones.storage_status;
+  status.last_acknowledged_position = state_.history.acknowledged_task_count;
+  status.workers = get_node_ids(start_.workers);
+  status.pids.resize(status.workers.size());
+  for (const auto& [rank, pid] : process_ids_.pids_by_rank) status.pids.at(rank) = pid;
+  status.spares = get_node_ids(state_.spares);
+  for (const StoreMember& member : state_.store.members) {
+    if (member.is_voter) status.store_nodes.push_back(member.node);
+  }
+  return status;
+}
+
+}  // namespace reprise::cluster

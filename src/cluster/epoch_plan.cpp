@@ -1,0 +1,169 @@
+#include "cluster/epoch_plan.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/state_file.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+// Limits on failures between which the resumed position does not advance.
+constexpr std::uint32_t max_crash_count = 3;
+constexpr std::uint32_t max_kill_count = 25;
+constexpr std::uint32_t link_failures_before_exclusion = 2;
+
+template <class Predicate>
+bool has_any(const Presences& presences, const Predicate& predicate) {
+  return std::ranges::any_of(presences, [&](const auto& entry) { return std::invoke(predicate, entry.second); });
+}
+
+template <class Predicate>
+bool has_quorum(const AgentConfig& config, const Presences& presences, const Predicate& predicate) {
+  const auto count =
+      std::ranges::count_if(presences, [&](const auto& entry) { return std::invoke(predicate, entry.second); });
+  return config.is_quorum(count, presences.contains(0) && std::invoke(predicate, presences.at(0)));
+}
+
+bool has_state(const Presence& presence) { return presence.state.last_epoch != 0; }
+
+/// The most specific account of what ended `epoch`.
+std::optional<Failure> find_failure(const Presences& presences, std::uint64_t epoch) {
+  std::optional<Failure> result;
+  for (const auto& [node, presence] : presences) {
+    const auto& failure = presence.failure;
+    if (failure && failure->epoch == epoch && (!result || failure->kind > result->kind)) result = failure;
+  }
+  return result;
+}
+
+/// Returns the message that ends the run if `failure` has recurred too often.
+std::optional<std::string> count_failure(const Failure& failure, RunHistory& history) {
+  using Kind = Failure::Kind;
+  if (failure.kind == Kind::rejoin) history.excluded_nodes.clear();
+  if (failure.kind == Kind::link_lost && ++history.link_failure_count >= link_failures_before_exclusion) {
+    history.excluded_nodes.push_back(failure.suspect);
+  }
+  if (failure.kind == Kind::program_crashed && ++history.crash_count >= max_crash_count) {
+    return fmt::format("the program crashed {} times without reaching a new checkpoint: {}", history.crash_count,
+                       failure.message);
+  }
+  if (failure.kind == Kind::program_killed && ++history.kill_count >= max_kill_count) {
+    return fmt::format("the program was killed {} times without reaching a new checkpoint (out of memory?): {}",
+                       history.kill_count, failure.message);
+  }
+  return std::nullopt;
+}
+
+/// Workers of `last_epoch` keep their ranks where possible, because their disks hold copies of their tiles and rank 0
+/// publishes the output files. Other nodes fill the vacant ranks.
+void assign_roles(const AgentConfig& config, const Presences& promises, std::uint64_t last_epoch, EpochStart& start) {
+  auto& excluded_nodes = start.state.history.excluded_nodes;
+  const auto is_excluded = [&](const auto& entry) { return std::ranges::count(excluded_nodes, entry.first) != 0; };
+  if (std::ranges::all_of(promises, is_excluded)) excluded_nodes.clear();
+  const std::size_t available_count = promises.size() - std::ranges::count_if(promises, is_excluded);
+
+  std::vector<std::optional<Member>> ranks(std::min<std::size_t>(config.target_worker_count, available_count));
+  std::vector<Member> unassigned;
+  for (const auto& entry : promises) {
+    const Member member{entry.first, entry.second.incarnation};
+    const NodeState& state = entry.second.state;
+    if (is_excluded(entry)) {
+      start.state.spares.push_back(member);
+    } else if (state.last_epoch == last_epoch && state.rank && *state.rank < ranks.size() && !ranks[*state.rank]) {
+      ranks[*state.rank] = member;
+    } else {
+      unassigned.push_back(member);
+    }
+  }
+  auto next = unassigned.begin();
+  for (const auto& rank : ranks) start.workers.push_back(rank ? *rank : *next++);
+  start.state.spares.insert(start.state.spares.end(), next, unassigned.end());
+}
+
+Outcome create_failure_outcome(std::uint64_t epoch, std::string message, std::vector<Recovery> recoveries = {}) {
+  return {epoch, 1, false, std::move(message), {}, std::move(recoveries)};
+}
+
+}  // namespace
+
+bool can_form_epoch(const AgentConfig& config, const Presences& presences, bool is_startup_timed_out) {
+  if (presences.size() == config.nodes.size() || has_quorum(config, presences, &Presence::is_current)) return true;
+  if (!is_startup_timed_out) return false;
+  if (has_quorum(config, presences, has_state)) return true;
+  const bool is_first_start = !has_any(presences, has_state) && !has_any(presences, &Presence::is_restart);
+  return (is_first_start || has_any(presences, &Presence::is_resume)) &&
+         config.is_quorum(presences.size(), presences.contains(0));
+}
+
+const Presence& get_best_informed(const Presences& presences) {
+  // A restarted node may know a later epoch than the current nodes, but not a later one of another run.
+  const auto current = std::ranges::find_if(presences, [](const auto& entry) { return entry.second.is_current; });
+  const auto get_key = [&](const auto& entry) {
+    const NodeState& state = entry.second.state;
+    const bool is_same_run = current == presences.end() || state.history.run_id == current->second.state.history.run_id;
+    return std::tuple(is_same_run, state.last_epoch, entry.second.is_current, state.rank == 0);
+  };
+  return std::ranges::max_element(presences, {}, get_key)->second;
+}
+
+std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const EpochProposal& proposal,
+                                             const Presences& promises) {
+  const NodeState& last_state = get_best_informed(promises).state;
+  EpochStart start;
+  start.claim_token = proposal.claim_token;
+  EpochState& state = start.state;
+  state.epoch = proposal.epoch;
+  state.store = proposal.store;
+  state.checkpoint = proposal.stored_checkpoint;
+  RunHistory& history = state.history = last_state.history;
+  history.run_id = proposal.run_id;
+  std::uint64_t task_position = 0;
+  for (const auto& [node, promise] : promises) {
+    if (promise.state.history.run_id != history.run_id) continue;
+    keep_newer(state.checkpoint, promise.state.checkpoint);
+    history.acknowledged_task_count =
+        std::max(history.acknowledged_task_count, promise.state.history.acknowledged_task_count);
+    start.printed_line_count = std::max(start.printed_line_count, promise.state.printed_line_count);
+    if (promise.state.last_epoch == last_state.last_epoch) {
+      task_position = std::max(task_position, promise.state.task_position);
+    }
+  }
+
+  const bool is_in_progress = has_any(promises, &Presence::is_current) || has_any(promises, &Presence::is_restart);
+  const bool is_resume = has_any(promises, &Presence::is_resume);
+  if (is_resume && !state.checkpoint && !has_any(promises, &Presence::is_current)) {
+    return create_failure_outcome(0, "cannot resume: the run directory holds no acknowledged checkpoint");
+  }
+  if (!is_in_progress && !is_resume && state.checkpoint) {
+    return create_failure_outcome(0,
+                                  "a checkpoint of an earlier run exists; pass --resume to continue that run, or "
+                                  "use another directory");
+  }
+  if (!is_in_progress) history = {history.run_id, history.acknowledged_task_count, {}, 0, 0, 0, {}};
+  if (!is_in_progress && !is_resume) start.printed_line_count = 0;
+
+  if (is_resume || (is_in_progress && last_state.last_epoch != 0)) {
+    Recovery recovery;
+    recovery.resumed_position = state.checkpoint ? state.checkpoint->get_record().id.task_count : 0;
+    recovery.redone_task_count = task_position - std::min(task_position, recovery.resumed_position);
+    recovery.election_time = proposal.election_time;
+    recovery.cause = is_in_progress ? "the agents were restarted" : "--resume";
+    if (!history.recoveries.empty() && history.recoveries.back().resumed_position != recovery.resumed_position) {
+      history.crash_count = history.kill_count = history.link_failure_count = 0;
+    }
+    if (const auto failure = find_failure(promises, last_state.last_epoch)) {
+      if (const auto message = count_failure(*failure, history)) {
+        return create_failure_outcome(proposal.epoch, *message, history.recoveries);
+      }
+      recovery.cause = failure->message;
+      recovery.detection_time = failure->detection_time;
+    }
+    history.recoveries.push_back(std::move(recovery));
+  }
+  assign_roles(config, promises, last_state.last_epoch, start);
+  return start;
+}
+
+}  // namespace reprise::cluster

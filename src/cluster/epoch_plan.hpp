@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "cluster/agent_config.hpp"
+#include "cluster/messages.hpp"
+
+namespace reprise::cluster {
+
+using Presences = std::map<NodeId, Presence>;
+
+/// Whether `presences` is certain to include the last acknowledged checkpoint, or else, if `is_startup_timed_out`,
+/// whether it is a quorum of the nodes that can still be expected to hold it.
+bool can_form_epoch(const AgentConfig& config, const Presences& presences, bool is_startup_timed_out);
+
+/// The node that knows most about the last epoch. `presences` must not be empty.
+const Presence& get_best_informed(const Presences& presences);
+
+struct EpochProposal {
+  std::uint64_t epoch = 0;
+  std::string claim_token;
+  std::string run_id;
+  StoreConfig store;
+  std::optional<Checkpoint> stored_checkpoint;  ///< From the metadata store.
+  Duration election_time{0};
+};
+
+/// Chooses the checkpoint and the roles of a new epoch from its members' promises, or else ends the run.
+std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const EpochProposal& proposal,
+                                             const Presences& promises);
+
+}  // namespace reprise::cluster

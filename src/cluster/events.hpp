@@ -1,0 +1,38 @@
+// What an agent has to tell the user.
+#pragma once
+
+#include "cluster/messages.hpp"
+
+namespace reprise::cluster {
+
+struct OutputLines {
+  std::uint64_t first_index = 0;
+  std::vector<std::string> lines;  ///< With their newlines.
+};
+/// Standard error of the program. That of rank 0 is shown, and that of other ranks is logged.
+struct ErrorText {
+  bool is_shown = false;
+  std::string text;
+};
+struct LogMessage {
+  std::string text;
+};
+struct Progress {
+  std::uint64_t task_position = 0;
+  bool is_fast_forwarding = false;
+  RunReport report;
+};
+struct RunStatus {
+  std::uint64_t epoch = 0;
+  std::string state;  ///< starting, running, recovering, finished, stopped or failed.
+  std::string message;
+  std::uint64_t last_acknowledged_position = 0;
+  std::vector<NodeId> workers;  ///< By rank.
+  std::vector<int> pids;        ///< By rank; 0 if unknown.
+  std::vector<NodeId> spares;
+  std::vector<NodeId> store_nodes;  ///< The hosts of etcd's voting members.
+};
+
+using Event = std::variant<OutputLines, ErrorText, LogMessage, Progress, RunStatus, Diagnostics, Outcome>;
+
+}  // namespace reprise::cluster

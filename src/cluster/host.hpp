@@ -1,0 +1,107 @@
+// What an agent needs beyond Platform: child processes, the metadata store and the user.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+
+#include "cluster/agent_config.hpp"
+#include "cluster/events.hpp"
+
+namespace reprise::cluster {
+
+struct OutputText {
+  std::string text;
+};
+/// A call of AgentLink::mark_output, in order with OutputText.
+struct OutputMark {
+  std::uint64_t position = 0;
+};
+/// The last event of a program.
+struct ProgramExit {
+  int exit_status = 0;
+  int signal_number = 0;  ///< Not 0 if a signal ended the process.
+  std::uint64_t peak_rss_bytes = 0;
+};
+using ProgramEvent = std::variant<ProgramMessage, OutputText, OutputMark, ErrorText, ProgramExit>;
+
+/// The destructor kills the process and releases its ports.
+class Program {
+ public:
+  virtual ~Program() = default;
+  virtual void send_command(const ProgramCommand& command) = 0;
+  /// Does not block. OutputText and OutputMark are needed from rank 0 only.
+  virtual std::optional<ProgramEvent> take_event() = 0;
+  virtual int get_pid() = 0;
+  /// Whether a signal has stopped the process.
+  virtual bool is_suspended() = 0;
+};
+
+/// A member of the metadata store. The destructor kills it and deletes its data.
+class StoreProcess {
+ public:
+  virtual ~StoreProcess() = default;
+  /// False once it has exited or while it is suspended.
+  virtual bool is_running() = 0;
+};
+
+/// A request to the metadata store has failed or timed out. It may still take effect.
+class StoreError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+/// A linearizable store of one epoch claim and one commit record. Calls block briefly, and throw StoreError.
+class MetadataStore {
+ public:
+  struct Claim {
+    std::uint64_t epoch = 0;
+    std::string token;
+    bool operator==(const Claim&) const = default;
+  };
+  struct Contents {
+    Claim claim;
+    std::string record;  ///< Empty if there is none.
+  };
+  struct MemberInfo {
+    std::uint64_t id = 0;
+    NodeId node = 0;
+    std::string name;  ///< Empty until the member has started.
+    bool is_learner = false;
+  };
+
+  virtual ~MetadataStore() = default;
+  /// Stores `claim` unless the stored claim has the same or a higher epoch. Returns the contents afterwards.
+  virtual Contents claim_epoch(const Claim& claim) = 0;
+  /// Stores `record` if the stored claim equals `claim`, and returns whether it did.
+  virtual bool commit_record(const Claim& claim, const std::string& record) = 0;
+
+  virtual std::vector<MemberInfo> list_members() = 0;
+  virtual void add_learner(NodeId node) = 0;
+  /// Returns false if the learner has not caught up yet.
+  virtual bool promote_member(std::uint64_t id) = 0;
+  virtual void remove_member(std::uint64_t id) = 0;
+};
+
+/// Calls come from the agent's thread and do not block, except where stated.
+class Host {
+ public:
+  virtual ~Host() = default;
+  /// The host calls `wake`, from any thread, after a program event, a termination request or a drained event queue.
+  /// An empty function unregisters it.
+  virtual void set_wake_function(std::function<void()> wake) = 0;
+  virtual std::unique_ptr<Program> start_program(const ProgramConfig& config) = 0;
+  /// Starts `member` with no data. A founder forms a new cluster; any other member joins the rest of `members`.
+  virtual std::unique_ptr<StoreProcess> start_store_member(const StoreMember& member,
+                                                           const std::vector<StoreMember>& members) = 0;
+  /// Called on a background thread. The result sends requests to the members on `nodes`, or to the site's endpoints.
+  virtual std::unique_ptr<MetadataStore> connect_store(const std::string& run_id, const std::vector<NodeId>& nodes) = 0;
+  virtual void emit_event(Event event) = 0;
+  /// Emitted events that would be lost if the agent were killed now.
+  virtual std::size_t get_pending_event_count() = 0;
+  /// Whether the agent has received SIGTERM.
+  virtual bool is_termination_requested() = 0;
+};
+
+}  // namespace reprise::cluster

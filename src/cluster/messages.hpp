@@ -1,0 +1,215 @@
+// The messages between agents. docs/fault-tolerance.md describes the protocol.
+//
+// An agent is named by its NodeId. Within an epoch, a worker also has a rank, which is the runtime's node index. The
+// workers form a tree in rank order, whose root is the coordinator. Spares are further children of the coordinator.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "runtime/agent_link.hpp"
+
+namespace reprise::cluster {
+
+/// A point in the program's standard output.
+struct OutputPosition {
+  std::uint64_t line_count = 0;
+  std::string partial_line;
+};
+
+struct Checkpoint {
+  std::string record;  ///< From encode_commit_record().
+  OutputPosition output;
+
+  [[nodiscard]] CommitRecord get_record() const { return decode_commit_record(record).value(); }
+};
+
+/// One restart of the program.
+struct Recovery {
+  std::uint64_t resumed_position = 0;
+  std::uint64_t redone_task_count = 0;
+  std::string cause;
+  Duration detection_time{0};
+  Duration election_time{0};
+  Duration fast_forward_time{0};  ///< Includes the start of the program.
+  Duration restore_time{0};
+};
+
+/// What one epoch passes on to the next, besides the checkpoint.
+struct RunHistory {
+  std::string run_id;
+  std::uint64_t acknowledged_task_count = 0;
+  std::vector<Recovery> recoveries;
+  // Failures since the resumed position last advanced.
+  std::uint32_t crash_count = 0;
+  std::uint32_t kill_count = 0;
+  std::uint32_t link_failure_count = 0;
+  std::vector<NodeId> excluded_nodes;  ///< Alive, but unreachable from some worker. They serve as spares only.
+};
+
+/// An agent's durable state.
+struct NodeState {
+  std::uint64_t promised_epoch = 0;   ///< The agent takes no part in lower epochs.
+  std::uint64_t last_epoch = 0;       ///< The last epoch that it took part in.
+  std::optional<std::uint32_t> rank;  ///< In `last_epoch`; empty for a spare.
+  std::optional<Checkpoint> checkpoint;
+  RunHistory history;
+  std::uint64_t printed_line_count = 0;
+  std::uint64_t task_position = 0;
+};
+
+/// One etcd process. It never restarts: a replacement has a new name and an empty directory.
+struct StoreMember {
+  NodeId node = 0;
+  std::uint64_t incarnation = 0;
+  std::string name;
+  bool is_founder = false;
+  bool is_voter = false;
+  bool operator==(const StoreMember&) const = default;
+};
+
+struct StoreConfig {
+  std::uint64_t epoch = 0;    ///< The epoch of the last change.
+  std::uint64_t version = 0;  ///< Counts the changes.
+  std::vector<StoreMember> members;
+};
+
+struct Member {
+  NodeId node = 0;
+  std::uint64_t incarnation = 0;  ///< Random for each start of an agent.
+  bool operator==(const Member&) const = default;
+};
+
+/// Ends an epoch. It is forwarded along the tree.
+struct Failure {
+  enum class Kind { node_lost, link_lost, program_crashed, program_killed, rejoin };
+  std::uint64_t epoch = 0;
+  Kind kind = Kind::node_lost;
+  NodeId suspect = 0;
+  std::string message;
+  Duration detection_time{0};
+};
+
+struct RunReport {
+  std::uint64_t tasks_analyzed = 0;
+  std::uint64_t tasks_replayed = 0;
+  std::uint64_t peak_rss_bytes = 0;
+};
+
+inline constexpr int stopped_exit_status = 143;
+
+/// Ends the run.
+struct Outcome {
+  std::uint64_t epoch = 0;  ///< 0 if the run was refused before the program started.
+  int exit_status = 0;
+  bool is_stopped = false;
+  std::string message;
+  RunReport report;
+  std::vector<Recovery> recoveries;
+};
+
+// Election
+
+/// An agent without an epoch announces itself. A coordinator answers with EpochStart, other members with Redirect.
+struct Join {
+  std::uint64_t incarnation = 0;
+  std::uint64_t promised_epoch = 0;
+};
+struct Redirect {
+  NodeId coordinator = 0;
+};
+/// Asks who is available for a new epoch. It changes no promise, so a returning node cannot disturb a healthy epoch.
+struct Probe {
+  std::uint64_t failed_epoch = 0;  ///< The sender knows that this epoch and all lower ones have ended.
+  bool is_viable = true;           ///< False once the sender has failed to reach a quorum for a failure timeout.
+};
+/// The answer to a Probe.
+struct Presence {
+  std::uint64_t incarnation = 0;
+  bool is_current = false;  ///< The agent has been in an epoch since it started, so `state` cannot be rolled back.
+  bool is_resume = false;
+  bool is_restart = false;
+  NodeState state;
+  StoreConfig store;
+  bool is_store_member_running = false;
+  std::optional<Failure> failure;  ///< What ended `state.last_epoch`.
+};
+struct Prepare {
+  std::uint64_t epoch = 0;
+};
+/// The answer to a Prepare. `presence` is empty if the agent refuses.
+struct Promise {
+  std::uint64_t epoch = 0;
+  std::optional<Presence> presence;
+};
+
+// Within an epoch
+
+/// Sent down the tree after every change.
+struct EpochState {
+  std::uint64_t epoch = 0;
+  std::uint64_t sequence =
+      1;  ///< Counts the values of `checkpoint`, starting with the one that the epoch resumes from.
+  std::optional<Checkpoint> checkpoint;
+  bool is_acknowledged = false;
+  RunHistory history;
+  StoreConfig store;
+  std::vector<Member> spares;
+  bool is_stopping = false;
+};
+struct EpochStart {
+  std::string claim_token;      ///< Identifies the epoch's holder in the metadata store.
+  std::vector<Member> workers;  ///< By rank.
+  std::uint64_t printed_line_count = 0;
+  EpochState state;
+};
+struct Heartbeat {
+  std::uint64_t epoch = 0;
+  Duration time{0};  ///< On the sender's clock.
+  bool is_reply_requested = false;
+  std::uint64_t printed_line_count = 0;
+  std::uint64_t task_position = 0;
+};
+/// The part of a SubtreeState whose changes are sent at once.
+struct Milestones {
+  std::uint64_t saved_sequence = 0;  ///< All nodes have fsynced the checkpoint with this sequence number.
+  bool is_all_running = false;       ///< All programs have finished fast-forwarding.
+  bool is_all_exited = false;
+  bool has_runtime = false;  ///< Some program has created its Runtime.
+  bool has_exit_without_runtime = false;
+  bool has_stopped = false;
+  std::uint32_t terminating_count = 0;  ///< Agents that have received SIGTERM.
+  std::vector<std::string> failed_store_members;
+  std::string storage_status;
+  bool operator==(const Milestones&) const = default;
+};
+/// Sent up the tree as the heartbeat of a child.
+struct SubtreeState {
+  std::uint64_t epoch = 0;
+  Duration heartbeat_time{0};  ///< Of the parent's last Heartbeat.
+  Milestones milestones;
+  RunReport report;
+};
+/// Sent up the tree once, when the programs of a subtree have started.
+struct ProcessIds {
+  std::vector<std::pair<std::uint32_t, int>> pids_by_rank;
+};
+/// Forwarded up the tree. An Outcome asks the coordinator to end the run.
+struct Relay {
+  std::uint64_t epoch = 0;
+  std::variant<ProcessIds, Outcome, Diagnostics> content;
+};
+
+// After an Outcome, each agent answers with Farewell, and exits when it receives Farewell in return.
+struct Farewell {
+  bool is_reply = false;
+};
+
+using Message = std::variant<Join, Redirect, Probe, Presence, Prepare, Promise, EpochStart, EpochState, Heartbeat,
+                             SubtreeState, Relay, Failure, Outcome, Farewell>;
+
+}  // namespace reprise::cluster

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/host.hpp"
+#include "cluster/peers.hpp"
+#include "cluster/state_file.hpp"
+#include "cluster/store_driver.hpp"
+
+namespace reprise::cluster {
+
+/// The parts of an agent that outlive elections and epochs.
+class Node {
+ public:
+  Node(Platform& platform, const AgentConfig& config, Host& host);
+  ~Node();
+
+  [[nodiscard]] Duration get_time() const { return platform.get_clock().get_time(); }
+  [[nodiscard]] std::uint64_t generate_random_number() const;
+  /// Returns "node 3 (host)".
+  [[nodiscard]] std::string describe(NodeId node) const;
+  void log(std::string text) { host.emit_event(LogMessage{std::move(text)}); }
+  std::uint64_t save_state() { return state_file.save_state(state); }
+
+  /// Starts or stops this node's member of the metadata store.
+  void apply_store_config(const StoreConfig& new_store);
+  /// Call once in each heartbeat interval.
+  void check_store_member();
+  [[nodiscard]] const StoreConfig& get_store_config() const { return store_; }
+  [[nodiscard]] bool is_store_member_running() const { return store_process_ != nullptr; }
+  /// The name of the member that this node should run but does not.
+  [[nodiscard]] std::optional<std::string> get_failed_store_member() const;
+
+  Platform& platform;
+  const AgentConfig& config;
+  Host& host;
+  const Credentials credentials;
+  const std::uint64_t incarnation;
+  NodeState state;
+  std::uint64_t highest_claimed_epoch = 0;  ///< By another candidate, according to the metadata store.
+  Peers peers;
+  StateFile state_file;
+  StoreDriver store_driver;
+  std::unique_ptr<StorageServer> storage_server;
+
+ private:
+  StoreConfig store_;
+  std::string store_member_name_;
+  std::unique_ptr<StoreProcess> store_process_;
+};
+
+std::vector<NodeId> get_node_ids(const std::vector<Member>& members);
+
+}  // namespace reprise::cluster

@@ -1,0 +1,87 @@
+#include "cluster/peers.hpp"
+
+#include <algorithm>
+
+#include "cluster/codec.hpp"
+
+namespace reprise::cluster {
+
+Peers::Peers(Platform& platform, const AgentConfig& config, const Credentials& credentials)
+    : config_(config),
+      endpoint_(platform, credentials, platform.get_network().listen(config.get_listen_address(Service::agent))) {}
+
+void Peers::send(NodeId peer, const Message& message) { send(std::vector{peer}, message); }
+
+void Peers::send(const std::vector<NodeId>& peers, const Message& message) {
+  if (peers.empty()) return;
+  const std::string frame = encode(message);
+  for (const NodeId peer : peers) {
+    if (peer == config_.id) {
+      own_messages_.push_back(message);
+    } else {
+      send_frame(peer, frame);
+    }
+  }
+}
+
+void Peers::send_frame(NodeId peer, const std::string& frame) {
+  Link& link = links_[peer];
+  if (link.connection == 0) {
+    link.connection = endpoint_.connect(config_.get_address(peer, Service::agent), peer);
+    outgoing_[link.connection] = peer;
+  }
+  if (!link.unanswered_tick_count) link.unanswered_tick_count = 0;
+  endpoint_.send(link.connection, frame);
+}
+
+std::optional<Peers::Delivery> Peers::receive(Duration timeout) {
+  if (!own_messages_.empty()) {
+    Delivery delivery{config_.id, std::move(own_messages_.front())};
+    own_messages_.erase(own_messages_.begin());
+    return delivery;
+  }
+  const auto event = endpoint_.receive(timeout);
+  return event ? handle_event(*event) : std::nullopt;
+}
+
+std::optional<Peers::Delivery> Peers::handle_event(const ConnectionEvent& event) {
+  const auto outgoing = outgoing_.find(event.connection);
+  const bool is_incoming = outgoing == outgoing_.end();
+  const NodeId peer = is_incoming ? event.peer_index : outgoing->second;
+  if (peer >= config_.nodes.size() || event.kind == ConnectionEvent::Kind::drained) return std::nullopt;
+  const auto link = links_.find(peer);
+  const bool is_link = link != links_.end() && link->second.connection == event.connection;
+
+  if (event.kind == ConnectionEvent::Kind::closed) {
+    outgoing_.erase(event.connection);
+    if (!is_link) return std::nullopt;
+    links_.erase(link);
+    return Delivery{peer, std::nullopt};
+  }
+  if (link == links_.end()) {
+    links_[peer] = {event.connection, is_incoming, std::nullopt};
+  } else if (event.kind == ConnectionEvent::Kind::opened && is_incoming && link->second.is_incoming) {
+    // The peer has abandoned its previous connection.
+    endpoint_.close(link->second.connection);
+    link->second = {event.connection, true, std::nullopt};
+    return Delivery{peer, std::nullopt};
+  }
+  if (event.kind != ConnectionEvent::Kind::frame) return std::nullopt;
+  links_[peer].unanswered_tick_count.reset();
+  return Delivery{peer, decode<Message>(event.data)};
+}
+
+void Peers::close_unanswered_connections() {
+  for (auto link = links_.begin(); link != links_.end();) {
+    auto& tick_count = link->second.unanswered_tick_count;
+    if (tick_count && ++*tick_count > heartbeats_per_timeout + 1) {
+      endpoint_.close(link->second.connection);
+      outgoing_.erase(link->second.connection);
+      link = links_.erase(link);
+    } else {
+      ++link;
+    }
+  }
+}
+
+}  // namespace reprise::cluster

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "cluster/agent_config.hpp"
+#include "cluster/messages.hpp"
+#include "network/endpoint.hpp"
+
+namespace reprise::cluster {
+
+/// Messages between agents, over connections that open on demand. Messages to one peer arrive in order, and are lost
+/// only together with their connection.
+class Peers {
+ public:
+  struct Delivery {
+    NodeId peer = 0;
+    std::optional<Message> message;  ///< Empty if the connection to `peer` is lost.
+  };
+
+  Peers(Platform& platform, const AgentConfig& config, const Credentials& credentials);
+
+  /// `peer` may be this agent.
+  void send(NodeId peer, const Message& message);
+  void send(const std::vector<NodeId>& peers, const Message& message);
+  std::optional<Delivery> receive(Duration timeout);
+  /// Thread-safe.
+  void wake() { endpoint_.wake(); }
+  /// Call once in each heartbeat interval. After a partition, a new connection does not wait for TCP's backoff.
+  void close_unanswered_connections();
+
+ private:
+  struct Link {
+    ConnectionId connection = 0;
+    bool is_incoming = false;
+    std::optional<std::uint32_t> unanswered_tick_count;
+  };
+
+  void send_frame(NodeId peer, const std::string& frame);
+  std::optional<Delivery> handle_event(const ConnectionEvent& event);
+
+  const AgentConfig& config_;
+  Endpoint endpoint_;
+  std::map<NodeId, Link> links_;             ///< The connection that carries messages to each peer.
+  std::map<ConnectionId, NodeId> outgoing_;  ///< The peers of the connections that this agent opened.
+  std::vector<Message> own_messages_;
+};
+
+}  // namespace reprise::cluster

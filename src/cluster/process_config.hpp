@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cluster/agent_config.hpp"
+
+namespace reprise::cluster {
+
+/// Paths of PEM files.
+struct TlsFiles {
+  std::string authority;
+  std::string certificate;
+  std::string key;
+};
+
+/// Everything that an agent's process needs.
+struct ProcessConfig {
+  AgentConfig agent;
+  std::vector<std::string> command;
+  std::vector<std::string> store_endpoints;  ///< URLs of the site's etcd.
+  TlsFiles store_tls;                        ///< For `store_endpoints`.
+};
+
+}  // namespace reprise::cluster

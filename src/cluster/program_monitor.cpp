@@ -1,0 +1,148 @@
+#include "cluster/program_monitor.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstring>
+
+namespace reprise::cluster {
+namespace {
+
+constexpr std::size_t kept_error_bytes = 4096;
+
+ProgramConfig create_program_config(const Node& node, const EpochStart& start, std::uint32_t rank) {
+  const AgentConfig& agent = node.config;
+  ProgramConfig config;
+  config.options = agent.options;
+  config.options.node_index = rank;
+  config.options.node_count = start.workers.size();
+  config.secret = agent.secret;
+  config.run_id = node.credentials.run_id;
+  config.epoch = start.state.epoch;
+  config.listen_address = agent.get_listen_address(Service::transport);
+  for (const Member& worker : start.workers) {
+    config.addresses.push_back(agent.get_address(worker.node, Service::transport));
+    config.storage_peers.push_back(agent.get_storage_peer(worker.node));
+  }
+  config.is_shared_memory_enabled = agent.is_shared_memory_enabled;
+  config.is_directory_shared = !agent.shared_directory.empty();
+  config.staging_directory = Path(agent.directory) / "staging";
+  if (start.state.checkpoint) config.resume_record = start.state.checkpoint->record;
+  config.checkpoint_interval = agent.checkpoint_interval;
+  config.peer_timeout = 2 * agent.failure_timeout;
+  config.output_mark_prefix = fmt::format("reprise-mark-{:016x} ", node.generate_random_number());
+  return config;
+}
+
+}  // namespace
+
+ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_t rank)
+    : node_(node),
+      epoch_(start.state.epoch),
+      rank_(rank),
+      workers_(get_node_ids(start.workers)),
+      program_(node.host.start_program(create_program_config(node, start, rank))),
+      pid_(program_->get_pid()) {}
+
+std::optional<ProgramEvent> ProgramMonitor::take_event() {
+  auto event = program_->take_event();
+  if (!event) return event;
+  if (const auto* message = std::get_if<ProgramMessage>(&*event)) handle_message(*message);
+  if (const auto* exit = std::get_if<ProgramExit>(&*event)) handle_exit(*exit);
+  if (const auto* error = std::get_if<ErrorText>(&*event)) {
+    error_text_ += error->text;
+    error_text_.erase(0, error_text_.size() - std::min(error_text_.size(), kept_error_bytes));
+    node_.host.emit_event(ErrorText{rank_ == 0, error->text});
+  }
+  return event;
+}
+
+void ProgramMonitor::handle_message(const ProgramMessage& message) {
+  has_runtime_ = true;
+  if (const auto* report = std::get_if<NodeReport>(&message)) {
+    report_ = *report;
+    is_running_ = !report->is_fast_forwarding;
+  } else if (const auto* failure = std::get_if<ProgramFailure>(&message)) {
+    if (!reported_error_) reported_error_ = failure->message;
+  } else if (const auto* status = std::get_if<StorageStatus>(&message)) {
+    storage_status_ = status->message.empty() ? "" : node_.describe(node_.config.id) + ": " + status->message;
+  } else if (const auto* diagnostics = std::get_if<Diagnostics>(&message)) {
+    diagnostics_[diagnostics->name] = *diagnostics;
+    node_.host.emit_event(*diagnostics);
+  } else if (const auto* peer = std::get_if<UnreachablePeer>(&message)) {
+    unreachable_node_ = workers_.at(peer->node_index);
+  } else if (std::holds_alternative<ProgramStop>(message)) {
+    is_stopped_ = true;
+  }
+}
+
+std::string ProgramMonitor::format_hidden_error_text() const {
+  if (rank_ == 0 || error_text_.empty()) return "";
+  return "; its standard error ends with:\n" + error_text_.substr(0, error_text_.find_last_not_of('\n') + 1);
+}
+
+void ProgramMonitor::set_error(int exit_status, const std::string& description) {
+  std::string message;
+  if (!reported_error_) {
+    message =
+        fmt::format("the program {} on {}{}", description, node_.describe(node_.config.id), format_hidden_error_text());
+  } else if (rank_ != 0 || error_text_.find(*reported_error_) == std::string::npos) {
+    message = *reported_error_;
+  }
+  error_ = Outcome{epoch_, exit_status, false, message, {}, {}};
+}
+
+void ProgramMonitor::handle_exit(const ProgramExit& exit) {
+  exit_ = exit;
+  const int signal_number = exit.signal_number;
+  if (signal_number != 0 && !reported_error_) {
+    failure_ = Failure{
+        epoch_, signal_number == SIGKILL ? Failure::Kind::program_killed : Failure::Kind::program_crashed,
+        node_.config.id,
+        fmt::format("the program received signal {} ({}) on {}{}", signal_number, strsignal(signal_number),
+                    node_.describe(node_.config.id), signal_number == SIGKILL ? "" : format_hidden_error_text())};
+  } else if (exit.exit_status != 0 || reported_error_) {
+    set_error(exit.exit_status != 0 ? exit.exit_status : 1, fmt::format("exited with status {}", exit.exit_status));
+  } else if (has_runtime_ && !report_.is_final && !is_stopped_) {
+    set_error(1, "exited before Runtime::finish() or the destruction of its Runtime");
+  }
+}
+
+void ProgramMonitor::handle_tick() {
+  if (exit_) return;
+  const Duration interval = node_.config.get_heartbeat_interval();
+  suspended_tick_count_ = program_->is_suspended() ? suspended_tick_count_ + 1 : 0;
+  if (suspended_tick_count_ >= heartbeats_per_timeout) {
+    failure_ =
+        Failure{epoch_, Failure::Kind::node_lost, node_.config.id,
+                "the program is suspended on " + node_.describe(node_.config.id), suspended_tick_count_ * interval};
+  }
+  if (reported_error_ && ++error_tick_count_ >= heartbeats_per_timeout) set_error(1, "failed");
+  // A crash also breaks connections. The delay lets the report of the crash arrive first.
+  if (unreachable_node_ && !report_.is_final && !reported_error_ &&
+      ++unreachable_tick_count_ >= heartbeats_per_timeout / 2) {
+    failure_ = Failure{epoch_, Failure::Kind::link_lost, *unreachable_node_,
+                       fmt::format("the program on {} cannot reach {}", node_.describe(node_.config.id),
+                                   node_.describe(*unreachable_node_)),
+                       unreachable_tick_count_ * interval};
+  }
+}
+
+void ProgramMonitor::send_command(const ProgramCommand& command) {
+  if (std::exchange(command_, command) != command) program_->send_command(command);
+}
+
+RunReport ProgramMonitor::get_run_report() const {
+  return {report_.tasks_analyzed, report_.tasks_replayed, exit_ ? exit_->peak_rss_bytes : 0};
+}
+
+void ProgramMonitor::fill_milestones(Milestones& milestones) const {
+  milestones.is_all_exited = exit_ && !error_ && !failure_;
+  milestones.is_all_running = is_running_ || milestones.is_all_exited;
+  milestones.has_runtime = has_runtime_;
+  milestones.has_exit_without_runtime = milestones.is_all_exited && !has_runtime_;
+  milestones.has_stopped = is_stopped_;
+  milestones.storage_status = storage_status_;
+}
+
+}  // namespace reprise::cluster

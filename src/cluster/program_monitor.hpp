@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "cluster/node.hpp"
+
+namespace reprise::cluster {
+
+/// Starts this node's program for one epoch and interprets what it does.
+class ProgramMonitor {
+ public:
+  ProgramMonitor(Node& node, const EpochStart& start, std::uint32_t rank);
+
+  /// Handles the program's next event, and returns it. Returns nothing if there is none.
+  std::optional<ProgramEvent> take_event();
+  /// Call once in each heartbeat interval.
+  void handle_tick();
+  void send_command(const ProgramCommand& command);
+
+  [[nodiscard]] int get_pid() const { return pid_; }
+  [[nodiscard]] const NodeReport& get_node_report() const { return report_; }
+  [[nodiscard]] RunReport get_run_report() const;
+  /// Sets the members of `milestones` that describe programs.
+  void fill_milestones(Milestones& milestones) const;
+  /// Set if the epoch must end.
+  [[nodiscard]] const std::optional<Failure>& get_failure() const { return failure_; }
+  /// Set if the run must end with an error.
+  [[nodiscard]] const std::optional<Outcome>& get_error() const { return error_; }
+  [[nodiscard]] const std::map<std::string, Diagnostics>& get_diagnostics() const { return diagnostics_; }
+
+ private:
+  void handle_message(const ProgramMessage& message);
+  void handle_exit(const ProgramExit& exit);
+  void set_error(int exit_status, const std::string& description);
+  /// The end of the program's standard error, unless the user has seen it.
+  [[nodiscard]] std::string format_hidden_error_text() const;
+
+  Node& node_;
+  std::uint64_t epoch_;
+  std::uint32_t rank_;
+  std::vector<NodeId> workers_;
+  std::unique_ptr<Program> program_;
+  int pid_ = 0;
+  ProgramCommand command_;
+  NodeReport report_;
+  std::optional<ProgramExit> exit_;
+  bool has_runtime_ = false;
+  bool is_running_ = false;
+  bool is_stopped_ = false;
+  std::string error_text_;
+  std::string storage_status_;
+  std::optional<std::string> reported_error_;
+  std::optional<NodeId> unreachable_node_;
+  std::uint32_t suspended_tick_count_ = 0;
+  std::uint32_t error_tick_count_ = 0;
+  std::uint32_t unreachable_tick_count_ = 0;
+  std::map<std::string, Diagnostics> diagnostics_;
+  std::optional<Failure> failure_;
+  std::optional<Outcome> error_;
+};
+
+}  // namespace reprise::cluster

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cluster/agent_config.hpp"
+#include "cluster/messages.hpp"
+#include "platform/platform.hpp"
+
+namespace reprise::cluster {
+
+/// Replaces `checkpoint` with `candidate` if that is newer.
+void keep_newer(std::optional<Checkpoint>& checkpoint, const std::optional<Checkpoint>& candidate);
+
+/// Returns the newest state among the directories of `config`. A missing or corrupt file counts as an empty state.
+NodeState load_state(Disk& disk, const AgentConfig& config);
+
+/// Writes an agent's state on a background thread, so that a slow disk does not delay heartbeats.
+class StateFile {
+ public:
+  /// `wake` is called after every write.
+  StateFile(Platform& platform, const AgentConfig& config, std::function<void()> wake);
+  /// Finishes the pending write.
+  ~StateFile();
+
+  /// Returns the version to pass to is_saved(). The coordinator also writes a copy into the shared directory.
+  std::uint64_t save_state(const NodeState& state);
+  bool is_saved(std::uint64_t version);
+  /// Why the last write failed, or an empty string. A failed write is retried.
+  std::string get_error();
+
+ private:
+  void write_states();
+  void write_state(const NodeState& state);
+
+  Disk& disk_;
+  const AgentConfig& config_;
+  std::function<void()> wake_;
+  std::unique_ptr<Monitor> monitor_;
+  NodeState state_;
+  std::uint64_t version_ = 0;
+  std::uint64_t saved_version_ = 0;
+  std::string error_;
+  bool is_closing_ = false;
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace reprise::cluster

@@ -1,0 +1,188 @@
+#include "cluster/store_driver.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <mutex>
+
+namespace reprise::cluster {
+namespace {
+
+constexpr Duration retry_interval = std::chrono::milliseconds(25);
+
+std::size_t get_target_member_count(std::size_t host_count) {
+  if (host_count < 3) return 1;
+  return host_count < 16 ? 3 : 5;
+}
+
+bool is_healthy(const StoreDriver::Goal& goal, const StoreMember& member) {
+  return std::ranges::count(goal.hosts, Member{member.node, member.incarnation}) != 0 &&
+         std::ranges::count(goal.failed_members, member.name) == 0;
+}
+
+bool has_healthy_majority(const StoreDriver::Goal& goal, const StoreConfig& store) {
+  int balance = 0;
+  for (const StoreMember& member : store.members) {
+    if (member.is_voter) balance += is_healthy(goal, member) ? 1 : -1;
+  }
+  return balance > 0;
+}
+
+void record_change(const StoreDriver::Goal& goal, StoreConfig& store) {
+  store.epoch = goal.claim.epoch;
+  ++store.version;
+}
+
+}  // namespace
+
+StoreDriver::StoreDriver(Platform& platform, const AgentConfig& config, Host& host, std::function<void()> wake)
+    : platform_(platform),
+      config_(config),
+      host_(host),
+      wake_(std::move(wake)),
+      monitor_(platform.create_monitor()),
+      outage_timeout_(2 * config.failure_timeout) {}
+
+StoreDriver::~StoreDriver() {
+  const std::scoped_lock lock(*monitor_);
+  is_closing_ = true;
+  monitor_->notify_all();
+}
+
+void StoreDriver::set_goal(const Goal& goal, const StoreConfig& store) {
+  if (!thread_) thread_ = platform_.start_thread([this] { pursue_goals(); });
+  const std::scoped_lock lock(*monitor_);
+  if (goal_ == goal) return;
+  if (!goal_ || goal_->claim != goal.claim) result_ = {std::nullopt, store, ""};
+  goal_ = goal;
+  ++goal_version_;
+  monitor_->notify_all();
+}
+
+void StoreDriver::clear_goal() {
+  const std::scoped_lock lock(*monitor_);
+  goal_.reset();
+  result_ = {};
+  ++goal_version_;
+}
+
+StoreDriver::Result StoreDriver::get_result() {
+  const std::scoped_lock lock(*monitor_);
+  return result_;
+}
+
+void StoreDriver::pursue_goals() {
+  Clock& clock = platform_.get_clock();
+  std::unique_lock lock(*monitor_);
+  MetadataStore::Claim previous_claim;
+  while (true) {
+    monitor_->wait([&] { return is_closing_ || goal_; });
+    if (is_closing_) return;
+    const Goal goal = *goal_;
+    const std::uint64_t version = goal_version_;
+    Result result = result_;
+    lock.unlock();
+
+    if (std::exchange(previous_claim, goal.claim) != goal.claim) success_time_ = learner_start_time_ = clock.get_time();
+    bool is_reached = false;
+    try {
+      is_reached = advance(goal, result);
+    } catch (const StoreError& error) {
+      if (clock.get_time() - success_time_ > config_.failure_timeout) result.error = error.what();
+    }
+
+    lock.lock();
+    if (goal_ && goal_->claim == goal.claim) result_ = std::move(result);
+    wake_();
+    monitor_->wait_for(is_reached ? config_.failure_timeout : retry_interval,
+                       [&] { return is_closing_ || goal_version_ != version; });
+    if (is_reached) success_time_ = clock.get_time();
+  }
+}
+
+bool StoreDriver::advance(const Goal& goal, Result& result) {
+  const Duration now = platform_.get_clock().get_time();
+  const bool is_managing = !goal.hosts.empty() && !config_.is_store_external;
+  const bool is_timed_out = now - success_time_ > outage_timeout_;
+  if (is_managing && (is_timed_out || !has_healthy_majority(goal, result.config))) {
+    // A new cluster loses nothing: a quorum of agents holds the promise for this epoch and every acknowledged record.
+    if (is_timed_out) outage_timeout_ = std::min(2 * outage_timeout_, 16 * config_.failure_timeout);
+    result.config.members.clear();
+    result.contents.reset();
+    add_member(goal, result.config, goal.hosts[is_timed_out ? result.config.version % goal.hosts.size() : 0], true);
+    success_time_ = now;
+    return false;
+  }
+
+  connect(goal, result.config);
+  result.contents = store_->claim_epoch(goal.claim);
+  success_time_ = platform_.get_clock().get_time();
+  result.error.clear();
+  if (result.contents->claim != goal.claim) return true;
+  if (!goal.record.empty() && result.contents->record != goal.record) {
+    if (store_->commit_record(goal.claim, goal.record)) result.contents->record = goal.record;
+    return false;
+  }
+  return !is_managing || repair_membership(goal, result.config);
+}
+
+void StoreDriver::connect(const Goal& goal, const StoreConfig& store) {
+  std::pair<std::string, std::vector<NodeId>> key(goal.run_id, {});
+  for (const StoreMember& member : store.members) {
+    if (member.is_voter && (goal.hosts.empty() || is_healthy(goal, member))) key.second.push_back(member.node);
+  }
+  if (!store_ || key != connection_key_) store_ = host_.connect_store(key.first, key.second);
+  connection_key_ = std::move(key);
+}
+
+/// Makes at most one change. Returns whether the membership is complete.
+bool StoreDriver::repair_membership(const Goal& goal, StoreConfig& store) {
+  const auto listed_members = store_->list_members();
+  const auto is_listed = [&](const StoreMember& member) {
+    return std::ranges::any_of(listed_members, [&](const MetadataStore::MemberInfo& listed) {
+      return listed.node == member.node && (listed.name.empty() || listed.name == member.name);
+    });
+  };
+  if (std::ranges::none_of(store.members, is_listed)) throw StoreError("a member of a previous etcd cluster answered");
+  if (std::erase_if(store.members, std::not_fn(is_listed)) != 0) {
+    record_change(goal, store);
+    return false;
+  }
+
+  const Duration now = platform_.get_clock().get_time();
+  for (const auto& listed : listed_members) {
+    const auto member = std::ranges::find(store.members, listed.node, &StoreMember::node);
+    if (member == store.members.end() || !is_healthy(goal, *member) ||
+        (listed.is_learner && now - learner_start_time_ > outage_timeout_)) {
+      store_->remove_member(listed.id);
+      return false;
+    }
+  }
+  for (const auto& listed : listed_members) {
+    const auto member = std::ranges::find(store.members, listed.node, &StoreMember::node);
+    if (member->is_voter) continue;
+    if (!listed.is_learner || (!listed.name.empty() && store_->promote_member(listed.id))) {
+      member->is_voter = true;
+      record_change(goal, store);
+    }
+    return false;
+  }
+
+  if (store.members.size() >= get_target_member_count(goal.hosts.size())) return true;
+  const auto host = std::ranges::find_if(goal.hosts, [&](const Member& candidate) {
+    return std::ranges::count(store.members, candidate.node, &StoreMember::node) == 0;
+  });
+  store_->add_learner(host->node);
+  learner_start_time_ = now;
+  add_member(goal, store, *host, false);
+  return false;
+}
+
+void StoreDriver::add_member(const Goal& goal, StoreConfig& store, const Member& host, bool is_founder) {
+  record_change(goal, store);
+  store.members.push_back({host.node, host.incarnation,
+                           fmt::format("node{}-{}-{}", host.node, goal.claim.token, store.version), is_founder,
+                           is_founder});
+}
+
+}  // namespace reprise::cluster

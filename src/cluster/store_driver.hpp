@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "cluster/host.hpp"
+#include "platform/platform.hpp"
+
+namespace reprise::cluster {
+
+/// Runs the blocking requests to the metadata store on a background thread. It keeps working towards the last goal.
+class StoreDriver {
+ public:
+  struct Goal {
+    std::string run_id;
+    MetadataStore::Claim claim;
+    std::string record;  ///< To commit under `claim`, unless it is empty.
+    /// The agents that may host a member, in order of preference. If empty, the membership is left as it is.
+    std::vector<Member> hosts;
+    std::vector<std::string> failed_members;
+    bool operator==(const Goal&) const = default;
+  };
+  struct Result {
+    std::optional<MetadataStore::Contents> contents;  ///< After the last attempt to claim the epoch.
+    StoreConfig config;
+    std::string error;  ///< Set while the store has been unavailable for a failure timeout.
+  };
+
+  /// `wake` is called whenever the result may have changed.
+  StoreDriver(Platform& platform, const AgentConfig& config, Host& host, std::function<void()> wake);
+  ~StoreDriver();
+
+  /// `store` is the membership to start from. It is ignored while `goal.claim` is unchanged.
+  void set_goal(const Goal& goal, const StoreConfig& store);
+  void clear_goal();
+  Result get_result();
+
+ private:
+  void pursue_goals();
+  /// Returns whether the goal is reached.
+  bool advance(const Goal& goal, Result& result);
+  bool repair_membership(const Goal& goal, StoreConfig& store);
+  void add_member(const Goal& goal, StoreConfig& store, const Member& host, bool is_founder);
+  void connect(const Goal& goal, const StoreConfig& store);
+
+  Platform& platform_;
+  const AgentConfig& config_;
+  Host& host_;
+  std::function<void()> wake_;
+
+  std::unique_ptr<Monitor> monitor_;
+  std::optional<Goal> goal_;
+  std::uint64_t goal_version_ = 0;
+  Result result_;
+  bool is_closing_ = false;
+
+  // Used by the background thread only.
+  std::unique_ptr<MetadataStore> store_;
+  std::pair<std::string, std::vector<NodeId>> connection_key_;
+  Duration success_time_{0};
+  Duration learner_start_time_{0};
+  Duration outage_timeout_;
+
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace reprise::cluster

@@ -1,0 +1,191 @@
+#include "cluster/system/agent_process.hpp"
+
+#include <poll.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <fstream>
+#include <mutex>
+#include <thread>
+
+#include "cluster/agent.hpp"
+#include "cluster/system/certificates.hpp"
+#include "cluster/system/child_process.hpp"
+#include "cluster/system/etcd.hpp"
+#include "cluster/system/system_program.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+constexpr std::uintmax_t max_program_log_bytes = std::uintmax_t{16} << 20;
+
+class SystemHost final : public Host {
+ public:
+  SystemHost(const ProcessConfig& config, std::function<void(const Event&)> deliver_event)
+      : config_(config), deliver_event_(std::move(deliver_event)) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    for (const int signal_number : {SIGTERM, SIGINT}) sigaddset(&signals, signal_number);
+    pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+    // Both threads end with the process.
+    std::thread([this, descriptor = signalfd(-1, &signals, SFD_CLOEXEC)] { watch_signals(descriptor); }).detach();
+    std::thread([this] { deliver_events(); }).detach();
+  }
+
+  void set_wake_function(std::function<void()> wake) override {
+    const std::scoped_lock lock(wake_mutex_);
+    wake_ = std::move(wake);
+  }
+
+  std::unique_ptr<Program> start_program(const ProgramConfig& config) override {
+    auto program = start_system_program(config_.command, config, [this] { wake_agent(); });
+    program_pid_ = program->get_pid();
+    return program;
+  }
+
+  std::unique_ptr<StoreProcess> start_store_member(const StoreMember& member,
+                                                   const std::vector<StoreMember>& members) override {
+    try {
+      return start_etcd(config_.agent, member, members, create_tls_files());
+    } catch (const std::system_error& error) {
+      emit_event(LogMessage{std::string("cannot start etcd: ") + error.what()});
+      return nullptr;
+    }
+  }
+
+  std::unique_ptr<MetadataStore> connect_store(const std::string& run_id, const std::vector<NodeId>& nodes) override {
+    const AgentConfig& agent = config_.agent;
+    if (agent.is_store_external) return connect_etcd(agent, run_id, config_.store_endpoints, config_.store_tls);
+    std::vector<std::string> urls;
+    urls.reserve(nodes.size());
+    for (const NodeId node : nodes) urls.push_back(get_etcd_url(agent, node, Service::store_client));
+    try {
+      return connect_etcd(agent, run_id, urls, create_tls_files());
+    } catch (const std::system_error& error) {
+      throw StoreError(error.what());
+    }
+  }
+
+  void emit_event(Event event) override {
+    const std::scoped_lock lock(mutex_);
+    if (std::holds_alternative<Progress>(event) && !events_.empty()) return;
+    events_.push_back(std::move(event));
+    has_changed_.notify_all();
+  }
+
+  std::size_t get_pending_event_count() override {
+    const std::scoped_lock lock(mutex_);
+    return events_.size();
+  }
+
+  bool is_termination_requested() override { return is_termination_requested_; }
+
+  void flush_events() {
+    std::unique_lock lock(mutex_);
+    has_changed_.wait(lock, [&] { return events_.empty(); });
+  }
+
+ private:
+  void wake_agent() {
+    const std::scoped_lock lock(wake_mutex_);
+    if (wake_) wake_();
+  }
+
+  TlsFiles create_tls_files() {
+    const std::scoped_lock lock(tls_mutex_);
+    const AgentConfig& agent = config_.agent;
+    if (tls_files_.key.empty() || !std::filesystem::exists(tls_files_.key)) {
+      tls_files_ = write_certificates(agent.secret, agent.nodes[agent.id].host, Path(agent.directory) / "tls");
+    }
+    return tls_files_;
+  }
+
+  void watch_signals(int signal_descriptor) {
+    std::array<pollfd, 2> sources{pollfd{signal_descriptor, POLLIN, 0},
+                                  pollfd{config_.agent.has_launcher ? STDIN_FILENO : -1, POLLIN, 0}};
+    while (true) {
+      if (poll(sources.data(), sources.size(), -1) < 0) continue;
+      signalfd_siginfo received{};
+      if (sources[1].revents != 0 || read(signal_descriptor, &received, sizeof(received)) < 0 ||
+          received.ssi_signo != SIGTERM) {
+        break;
+      }
+      is_termination_requested_ = true;
+      wake_agent();
+    }
+    // Direct children die with this process, but their descendants do not. An unreaped child's id cannot be reused.
+    siginfo_t information{};
+    const pid_t pid = program_pid_;
+    if (pid != 0 && waitid(P_PID, pid, &information, WEXITED | WNOHANG | WNOWAIT) == 0) kill(-pid, SIGKILL);
+    std::_Exit(128 + SIGINT);
+  }
+
+  void append_program_log(const std::string& text) const {
+    const Path path = Path(config_.agent.directory) / "program.log";
+    std::error_code error;
+    const std::uintmax_t size = file_size(path, error);
+    if (!error && size > max_program_log_bytes) std::filesystem::rename(path, Path(path) += ".old", error);
+    std::ofstream(path, std::ios::app) << text;
+  }
+
+  void deliver_events() {
+    std::unique_lock lock(mutex_);
+    while (true) {
+      has_changed_.wait(lock, [&] { return !events_.empty(); });
+      const Event& event = events_.front();
+      lock.unlock();
+      const auto* error_text = std::get_if<ErrorText>(&event);
+      error_text != nullptr && !error_text->is_shown ? append_program_log(error_text->text) : deliver_event_(event);
+      lock.lock();
+      events_.pop_front();
+      has_changed_.notify_all();
+      if (events_.empty()) wake_agent();
+    }
+  }
+
+  const ProcessConfig& config_;
+  std::function<void(const Event&)> deliver_event_;
+  std::atomic<bool> is_termination_requested_ = false;
+  std::atomic<pid_t> program_pid_ = 0;
+  std::mutex wake_mutex_;
+  std::function<void()> wake_;
+  std::mutex tls_mutex_;
+  TlsFiles tls_files_;
+  std::mutex mutex_;
+  std::condition_variable has_changed_;
+  std::deque<Event> events_;
+};
+
+}  // namespace
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void run_agent_process(const ProcessConfig& config, const std::function<void(const Event&)>& deliver_event,
+                       const std::function<int(const Outcome&)>& get_exit_status) {
+  raise_descriptor_limit();
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGHUP, SIG_IGN);
+  SystemHost host(config, deliver_event);
+  Outcome outcome;
+  try {
+    outcome = run_agent(get_system_platform(), config.agent, host);
+  } catch (const std::exception& error) {
+    outcome.exit_status = 1;
+    host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + ": " + error.what()});
+  }
+  host.flush_events();
+  std::_Exit(get_exit_status(outcome));
+}
+
+}  // namespace reprise::cluster

@@ -1,0 +1,129 @@
+#include "cluster/system/child_process.hpp"
+
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstring>
+#include <filesystem>
+#include <system_error>
+
+#include "runtime/line_stream.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+constexpr int first_scratch_descriptor = 210;  ///< Above every descriptor that a child inherits.
+
+void check_call(bool is_successful, const std::string& description) {
+  if (!is_successful) throw std::system_error(errno, std::generic_category(), description);
+}
+
+std::vector<char*> get_pointers(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (auto& text : strings) pointers.push_back(text.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+/// Runs between fork() and exec(), so it calls only async-signal-safe functions.
+[[noreturn]] void execute_child(ChildProcess::Options& options, pid_t parent, char** arguments, char** variables) {
+  setpgid(0, 0);
+  prctl(PR_SET_PDEATHSIG, options.parent_death_signal);
+  if (getppid() != parent) _exit(1);
+  for (auto& [source, target] : options.descriptors) source = fcntl(source, F_DUPFD_CLOEXEC, first_scratch_descriptor);
+  for (const auto& [source, target] : options.descriptors) dup2(source, target);
+  for (const int signal_number : {SIGPIPE, SIGINT, SIGHUP, SIGTERM}) std::signal(signal_number, SIG_DFL);
+  if (options.is_sigterm_ignored) std::signal(SIGTERM, SIG_IGN);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  execvpe(arguments[0], arguments, variables);
+  const char* reason = strerrordesc_np(errno);
+  for (const char* part : {"reprise: cannot execute ", static_cast<const char*>(arguments[0]), ": ", reason, "\n"}) {
+    write_all(STDERR_FILENO, part);
+  }
+  _exit(127);
+}
+
+}  // namespace
+
+std::pair<Descriptor, Descriptor> create_pipe() {
+  std::array<int, 2> ends{};
+  check_call(pipe2(ends.data(), O_CLOEXEC) == 0, "cannot create a pipe");
+  return {Descriptor(ends[0]), Descriptor(ends[1])};
+}
+
+std::pair<Descriptor, Descriptor> create_socket_pair() {
+  std::array<int, 2> ends{};
+  check_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0, "cannot create a socket pair");
+  return {Descriptor(ends[0]), Descriptor(ends[1])};
+}
+
+Descriptor open_descriptor(const std::string& path, int flags) {
+  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0666);
+  check_call(descriptor >= 0, "cannot open " + path);
+  return Descriptor(descriptor);
+}
+
+std::optional<std::string> find_executable(const std::string& name) {
+  std::vector<std::string> directories{""};
+  const char* search_path = std::getenv("PATH");
+  if (name.find('/') == std::string::npos)
+    directories = absl::StrSplit(search_path ? search_path : "/bin:/usr/bin", ':');
+  for (const auto& directory : directories) {
+    const std::filesystem::path path = std::filesystem::path(directory) / name;
+    if (access(path.c_str(), X_OK) == 0 && is_regular_file(path)) return path;
+  }
+  return std::nullopt;
+}
+
+ChildProcess::ChildProcess(Options options) {
+  std::vector<std::string> variables = options.added_variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const auto& prefix = options.removed_variable_prefix;
+    if (prefix.empty() || !std::string_view(*entry).starts_with(prefix)) variables.emplace_back(*entry);
+  }
+  auto argument_pointers = get_pointers(options.arguments);
+  auto variable_pointers = get_pointers(variables);
+  const pid_t parent = getpid();
+  pid_ = fork();
+  check_call(pid_ >= 0, "cannot start " + options.arguments[0]);
+  if (pid_ == 0) execute_child(options, parent, argument_pointers.data(), variable_pointers.data());
+  setpgid(pid_, pid_);
+}
+
+ChildProcess::~ChildProcess() { wait(); }
+
+void ChildProcess::send_signal(int signal_number) const {
+  if (!exit_) kill(pid_, signal_number);
+}
+
+bool ChildProcess::has_state(int state) const {
+  siginfo_t information{};
+  return waitid(P_PID, pid_, &information, state | WNOHANG | WNOWAIT) == 0 && information.si_pid != 0;
+}
+
+bool ChildProcess::has_exited() const { return exit_ || has_state(WEXITED); }
+
+bool ChildProcess::is_suspended() const { return !exit_ && has_state(WSTOPPED); }
+
+ProgramExit ChildProcess::wait() {
+  if (exit_) return *exit_;
+  kill(-pid_, SIGKILL);
+  kill(pid_, SIGKILL);
+  int status = 0;
+  rusage usage{};
+  TEMP_FAILURE_RETRY(wait4(pid_, &status, 0, &usage));
+  exit_ = ProgramExit{WIFEXITED(status) ? WEXITSTATUS(status) : 0, WIFSIGNALED(status) ? WTERMSIG(status) : 0,
+                      static_cast<std::uint64_t>(usage.ru_maxrss) * 1024};
+  return *exit_;
+}
+
+}  // namespace reprise::cluster

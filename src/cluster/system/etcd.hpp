@@ -1,0 +1,20 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/host.hpp"
+#include "cluster/process_config.hpp"
+
+namespace reprise::cluster {
+
+std::string get_etcd_url(const AgentConfig& config, NodeId node, Service service);
+
+/// A client of the JSON gateway at `urls`. Its keys are under a prefix that contains `run_id`.
+std::unique_ptr<MetadataStore> connect_etcd(const AgentConfig& config, const std::string& run_id,
+                                            const std::vector<std::string>& urls, const TlsFiles& tls);
+
+/// Starts the etcd on PATH, which accepts only clients and peers with a certificate of `tls.authority`.
+std::unique_ptr<StoreProcess> start_etcd(const AgentConfig& config, const StoreMember& member,
+                                         const std::vector<StoreMember>& members, const TlsFiles& tls);
+
+}  // namespace reprise::cluster
