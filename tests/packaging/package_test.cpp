@@ -1,0 +1,62 @@
+#include "packaging/installed_package.hpp"
+
+namespace reprise::testing {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+std::string get_mixed_output() { return run_reprise({"--sequential"}, {get_program_path("mixed")}).standard_output; }
+
+const std::string configure_consumer =
+    R"(cmake -G Ninja -S "$source/tests/packaging/consumer" -B consumer -DEXAMPLE_DIRECTORY="$source/examples/mixed")";
+
+TEST_F(InstalledPackage, ProgramsUseTheInstalledLibrary) {
+  for (const std::string program : {"reprise", "coastal", "reprise-bench"})
+    EXPECT_THAT(run_script("ldd prefix/bin/" + program),
+                AllOf(Not(HasSubstr(REPRISE_BINARY_DIRECTORY)), Not(HasSubstr("not found"))));
+  int run_count = 0;
+  const auto compute_checksum = [&](const std::string& options, const std::string& program) {
+    const std::string run_directory = "run-" + std::to_string(run_count++);
+    return parse_last_line(
+               run_script("reprise run --run-directory " + run_directory + " " + options + " -- " + program))
+        .at("checksum");
+  };
+  for (const std::string program : {"coastal --steps 20", "reprise-bench stencil --tiles 12 --steps 20 --task-us 0:0"})
+    EXPECT_EQ(compute_checksum("--nodes 3", program), compute_checksum("--sequential", program));
+}
+
+TEST_F(InstalledPackage, FindPackageBuildsThreeLanguages) {
+  run_script(configure_consumer + "; cmake --build consumer --parallel 4");
+  EXPECT_EQ(run_script("reprise run --nodes 3 -- consumer/example/mixed"), get_mixed_output());
+}
+
+TEST_F(InstalledPackage, PkgConfigBuildsACProgram) {
+  run_script(R"(gcc -std=c11 "$source/tests/bindings/c_program.c" -o program $(pkg-config --cflags --libs reprise))");
+  EXPECT_THAT(run_script("reprise run --nodes 3 -- ./program run 'point-{}'"), HasSubstr("sums 4509000 375750"));
+}
+
+TEST_F(InstalledPackage, FetchContentBuildsThreeLanguages) {
+  run_script(R"(
+    rm -r prefix
+    git init --quiet --initial-branch=main repository
+    cp -r "$source"/{CMakeLists.txt,README.md,bindings,cmake,docs,include,src} repository
+    git -C repository add .
+    git -C repository -c user.name=test -c user.email=test@localhost commit --quiet --message=snapshot)");
+  run_script(configure_consumer +
+             R"( -DREPRISE_GIT_URL="file://$PWD/repository"; cmake --build consumer --parallel 8)");
+  EXPECT_EQ(run_script("consumer/_deps/reprise-build/bin/reprise run --nodes 3 -- consumer/example/mixed"),
+            get_mixed_output());
+}
+
+TEST_F(InstalledPackage, DebianPackageDeclaresItsDependenciesAndRuns) {
+  run_script(R"(rm -r prefix; cpack --config "$build/CPackConfig.cmake" -B .; dpkg-deb --extract reprise_*.deb root)");
+  EXPECT_THAT(run_script("dpkg-deb --field reprise_*.deb Depends"),
+              AllOf(HasSubstr("etcd-server"), HasSubstr("libnetcdf"), HasSubstr("libssl"), HasSubstr("libgfortran")));
+  EXPECT_THAT(run_script("root/usr/bin/reprise run --nodes 2 -- root/usr/bin/coastal --steps 20"),
+              HasSubstr("checksum"));
+}
+
+}  // namespace
+}  // namespace reprise::testing
