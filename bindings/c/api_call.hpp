@@ -54,8 +54,13 @@ auto report_errors(std::string_view operation, const Body& body) {
 
 /// Returns `body(state, call site)`, for a call that only the issuing thread may make.
 template <class Body>
-auto call_runtime(std::string_view operation, const Body& body) {
-  return report_errors(operation, [&] { return body(get_binding_state(), find_external_call_site()); });
+REPRISE_INLINE auto call_runtime(std::string_view operation, const Body& body) {
+  const void* return_address = __builtin_return_address(0);
+  return report_errors(operation, [&] {
+    BindingState& state = get_binding_state();
+    return body(state, is_internal_address(return_address) ? find_external_call_site()
+                                                           : state.call_sites.get_call_site(return_address));
+  });
 }
 
 }  // namespace reprise::bindings

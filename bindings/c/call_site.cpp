@@ -53,14 +53,14 @@ SourceLine find_source_line(const void* return_address) {
   return source;
 }
 
-const link_map* find_object(void* address) {
-  dl_find_object object{};
-  return _dl_find_object(address, &object) == 0 ? object.dlfo_link_map : nullptr;
+const link_map* find_object(const void* address) {
+  dl_find_object object;
+  return _dl_find_object(const_cast<void*>(address), &object) == 0 ? object.dlfo_link_map : nullptr;
 }
 
 _Unwind_Reason_Code stop_at_external_frame(_Unwind_Context* frame, void* result) {
   auto* address = reinterpret_cast<void*>(_Unwind_GetIP(frame));
-  if (find_object(address) == find_object(reinterpret_cast<void*>(&find_object))) return _URC_NO_REASON;
+  if (is_internal_address(address)) return _URC_NO_REASON;
   *static_cast<void**>(result) = address;
   return _URC_END_OF_STACK;
 }
@@ -75,6 +75,10 @@ CallSite resolve_call_site(const void* return_address) {
   const auto [entry, is_new] = sources.try_emplace(return_address);
   if (is_new) entry->second = find_source_line(return_address);
   return {entry->second.file.c_str(), static_cast<std::uint32_t>(entry->second.line)};
+}
+
+bool is_internal_address(const void* address) {
+  return find_object(address) == find_object(reinterpret_cast<void*>(&find_object));
 }
 
 CallSite find_external_call_site() {

@@ -12,6 +12,9 @@ namespace reprise::bindings {
 /// object's name and the offset in it, and the line is 0. Neither depends on the load address.
 CallSite resolve_call_site(const void* return_address);
 
+/// Whether `address` is in the Reprise library, which includes the Fortran module.
+bool is_internal_address(const void* address);
+
 /// The innermost call on this thread's stack from outside the Reprise library. Takes about a microsecond.
 CallSite find_external_call_site();
 
