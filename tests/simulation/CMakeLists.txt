@@ -8,3 +8,9 @@ target_link_libraries(reprise_simulator PUBLIC reprise reprise_internal PRIVATE 
 
 reprise_add_test(simulator_test SOURCES simulator_test.cpp transport_simulation_test.cpp
                  LIBRARIES reprise_simulator LABEL sanitize)
+
+find_package(CLI11 REQUIRED)
+file(GLOB cluster_simulation_sources CONFIGURE_DEPENDS cluster/*.cpp)
+add_executable(simulate_cluster ${cluster_simulation_sources})
+set_target_properties(simulate_cluster PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_link_libraries(simulate_cluster PRIVATE reprise_simulator reprise_cluster CLI11::CLI11)

@@ -156,6 +156,8 @@ std::unique_ptr<Thread> Scheduler::start_thread(FiberGroup& group, std::function
 
 std::unique_ptr<Monitor> Scheduler::create_monitor() { return std::make_unique<SimulatedMonitor>(*this); }
 
+FiberGroup& Scheduler::get_current_group() { return *current_fiber_->group; }
+
 void Scheduler::resume_group(FiberGroup& group) {
   group.is_paused = false;
   for (const auto& fiber : group.fibers) wake_fiber(fiber);

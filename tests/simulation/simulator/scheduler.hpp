@@ -18,6 +18,7 @@ using EventQueue = std::multimap<Duration, std::function<void()>>;
 
 /// The fibers of one process, which pause and die together.
 struct FiberGroup {
+  Platform* platform = nullptr;
   bool is_paused = false;
   bool is_dead = false;
   std::vector<std::shared_ptr<Fiber>> fibers;
@@ -56,6 +57,8 @@ class Scheduler {
 
   std::unique_ptr<Thread> start_thread(FiberGroup& group, std::function<void()> body);
   std::unique_ptr<Monitor> create_monitor();
+  /// Must be called from a fiber.
+  FiberGroup& get_current_group();
   void resume_group(FiberGroup& group);
   /// Abandons the fibers without unwinding them, as SIGKILL does. Does not return if called from one of them.
   void kill_group(FiberGroup& group);

@@ -12,6 +12,7 @@ Process::Process(Simulation& simulation, Machine& machine, std::function<void(Pr
     : scheduler_(simulation.get_scheduler()),
       machine_(machine),
       network_(simulation.get_network().create_process_view(machine.get_host(), group_)) {
+  group_.platform = this;
   group_.on_uncaught_exception = [this, &simulation](const std::string& message) {
     simulation.report_failure(fmt::format("uncaught exception on {}: {}", machine_.get_host(), message));
     kill();

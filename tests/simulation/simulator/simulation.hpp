@@ -40,6 +40,7 @@ class Process final : public Platform, private Clock {
   void resume() { scheduler_.resume_group(group_); }
   /// False once the body has returned or the process was killed.
   [[nodiscard]] bool is_running() const { return !group_.is_dead; }
+  [[nodiscard]] bool is_paused() const { return group_.is_paused; }
   /// `handler` runs when the process ends for any reason, and must not block.
   void add_exit_handler(std::function<void()> handler) { group_.exit_handlers.push_back(std::move(handler)); }
   [[nodiscard]] Machine& get_machine() const { return machine_; }
@@ -96,6 +97,8 @@ class Simulation {
   /// failure was reported or an exception has escaped a thread.
   bool run_until(const std::function<bool()>& is_done, Duration timeout);
   void run_for(Duration duration);
+  /// The process that calls this.
+  Platform& get_current_platform() { return *scheduler_.get_current_group().platform; }
   /// Keeps the first failure.
   void report_failure(const std::string& message);
   /// Drops all packets from and to `machine`, until get_network().unblock_links().

@@ -1,0 +1,167 @@
+#include "simulation/cluster/checker.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/format.hpp"
+
+namespace reprise::simulation {
+namespace {
+
+constexpr std::size_t replication_factor = 3;
+
+/// Returns the content of `pack` if `disk` has an intact copy.
+std::optional<std::string> find_pack(const DiskSnapshot& disk, const storage::Pack& pack) {
+  const auto file = disk.find(Path(node_directory) / "checkpoints" / storage::format_file_name(pack));
+  if (file == disk.end() || file->second->size() < pack.size) return std::nullopt;
+  std::string content = file->second->substr(file->second->size() - pack.size);
+  return storage::compute_checksum(content) == pack.checksum ? std::optional(std::move(content)) : std::nullopt;
+}
+
+}  // namespace
+
+Checker::Checker(Simulation& simulation, const std::vector<Machine*>& machines, WorkloadResult expected)
+    : simulation_(simulation), machines_(machines), expected_(std::move(expected)) {}
+
+void Checker::observe_program_start(const ProgramConfig& config) {
+  Epoch started;
+  for (const StoragePeer& peer : config.storage_peers) started.workers.push_back(peer.id);
+  started.resume_record = config.resume_record;
+  if (const auto record = decode_commit_record(config.resume_record)) started.resume_position = record->id.position;
+  started.start_time = simulation_.get_scheduler().get_time();
+  Epoch& epoch = epochs_.emplace(config.epoch, started).first->second;
+  if (epoch.workers != started.workers || epoch.resume_record != started.resume_record ||
+      !epoch.started_ranks.insert(config.options.node_index).second) {
+    simulation_.report_failure(fmt::format("fencing: epoch {} was started twice", config.epoch));
+  }
+  check_resume_positions();
+}
+
+void Checker::observe_commit_request(const std::string& record) {
+  const CommitRecord decoded = decode_commit_record(record).value();
+  epochs_.at(decoded.epoch).requested_records[decoded.id.position] = record;
+}
+
+void Checker::observe_acknowledgement(std::uint64_t epoch_number, std::uint64_t position) {
+  if (position <= acknowledged_position_) return;
+  acknowledged_epoch_ = epoch_number;
+  acknowledged_position_ = position;
+  check_resume_positions();
+  const Epoch& epoch = epochs_.at(epoch_number);
+  if (position == epoch.resume_position) return;
+  writing_epoch_ = epoch_number;
+  const std::string& record = epoch.requested_records.at(position);
+  check_copies(record, std::min(replication_factor, epoch.workers.size()));
+  if (epoch_number == get_newest_epoch()) check_record_copies(record, epoch);
+  std::erase_if(damage_times_, [&](const auto& entry) { return entry.second < epoch.start_time; });
+}
+
+void Checker::check_resume_positions() {
+  for (auto epoch = epochs_.upper_bound(acknowledged_epoch_); epoch != epochs_.end(); ++epoch) {
+    if (epoch->second.resume_position >= acknowledged_position_) continue;
+    simulation_.report_failure(
+        fmt::format("lost checkpoint: epoch {} resumes at position {}, but epoch {} acknowledged {}", epoch->first,
+                    epoch->second.resume_position, acknowledged_epoch_, acknowledged_position_));
+  }
+}
+
+void Checker::check_copies(const std::string& record, std::size_t required_count) {
+  std::vector<DiskSnapshot> disks(machines_.size());
+  std::ranges::transform(machines_, disks.begin(),
+                         [](Machine* machine) { return machine->get_disk().get_durable_snapshot(); });
+  const auto check_pack = [&](const storage::Pack& pack) {
+    std::size_t copy_count = 0;
+    std::string content;
+    for (NodeId node = 0; node < disks.size(); ++node) {
+      const auto copy = find_pack(disks[node], pack);
+      if (copy) content = *copy;
+      if (copy || (damage_times_.contains(node) && std::ranges::count(pack.holders, node) != 0)) ++copy_count;
+    }
+    if (copy_count < required_count) {
+      simulation_.report_failure(
+          fmt::format("durability: position {} is acknowledged, but {} is synced on {} of {} disks",
+                      acknowledged_position_, storage::format_file_name(pack), copy_count, required_count));
+    }
+    return content;
+  };
+
+  const auto location = storage::get_manifest_location(decode_commit_record(record).value());
+  std::map<storage::PackId, std::string> contents;
+  for (const storage::Pack& pack : location.packs) contents[pack.id] = check_pack(pack);
+  std::string manifest;
+  for (const storage::Block& block : location.manifest) {
+    if (contents.at(block.pack).empty()) return;
+    manifest += contents.at(block.pack).substr(block.offset, block.size);
+  }
+  for (const storage::Pack& pack : storage::decode<storage::Manifest>(manifest).packs) check_pack(pack);
+}
+
+void Checker::check_record_copies(const std::string& record, const Epoch& epoch) {
+  std::set<NodeId> holders;
+  for (NodeId node = 0; node < machines_.size(); ++node) {
+    const auto has_record = [&](const auto& file) {
+      return file.second && file.second->find(record) != std::string::npos;
+    };
+    if (damage_times_.contains(node) ||
+        std::ranges::any_of(machines_[node]->get_disk().get_durable_snapshot(), has_record)) {
+      holders.insert(node);
+    }
+  }
+  const bool has_all_workers = std::ranges::all_of(epoch.workers, [&](NodeId node) { return holders.contains(node); });
+  if (has_all_workers && 2 * holders.size() >= machines_.size()) return;
+  simulation_.report_failure(
+      fmt::format("durability: position {} is acknowledged, but its record is synced only on nodes [{}]",
+                  acknowledged_position_, fmt::join(holders, " ")));
+}
+
+void Checker::observe_lines(const cluster::OutputLines& lines) {
+  if (lines.first_index > printed_line_count_) {
+    simulation_.report_failure(
+        fmt::format("standard output: lines {} to {} are missing", printed_line_count_, lines.first_index - 1));
+  }
+  std::uint64_t index = lines.first_index;
+  for (const std::string& line : lines.lines) {
+    const std::string expected_line = index < expected_.lines.size() ? expected_.lines[index] : "";
+    if (line != expected_line) {
+      simulation_.report_failure(
+          fmt::format("wrong result: line {} is {:?}, expected {:?}", index, line, expected_line));
+    }
+    printed_line_count_ = std::max(printed_line_count_, ++index);
+  }
+}
+
+void Checker::observe_success(std::uint64_t epoch) {
+  if (printed_line_count_ != expected_.lines.size()) {
+    simulation_.report_failure(
+        fmt::format("standard output: {} of {} lines were printed", printed_line_count_, expected_.lines.size()));
+  }
+  const NodeId publisher = epochs_.at(epoch).workers.front();
+  const DiskSnapshot disk = machines_[publisher]->get_disk().get_durable_snapshot();
+  for (const auto& [path, content] : expected_.files) {
+    const auto file = disk.find(path);
+    if (file != disk.end() && file->second == content) continue;
+    simulation_.report_failure(fmt::format("output file: {} is {} on node {}", path.string(),
+                                           file == disk.end() ? "missing" : "wrong", publisher));
+  }
+}
+
+void Checker::observe_fresh_start() {
+  if (acknowledged_position_ == 0) return;
+  simulation_.report_failure(
+      fmt::format("lost checkpoint: the run cannot resume, but position {} was acknowledged", acknowledged_position_));
+}
+
+bool Checker::may_damage_disk(NodeId node) const {
+  std::size_t copy_count = replication_factor;
+  for (auto epoch = epochs_.lower_bound(writing_epoch_); epoch != epochs_.end(); ++epoch)
+    copy_count = std::min(copy_count, epoch->second.workers.size());
+  const std::size_t damaged_count = damage_times_.size() + (damage_times_.contains(node) ? 0 : 1);
+  return damaged_count < copy_count && 2 * damaged_count < machines_.size();
+}
+
+void Checker::observe_disk_damage(NodeId node) { damage_times_[node] = simulation_.get_scheduler().get_time(); }
+
+NodeId Checker::get_coordinator() const { return epochs_.empty() ? 0 : epochs_.rbegin()->second.workers.front(); }
+
+}  // namespace reprise::simulation

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "cluster/host.hpp"
+#include "simulation/cluster/workload.hpp"
+
+namespace reprise::simulation {
+
+inline constexpr const char* node_directory = "/run";
+
+/// Observes what crosses the agents' Host interface, and reports every broken promise to the simulation.
+class Checker {
+ public:
+  Checker(Simulation& simulation, const std::vector<Machine*>& machines, WorkloadResult expected);
+
+  void observe_program_start(const ProgramConfig& config);
+  void observe_commit_request(const std::string& record);
+  void observe_acknowledgement(std::uint64_t epoch, std::uint64_t position);
+  void observe_lines(const cluster::OutputLines& lines);
+  /// The run has reported success in `epoch`.
+  void observe_success(std::uint64_t epoch);
+  /// The user starts the run from its beginning, because it has no checkpoint.
+  void observe_fresh_start();
+
+  /// Whether the fault model allows the loss of this disk now: one copy and a majority of intact nodes must remain.
+  [[nodiscard]] bool may_damage_disk(NodeId node) const;
+  void observe_disk_damage(NodeId node);
+
+  [[nodiscard]] std::uint64_t get_acknowledged_position() const { return acknowledged_position_; }
+  [[nodiscard]] std::uint64_t get_newest_epoch() const { return epochs_.empty() ? 0 : epochs_.rbegin()->first; }
+  /// Of the newest epoch, or node 0.
+  [[nodiscard]] NodeId get_coordinator() const;
+
+ private:
+  struct Epoch {
+    std::vector<NodeId> workers;
+    std::string resume_record;
+    std::uint64_t resume_position = 0;
+    Duration start_time{};
+    std::set<std::uint32_t> started_ranks;
+    std::map<std::uint64_t, std::string> requested_records;  ///< By position.
+  };
+
+  void check_resume_positions();
+  void check_copies(const std::string& record, std::size_t required_count);
+  void check_record_copies(const std::string& record, const Epoch& epoch);
+
+  Simulation& simulation_;
+  const std::vector<Machine*>& machines_;
+  WorkloadResult expected_;
+  std::map<std::uint64_t, Epoch> epochs_;
+  std::uint64_t writing_epoch_ = 0;  ///< The last one that acknowledged a checkpoint of its own.
+  std::uint64_t acknowledged_epoch_ = 0;
+  std::uint64_t acknowledged_position_ = 0;
+  std::uint64_t printed_line_count_ = 0;
+  std::map<NodeId, Duration> damage_times_;  ///< Disks whose loss no later checkpoint has made up for yet.
+};
+
+}  // namespace reprise::simulation

@@ -1,0 +1,183 @@
+#include "simulation/cluster/fault_injector.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace reprise::simulation {
+
+using namespace std::chrono_literals;
+
+FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster)
+    : simulation_(simulation),
+      scheduler_(simulation.get_scheduler()),
+      cluster_(cluster),
+      old_disks_(cluster.get_node_count()) {}
+
+void FaultInjector::start_agents() {
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+    schedule_healing(scheduler_.draw_chance(0.02) ? 60s : scheduler_.draw_duration(1ms, 1s),
+                     [this, node] { cluster_.start_agent(node, false); });
+  }
+}
+
+bool FaultInjector::inject_fault() {
+  for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+    old_disks_[node].push_back(cluster_.get_machine(node).get_disk().get_durable_snapshot());
+  }
+  if (scheduler_.draw_chance(0.06)) {
+    cluster_.log("FAULT: total outage");
+    heal_all_faults();
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) cluster_.get_machine(node).lose_power();
+    for (std::uint64_t count = scheduler_.draw_integer(3); count > 0; --count) damage_disk(draw_node());
+    return true;
+  }
+  constexpr std::array faults{
+      &FaultInjector::signal_process,    &FaultInjector::signal_process,    &FaultInjector::signal_process,
+      &FaultInjector::pause_machine,     &FaultInjector::pause_machine,     &FaultInjector::cut_power,
+      &FaultInjector::cut_power,         &FaultInjector::cut_power,         &FaultInjector::partition_network,
+      &FaultInjector::partition_network, &FaultInjector::partition_network, &FaultInjector::fill_disk,
+      &FaultInjector::terminate_agents};
+  do {
+    (this->*faults[scheduler_.draw_integer(faults.size())])(draw_node());
+  } while (scheduler_.draw_chance(0.2));
+  return false;
+}
+
+void FaultInjector::heal_all_faults() {
+  cluster_.log("all faults heal");
+  for (const auto& [id, heal] : std::exchange(pending_healings_, {})) heal();
+}
+
+NodeId FaultInjector::draw_node() {
+  return scheduler_.draw_chance(0.3) ? cluster_.get_checker().get_coordinator()
+                                     : scheduler_.draw_integer(cluster_.get_node_count());
+}
+
+Duration FaultInjector::draw_fault_duration() {
+  // Durations near the failure timeout make a node return just as the others give it up.
+  return scheduler_.draw_chance(0.5) ? scheduler_.draw_duration(3s, 12s) : scheduler_.draw_duration(20ms, 200s);
+}
+
+void FaultInjector::schedule_healing(Duration delay, std::function<void()> heal) {
+  pending_healings_[++last_healing_id_] = std::move(heal);
+  scheduler_.schedule(delay, [this, id = last_healing_id_] {
+    if (const auto entry = pending_healings_.extract(id)) entry.mapped()();
+  });
+}
+
+void FaultInjector::schedule_restart(NodeId node) {
+  schedule_healing(draw_fault_duration(),
+                   [this, node] { cluster_.start_agent(node, cluster_.get_config().has_launcher); });
+}
+
+void FaultInjector::damage_disk(NodeId node) {
+  if (!cluster_.get_checker().may_damage_disk(node)) return;
+  cluster_.get_checker().observe_disk_damage(node);
+  SimulatedDisk& disk = cluster_.get_machine(node).get_disk();
+  const std::uint64_t kind = scheduler_.draw_integer(3);
+  cluster_.log(
+      fmt::format("FAULT: the disk of node {} is {}", node, std::array{"empty", "rolled back", "corrupt"}[kind]));
+  DiskSnapshot snapshot;
+  if (kind == 1) snapshot = old_disks_[node][scheduler_.draw_integer(old_disks_[node].size())];
+  if (kind == 2) {
+    snapshot = disk.get_durable_snapshot();
+    for (auto& [path, content] : snapshot) {
+      if (!content || content->empty() || scheduler_.draw_chance(0.4)) continue;
+      const std::size_t offset = scheduler_.draw_integer(content->size());
+      (*content)[offset] ^= 4;
+      if (scheduler_.draw_chance(0.3)) content->resize(offset);
+    }
+  }
+  disk.restore_snapshot(snapshot);
+}
+
+void FaultInjector::signal_process(NodeId node) {
+  const std::uint64_t kind = scheduler_.draw_integer(3);
+  Process* process = std::array{cluster_.get_node(node).agent, cluster_.get_node(node).program,
+                                cluster_.get_etcd().find_process(node)}[kind];
+  if (process == nullptr) return;
+  const bool is_kill = scheduler_.draw_chance(0.5);
+  cluster_.log(fmt::format("FAULT: {} to the {} on node {}", is_kill ? "SIGKILL" : "SIGSTOP",
+                           std::array{"agent", "program", "etcd member"}[kind], node));
+  if (is_kill) {
+    process->kill();
+    if (kind == 0) schedule_restart(node);
+    return;
+  }
+  process->pause();
+  schedule_healing(draw_fault_duration(), [this, node, process] {
+    cluster_.log(fmt::format("SIGCONT on node {}", node));
+    process->resume();
+  });
+}
+
+void FaultInjector::pause_machine(NodeId node) {
+  cluster_.log(fmt::format("FAULT: node {} pauses", node));
+  cluster_.get_machine(node).set_paused(true);
+  schedule_healing(draw_fault_duration(), [this, node] {
+    cluster_.log(fmt::format("node {} resumes", node));
+    cluster_.get_machine(node).set_paused(false);
+  });
+}
+
+void FaultInjector::cut_power(NodeId node) {
+  cluster_.log(fmt::format("FAULT: node {} loses power", node));
+  cluster_.get_machine(node).lose_power();
+  if (scheduler_.draw_chance(0.5)) damage_disk(node);
+  schedule_restart(node);
+}
+
+void FaultInjector::partition_network(NodeId node) {
+  SimulatedNetwork& network = simulation_.get_network();
+  const std::uint64_t kind = scheduler_.draw_integer(5);
+  if (kind == 0) {
+    cluster_.log("FAULT: a connection is reset");
+    return network.reset_random_connection();
+  }
+  std::set<NodeId> near_side{node};
+  std::set<NodeId> far_side;
+  for (NodeId other = 0; other < cluster_.get_node_count(); ++other) {
+    if (other != node) (kind == 1 && scheduler_.draw_chance(0.4) ? near_side : far_side).insert(other);
+  }
+  if (kind == 2) far_side = {draw_node()};
+  const bool is_one_way = scheduler_.draw_chance(0.4);
+  if (scheduler_.draw_chance(0.5)) std::swap(near_side, far_side);
+  cluster_.log(fmt::format("FAULT: partition [{}] {} [{}]", fmt::join(near_side, " "), is_one_way ? "->" : "<->",
+                           fmt::join(far_side, " ")));
+  for (const NodeId source : near_side) {
+    for (const NodeId destination : far_side) {
+      const std::string& source_host = cluster_.get_machine(source).get_host();
+      const std::string& destination_host = cluster_.get_machine(destination).get_host();
+      network.block_link(source_host, destination_host);
+      if (!is_one_way) network.block_link(destination_host, source_host);
+    }
+  }
+  schedule_healing(draw_fault_duration(), [this, &network] {
+    cluster_.log("all partitions heal");
+    network.unblock_links();
+  });
+}
+
+void FaultInjector::fill_disk(NodeId node) {
+  cluster_.log(fmt::format("FAULT: the disk of node {} is full", node));
+  cluster_.get_machine(node).get_disk().set_full(true);
+  schedule_healing(draw_fault_duration(), [this, node] {
+    cluster_.log(fmt::format("the disk of node {} has space", node));
+    cluster_.get_machine(node).get_disk().set_full(false);
+  });
+}
+
+void FaultInjector::terminate_agents(NodeId node) {
+  const bool is_whole_job = scheduler_.draw_chance(0.5);
+  cluster_.log(is_whole_job ? "FAULT: SIGTERM to all agents"
+                            : fmt::format("FAULT: SIGTERM to the agent on node {}", node));
+  for (NodeId other = 0; other < cluster_.get_node_count(); ++other) {
+    Process* agent = cluster_.get_node(other).agent;
+    if ((!is_whole_job && other != node) || agent == nullptr) continue;
+    cluster_.get_node(other).is_termination_requested = true;
+    agent->add_exit_handler([this, other] { schedule_restart(other); });
+  }
+}
+
+}  // namespace reprise::simulation

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "simulation/cluster/simulated_cluster.hpp"
+
+namespace reprise::simulation {
+
+/// Injects random faults, each of which heals by itself after a random time. Faults overlap freely, except that disks
+/// are damaged only within the limits of Checker::may_damage_disk.
+class FaultInjector {
+ public:
+  FaultInjector(Simulation& simulation, SimulatedCluster& cluster);
+
+  /// Starts every agent that is not running, as the user does, with a random skew.
+  void start_agents();
+  /// Returns true if the fault was a total outage, after which the user must start the run again.
+  bool inject_fault();
+  void heal_all_faults();
+
+ private:
+  NodeId draw_node();
+  Duration draw_fault_duration();
+  void schedule_healing(Duration delay, std::function<void()> heal);
+  void schedule_restart(NodeId node);
+  void damage_disk(NodeId node);
+
+  void signal_process(NodeId node);
+  void pause_machine(NodeId node);
+  void cut_power(NodeId node);
+  void partition_network(NodeId node);
+  void fill_disk(NodeId node);
+  void terminate_agents(NodeId node);
+
+  Simulation& simulation_;
+  Scheduler& scheduler_;
+  SimulatedCluster& cluster_;
+  std::map<std::uint64_t, std::function<void()>> pending_healings_;
+  std::uint64_t last_healing_id_ = 0;
+  std::vector<std::vector<DiskSnapshot>> old_disks_;  ///< By node.
+};
+
+}  // namespace reprise::simulation

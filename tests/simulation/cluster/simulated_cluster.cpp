@@ -1,0 +1,243 @@
+#include "simulation/cluster/simulated_cluster.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <deque>
+
+#include "cluster/agent.hpp"
+
+namespace reprise::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Shared with the children of an agent, which may outlive the agent's stack.
+using WakeFunction = std::shared_ptr<std::function<void()>>;
+
+/// The pipes between an agent and its program.
+class ProgramPipes final : public AgentLink {
+ public:
+  ProgramPipes(Scheduler& scheduler, WakeFunction wake_agent, std::function<void(const cluster::ProgramEvent&)> observe)
+      : scheduler_(scheduler), wake_agent_(std::move(wake_agent)), observe_(std::move(observe)) {}
+
+  void send_message(const ProgramMessage& message) override { push_event(message); }
+  void mark_output(std::uint64_t position) override { push_event(cluster::OutputMark{position}); }
+  [[noreturn]] void exit_program() override { exit_with_status(0); }
+
+  [[noreturn]] void exit_with_status(int status) {
+    exit_ = {status, 0};
+    scheduler_.kill_group(scheduler_.get_current_group());
+    std::abort();
+  }
+  void report_exit() { push_event(exit_); }
+
+  void push_event(cluster::ProgramEvent event) {
+    observe_(event);
+    events_.push_back(std::move(event));
+    if (*wake_agent_) (*wake_agent_)();
+  }
+
+  std::optional<cluster::ProgramEvent> take_event() {
+    if (events_.empty()) return std::nullopt;
+    cluster::ProgramEvent event = std::move(events_.front());
+    events_.pop_front();
+    return event;
+  }
+
+  void push_command(const ProgramCommand& command) {
+    commands_.push_back(command);
+    scheduler_.notify(command_waiters_);
+  }
+
+  void deliver_commands(const std::function<void(const ProgramCommand&)>& handle_command) {
+    while (scheduler_.wait(command_waiters_, no_timeout, [this] { return !commands_.empty(); })) {
+      handle_command(commands_.front());
+      commands_.pop_front();
+    }
+  }
+
+ private:
+  Scheduler& scheduler_;
+  WakeFunction wake_agent_;
+  std::function<void(const cluster::ProgramEvent&)> observe_;
+  std::deque<cluster::ProgramEvent> events_;
+  std::deque<ProgramCommand> commands_;
+  WaitList command_waiters_;
+  cluster::ProgramExit exit_{0, SIGKILL};
+};
+
+[[noreturn]] void run_program(Simulation& simulation, Process& platform, const ProgramConfig& config,
+                              const Workload& workload, const std::shared_ptr<ProgramPipes>& pipes) {
+  platform.get_clock().sleep_for(simulation.get_scheduler().draw_duration(1ms, 500ms));
+  std::unique_ptr<Thread> command_thread;
+  try {
+    SupervisedNode node = create_supervised_node(platform, config, pipes);
+    command_thread = platform.start_thread([pipes, handle = node.handle_command] { pipes->deliver_commands(handle); });
+    Runtime runtime(std::move(node.context));
+    run_workload(simulation, workload, runtime, [&](std::string line) {
+      if (config.options.node_index == 0) pipes->push_event(cluster::OutputText{std::move(line)});
+    });
+  } catch (const std::exception& error) {
+    pipes->send_message(ProgramFailure{error.what()});
+    pipes->exit_with_status(1);
+  }
+  pipes->exit_with_status(0);
+}
+
+class StoreMemberProcess final : public cluster::StoreProcess {
+ public:
+  explicit StoreMemberProcess(Process& process) : process_(process) {}
+  ~StoreMemberProcess() override { process_.kill(); }
+  bool is_running() override { return process_.is_running() && !process_.is_paused(); }
+
+ private:
+  Process& process_;
+};
+
+}  // namespace
+
+class SimulatedCluster::NodeProgram final : public cluster::Program {
+ public:
+  NodeProgram(SimulatedCluster& cluster, NodeId node, const ProgramConfig& config, const WakeFunction& wake_agent)
+      : cluster_(cluster),
+        epoch_(config.epoch),
+        pipes_(std::make_shared<ProgramPipes>(
+            cluster.simulation_.get_scheduler(), wake_agent,
+            [&cluster, node](const auto& event) { observe_event(cluster, node, event); })),
+        process_(cluster.get_machine(node).start_process([&cluster, config, pipes = pipes_](Process& platform) {
+          run_program(cluster.simulation_, platform, config, cluster.workload_, pipes);
+        })) {
+    process_.add_exit_handler([pipes = pipes_] { pipes->report_exit(); });
+    cluster.nodes_[node].program = &process_;
+    ++cluster.stage_counts_[Stage::program_start];
+    cluster.log(fmt::format("node {} starts rank {} of {} in epoch {} from position {}", node,
+                            config.options.node_index, config.options.node_count, config.epoch,
+                            decode_commit_record(config.resume_record).value_or(CommitRecord{}).id.position));
+    cluster.checker_.observe_program_start(config);
+  }
+  ~NodeProgram() override { process_.kill(); }
+
+  void send_command(const ProgramCommand& command) override {
+    if (command.acknowledged_position > cluster_.checker_.get_acknowledged_position()) {
+      cluster_.log(fmt::format("epoch {} acknowledges position {}", epoch_, command.acknowledged_position));
+      ++cluster_.stage_counts_[Stage::acknowledgement];
+    }
+    cluster_.checker_.observe_acknowledgement(epoch_, command.acknowledged_position);
+    pipes_->push_command(command);
+  }
+  std::optional<cluster::ProgramEvent> take_event() override { return pipes_->take_event(); }
+  int get_pid() override { return 1; }
+  bool is_suspended() override { return process_.is_paused(); }
+
+ private:
+  static void observe_event(SimulatedCluster& cluster, NodeId node, const cluster::ProgramEvent& event) {
+    if (std::holds_alternative<cluster::OutputMark>(event)) ++cluster.stage_counts_[Stage::checkpoint_start];
+    if (const auto* exit = std::get_if<cluster::ProgramExit>(&event); exit != nullptr && exit->signal_number == 0) {
+      cluster.log(fmt::format("the program on node {} exits with status {}", node, exit->exit_status));
+      ++cluster.stage_counts_[Stage::program_exit];
+    }
+    const auto* message = std::get_if<ProgramMessage>(&event);
+    if (const auto* request = std::get_if<CommitRequest>(message)) {
+      cluster.log(fmt::format("node {} requests a commit at position {}", node,
+                              decode_commit_record(request->record)->id.position));
+      ++cluster.stage_counts_[Stage::commit_request];
+      cluster.checker_.observe_commit_request(request->record);
+    }
+  }
+
+  SimulatedCluster& cluster_;
+  std::uint64_t epoch_;
+  std::shared_ptr<ProgramPipes> pipes_;
+  Process& process_;
+};
+
+class SimulatedCluster::NodeHost final : public cluster::Host {
+ public:
+  NodeHost(SimulatedCluster& cluster, NodeId node, Process& agent) : cluster_(cluster), node_(node), agent_(agent) {
+    agent.add_exit_handler([wake = wake_] { *wake = nullptr; });
+  }
+
+  void set_wake_function(std::function<void()> wake) override { *wake_ = std::move(wake); }
+
+  std::unique_ptr<cluster::Program> start_program(const ProgramConfig& config) override {
+    auto program = std::make_unique<NodeProgram>(cluster_, node_, config, wake_);
+    adopt_child(*cluster_.nodes_[node_].program);
+    return program;
+  }
+
+  std::unique_ptr<cluster::StoreProcess> start_store_member(const cluster::StoreMember& member,
+                                                            const std::vector<cluster::StoreMember>& members) override {
+    cluster_.log(
+        fmt::format("node {} starts etcd {} {}", node_, member.is_founder ? "founder" : "learner", member.name));
+    ++cluster_.stage_counts_[Stage::store_member_start];
+    return std::make_unique<StoreMemberProcess>(
+        adopt_child(cluster_.etcd_.start_member(agent_.get_machine(), member, members)));
+  }
+
+  std::unique_ptr<cluster::MetadataStore> connect_store(const std::string& run_id,
+                                                        const std::vector<NodeId>& nodes) override {
+    return cluster_.etcd_.connect(agent_.get_machine().get_host(), run_id, nodes);
+  }
+
+  void emit_event(cluster::Event event) override {
+    if (const auto* lines = std::get_if<cluster::OutputLines>(&event)) cluster_.checker_.observe_lines(*lines);
+    if (const auto* message = std::get_if<cluster::LogMessage>(&event)) {
+      cluster_.log(fmt::format("node {} logs: {}", node_, message->text));
+    }
+    const auto* outcome = std::get_if<cluster::Outcome>(&event);
+    if (outcome == nullptr || cluster_.outcome_) return;
+    cluster_.log(fmt::format("node {} ends the run with status {}: {}", node_, outcome->exit_status, outcome->message));
+    cluster_.outcome_ = *outcome;
+    if (outcome->exit_status == 0) cluster_.checker_.observe_success(outcome->epoch);
+  }
+
+  std::size_t get_pending_event_count() override { return 0; }
+  bool is_termination_requested() override { return cluster_.nodes_[node_].is_termination_requested; }
+
+ private:
+  /// Stands in for the parent-death signal.
+  Process& adopt_child(Process& child) {
+    agent_.add_exit_handler([&child] { child.kill(); });
+    return child;
+  }
+
+  SimulatedCluster& cluster_;
+  NodeId node_;
+  Process& agent_;
+  WakeFunction wake_ = std::make_shared<std::function<void()>>();
+};
+
+SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, Workload workload,
+                                   bool is_verbose)
+    : simulation_(simulation),
+      config_(std::move(config)),
+      workload_(workload),
+      is_verbose_(is_verbose),
+      nodes_(config_.nodes.size()),
+      etcd_(simulation),
+      checker_(simulation, machines_, compute_sequential_result(workload)) {
+  for (const Address& address : config_.nodes) machines_.push_back(&simulation.add_machine(address.host));
+}
+
+void SimulatedCluster::start_agent(NodeId node, bool is_restart) {
+  if (nodes_[node].agent != nullptr && nodes_[node].agent->is_running()) return;
+  cluster::AgentConfig config = config_;
+  config.id = node;
+  config.listen_host = config.nodes[node].host;
+  config.is_restart = is_restart;
+  log(fmt::format("node {} starts its agent{}{}", node, is_restart ? " again" : "",
+                  config.is_resume ? " with --resume" : ""));
+  nodes_[node].is_termination_requested = false;
+  nodes_[node].agent = &machines_[node]->start_process([this, config](Process& platform) {
+    NodeHost host(*this, config.id, platform);
+    cluster::run_agent(platform, config, host);
+  });
+}
+
+void SimulatedCluster::log(std::string_view message) {
+  if (is_verbose_)
+    fmt::print("{:10.4f} {}\n", std::chrono::duration<double>(simulation_.get_scheduler().get_time()).count(), message);
+}
+
+}  // namespace reprise::simulation

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "simulation/cluster/checker.hpp"
+#include "simulation/cluster/simulated_etcd.hpp"
+
+namespace reprise::simulation {
+
+/// The machines of one run, each with the real agent, storage server and program.
+class SimulatedCluster {
+ public:
+  /// Stages at which a fault is most likely to expose a bug.
+  enum class Stage {
+    program_start,
+    checkpoint_start,
+    commit_request,
+    acknowledgement,
+    program_exit,
+    store_member_start
+  };
+
+  struct Node {
+    Process* agent = nullptr;
+    Process* program = nullptr;
+    bool is_termination_requested = false;
+  };
+
+  SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, Workload workload, bool is_verbose);
+
+  /// Does nothing if the agent is running.
+  void start_agent(NodeId node, bool is_restart);
+  /// The configuration of the agents that start from now on.
+  cluster::AgentConfig& get_config() { return config_; }
+  [[nodiscard]] NodeId get_node_count() const { return nodes_.size(); }
+  Node& get_node(NodeId node) { return nodes_[node]; }
+  Machine& get_machine(NodeId node) { return *machines_[node]; }
+  SimulatedEtcd& get_etcd() { return etcd_; }
+  Checker& get_checker() { return checker_; }
+  /// The first outcome that an agent has emitted since it was last reset.
+  std::optional<cluster::Outcome>& get_outcome() { return outcome_; }
+  [[nodiscard]] std::uint64_t get_stage_count(Stage stage) { return stage_counts_[stage]; }
+  /// Prints `message` with the simulated time, if verbose.
+  void log(std::string_view message);
+
+ private:
+  class NodeHost;
+  class NodeProgram;
+
+  Simulation& simulation_;
+  cluster::AgentConfig config_;
+  Workload workload_;
+  bool is_verbose_;
+  std::vector<Machine*> machines_;
+  std::vector<Node> nodes_;
+  SimulatedEtcd etcd_;
+  Checker checker_;
+  std::optional<cluster::Outcome> outcome_;
+  std::map<Stage, std::uint64_t> stage_counts_;
+};
+
+}  // namespace reprise::simulation
