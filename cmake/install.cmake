@@ -12,7 +12,6 @@ set_target_properties(reprise PROPERTIES VERSION ${PROJECT_VERSION}
 install(TARGETS reprise EXPORT reprise_targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${reprise_module_directory})
 install(DIRECTORY include/reprise TYPE INCLUDE)
 install(FILES ${PROJECT_BINARY_DIR}/fortran/reprise.mod DESTINATION ${reprise_module_directory})
-install(FILES README.md TYPE DOC)
 install(DIRECTORY docs TYPE DOC)
 
 # A project that includes Reprise through FetchContent builds only the first of these.

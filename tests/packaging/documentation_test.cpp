@@ -37,9 +37,10 @@ const std::map<std::string, std::string> compilers{
     {"fortran", "gfortran -ffree-form -Wall -Werror $(pkg-config --cflags reprise-fortran) -x f95"}};
 
 std::vector<std::string> list_pages_with_code() {
-  std::vector<std::string> pages{"README.md"};
-  for (const auto& entry : std::filesystem::directory_iterator(REPRISE_SOURCE_DIRECTORY "/docs"))
-    if (entry.path().extension() == ".md") pages.push_back("docs/" + entry.path().filename().string());
+  std::vector<std::string> pages;
+  for (const std::string directory : {"", "docs/"})
+    for (const auto& entry : std::filesystem::directory_iterator(REPRISE_SOURCE_DIRECTORY "/" + directory))
+      if (entry.path().extension() == ".md") pages.push_back(directory + entry.path().filename().string());
   std::erase_if(pages, [](const std::string& page) {
     return std::ranges::none_of(read_code_blocks(page), [](const CodeBlock& block) {
       return compilers.contains(block.info) || block.info.find(" file=") != std::string::npos;

@@ -41,7 +41,7 @@ TEST_F(InstalledPackage, FetchContentBuildsThreeLanguages) {
   run_script(R"(
     rm -r prefix
     git init --quiet --initial-branch=main repository
-    cp -r "$source"/{CMakeLists.txt,README.md,bindings,cmake,docs,include,src} repository
+    cp -r "$source"/{CMakeLists.txt,bindings,cmake,docs,include,src} repository
     git -C repository add .
     git -C repository -c user.name=test -c user.email=test@localhost commit --quiet --message=snapshot)");
   run_script(configure_consumer +
