@@ -29,13 +29,14 @@ test-release:
 	cmake --build build --parallel $(JOBS)
 	$(CTEST) --test-dir build
 
+# Sanitizers make GCC warn falsely, so warnings are no errors here.
 # setarch turns off address randomization: GCC 12's sanitizers cannot start when vm.mmap_rnd_bits exceeds 28.
 test-asan: SANITIZERS = address,undefined
 test-tsan: SANITIZERS = thread
 test-asan test-tsan: test-%:
 	scripts/install-packages.sh test
 	$(CONFIGURE) -B build-$* -DCMAKE_BUILD_TYPE=Sanitize -DCMAKE_CXX_FLAGS_SANITIZE='-O1 -D_GLIBCXX_ASSERTIONS' \
-	  -DREPRISE_SANITIZERS=$(SANITIZERS)
+	  -DREPRISE_SANITIZERS=$(SANITIZERS) -DREPRISE_WARNINGS_AS_ERRORS=OFF
 	cmake --build build-$* --parallel $(JOBS) --target sanitize_tests
 	$(shell setarch -R echo setarch -R 2>/dev/null) $(CTEST) --test-dir build-$* --label-regex sanitize
 

@@ -134,6 +134,13 @@ class DivergentNode : public ::testing::TestWithParam<Divergence> {
 
 TEST_P(DivergentNode, FailsUnderDefaultSettings) { check_divergence(create_config(4), 2, 100, 100); }
 
+TEST_P(DivergentNode, FailsAmongManyNodes) {
+  ClusterConfig config = create_config(20);
+  config.options.stall_report_interval = std::chrono::milliseconds(50);
+  // Node 7 is home to a tile and inside the tree; node 19 has no tile and is a leaf.
+  for (const std::uint32_t divergent_node : {7, 19}) check_divergence(config, divergent_node, 50, 50);
+}
+
 TEST_P(DivergentNode, FailsBeforeAndDuringReplayOnAnyNode) {
   ClusterConfig config = create_config(4, 2);
   config.options.stall_report_interval = std::chrono::milliseconds(20);

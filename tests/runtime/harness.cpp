@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <future>
+#include <latch>
 
 #include "support/memory_transport.hpp"
 
@@ -15,18 +16,22 @@ namespace {
 
 std::array<Word, std::size_t{1} << 20> task_digests;
 
-struct StopRequest {};
-
 class RecordingSupervisor : public Supervisor {
  public:
-  explicit RecordingSupervisor(NodeResult& result) : result_(result) {}
+  RecordingSupervisor(NodeResult& result, std::latch& stop_latch) : result_(result), stop_latch_(stop_latch) {}
   void report_progress(const NodeReport& report) override { result_.report = report; }
   void report_failure(const std::string& message) override { result_.reported_failure = message; }
-  [[noreturn]] void stop_run() override { throw StopRequest{}; }
+  /// A process would exit here. A thread ends by an error, once every node has stopped without learning of that error.
+  [[noreturn]] void stop_run() override {
+    result_.is_stopped = true;
+    stop_latch_.arrive_and_wait();
+    throw Error("stopped");
+  }
   void save_diagnostics(const std::string& /*name*/, const std::string& /*content*/) override {}
 
  private:
   NodeResult& result_;
+  std::latch& stop_latch_;
 };
 
 std::string describe_config(const ClusterConfig& config) {
@@ -37,13 +42,13 @@ std::string describe_config(const ClusterConfig& config) {
 }
 
 NodeResult run_node(const ClusterConfig& config, const Program& program, std::uint32_t node_index,
-                    std::shared_ptr<Transport> transport) {
+                    std::shared_ptr<Transport> transport, std::latch& stop_latch) {
   NodeResult result;
   NodeContext context;
   context.options = config.options;
   context.options.node_index = node_index;
   context.transport = std::move(transport);
-  context.supervisor = std::make_shared<RecordingSupervisor>(result);
+  context.supervisor = std::make_shared<RecordingSupervisor>(result, stop_latch);
   if (config.configure_node) config.configure_node(context);
   try {
     Runtime runtime(std::move(context));
@@ -56,8 +61,6 @@ NodeResult run_node(const ClusterConfig& config, const Program& program, std::ui
     runtime.finish();
   } catch (const Error& error) {
     result.error = error.what();
-  } catch (const StopRequest&) {
-    result.is_stopped = true;
   }
   return result;
 }
@@ -102,10 +105,11 @@ std::uint64_t ClusterResult::sum_counter(std::uint64_t NodeReport::*counter) con
 
 ClusterResult run_cluster(const ClusterConfig& config, const Program& program) {
   const auto transports = create_memory_transports(config.options.node_count, {config.max_message_delay, config.seed});
+  std::latch stop_latch(config.options.node_count);
   std::vector<std::future<NodeResult>> node_futures;
   for (std::uint32_t index = 0; index < config.options.node_count; ++index) {
-    node_futures.push_back(
-        std::async(std::launch::async, run_node, std::cref(config), std::cref(program), index, transports[index]));
+    node_futures.push_back(std::async(std::launch::async, run_node, std::cref(config), std::cref(program), index,
+                                      transports[index], std::ref(stop_latch)));
   }
   ClusterResult result;
   TaskId id_count = 0;

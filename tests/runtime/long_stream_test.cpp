@@ -190,7 +190,7 @@ TEST(Backpressure, SlowAnalysisBlocksIssuing) {
   for (const std::uint32_t node_count : {1, 2}) {
     ClusterConfig config = create_config(node_count, 2);
     config.options.window_size = 64;
-    config.options.peer_credit_bytes = 4096;
+    config.options.window_bytes = config.options.peer_credit_bytes = 4096;
     config.configure_node = [](NodeContext& context) {
       if (context.options.node_index + 1 < context.options.node_count) return;
       context.options.is_replay_disabled = true;
@@ -220,7 +220,10 @@ TEST_P(SlowConsumer, BlocksTheProducerWithBoundedMemory) {
     is_consumer_paused = false;
     is_consumer_paused.notify_all();
   });
-  EXPECT_LT(run_pipeline(create_config(2, worker_count), tile_size, tile_count), tile_count / 2);
+  ClusterConfig config = create_config(2, worker_count);
+  // The default would admit about half of the small tiles.
+  if (tile_size == 1) config.options.window_bytes = mebibyte;
+  EXPECT_LT(run_pipeline(config, tile_size, tile_count), tile_count / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(, SlowConsumer, ::testing::Combine(::testing::Values(1, 3), ::testing::Values(1, 8192)));

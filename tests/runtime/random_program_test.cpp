@@ -7,12 +7,12 @@
 namespace reprise::testing {
 namespace {
 
-constexpr ScriptProfile mutating_loops{};
+const ScriptProfile mutating_loops{};
 /// Bodies of up to about 1,000 launches that recur long enough to be composed into long traces.
-constexpr ScriptProfile stable_loops{
+const ScriptProfile stable_loops{
     .operation_count = 6000, .max_body_length = 400, .min_iteration_count = 20, .mutation_interval = 12};
 /// Short bodies that recur hundreds of times, so that one trace spans many iterations.
-constexpr ScriptProfile short_stable_loops{
+const ScriptProfile short_stable_loops{
     .operation_count = 6000, .max_body_length = 16, .min_iteration_count = 300, .mutation_interval = 150};
 
 struct Variant {
@@ -75,6 +75,30 @@ TEST_P(RandomProgram, ShortStableLoops) { check_profile(short_stable_loops, 4); 
 
 INSTANTIATE_TEST_SUITE_P(, RandomProgram, ::testing::ValuesIn(variants),
                          [](const auto& info) { return info.param.name; });
+
+void check_random_program(const ClusterConfig& config, const ScriptProfile& profile) {
+  const Script script = generate_script(config.seed, profile);
+  EXPECT_GT(check_against_sequential(config, [&](Node& node) { run_script(script, node); }).count_replayed(), 0U);
+}
+
+TEST(RandomProgramOnManyNodes, EqualsSequential) {
+  check_seeds(4, [](std::uint64_t seed) {
+    ClusterConfig config = create_random_config(seed);
+    config.options.node_count = 9 + 13 * (seed % 4);
+    config.options.worker_count = 1;
+    check_random_program(config, mutating_loops);
+  });
+}
+
+TEST(RandomProgramWithEvictedTemporaries, EqualsSequential) {
+  check_seeds(8, [](std::uint64_t seed) {
+    ScriptProfile profile = seed / 8 % 2 == 0 ? mutating_loops : short_stable_loops;
+    profile.injected_kinds.assign(20, Kind::evict_subsets);
+    profile.injected_kinds.resize(22, Kind::evict_fields);
+    if (seed % 7 == 1) profile.injected_kinds.push_back(Kind::recycle_keys);
+    check_random_program(create_random_config(seed), profile);
+  });
+}
 
 TEST(TraceBoundaries, DependOnTheStreamAlone) {
   check_seeds(4, [](std::uint64_t seed) {

@@ -193,7 +193,8 @@ TEST_P(Resume, RandomProgramsEqualSequential) {
   std::size_t automatic_count = 0;
   check_seeds(16, [&](std::uint64_t seed) {
     const bool is_automatic = seed / 8 % 2 == 1;
-    const Script script = generate_script(seed, {.operation_count = 1000, .checkpoint_count = 3});
+    const Script script =
+        generate_script(seed, {.operation_count = 1000, .injected_kinds = std::vector(3, Kind::checkpoint)});
     const Program program = [&](Node& node) { run_script(script, node, GetParam() ? 1 + seed % 50 : 0); };
     const ClusterConfig config = create_random_config(seed);
     SCOPED_TRACE(config.description);

@@ -60,6 +60,9 @@ enum class Kind : std::uint8_t {
   wait,
   read,
   checkpoint,
+  evict_subsets,  ///< Creates and destroys enough data that the runtime forgets the subsets destroyed earlier.
+  evict_fields,
+  recycle_keys,  ///< Likewise, until the runtime reuses their internal keys.
 };
 
 /// `loop` issues one single launch for each point.
@@ -88,8 +91,8 @@ struct ScriptProfile {
   std::size_t operation_count = 1500;
   std::size_t max_body_length = 40;
   std::size_t min_iteration_count = 8;
-  std::size_t mutation_interval = 3;  ///< Mean number of iterations between mutations.
-  std::size_t checkpoint_count = 0;
+  std::size_t mutation_interval = 3;   ///< Mean number of iterations between mutations.
+  std::vector<Kind> injected_kinds{};  ///< Each replaces one random operation. They are from `checkpoint` on.
 };
 
 /// Loops with mutations, inner loops of varying length, and operations with periods of several iterations.

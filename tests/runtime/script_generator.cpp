@@ -66,10 +66,10 @@ class ScriptGenerator {
         append_loop(bodies[draw(bodies.size())]);
       }
     }
-    for (std::size_t index = 0; index < profile_.checkpoint_count; ++index) {
+    for (const Kind kind : profile_.injected_kinds) {
       Operation& operation = script_.operations[draw(script_.operations.size())];
       operation = {};
-      operation.kind = Kind::checkpoint;
+      operation.kind = kind;
     }
     return std::move(script_);
   }

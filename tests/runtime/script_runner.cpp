@@ -265,6 +265,21 @@ class ScriptRunner {
     for (const std::size_t field : fields) fields_[field] = create_field(field, operation.tiling);
   }
 
+  void churn_subsets(std::size_t subset_count, std::size_t size) {
+    for (std::size_t index = 0; index < subset_count; ++index) {
+      const std::size_t begin = (node_.next_id << 20) + index;
+      runtime_.destroy(runtime_.create_range(begin, begin + size));
+    }
+  }
+
+  void churn_fields() {
+    for (std::size_t size = 1000; size < 2100; ++size) {
+      const Partition partition = runtime_.create_partition(size, 1 + node_.next_id % 3);
+      runtime_.destroy(runtime_.create_field<char>("churn", partition));
+      runtime_.destroy(partition);
+    }
+  }
+
   void run_other(const Operation& operation) {
     const std::vector<Operand>& operands = operation.operands;
     switch (operation.kind) {
@@ -288,6 +303,12 @@ class ScriptRunner {
       case Kind::read:
         return node_.observe(runtime_.read_dynamic(fields_[operands[0].field], resolve_subset(operation, operands[0]),
                                                    CallSite::get_current()));
+      case Kind::evict_subsets:
+        return churn_subsets(2, std::size_t{1} << 30);
+      case Kind::evict_fields:
+        return churn_fields();
+      case Kind::recycle_keys:
+        return churn_subsets(300'000, 1);
       default:
         runtime_.request_checkpoint();
     }
