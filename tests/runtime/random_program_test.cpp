@@ -7,13 +7,25 @@
 namespace reprise::testing {
 namespace {
 
-const ScriptProfile mutating_loops{};
-/// Bodies of up to about 1,000 launches that recur long enough to be composed into long traces.
-const ScriptProfile stable_loops{
-    .operation_count = 6000, .max_body_length = 400, .min_iteration_count = 20, .mutation_interval = 12};
-/// Short bodies that recur hundreds of times, so that one trace spans many iterations.
-const ScriptProfile short_stable_loops{
-    .operation_count = 6000, .max_body_length = 16, .min_iteration_count = 300, .mutation_interval = 150};
+struct Workload {
+  ScriptProfile profile;
+  /// A trace is several hundred fragments, and must recur a few times before it is replayed as a whole. Fragments of 1
+  /// to 4 launches get there within a short program.
+  bool has_short_fragments = false;
+
+  [[nodiscard]] ClusterConfig create_config(std::uint64_t seed) const {
+    ClusterConfig config = create_random_config(seed);
+    if (has_short_fragments) config.options.mean_fragment_length = 1U << (seed % 3);
+    return config;
+  }
+};
+
+const Workload mutating_loops{};
+const Workload stable_loops{
+    {.operation_count = 6000, .max_body_length = 200, .min_iteration_count = 40, .mutation_interval = 20}, true};
+/// One trace spans many iterations.
+const Workload short_stable_loops{
+    {.operation_count = 6000, .max_body_length = 16, .min_iteration_count = 300, .mutation_interval = 150}, true};
 
 struct Variant {
   const char* name;
@@ -53,13 +65,13 @@ const std::array variants{
 
 class RandomProgram : public ::testing::TestWithParam<Variant> {
  protected:
-  static void check_profile(const ScriptProfile& profile, std::uint64_t seed_count) {
+  static void check_workload(const Workload& workload, std::uint64_t seed_count) {
     std::uint64_t replayed_count = 0;
     std::uint64_t mismatch_count = 0;
     check_seeds(seed_count, [&](std::uint64_t seed) {
-      ClusterConfig config = create_random_config(seed);
+      ClusterConfig config = workload.create_config(seed);
       GetParam().configure(config);
-      const Script script = generate_script(hash_value(seed, std::string_view(GetParam().name)), profile);
+      const Script script = generate_script(hash_value(seed, std::string_view(GetParam().name)), workload.profile);
       const ClusterResult result = check_against_sequential(config, [&](Node& node) { run_script(script, node); });
       replayed_count += result.count_replayed();
       mismatch_count += result.count_mismatches();
@@ -69,9 +81,9 @@ class RandomProgram : public ::testing::TestWithParam<Variant> {
   }
 };
 
-TEST_P(RandomProgram, MutatingLoops) { check_profile(mutating_loops, 16); }
-TEST_P(RandomProgram, StableLoops) { check_profile(stable_loops, 4); }
-TEST_P(RandomProgram, ShortStableLoops) { check_profile(short_stable_loops, 4); }
+TEST_P(RandomProgram, MutatingLoops) { check_workload(mutating_loops, 16); }
+TEST_P(RandomProgram, StableLoops) { check_workload(stable_loops, 4); }
+TEST_P(RandomProgram, ShortStableLoops) { check_workload(short_stable_loops, 4); }
 
 INSTANTIATE_TEST_SUITE_P(, RandomProgram, ::testing::ValuesIn(variants),
                          [](const auto& info) { return info.param.name; });
@@ -81,28 +93,39 @@ void check_random_program(const ClusterConfig& config, const ScriptProfile& prof
   EXPECT_GT(check_against_sequential(config, [&](Node& node) { run_script(script, node); }).count_replayed(), 0U);
 }
 
+TEST(RandomProgramWithTracesOfDefaultLength, EqualsSequential) {
+  check_seeds(1, [](std::uint64_t seed) {
+    ClusterConfig config = create_random_config(seed + 2);
+    config.max_message_delay = {};
+    config.options.mean_fragment_length = RuntimeOptions().mean_fragment_length;
+    check_random_program(
+        config, {.operation_count = 1, .max_body_length = 300, .min_iteration_count = 400, .mutation_interval = 200});
+  });
+}
+
 TEST(RandomProgramOnManyNodes, EqualsSequential) {
   check_seeds(4, [](std::uint64_t seed) {
     ClusterConfig config = create_random_config(seed);
     config.options.node_count = 9 + 13 * (seed % 4);
     config.options.worker_count = 1;
-    check_random_program(config, mutating_loops);
+    check_random_program(config, mutating_loops.profile);
   });
 }
 
 TEST(RandomProgramWithEvictedTemporaries, EqualsSequential) {
   check_seeds(8, [](std::uint64_t seed) {
-    ScriptProfile profile = seed / 8 % 2 == 0 ? mutating_loops : short_stable_loops;
-    profile.injected_kinds.assign(20, Kind::evict_subsets);
-    profile.injected_kinds.resize(22, Kind::evict_fields);
+    const Workload& workload = seed % 5 < 2 ? mutating_loops : short_stable_loops;
+    ScriptProfile profile = workload.profile;
+    profile.injected_kinds.assign(6, Kind::evict_subsets);
+    profile.injected_kinds.resize(7, Kind::evict_fields);
     if (seed % 7 == 1) profile.injected_kinds.push_back(Kind::recycle_keys);
-    check_random_program(create_random_config(seed), profile);
+    check_random_program(workload.create_config(seed), profile);
   });
 }
 
 TEST(TraceBoundaries, DependOnTheStreamAlone) {
   check_seeds(4, [](std::uint64_t seed) {
-    const Script script = generate_script(seed, mutating_loops);
+    const Script script = generate_script(seed, mutating_loops.profile);
     ClusterConfig config = create_random_config(seed + 2);
     const auto get_boundary_digest = [&] {
       return run_cluster(config, [&](Node& node) { run_script(script, node); }).nodes[0].report.boundary_digest;
