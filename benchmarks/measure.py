@@ -1,0 +1,326 @@
+#!/usr/bin/env python3
+"""Measures a group of performance targets and prints a Markdown table. The commands go to standard error."""
+
+import argparse
+import statistics
+import sys
+import tempfile
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness import (BenchmarkError, Harness, Peer, Reprise, Summary, add_options, divide_values, get_values,
+                     print_header, print_row)
+
+SOLVERS = ("explicit", "implicit")
+STENCIL_PHASE_COUNT = 38
+TRACING_OFF = Reprise(options="--tracing off")
+
+
+@dataclass
+class Measurements:
+    """One method for each target."""
+    harness: Harness
+    core_count: int
+    node_count: int | None
+    task_mode: str
+    is_quick: bool
+
+    def choose(self, full: int, quick: int) -> int:
+        return quick if self.is_quick else full
+
+    def get_tile_count(self) -> int:
+        return self.choose(800, 48)
+
+    def get_cluster(self) -> Reprise:
+        return Reprise(self.node_count or self.core_count)
+
+    def format_workload(self, name: str, step_count: int, options: str = "") -> str:
+        return f"{name} --tiles {self.get_tile_count()} --steps {step_count} {options}"
+
+    def print_replayed(self, target: str, label: str, workload: str, goal: str) -> None:
+        runs = self.harness.measure(self.get_cluster(), workload)
+        print_row(target, f"`{label}`: replayed after warm-up, %", get_values(runs, "replayed_fraction", 100), goal)
+
+    def measure_t1(self) -> None:
+        for solver in SOLVERS:
+            workload = self.format_workload("dunmere", 1100, f"--solver {solver} --cells 32 --task-us 0:0")
+            self.print_replayed("T1", f"dunmere --solver {solver}", workload, ">= 99.99")
+
+    def measure_t2(self) -> None:
+        for phase_count in (STENCIL_PHASE_COUNT, 10 * STENCIL_PHASE_COUNT):
+            # Each run is one occurrence longer than the previous one, so no step blocks to count tasks.
+            options = f"--phases {phase_count} --change-every 8"
+            workloads = [self.format_workload("changed-call", 8 * count, options) for count in range(1, 6)]
+            results = self.harness.compare([(self.get_cluster(), workload) for workload in workloads])
+            totals = [get_values(runs, "tasks_analyzed") for runs in results]
+            for occurrence, goal in enumerate(("<= 1000", "", "", "<= 0"), 1):
+                print_row("T2", f"{phase_count * self.get_tile_count():,} tasks per step: tasks analyzed at occurrence "
+                          f"{occurrence} of a changed call",
+                          [after - before for before, after in zip(totals[occurrence - 1], totals[occurrence])], goal)
+
+    def measure_t3(self) -> None:
+        self.print_replayed("T3", "wetting", self.format_workload("wetting", self.choose(500, 50)), ">= 97")
+        for period in (1, 2, 1000, 30_000, self.choose(1_000_000, 100_000)):
+            options = f"--period {period} --warmup-steps 4"
+            self.print_replayed("T3", f"period --period {period}", self.format_workload("period", 14, options), ">= 99")
+        for name, options in (("intervals", "--warmup-steps 77"), ("rotation", "--warmup-steps 9"), ("temporaries", ""),
+                              ("convergence", ""), ("scatter", ""), ("hot-tiles", "")):
+            self.print_replayed("", name, self.format_workload(name, 100, options), "")
+
+    def measure_t4(self) -> None:
+        cluster = self.get_cluster()
+        options = f"--cells 32 --early-step {self.choose(2000, 200)}"
+        dunmere = self.format_workload("dunmere", self.choose(200_000, 2100), options)
+        # A sequential run of this length takes an hour, so the expected checksum comes from a baseline.
+        self.harness.record_checksum(cluster, f"{dunmere} --baseline hand-tuned")
+        random = self.format_workload("random", self.choose(2000, 400), "--early-step 200")
+        for name, workload, time_goal in (("dunmere", f"{dunmere} --task-us 0:0", "<= 1.05"), ("random", random, "")):
+            runs = self.harness.measure(cluster, workload)
+            for member, goal in (("step_ms", time_goal), ("peak_rss_bytes", "<= 1.05")):
+                ratios = divide_values(get_values(runs, f"late.{member}"), get_values(runs, f"early.{member}"))
+                print_row("T4", f"`{name}`: {member} at the end over that at the early step", ratios, goal)
+
+    def measure_t5(self) -> None:
+        workload = self.format_workload("random", 60)
+        traced, untraced = self.harness.compare([(Reprise(), workload), (TRACING_OFF, workload)], 1)
+        print_row("T5", "`random`: time with tracing over time without",
+                  divide_values(get_values(traced, "ns_per_task"), get_values(untraced, "ns_per_task")), "<= 1.1")
+
+    def measure_slow_analysis(self) -> None:
+        cluster = self.get_cluster()
+        workload = f"dunmere --tiles {cluster.node_count} --steps {self.choose(100, 24)} --analysis-delay-us 1000"
+        results = self.harness.compare([(cluster, workload), (add_options(cluster, "--tracing off"), workload)])
+        for setting, runs in zip(("on", "off"), results):
+            print_row("", f"`dunmere`, one tile per node, 1 ms of analysis per task, tracing {setting}: steps/s",
+                      get_values(runs, "steps_per_second"))
+
+    def measure_s1(self) -> None:
+        long_run, short_run = self.format_workload("stencil", 300), self.format_workload("stencil", 14)
+        cases: dict[str, tuple[Reprise | Peer, str]] = {
+            "Reprise": (Reprise(), long_run),
+            "Reprise, index launches": (Reprise(), f"{long_run} --launch index"),
+            "libomp, a producer and a worker": (Peer("libomp", 2), short_run),
+            "libgomp, a producer and a worker": (Peer("libgomp", 2), short_run),
+            "libomp, one thread, which runs each task in its launch": (Peer("libomp"), short_run),
+            "libgomp, one thread": (Peer("libgomp"), short_run),
+            "StarPU, one worker": (Peer("starpu"), short_run),
+            "Hand-written loop": (Peer("mpi", rank_count=1), long_run)}
+        costs = [get_values(runs, "ns_per_task") for runs in self.harness.compare(list(cases.values()), 2)]
+        for label, cost in zip(cases, costs):
+            print_row("S1", f"{label}: ns per empty task", cost, "<= 50" if label.startswith("Reprise") else "")
+        for name, cost in zip(("libomp", "libgomp"), costs[2:]):
+            print_row("S1", f"{name} with a worker over Reprise", divide_values(cost, costs[0]), ">= 20")
+
+    def measure_s2(self) -> None:
+        remote = self.format_workload("stencil", 100, "--remote-only")
+        single, starpu, index, large_index = (get_values(runs, "issue_ns_per_task") for runs in self.harness.compare([
+            (Reprise(2), remote),
+            (Peer("starpu-mpi", rank_count=2, options="--remote-only"), self.format_workload("stencil", 10)),
+            (Reprise(2), f"{remote} --launch index"),
+            (Reprise(2), f"stencil --tiles {10 * self.get_tile_count()} --steps 30 --remote-only --launch index")]))
+        print_row("S2", "Reprise: ns per launch of another node", single, "<= 12")
+        print_row("S2", "StarPU-MPI: ns per task of another rank", starpu)
+        print_row("S2", "StarPU-MPI over Reprise", divide_values(starpu, single), ">= 10")
+        for scale, costs in ((1, index), (10, large_index)):
+            point_count = scale * self.get_tile_count()
+            print_row("S2", f"Reprise: ns per index launch of {point_count:,} points of another node",
+                      [cost * point_count for cost in costs])
+
+    def measure_s3(self) -> None:
+        cases: dict[str, tuple[Reprise | Peer, str]] = {
+            "`stencil`, tracing off": (TRACING_OFF, self.format_workload("stencil", 40)),
+            "`random`": (Reprise(), self.format_workload("random", 40))}
+        for label, runs in zip(cases, self.harness.compare(list(cases.values()), 1)):
+            print_row("S3", f"{label}: ns per analyzed empty task", get_values(runs, "ns_per_task"), "<= 1000")
+
+    def find_metg_us(self, system: Reprise | Peer) -> float:
+        """Doubles the task duration until efficiency reaches 50%, and interpolates the overhead between two runs."""
+        is_slow = isinstance(system, Peer) and system.program != "mpi"
+        tasks_per_core = STENCIL_PHASE_COUNT * self.get_tile_count() / self.core_count
+        previous_us, previous_period_us, task_us = 0.0, 0.0, 0.0
+        while task_us < 5000:
+            step_count = 4 + (3 if is_slow else max(3, round(self.choose(300_000, 20_000) / tasks_per_core
+                                                             / (task_us + 1))))
+            workload = self.format_workload("stencil", step_count, f"--task-us {task_us}:{task_us}")
+            summary = self.harness.run(system, workload, self.core_count)
+            period_us = 1e6 / summary["steps_per_second"] / tasks_per_core  # Core time for each task.
+            if period_us <= 2 * task_us:
+                excess_us, previous_excess_us = period_us - 2 * task_us, previous_period_us - 2 * previous_us
+                return float(previous_us + (task_us - previous_us) * previous_excess_us
+                             / (previous_excess_us - excess_us))
+            previous_us, previous_period_us = task_us, period_us
+            task_us = max(2 * task_us, round(period_us / 4, 2), 0.25)
+        raise BenchmarkError(f"{system} did not reach 50% efficiency with tasks of {previous_us} us")
+
+    def measure_s4(self) -> None:
+        cores = self.core_count
+        group_size = min(4, cores)  # Debian's StarPU runs at most 4 workers in a process.
+        runtimes: dict[str, Reprise | Peer] = {
+            f"Reprise, {cores} nodes": Reprise(cores),
+            f"Reprise, one node with {cores} workers": Reprise(1, cores),
+            "libomp": Peer("libomp", cores),
+            "libgomp": Peer("libgomp", cores)}
+        for worker_count in (1, group_size):
+            for options in ("", "--prune"):
+                runtimes[f"StarPU-MPI, {cores // worker_count} ranks of {worker_count} {options}".strip()] = Peer(
+                    "starpu-mpi", worker_count, cores // worker_count, options)
+        systems = dict(runtimes)
+        systems["Hand-written MPI"] = Peer("mpi", rank_count=cores)
+        results = self.harness.repeat(self.find_metg_us, list(systems.values()))
+        for label, metg_us in zip(systems, results):
+            print_row("S4", f"{label}: METG, us", metg_us, "<= 2" if label.startswith("Reprise") else "")
+        best_peer_us = min(results[2:len(runtimes)], key=statistics.median)
+        for label, metg_us in zip(runtimes, results[:2]):
+            print_row("S4", f"Best other runtime over {label}", divide_values(best_peer_us, metg_us), ">= 10")
+
+    def compare_dunmere(self, target: str, cluster: Reprise, options: str) -> dict[str, list[Summary]]:
+        """Prints the step rates of Reprise and both baselines beside the bound, and returns their summaries."""
+        latency_us = self.harness.run_unverified(cluster, "latency")["latency_us"] if cluster.node_count > 1 else 0
+        workload = f"dunmere {options} --task-mode {self.task_mode} --latency-us {latency_us}"
+        cases: dict[str, tuple[Reprise | Peer, str]] = {
+            "Reprise": (cluster, workload),
+            "Reprise, tracing off": (add_options(cluster, "--tracing off"), workload),
+            "Per-library": (cluster, f"{workload} --baseline per-library"),
+            "Hand-tuned": (cluster, f"{workload} --baseline hand-tuned")}
+        results = dict(zip(cases, self.harness.compare(list(cases.values()))))
+        runs = results["Reprise"]
+        print_row(target, f"`dunmere {options}` on {cluster.node_count} nodes: work-only ideal, steps/s",
+                  get_values(runs, "ideal_steps_per_second"))
+        print_row(target, f"Bound at a latency of {latency_us:.1f} us, steps/s",
+                  get_values(runs, "bound_steps_per_second"))
+        for label, summaries in results.items():
+            print_row(target, f"{label}, steps/s", get_values(summaries, "steps_per_second"))
+        if self.task_mode == "sleep":
+            print_row(target, "Timer overshoot per task, us", get_values(runs, "sleep_overshoot_us"))
+        return results
+
+    def measure_s5(self) -> None:
+        options = f"--tiles {self.get_tile_count()} --steps {self.choose(36, 20)}"
+        runs = self.compare_dunmere("S5", Reprise(self.core_count), options)["Reprise"]
+        print_row("S5", "Reprise: efficiency, %", get_values(runs, "efficiency", 100), ">= 95")
+        runs = self.harness.measure(Reprise(1, self.core_count), f"dunmere {options}")
+        print_row("S5", f"Reprise, one node with {self.core_count} workers: efficiency, %",
+                  get_values(runs, "efficiency", 100), ">= 95")
+        for solver in SOLVERS:
+            options = f"--tiles {self.core_count} --steps {self.choose(600, 40)} --solver {solver}"
+            runs = self.compare_dunmere("S5", Reprise(self.core_count), options)["Reprise"]
+            print_row("S5", "Reprise: share of the bound, %", get_values(runs, "bound_fraction", 100), ">= 90")
+
+    def measure_s6(self) -> None:
+        cluster = self.get_cluster()
+        for solver in SOLVERS:
+            options = f"--tiles {cluster.node_count} --steps {self.choose(600, 40)} --solver {solver}"
+            results = self.compare_dunmere("S6", cluster, options)
+            for baseline, goal in (("Per-library", ">= 2"), ("Hand-tuned", ">= 1")):
+                print_row("S6", f"Reprise over {baseline.lower()}", divide_values(
+                    *(get_values(results[label], "steps_per_second") for label in ("Reprise", baseline))), goal)
+
+    def measure_s7(self) -> None:
+        cluster = self.get_cluster()
+        workload = f"dunmere --tiles {cluster.node_count} --task-mode {self.task_mode}"
+        runs = self.harness.measure(cluster, f"{workload} --steps {self.choose(2100, 210)} --dump-every "
+                                    f"{self.choose(500, 50)} --checkpoint-every {self.choose(370, 37)}")
+        medians = get_values(runs, "step_ms.p50")
+        for label, member, goal in (("Slowest dump step", "event_step_ms.dump.max", "<= 2"),
+                                    ("Slowest checkpoint step", "event_step_ms.checkpoint.max", "<= 2"),
+                                    ("Slowest step of any kind", "step_ms.max", "")):
+            print_row("S7", f"{label} over the median step", divide_values(get_values(runs, member), medians), goal)
+        interval = self.choose(60, 1)
+        workload += f" --steps {round(2100 * interval / statistics.median(medians))}"  # Spans two checkpoints.
+        with_checkpoints, without_checkpoints = (get_values(runs, "steps_per_second") for runs in self.harness.compare(
+            [(add_options(cluster, f"--checkpoint-interval {seconds}"), workload) for seconds in (interval, 86400)]))
+        print_row("S7", f"Cost of a checkpoint every {interval} s, %",
+                  [100 * (1 - ratio) for ratio in divide_values(with_checkpoints, without_checkpoints)], "<= 2")
+
+    def measure_s8(self) -> None:
+        node_count = self.node_count or self.choose(1000, 20)
+        runs = self.harness.measure(Reprise(node_count), f"dunmere --tiles {node_count} --steps 1 --task-us 0:0")
+        print_row("S8", f"Start {node_count:,} nodes, run one step and exit, s", get_values(runs, "wall_seconds"),
+                  "<= 15")
+        runs = self.harness.measure(Reprise(node_count), f"dunmere --tiles {node_count} --steps 40 --task-us 0:0")
+        print_row("S8", "Peak memory of the largest node after 40 steps, with its one tile of data, MB",
+                  get_values(runs, "report.peak_rss_bytes", 1e-6), "<= 64")
+
+    def resume_run(self, case: tuple[int, str]) -> Summary:
+        """Saves a checkpoint after `step_count` steps, and returns the summary of the run that resumes from it."""
+        step_count, options = case
+        workload = self.format_workload("dunmere", step_count + 2,
+                                        f"--cells 32 --task-us 0:0 --checkpoint-every {step_count} {options}")
+        with tempfile.TemporaryDirectory(dir=self.harness.scratch_directory) as directory:
+            self.harness.run(self.get_cluster(), workload, run_directory=Path(directory, "run"))
+            summary = self.harness.run(add_options(self.get_cluster(), "--resume"), workload,
+                                       run_directory=Path(directory, "run"))
+        skipped_count = summary["report"]["recoveries"][-1]["resumed_position"]
+        if skipped_count < step_count * 37 * self.get_tile_count():
+            raise BenchmarkError(f"'{workload}' resumed at position {skipped_count}, before step {step_count}")
+        return {**summary, "ns_per_skipped_launch": 1e9 * summary["loop_seconds"] / skipped_count}
+
+    def measure_r2(self) -> None:
+        step_count = self.choose(4000, 400)
+        cases = [(step_count, ""), (step_count // 10, "--loop-state"), (step_count, "--loop-state")]
+        plain, *registered = self.harness.repeat(self.resume_run, cases)
+        print_row("R2", f"Skip {step_count:,} steps, restore and run 2 more: ns per skipped launch",
+                  get_values(plain, "ns_per_skipped_launch"), "<= 10")
+        for (skipped_step_count, _), runs in zip(cases[1:], registered):
+            print_row("R2", f"The same with registered loop state, {skipped_step_count:,} steps: ms in total",
+                      get_values(runs, "loop_seconds", 1e3))
+
+
+GROUPS: dict[str, dict[str, Callable[[Measurements], None]]] = {
+    "tracing": {"T1": Measurements.measure_t1, "T2": Measurements.measure_t2, "T3": Measurements.measure_t3,
+                "T4": Measurements.measure_t4, "T5": Measurements.measure_t5,
+                "slow-analysis": Measurements.measure_slow_analysis},
+    "overhead": {"S1": Measurements.measure_s1, "S2": Measurements.measure_s2, "S3": Measurements.measure_s3,
+                 "S4": Measurements.measure_s4},
+    "efficiency": {"S5": Measurements.measure_s5},
+    "baselines": {"S6": Measurements.measure_s6},
+    "slow-steps": {"S7": Measurements.measure_s7},
+    "startup": {"S8": Measurements.measure_s8},
+    "fast-forward": {"R2": Measurements.measure_r2},
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    common = argparse.ArgumentParser(add_help=False)
+    common.add_argument("--build-directory", type=Path, default=Path(__file__).resolve().parent.parent / "build")
+    common.add_argument("--repeats", type=int, default=3, help="runs of each command, at least 3")
+    common.add_argument("--cores", type=int, default=16, help="cores of the parallel runs (default 16)")
+    common.add_argument("--nodes", type=int, help="nodes, where the target leaves it open (default: --cores)")
+    common.add_argument("--task-mode", choices=("spin", "sleep"), default="spin", help="of the dunmere comparisons")
+    common.add_argument("--launcher-options", default="", help="for `reprise run`, such as '--hostfile hosts'")
+    common.add_argument("--timeout", type=float, default=3600, help="seconds for one command")
+    common.add_argument("--quick", action="store_true", help="small sizes, to check that the commands work")
+    parser = argparse.ArgumentParser(description=__doc__)
+    subparsers = parser.add_subparsers(dest="group", required=True)
+    for group, targets in GROUPS.items():
+        subparser = subparsers.add_parser(group, parents=[common], help=", ".join(targets))
+        subparser.add_argument("--only", nargs="+", choices=list(targets), default=list(targets))
+    arguments = parser.parse_args()
+    for name, minimum in (("repeats", 3), ("cores", 1), ("nodes", 1)):
+        if (value := getattr(arguments, name)) is not None and value < minimum:
+            parser.error(f"--{name} must be at least {minimum}, got {value}")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    exit_status = 0
+    print_header()
+    # Checkpoints go to the build directory's file system, because /tmp may be in memory.
+    with tempfile.TemporaryDirectory(prefix="measure-", dir=arguments.build_directory) as scratch_directory:
+        harness = Harness(arguments.build_directory.resolve() / "bin", Path(scratch_directory).resolve(),
+                          arguments.repeats, arguments.timeout, arguments.launcher_options)
+        measurements = Measurements(harness, arguments.cores, arguments.nodes, arguments.task_mode, arguments.quick)
+        for target in arguments.only:
+            try:
+                GROUPS[arguments.group][target](measurements)
+            except BenchmarkError as error:
+                print(f"| {target} | A run failed; see standard error | | | | **failed** |", flush=True)
+                print(f"{target}: {error}", file=sys.stderr)
+                exit_status = 1
+    return exit_status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
