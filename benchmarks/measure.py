@@ -229,7 +229,7 @@ class Measurements:
         interval = self.choose(60, 1)
         workload += f" --steps {round(2100 * interval / statistics.median(medians))}"  # Spans two checkpoints.
         with_checkpoints, without_checkpoints = (get_values(runs, "steps_per_second") for runs in self.harness.compare(
-            [(add_options(cluster, f"--checkpoint-interval {seconds}"), workload) for seconds in (interval, 86400)]))
+            [(add_options(cluster, f"--checkpoint-interval {seconds}"), workload) for seconds in (interval, 0)]))
         print_row("S7", f"Cost of a checkpoint every {interval} s, %",
                   [100 * (1 - ratio) for ratio in divide_values(with_checkpoints, without_checkpoints)], "<= 2")
 

@@ -65,7 +65,8 @@ INSTANTIATE_TEST_SUITE_P(
                       Workload{"convergence", "convergence --tiles 40 --steps 20"},
                       Workload{"scatter", "scatter --tiles 40 --phases 4 --steps 30"},
                       Workload{"dunmere", "dunmere --tiles 19 --cells 40 --steps 60 --dump-every 25 --task-us 0:0"},
-                      Workload{"dunmere_implicit", "dunmere --tiles 19 --steps 40 --solver implicit --task-us 0:0"}));
+                      Workload{"dunmere_implicit", "dunmere --tiles 19 --steps 40 --solver implicit --task-us 0:0"}),
+    ::testing::PrintToStringParamName());
 
 class BaselineTest : public ::testing::TestWithParam<const char*> {};
 
