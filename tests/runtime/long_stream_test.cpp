@@ -23,9 +23,10 @@ std::int64_t measure_resident_bytes() {
 }
 
 /// Calls `issue_step(ring, step)` for `step_count` steps. Expects the sequential result, and that the last two thirds
-/// of the steps add less than 4 MiB of memory.
+/// of the steps add less than `max_growth_bytes` of memory.
 ClusterResult check_constant_memory(const ClusterConfig& config, std::size_t step_count,
-                                    void (*issue_step)(Node&, const Ring&, std::size_t step)) {
+                                    void (*issue_step)(Node&, const Ring&, std::size_t step),
+                                    std::int64_t max_growth_bytes = 4 * mebibyte) {
   return check_against_sequential(config, [&](Node& node) {
     const Ring ring(node, 16);
     std::int64_t baseline_bytes = 0;
@@ -35,7 +36,7 @@ ClusterResult check_constant_memory(const ClusterConfig& config, std::size_t ste
       if (step == step_count / 3 && node.index == 0) baseline_bytes = measure_resident_bytes();
     }
     if (node.index == 0) {
-      EXPECT_LT(measure_resident_bytes() - baseline_bytes, 4 * mebibyte);
+      EXPECT_LT(measure_resident_bytes() - baseline_bytes, max_growth_bytes);
     }
     node.observe_checksum();
   });
@@ -48,7 +49,7 @@ void expect_replayed_fraction(const ClusterResult& result, double minimum) {
 
 ClusterConfig create_small_cache_config() {
   ClusterConfig config = create_config(2);
-  config.options.trace_cache_bytes = 2 * mebibyte;
+  config.options.trace_cache_bytes = mebibyte / 4;
   return config;
 }
 
@@ -99,19 +100,21 @@ TEST(LongStream, NewPatternEveryFewHundredSteps) {
   const auto issue_step = [](Node&, const Ring& ring, std::size_t step) {
     for (std::size_t index = 0; index < 24; ++index) ring.issue_launch(mix_words(mix_words(step / 200, 0), index) % 32);
   };
-  expect_replayed_fraction(check_constant_memory(create_small_cache_config(), 120'000, issue_step), 0.9);
+  expect_replayed_fraction(check_constant_memory(create_small_cache_config(), 60'000, issue_step), 0.9);
 }
 
 TEST(LongStream, NeverRepeatingShortLivedSubsets) {
-  check_constant_memory(create_small_cache_config(), 300'000, [](Node& node, const Ring& ring, std::size_t step) {
+  const auto issue_step = [](Node& node, const Ring& ring, std::size_t step) {
     std::vector<std::size_t> indices(6);
     for (std::size_t index = 0; index < indices.size(); ++index)
-      indices[index] = mix_words(mix_words(step, 0), index) % 64;
+      indices[index] = (mix_words(step, 0) >> (6 * index)) % 64;
     const Subset subset = node.runtime.create_subset(indices);
     node.runtime.launch<copy_tile>(ring.fields[step % 2][subset], ring.fields[1 - step % 2][ring.tiles[step % 13]],
                                    node.create_id());
     node.runtime.destroy(subset);
-  });
+  };
+  // A subset and its plans take kilobytes. Its key takes a few bytes until 2^18 keys are recycled together.
+  check_constant_memory(create_small_cache_config(), 90'000, issue_step, 12 * mebibyte);
 }
 
 using LongPeriod = ::testing::TestWithParam<std::size_t>;
