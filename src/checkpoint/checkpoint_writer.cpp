@@ -149,9 +149,10 @@ void CheckpointWriter::retain_packs(const OutputBatch& catalog, const Blob& log,
   for (const PackId& id : referenced_ids) {
     Pack& pack = retained_packs_.at(id);
     const bool is_scrubbed = index >= scrub_cursor_ && index < scrub_cursor_ + scrubbed_packs_per_checkpoint;
-    const bool is_held_by_members = std::all_of(pack.holders.begin(), pack.holders.end(),
-                                                [&](NodeId holder) { return member_ids.contains(holder); });
-    if (is_scrubbed || !is_held_by_members || !are_retained_packs_verified_) replicator_.repair_pack(pack);
+    const auto member_copy_count = static_cast<std::size_t>(std::count_if(
+        pack.holders.begin(), pack.holders.end(), [&](NodeId holder) { return member_ids.contains(holder); }));
+    if (is_scrubbed || member_copy_count < store_.get_required_copy_count() || !are_retained_packs_verified_)
+      replicator_.repair_pack(pack);
     report.packs.push_back(pack);
     ++index;
   }

@@ -8,17 +8,12 @@
 
 #include "checkpoint/output_publisher.hpp"
 #include "checkpoint/shard_writer.hpp"
+#include "checkpoint/staging_area.hpp"
 
 namespace reprise::storage {
 
 /// The size of every block of the wait log but the last.
 inline constexpr std::size_t log_block_bytes = std::size_t{256} << 10;
-
-struct StagedOutput {
-  std::uint64_t position = 0;
-  std::string staging_path;
-  std::string final_path;
-};
 
 /// The blocking side of saving, on one node's background thread. Nodes report their shards up a tree, and node 0 writes
 /// the manifest. All nodes must call repair_checkpoint, finish_checkpoint and finish_outputs in the same order.

@@ -7,6 +7,7 @@
 #include <set>
 #include <system_error>
 
+#include "checkpoint/temporary_files.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise {
@@ -14,19 +15,13 @@ namespace {
 
 class LocalOutputService final : public OutputService {
  public:
-  explicit LocalOutputService(Platform& platform) : disk_(platform.get_disk()), monitor_(platform.create_monitor()) {
-    for (const char byte : platform.generate_random_bytes(6)) {
-      process_token_ += fmt::format("{:02x}", static_cast<unsigned char>(byte));
-    }
-  }
+  explicit LocalOutputService(Platform& platform)
+      : disk_(platform.get_disk()),
+        monitor_(platform.create_monitor()),
+        process_token_(storage::generate_token(platform)) {}
 
   ~LocalOutputService() override {
-    for (const auto& path : staging_paths_) {
-      try {
-        disk_.remove(path);
-      } catch (const std::system_error&) {  // The run has already failed with an error of its own.
-      }
-    }
+    for (const auto& path : staging_paths_) storage::try_remove(disk_, path);
   }
 
   std::string create_staging_path(std::uint64_t /*position*/, const std::string& final_path) override {

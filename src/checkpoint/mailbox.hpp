@@ -5,6 +5,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -21,9 +22,10 @@ class Mailbox {
     std::string message;
   };
 
-  /// Ignores the message unless `sequence` exceeds the last one from `sender`.
+  /// Ignores the message unless `sequence` exceeds the last one from `sender`. Throws if the queue is full.
   void post_message(std::uint32_t sender, std::uint64_t sequence, std::string_view message) {
     if (auto& last_sequence = last_sequences_[sender]; sequence > last_sequence) {
+      if (messages_.size() >= max_message_count) throw std::runtime_error("the receiver has a full queue");
       last_sequence = sequence;
       messages_.emplace_back(message);
     }
@@ -42,6 +44,8 @@ class Mailbox {
   }
 
  private:
+  static constexpr std::size_t max_message_count = 2048;
+
   std::map<std::uint32_t, std::uint64_t> last_sequences_;
   std::deque<std::string> messages_;
   std::uint64_t first_index_ = 0;

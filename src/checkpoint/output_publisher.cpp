@@ -6,6 +6,7 @@
 #include <mutex>
 #include <system_error>
 
+#include "checkpoint/temporary_files.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::storage {
@@ -65,6 +66,7 @@ void OutputPublisher::publish_batches() {
     for (const OutputEntry& file : batch.files) {
       if (add_version(file)) publish_file(file, packs);
     }
+    if (batch.files.empty()) sync_directories();
     const std::scoped_lock lock(*monitor_);
     new_packs_.insert(new_packs_.end(), batch.packs.begin(), batch.packs.end());
     if (batch.files.empty()) {
@@ -100,34 +102,46 @@ bool OutputPublisher::is_intact(const OutputEntry& file) {
 
 // A paused publisher of an older epoch must not replace a newer version on a shared file system. It either fails
 // check_epoch(), or its temporary file existed before the newer epoch began and prepare_directory() removes it.
+void OutputPublisher::replace_file(const OutputEntry& file, const PackTable& packs, const Path& path,
+                                   const Path& temporary_path) {
+  prepare_directory(path.parent_path());
+  const auto temporary_file = disk_.open_file(temporary_path, OpenMode::replace);
+  std::uint64_t offset = 0;
+  store_.read_blocks(packs, file.content, [&](std::string_view bytes) {
+    temporary_file->write(offset, bytes);
+    offset += bytes.size();
+  });
+  temporary_file->sync();
+  store_.check_epoch();
+  disk_.rename(temporary_path, path);
+  unsynced_directories_.insert(path.parent_path());
+}
+
 void OutputPublisher::publish_file(const OutputEntry& file, const PackTable& packs) {
   const Path path = std::filesystem::absolute(file.path);
   const Path temporary_path = path.parent_path() / format_temporary_name(options_.epoch);
-  std::string failure;
-  try {
-    prepare_directory(path.parent_path());
-    const auto temporary_file = disk_.open_file(temporary_path, OpenMode::replace);
-    std::uint64_t offset = 0;
-    store_.read_blocks(packs, file.content, [&](std::string_view bytes) {
-      temporary_file->write(offset, bytes);
-      offset += bytes.size();
-    });
-    temporary_file->sync();
-    store_.check_epoch();
-    disk_.rename(temporary_path, path);
-    disk_.sync_directory(path.parent_path());
-    return;
-  } catch (const std::system_error& error) {
-    failure = fmt::format("cannot publish output file '{}': {}", file.path, error.what());
-  } catch (const Cancelled&) {
+  store_.retry_until_success(fmt::format("output file '{}'", file.path), [&] {
+    std::optional<std::system_error> failure;
+    try {
+      replace_file(file, packs, path, temporary_path);
+      return Reply{true, {}};
+    } catch (const std::system_error& error) {
+      failure = error;
+    } catch (const Cancelled&) {
+    }
+    try_remove(disk_, temporary_path);
+    if (!failure) throw Cancelled{};
+    if (is_out_of_space(*failure)) return Reply{false, failure->what()};
+    store_.check_epoch();  // A fenced publisher must not fail the run.
+    throw Error(fmt::format("cannot publish output file '{}': {}", file.path, failure->what()));
+  });
+}
+
+// Until a checkpoint or the end of the run, a rename that a power loss undoes is repeated by the recovery.
+void OutputPublisher::sync_directories() {
+  for (const Path& directory : std::exchange(unsynced_directories_, {})) {
+    if (disk_.exists(directory)) disk_.sync_directory(directory);
   }
-  try {
-    disk_.remove(temporary_path);
-  } catch (const std::system_error&) {  // The next epoch removes it.
-  }
-  if (failure.empty()) throw Cancelled{};
-  store_.check_epoch();  // A fenced publisher must not fail the run.
-  throw Error(failure);
 }
 
 void OutputPublisher::prepare_directory(const Path& directory) {
@@ -137,7 +151,7 @@ void OutputPublisher::prepare_directory(const Path& directory) {
     const std::uint64_t epoch = std::strtoull(name.c_str() + (name.rfind('-') + 1), nullptr, 10);
     if (epoch < options_.epoch && name == format_temporary_name(epoch)) disk_.remove(directory / name);
   }
-  disk_.sync_directory(directory);  // An older epoch may have crashed between a rename and its sync.
+  unsynced_directories_.insert(directory);  // An older epoch may have crashed between a rename and its sync.
   prepared_directories_.insert(directory);
 }
 

@@ -40,6 +40,8 @@ class OutputPublisher {
   bool add_version(const OutputEntry& file);
   bool is_intact(const OutputEntry& file);
   void publish_file(const OutputEntry& file, const PackTable& packs);
+  void replace_file(const OutputEntry& file, const PackTable& packs, const Path& path, const Path& temporary_path);
+  void sync_directories();
   void prepare_directory(const Path& directory);
   [[nodiscard]] std::string format_temporary_name(std::uint64_t epoch) const;
 
@@ -47,6 +49,7 @@ class OutputPublisher {
   const StorageClientOptions& options_;
   ReplicatedStore store_;
   std::set<Path> prepared_directories_;
+  std::set<Path> unsynced_directories_;
 
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;

@@ -5,7 +5,8 @@
 #include <optional>
 #include <regex>
 #include <stdexcept>
-#include <system_error>
+
+#include "checkpoint/temporary_files.hpp"
 
 namespace reprise::storage {
 namespace {
@@ -37,11 +38,7 @@ PackUpload::PackUpload(Disk& disk, const Path& directory, Pack pack, std::string
 }
 
 PackUpload::~PackUpload() {
-  if (!file_) return;
-  try {
-    disk_.remove(temporary_path_);
-  } catch (const std::system_error&) {  // Garbage collection removes the file later.
-  }
+  if (file_) try_remove(disk_, temporary_path_);
 }
 
 bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {

@@ -7,8 +7,6 @@
 namespace reprise::storage {
 namespace {
 
-constexpr std::size_t replication_factor = 3;
-
 /// Node indices for each machine, in order of first appearance.
 std::vector<std::vector<std::size_t>> group_by_machine(std::span<const StoragePeer> members) {
   std::map<std::string_view, std::size_t> machine_indices;
@@ -23,8 +21,8 @@ std::vector<std::vector<std::size_t>> group_by_machine(std::span<const StoragePe
 
 }  // namespace
 
-std::size_t count_required_copies(std::span<const StoragePeer> members) {
-  return std::min(replication_factor, group_by_machine(members).size());
+std::size_t count_required_copies(std::span<const StoragePeer> peers) {
+  return std::min(replication_factor, group_by_machine(peers).size());
 }
 
 std::vector<StoragePeer> order_replica_candidates(std::span<const StoragePeer> members, std::uint32_t node_index) {

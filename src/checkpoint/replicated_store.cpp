@@ -35,7 +35,8 @@ ReplicatedStore::ReplicatedStore(Platform& platform, const StorageClientOptions&
     : options_(options),
       clock_(platform.get_clock()),
       channel_(platform, options.credentials, options.request_timeout),
-      required_copy_count_(options.is_directory_shared ? 1 : count_required_copies(options.members)),
+      required_copy_count_(options.is_directory_shared ? 1 : replication_factor),
+      are_spares_required_(count_required_copies(options.members) < replication_factor),
       peers_(options.is_directory_shared ? std::vector{get_self()}
                                          : order_replica_candidates(options.members, options.node_index)) {}
 
@@ -49,6 +50,7 @@ const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
   for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(reply.data)) {
     if (!member_ids.contains(peer.id)) peers_.push_back(peer);
   }
+  required_copy_count_ = count_required_copies(peers_);
   are_peers_current_ = true;
   return peers_;
 }
@@ -62,6 +64,7 @@ std::set<std::string> ReplicatedStore::get_holder_machines(const Pack& pack) {
 }
 
 Reply ReplicatedStore::add_copies(Pack& pack, std::string_view content) {
+  if (are_spares_required_) are_peers_current_ = false;
   std::map<NodeId, std::string> failures;
   while (true) {
     auto machines = get_holder_machines(pack);
@@ -107,6 +110,7 @@ std::vector<Reply> ReplicatedStore::upload_pack(const std::vector<StoragePeer>& 
 }
 
 bool ReplicatedStore::verify_copies(Pack& pack) {
+  if (are_spares_required_) are_peers_current_ = false;
   std::vector<StoragePeer> servers;
   for (const StoragePeer& peer : get_peers()) {
     if (options_.is_directory_shared || is_holder(pack, peer.id)) servers.push_back(peer);

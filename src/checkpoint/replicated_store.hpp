@@ -26,6 +26,8 @@ class ReplicatedStore {
   /// Verifies the copies of `pack`, and replaces the lost ones from an intact one.
   Reply repair_copies(Pack& pack);
 
+  [[nodiscard]] std::size_t get_required_copy_count() const { return required_copy_count_; }
+
   /// Passes the content of each of `blocks` to `consume`, in order.
   void read_blocks(const PackTable& packs, std::span<const Block> blocks,
                    const std::function<void(std::string_view)>& consume);
@@ -56,6 +58,8 @@ class ReplicatedStore {
   Clock& clock_;
   StorageChannel channel_;
   std::size_t required_copy_count_;
+  /// The members are too few for all copies, so the requirement changes as spares come and go.
+  bool are_spares_required_;
   std::vector<StoragePeer> peers_;
   bool are_peers_current_ = false;
   std::uint64_t posted_message_count_ = 0;

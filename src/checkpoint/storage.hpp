@@ -71,6 +71,7 @@ struct StorageClientOptions {
   std::vector<StoragePeer> members;  ///< The nodes of the epoch, by node index.
   bool is_directory_shared = false;
   Path staging_directory;  ///< Private to this node. Tasks write their output files here. Emptied at start-up.
+  Path fallback_staging_parent = "/dev/shm";  ///< Stages output files while `staging_directory` is nearly full.
   std::optional<CommitRecord> resume_record;
   Duration checkpoint_interval = std::chrono::seconds(60);  ///< Zero disables automatic checkpoints.
   Duration request_timeout = std::chrono::seconds(30);      ///< After this long, another server is tried.

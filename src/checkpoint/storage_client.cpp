@@ -3,7 +3,6 @@
 
 #include <atomic>
 #include <mutex>
-#include <system_error>
 
 #include "checkpoint/checkpoint_reader.hpp"
 #include "checkpoint/checkpoint_writer.hpp"
@@ -14,8 +13,8 @@
 namespace reprise::storage {
 namespace {
 
-/// Beyond this backlog of the wait log, issuing blocks.
-constexpr std::size_t max_queued_log_bytes = std::size_t{32} << 20;
+/// Issuing blocks while this many log blocks and groups of output files wait for replication.
+constexpr std::size_t max_bounded_job_count = 128;
 
 StorageClientOptions validate_options(StorageClientOptions options) {
   if (options.node_index >= options.members.size()) {
@@ -36,15 +35,12 @@ class Client final : public StorageClient {
         acknowledged_position_(options_.resume_record ? options_.resume_record->id.position : 0),
         interval_start_(platform.get_clock().get_time()),
         monitor_(platform.create_monitor()),
+        staging_area_(platform, options_),
         publisher_(options_.node_index == 0
                        ? std::make_unique<OutputPublisher>(platform, options_, get_failure_handler())
                        : nullptr),
         writer_(platform, options_, publisher_.get()),
         jobs_(platform, get_failure_handler()) {
-    try {
-      platform.get_disk().remove(options_.staging_directory);
-    } catch (const std::system_error&) {  // Names include the epoch, so old files only waste space.
-    }
     if (publisher_ && !options_.resume_record) publisher_->start_publishing({});
   }
 
@@ -95,7 +91,7 @@ class Client final : public StorageClient {
   void append_log(std::string_view bytes) override {
     while (log_tail_.size() + bytes.size() >= log_block_bytes) {
       const std::size_t size = log_block_bytes - log_tail_.size();
-      submit_log_block(log_tail_.append(bytes.substr(0, size)));
+      submit_bounded_job([this, block = log_tail_.append(bytes.substr(0, size))] { writer_.append_log_block(block); });
       log_tail_.clear();
       bytes.remove_prefix(size);
     }
@@ -127,36 +123,19 @@ class Client final : public StorageClient {
     submit_job([this, manifest = std::move(manifest)]() mutable { writer_.repair_checkpoint(std::move(manifest)); });
   }
 
-  std::string create_staging_path(std::uint64_t position, const std::string& final_path) override {
-    try {
-      Disk& disk = platform_.get_disk();
-      if (!disk.exists(options_.staging_directory)) create_directories(disk, options_.staging_directory);
-    } catch (const std::system_error& error) {
-      throw Error(fmt::format("cannot stage output file '{}': {}", final_path, error.what()));
-    }
-    return options_.staging_directory / fmt::format("{}-{}-{}{}", options_.epoch, position, staged_file_count_++,
-                                                    Path(final_path).extension().string());
+  std::string create_staging_path(std::uint64_t /*position*/, const std::string& final_path) override {
+    return staging_area_.create_staging_path(final_path);
   }
 
   void stage_output(std::uint64_t position, const std::string& staging_path, const std::string& final_path) override {
-    if (!platform_.get_disk().exists(staging_path)) {
-      throw Error(fmt::format("output file '{}' was not written to its staging_path {}", final_path, staging_path));
-    }
-    const std::scoped_lock lock(*monitor_);
-    staged_outputs_.emplace(position, StagedOutput{position, staging_path, final_path});
+    staging_area_.add_output({position, staging_path, final_path});
   }
 
   void confirm_outputs(std::uint64_t position) override {
     throw_if_failed();
-    std::vector<StagedOutput> outputs;
-    {
-      const std::scoped_lock lock(*monitor_);
-      while (!staged_outputs_.empty() && staged_outputs_.begin()->first < position) {
-        outputs.push_back(std::move(staged_outputs_.extract(staged_outputs_.begin()).mapped()));
-      }
-    }
+    auto outputs = staging_area_.take_outputs(position);
     if (outputs.empty()) return;
-    submit_job([this, outputs = std::move(outputs), position] { writer_.save_outputs(outputs, position); });
+    submit_bounded_job([this, outputs = std::move(outputs), position] { writer_.save_outputs(outputs, position); });
   }
 
   void finish_outputs() override {
@@ -184,12 +163,12 @@ class Client final : public StorageClient {
         should_wake);
   }
 
-  void submit_log_block(const std::string& bytes) {
-    wait_until([this] { return queued_log_bytes_ < max_queued_log_bytes; });
-    update_state([this] { queued_log_bytes_ += log_block_bytes; });
-    submit_job([this, bytes] {
-      writer_.append_log_block(bytes);
-      update_state([this] { queued_log_bytes_ -= log_block_bytes; });
+  void submit_bounded_job(std::function<void()> job) {
+    wait_until([this] { return bounded_job_count_ < max_bounded_job_count; });
+    update_state([this] { ++bounded_job_count_; });
+    submit_job([this, job = std::move(job)] {
+      job();
+      update_state([this] { --bounded_job_count_; });
     });
   }
 
@@ -230,7 +209,6 @@ class Client final : public StorageClient {
   std::atomic<Duration> interval_start_;
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<std::uint64_t> saved_bytes_ = 0;
-  std::atomic<std::uint64_t> staged_file_count_ = 0;
   std::atomic<bool> has_failed_ = false;
   std::string failure_;  ///< Constant once has_failed_ is set.
 
@@ -240,10 +218,10 @@ class Client final : public StorageClient {
 
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;
-  std::multimap<std::uint64_t, StagedOutput> staged_outputs_;
-  std::size_t queued_log_bytes_ = 0;
+  std::size_t bounded_job_count_ = 0;
   bool is_finished_ = false;
 
+  StagingArea staging_area_;
   std::unique_ptr<OutputPublisher> publisher_;
   CheckpointWriter writer_;
   JobQueue jobs_;

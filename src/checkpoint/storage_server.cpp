@@ -13,6 +13,7 @@
 #include "checkpoint/pack_file.hpp"
 #include "checkpoint/protocol.hpp"
 #include "checkpoint/storage.hpp"
+#include "checkpoint/temporary_files.hpp"
 
 namespace reprise::storage {
 namespace {
@@ -23,7 +24,7 @@ class Server final : public StorageServer {
       : disk_(platform.get_disk()),
         clock_(platform.get_clock()),
         options_(std::move(options)),
-        upload_token_(format_checksum(compute_checksum(platform.generate_random_bytes(16))).substr(0, 12)),
+        upload_token_(generate_token(platform)),
         endpoint_(platform, get_storage_credentials(options_.credentials, options_.id), std::move(listener)),
         monitor_(platform.create_monitor()),
         relay_(platform, options_.credentials, options_.id),

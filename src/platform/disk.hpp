@@ -41,6 +41,8 @@ class Disk {
   virtual ~Disk() = default;
   virtual std::unique_ptr<File> open_file(const Path& path, OpenMode mode) = 0;
   virtual bool exists(const Path& path) = 0;
+  /// The space that this user may still use on the file system of `path`, which must exist.
+  virtual std::uint64_t get_free_bytes(const Path& path) = 0;
   /// The parent must exist. Does nothing if the directory exists.
   virtual void create_directory(const Path& path) = 0;
   /// Returns the names of the entries in ascending order.

@@ -71,6 +71,7 @@ class SystemDisk final : public Disk {
   }
 
   bool exists(const Path& path) override { return std::filesystem::exists(path); }
+  std::uint64_t get_free_bytes(const Path& path) override { return std::filesystem::space(path).available; }
   void create_directory(const Path& path) override { std::filesystem::create_directory(path); }
 
   std::vector<std::string> list_directory(const Path& path) override {

@@ -89,7 +89,9 @@ class ClientTest : public ::testing::Test {
 
 TEST_F(ClientTest, SavesAndResumesAfterLosingTwoDirectories) {
   run_epoch(0, 3);
-  for (const char* name : {"0", "1", "out"}) std::filesystem::remove_all(directory / name);
+  // Renaming is atomic, so it cannot race with garbage collection.
+  for (const std::string name : {"0", "1", "out"})
+    std::filesystem::rename(directory / name, directory / ("lost-" + name));
   options.epoch = 2;
   options.members.pop_back();
   options.resume_record = observer->get_record();

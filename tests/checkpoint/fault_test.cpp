@@ -204,6 +204,16 @@ TEST(DiskFaultTest, SurvivesLosingEveryOriginalNodeTwoAtATime) {
   expect_complete_run(run, 4, 3, workload);
 }
 
+TEST(DiskFaultTest, SparesHoldTheCopiesOfASingleWorker) {
+  SimulatedRun run({.node_count = 3});
+  run.start_epoch({0}, {1, 2});
+  ASSERT_TRUE(run.run_to_step(2));
+  run.lose_power(0);
+  run.lose_power(1);
+  run.start_epoch({2});
+  expect_complete_run(run, 2, 3);
+}
+
 TEST(DiskFaultTest, CopiesOfUnchangedDataLostWithinAnEpochAreRebuilt) {
   SimulatedRun run({.workload = {.constant_tile_bytes = 20'000, .log_bytes_per_step = storage::log_block_bytes}});
   run.start_epoch({0, 1, 2, 3});
@@ -224,6 +234,38 @@ TEST(FullDiskTest, OtherDisksTakeTheCopies) {
     run.get_disk(0).set_full(true);
     EXPECT_TRUE(run.run_to_step(4));
     EXPECT_THAT(run.status_messages, IsEmpty());
+  }
+}
+
+TEST(FullDiskTest, OutputFilesAreStagedElsewhere) {
+  SimulatedRun run({.fallback_staging_parent = "/shared"});
+  run.get_disk(2).set_full(true);
+  for (const std::uint64_t step : {2, 4}) {
+    run.start_epoch({0, 1, 2, 3});
+    ASSERT_TRUE(run.run_to_step(step));
+  }
+  ASSERT_TRUE(run.finish_run());
+  run.simulation.run_for(1s);
+  EXPECT_EQ(run.list_files(0, "/output"), get_expected_outputs({}, 4));
+  EXPECT_THAT(run.status_messages, IsEmpty());
+  for (const auto& [path, content] : run.get_shared_disk().get_visible_snapshot()) {
+    EXPECT_THAT(path.string(), ::testing::Not(HasSubstr("staging")));
+  }
+}
+
+TEST(FullDiskTest, StagingAndPublishingWaitForSpace) {
+  const Workload workload{.output_directory = "/shared/output"};
+  SimulatedRun run({.workload = workload});
+  run.start_epoch({0, 1, 2, 3});
+  std::uint64_t step = 0;
+  for (auto* disk : {&run.get_disk(1), &run.get_shared_disk()}) {
+    disk->set_full(true);
+    ASSERT_FALSE(run.run_to_step(++step));
+    EXPECT_THAT(run.status_messages, Contains(AllOf(HasSubstr("output file '/shared/output/"), HasSubstr("space"))));
+    disk->set_full(false);
+    ASSERT_TRUE(run.run_to_step(step));
+    EXPECT_EQ(run.list_files(0, workload.output_directory), get_expected_outputs(workload, step));
+    run.status_messages.clear();
   }
 }
 

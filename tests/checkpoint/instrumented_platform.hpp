@@ -69,6 +69,7 @@ class InstrumentedPlatform final : public Platform, private Disk {
     return std::make_unique<InstrumentedFile>(*this, disk.open_file(path, mode));
   }
   bool exists(const Path& path) override { return select_disk(path).exists(path); }
+  std::uint64_t get_free_bytes(const Path& path) override { return select_disk(path).get_free_bytes(path); }
   void create_directory(const Path& path) override { begin_change(path).create_directory(path); }
   std::vector<std::string> list_directory(const Path& path) override { return select_disk(path).list_directory(path); }
   void sync_directory(const Path& path) override {

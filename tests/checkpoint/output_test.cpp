@@ -53,6 +53,15 @@ TEST(OutputTest, MissingAndDamagedFilesAreRestoredAndIntactOnesAreNotRewritten) 
   EXPECT_LT(run.get_counters(0).written_bytes, 250'000);
 }
 
+TEST(OutputTest, FilesOfAFinishedRunSurviveAPowerLoss) {
+  SimulatedRun run({});
+  run.start_epoch({0, 1, 2, 3});
+  ASSERT_TRUE(run.run_to_step(2));
+  ASSERT_TRUE(run.finish_run());
+  run.get_disk(0).restore_snapshot(run.get_disk(0).get_durable_snapshot());
+  EXPECT_EQ(run.list_files(0, "/output"), get_expected_outputs({}, 2));
+}
+
 TEST(OutputTest, PathsNeedNotBeValidUtf8) {
   const Workload workload{.output_directory = "/r\xe9sultats {}"};
   SimulatedRun run({.node_count = 2, .workload = workload});

@@ -93,6 +93,7 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
   for (const NodeId id : agents) {
     if (nodes_[id].server == nullptr) start_agent(id);
   }
+  agent_count_ = agents.size();
   const auto peers = get_peers(agents);
   for (const NodeId id : agents) {
     ASSERT_TRUE(simulation.run_until([&] { return nodes_[id].server != nullptr; }, run_timeout));
@@ -105,6 +106,7 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
   options.members = get_peers(members);
   options.is_directory_shared = options_.is_directory_shared;
   options.staging_directory = "/staging";
+  options.fallback_staging_parent = options_.fallback_staging_parent;
   if (record) options.resume_record = decode_commit_record(encode_commit_record(*record));
   options.observer = std::make_shared<Observer>(*this);
   options.wake_runtime = [this] { simulation.get_scheduler().notify(waiters_); };
@@ -188,7 +190,7 @@ void SimulatedRun::check_durability() {
   for (const Node& node : nodes_) {
     if (node.server != nullptr) count_copies(node.machine->get_disk());
   }
-  const std::size_t required_count = options_.is_directory_shared ? 1 : std::min<std::size_t>(3, members_.size());
+  const std::size_t required_count = options_.is_directory_shared ? 1 : std::min<std::size_t>(3, agent_count_);
   for (const std::string& name : list_referenced_packs()) EXPECT_GE(copy_counts[name], required_count) << name;
 }
 

@@ -22,6 +22,7 @@ struct RunOptions {
   std::uint64_t seed = 1;
   bool is_directory_shared = false;
   std::vector<Path> extra_directories{};
+  Path fallback_staging_parent = "/missing";
 };
 
 /// Every commit is checked against the durable contents of the disks before it is acknowledged.
@@ -85,6 +86,7 @@ class SimulatedRun {
   simulation::Machine& file_server_;
   std::deque<Node> nodes_;
   std::vector<NodeId> members_;
+  std::size_t agent_count_ = 0;
   std::uint64_t epoch_ = 0;
   std::uint64_t target_step_ = 0;
   std::size_t resumed_count_ = 0;

@@ -19,6 +19,7 @@ class SimulatedDisk final : public Disk {
 
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override;
   bool exists(const Path& path) override;
+  std::uint64_t get_free_bytes(const Path& /*path*/) override { return is_full_ ? 0 : std::uint64_t{1} << 40; }
   void create_directory(const Path& path) override;
   std::vector<std::string> list_directory(const Path& path) override;
   void sync_directory(const Path& path) override;
