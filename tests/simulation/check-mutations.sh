@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Shows that the simulator can fail. Applies each patch to a scratch copy of the sources, and expects a seed to fail with
+# a message that matches the patch's "Expected:" line.
+#
+# Usage: check-mutations.sh [PATCH...]    Environment: JOBS, SEED_COUNT
+set -euo pipefail
+
+source_directory=$(cd "$(dirname "$0")/../.." && pwd)
+jobs=${JOBS:-$(nproc)}
+[[ $# -gt 0 ]] || set -- "$source_directory"/tests/simulation/mutations/*.patch
+scratch_directory=$(mktemp -d)
+trap 'rm -rf "$scratch_directory"' EXIT
+git -C "$source_directory" ls-files -z --cached --others --exclude-standard |
+  tar -C "$source_directory" --null -T - -cf - | tar -C "$scratch_directory" -xf -
+cmake -S "$scratch_directory" -B "$scratch_directory/build" -G Ninja --log-level=WARNING >/dev/null
+
+status=0
+for patch_file in "$@"; do
+  patch --quiet --no-backup-if-mismatch -d "$scratch_directory" -p1 <"$patch_file"
+  ninja -C "$scratch_directory/build" --quiet -j "$jobs" simulate_cluster >&2
+  output=$("$scratch_directory/build/test-bin/simulate_cluster" --count "${SEED_COUNT:-3000}" --jobs "$jobs" --fail-fast || true)
+  if failure=$(grep -E -m1 "^seed [0-9]+: ($(sed -n 's/^Expected: //p' "$patch_file"))" <<<"$output"); then
+    echo "caught $(basename "$patch_file"): $failure"
+  else
+    echo "MISSED $(basename "$patch_file"): $output"
+    status=1
+  fi
+  patch --quiet --no-backup-if-mismatch -d "$scratch_directory" -p1 --reverse <"$patch_file"
+done
+exit "$status"
