@@ -75,7 +75,8 @@ void Agreement::compare_mark(std::uint32_t peer, StreamMark mark) const {
 }
 
 bool Agreement::has_passed(std::uint64_t position) const {
-  return mark_count_ != 0 && get_mark(mark_count_ - 1).position > position &&
+  // A collective at the position before the newest mark may still start: the node can block in between.
+  return mark_count_ != 0 && get_mark(mark_count_ - 1).position > position + 1 &&
          executor_.get_oldest_position() > position && collectives_.get_oldest_position() > position &&
          messenger_.find_oldest_open_position().value_or(position + 1) > position;
 }

@@ -83,7 +83,8 @@ void Checkpointer::request_checkpoint(FutureState& acknowledgement) {
 }
 
 void Checkpointer::wait_for_request() {
-  pipeline_.executor.run_until([this] { return !acknowledgement_; });
+  // If one node stopped while the others finished, they would wait for it forever.
+  pipeline_.executor.run_until([this] { return !acknowledgement_ && !(should_stop_ && unacknowledged_position_); });
 }
 
 void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
