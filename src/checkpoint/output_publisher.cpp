@@ -145,7 +145,7 @@ void OutputPublisher::sync_directories() {
 }
 
 void OutputPublisher::prepare_directory(const Path& directory) {
-  if (!disk_.exists(directory)) create_directories(disk_, directory);
+  if (!prepared_directories_.contains(directory) || !disk_.exists(directory)) create_directories(disk_, directory);
   if (prepared_directories_.contains(directory)) return;
   for (const std::string& name : disk_.list_directory(directory)) {
     const std::uint64_t epoch = std::strtoull(name.c_str() + (name.rfind('-') + 1), nullptr, 10);

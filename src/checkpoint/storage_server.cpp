@@ -173,8 +173,6 @@ class Server final : public StorageServer {
     if (is_directory_durable_ && disk_.exists(options_.directory)) return;
     is_directory_durable_ = false;
     create_directories(disk_, options_.directory);
-    disk_.sync_directory(
-        std::filesystem::absolute(options_.directory).parent_path());  // It may have existed, unsynced.
     is_directory_durable_ = true;
   }
 

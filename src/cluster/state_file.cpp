@@ -126,14 +126,14 @@ void StateFile::write_states() {
 void StateFile::write_state(const NodeState& state) {
   const std::string body = fmt::format("{}\n{}", format_version, encode(state));
   const std::string text = format_header(body) + body;
-  if (!disk_.exists(config_.directory)) create_directories(disk_, config_.directory);
+  create_directories(disk_, config_.directory);
   write_file_atomically(disk_, Path(config_.directory) / state_file_name, text);
   if (config_.shared_directory.empty() || state.rank != 0) return;
 
   // One file for each epoch, so that a deposed coordinator cannot overwrite the record of its successor.
   const Path directory = Path(config_.shared_directory) / shared_state_directory_name;
   const std::string name = fmt::format("{:020}", state.last_epoch);
-  if (!disk_.exists(directory)) create_directories(disk_, directory);
+  create_directories(disk_, directory);
   write_file_atomically(disk_, directory / name, text);
   for (const auto& other_name : disk_.list_directory(directory)) {
     if (other_name < name) disk_.remove(directory / other_name);

@@ -1,5 +1,7 @@
 #include "platform/disk.hpp"
 
+#include <system_error>
+
 namespace reprise {
 namespace {
 
@@ -13,13 +15,22 @@ std::string read_file(Disk& disk, const Path& path) {
 }
 
 void create_directories(Disk& disk, const Path& path) {
-  Path directory = path.root_path();
-  for (const Path& component : path.relative_path()) {
-    if (component.empty()) continue;
-    directory /= component;
-    if (disk.exists(directory)) continue;
+  const Path directory = path.has_filename() ? path : get_parent_directory(path);
+  if (!disk.exists(directory)) {
+    create_directories(disk, get_parent_directory(directory));
     disk.create_directory(directory);
     disk.sync_directory(get_parent_directory(directory));
+    return;
+  }
+  // Its creator may not have synced it yet, or may have been killed before it did. Its ancestors were synced earlier.
+  try {
+    disk.sync_directory(directory / "..");
+  } catch (const std::system_error& error) {
+    // The parent may be unreadable or on a read-only file system. No call of this function has then created anything.
+    const auto code = error.code();
+    if (code != std::errc::permission_denied && code != std::errc::invalid_argument &&
+        code != std::errc::read_only_file_system)
+      throw;
   }
 }
 

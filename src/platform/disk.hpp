@@ -56,7 +56,8 @@ class Disk {
 
 std::string read_file(Disk& disk, const Path& path);
 
-/// Creates `path` and its missing ancestors, durably.
+/// Creates `path` and its missing ancestors, durably. A directory that exists may not be durable, so call this before
+/// the first use in each process even then.
 void create_directories(Disk& disk, const Path& path);
 
 /// Replaces `path` atomically and durably through `path` + ".tmp". Two calls for one path must not overlap.

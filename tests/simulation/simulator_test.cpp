@@ -49,6 +49,16 @@ TEST(SimulatedDiskTest, MayLoseOrTearContentWithoutFileSync) {
   EXPECT_THAT(outcomes, ::testing::IsSupersetOf({"", "n", "new"}));
 }
 
+TEST(SimulatedDiskTest, CreateDirectoriesCompletesWorkOfKilledProcess) {
+  for (const char* path : {"/a", "/a/b/"}) {
+    Simulation simulation(1);
+    SimulatedDisk& disk = simulation.add_machine("host").get_disk();
+    disk.create_directory("/a");
+    create_directories(disk, path);
+    EXPECT_EQ(disk.get_durable_snapshot(), disk.get_visible_snapshot());
+  }
+}
+
 TEST(SimulatedDiskTest, RefusesGrowthWhileFull) {
   Simulation simulation(1);
   SimulatedDisk& disk = simulation.add_machine("host").get_disk();
