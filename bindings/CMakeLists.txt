@@ -3,7 +3,7 @@ pkg_check_modules(libdw REQUIRED IMPORTED_TARGET libdw)
 
 add_library(reprise_bindings OBJECT
   c/call_site.cpp c/data.cpp c/futures.cpp c/launch.cpp c/shared_runtime.cpp c/task.cpp c/values.cpp
-  fortran/descriptor.cpp fortran/entry_points.cpp)
+  fortran/descriptor.cpp fortran/entry_points.cpp fortran/launch.cpp)
 target_include_directories(reprise_bindings PRIVATE . ${PROJECT_SOURCE_DIR}/include)
 target_link_libraries(reprise_bindings PRIVATE reprise_internal PkgConfig::libdw)
 # ISO_Fortran_binding.h belongs to the Fortran compiler.

@@ -44,7 +44,7 @@ inline BindingState& get_binding_state() {
 
 /// Returns `body()`. Exceptions go to report_current_error().
 template <class Body>
-auto report_errors(std::string_view operation, const Body& body) {
+REPRISE_INLINE auto report_errors(std::string_view operation, const Body& body) {
   try {
     return body();
   } catch (...) {

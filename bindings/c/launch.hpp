@@ -1,5 +1,10 @@
-// The launch path that C and Fortran share. It reads the caller's accesses and arguments in place, so a launch that
-// belongs to another node copies nothing.
+// The launch paths that C and Fortran share, from the cheapest to the most general:
+//
+//   skip_remote_launch     a predicted single launch of another node, with numbers as arguments and no result
+//   issue_scalar_launch    a single launch with numbers and futures as arguments
+//   issue_general_launch   everything else
+//
+// Nodes choose differently between the first two, so both must have the same effect on the stream digest.
 #pragma once
 
 #include <cstddef>
@@ -14,98 +19,116 @@ namespace reprise::bindings {
 static_assert(sizeof(reprise_access) == sizeof(DynamicAccess) && std::endian::native == std::endian::little &&
               offsetof(reprise_access, privilege) == offsetof(DynamicAccess, privilege));
 
-inline constexpr std::size_t max_future_argument_count = 64;
+/// Issues any launch. `output_path` and `site` replace the corresponding members of `options`.
+void issue_general_launch(BindingState& state, const reprise_launch_options& options,
+                          std::optional<std::string_view> output_path, CallSite site);
 
-/// The `Arguments` of detail::issue_launch. task.hpp describes the bytes that it produces.
-struct LaunchArguments {
-  BindingState& state;
+/// If `type` is a number, adds it to `hash`, calls `store(byte count, bits)` and returns true.
+template <class Store>
+REPRISE_INLINE bool add_number(reprise_type type, const void* data, std::uint64_t& hash, const Store& store) {
+  std::uint64_t bits = 0;
+  if (type == REPRISE_DOUBLE || type == REPRISE_INT64 || type == REPRISE_UINT64) [[likely]] {
+    store(8, bits = detail::load_value<std::uint64_t>(data));
+  } else if (type == REPRISE_INT32 || type == REPRISE_FLOAT || type == REPRISE_UINT32) {
+    store(4, bits = detail::load_value<std::uint32_t>(data));
+  } else {
+    return false;
+  }
+  hash = detail::mix_hash(hash, bits);
+  return true;
+}
 
-  std::span<const reprise_value> values;
+/// Does what detail::issue_launch would do and returns true, or changes nothing and returns false. It makes no call, so
+/// its caller needs no stack frame. `hash_arguments(add)` calls `add(type, data)` for each argument, and returns false
+/// as soon as that does.
+template <class HashArguments>
+REPRISE_INLINE bool skip_remote_launch(const reprise_task_type* task_type, std::span<const reprise_access> accesses,
+                                       const HashArguments& hash_arguments) {
+  const auto* task = reinterpret_cast<const TaskType*>(task_type);
+  if (active_task.type != nullptr || binding_state == nullptr || task == nullptr ||
+      accesses.size() > detail::max_access_count)
+    return false;
+  detail::IssueState& state = binding_state->issue_state;
+  const std::uint64_t* expected = state.cursor;
+  if (*expected++ != detail::encode_header(*task, detail::Form::single, false, accesses.size()) ||
+      (expected[accesses.size()] & (detail::action_is_local | detail::action_is_last)) != 0 || task->has_result)
+    return false;
+  std::uint64_t hash = 0;
+  if (!hash_arguments(
+          [&](reprise_type type, const void* data) { return add_number(type, data, hash, [](auto...) {}); }))
+    return false;
+  for (const reprise_access& access : accesses) {
+    const auto& field = state.fields.entries[access.field.slot & state.fields.mask];
+    const auto& subset = state.subsets.entries[access.subset.slot & state.subsets.mask];
+    if (field.generation != access.field.generation || subset.generation != access.subset.generation ||
+        *expected++ != (std::uint64_t{field.key} << detail::field_key_shift |
+                        std::uint64_t{subset.key} << detail::subset_key_shift | access.privilege)) [[unlikely]]
+      return false;
+  }
+  state.cursor = expected + 1;
+  state.argument_digest = detail::mix_hash(state.argument_digest, hash);
+  return true;
+}
 
-  REPRISE_INLINE void update_digest(std::uint64_t& digest) const {
-    for (const reprise_value& value : values) {
-      if (value.type == REPRISE_FUTURE) continue;
-      const std::span<const std::byte> bytes = get_bytes(value);
-      const std::uint64_t word = bytes.size() == 8   ? detail::load_value<std::uint64_t>(bytes.data())
-                                 : bytes.size() == 4 ? detail::load_value<std::uint32_t>(bytes.data())
-                                                     : detail::hash_bytes(bytes);
-      digest = detail::mix_hash(digest + value.type, word);
+/// Numbers and futures, as the `Arguments` of detail::issue_launch.
+class ScalarArguments {
+ public:
+  static constexpr std::size_t capacity = 8;
+
+  struct Storage {
+    std::array<std::uint64_t, 2 * capacity> words;
+    std::array<detail::FutureHeader*, capacity> futures;
+  };
+  /// The arrays are outside this object, so that the compiler keeps its members in registers.
+  explicit ScalarArguments(Storage& storage) : words_(storage.words.data()), futures_(storage.futures.data()) {}
+
+  /// Returns false unless `type` is a number or a future.
+  REPRISE_INLINE bool add_scalar(const FutureTable& table, reprise_type type, const void* data) {
+    if (type != REPRISE_FUTURE) [[likely]]
+      return add_number(type, data, hash_, [&](std::uint64_t byte_count, std::uint64_t bits) {
+        words_[word_count_++] = std::bit_cast<std::uint64_t>(ArgumentHeader{type, 0, byte_count});
+        words_[word_count_++] = bits;
+      });
+    const TypedFuture& source = table.get_future(*static_cast<const reprise_future*>(data));
+    words_[word_count_++] = std::bit_cast<std::uint64_t>(ArgumentHeader{get_c_type(source.type), 1, 0});
+    futures_[future_count_++] = source.future.get_header();
+    return true;
+  }
+
+  [[nodiscard]] std::span<detail::FutureHeader* const> get_futures() const { return {futures_, future_count_}; }
+  [[nodiscard]] std::size_t get_size() const { return word_count_ * sizeof(std::uint64_t); }
+  void update_digest(std::uint64_t& digest) const { digest = detail::mix_hash(digest, hash_); }
+  void copy_to(std::byte* destination) const {
+#pragma GCC unroll 16
+    for (std::size_t index = 0; index < 2 * capacity; ++index) {
+      if (index == word_count_) return;
+      detail::store_value(destination + index * sizeof(std::uint64_t), words_[index]);
     }
   }
 
-  [[nodiscard]] REPRISE_INLINE std::size_t get_size() const {
-    std::size_t size = values.size() * sizeof(ArgumentHeader);
-    for (const reprise_value& value : values)
-      if (value.type != REPRISE_FUTURE) size += detail::round_up_to_words(get_bytes(value).size());
-    return size;
-  }
-
-  REPRISE_INLINE void copy_to(std::byte* destination) const {
-    const auto append = [&](const ArgumentHeader& header) {
-      std::memcpy(std::exchange(destination, destination + sizeof header), &header, sizeof header);
-    };
-    for (const reprise_value& value : values) {
-      if (value.type == REPRISE_FUTURE) {
-        append(ArgumentHeader{get_c_type(get_future(value).type), 1, 0});
-        continue;
-      }
-      const std::span<const std::byte> bytes = get_bytes(value);
-      append(ArgumentHeader{value.type, 0, bytes.size()});
-      if (bytes.size() == 8) {
-        std::memcpy(destination, bytes.data(), 8);
-      } else {
-        detail::ByteArguments{bytes}.copy_to(destination);
-      }
-      destination += detail::round_up_to_words(bytes.size());
-    }
-  }
-
-  [[nodiscard]] const TypedFuture& get_future(const reprise_value& value) const {
-    return state.futures.get_future(*static_cast<const reprise_future*>(value.data));
-  }
+ private:
+  std::uint64_t* words_;
+  detail::FutureHeader** futures_;
+  std::size_t word_count_ = 0;
+  std::size_t future_count_ = 0;
+  std::uint64_t hash_ = 0;
 };
 
-/// Throws a UsageError that starts with the name of `task`, if that is not null.
-[[noreturn]] void refuse_launch(const TaskType* task, const char* cause);
+/// Whether issue_scalar_launch() accepts these. If not, issue_general_launch() issues the launch or refuses it.
+REPRISE_INLINE bool is_scalar_launch_valid(const reprise_task_type* task, std::size_t access_count,
+                                           const reprise_future* result) {
+  return task != nullptr && access_count <= detail::max_access_count &&
+         (result == nullptr || reinterpret_cast<const TaskType*>(task)->has_result);
+}
 
-/// Issues `options`, with `output_path` and `site` in place of the corresponding members.
-REPRISE_INLINE void issue_task(BindingState& state, const reprise_launch_options& options,
-                               std::optional<std::string_view> output_path, CallSite site) {
-  const auto* task = reinterpret_cast<const TaskType*>(options.task_type);
-  if (task == nullptr) refuse_launch(task, "task_type is not set: assign it with reprise_define_task");
-  if (options.result != nullptr && !task->has_result) refuse_launch(task, "it was defined without a result");
-  if (options.access_count > detail::max_access_count) refuse_launch(task, "it has more than 8191 accesses");
-  const std::span accesses(reinterpret_cast<const DynamicAccess*>(options.accesses), options.access_count);
-  const LaunchArguments arguments{state, {options.arguments, options.argument_count}};
-
-  std::array<detail::FutureHeader*, max_future_argument_count> futures;
-  std::size_t future_count = 0;
-  for (const reprise_value& value : arguments.values) {
-    if (value.type != REPRISE_FUTURE) {
-      get_scalar_size(value.type);  // Refuses an invalid type before the stream changes.
-      continue;
-    }
-    if (value.length != 1) refuse_launch(task, "an argument is an array of futures; reduce or gather it first");
-    if (future_count == futures.size()) refuse_launch(task, "it has more than 64 futures as arguments");
-    detail::FutureHeader* future = arguments.get_future(value).future.get_header();
-    if (reprise::get_state(future).is_list)
-      refuse_launch(task, "an argument is the result of an index launch; reduce or gather it first");
-    futures[future_count++] = future;
-  }
-
-  detail::LaunchOptions launch{
-      .has_output = output_path.has_value(), .output_path = output_path.value_or(std::string_view()), .site = site};
-  if (options.point_count != nullptr) {
-    if (options.placement != nullptr) refuse_launch(task, "an index launch cannot have a placement");
-    launch.form = detail::Form::index;
-    launch.form_value = *options.point_count;
-  } else if (options.placement != nullptr) {
-    launch.form = detail::Form::placed;
-    launch.form_value = detail::encode_placement({options.placement->tile, options.placement->tile_count});
-  }
-  DynamicFuture result =
-      detail::issue_launch(state.issue_state, *task, launch, accesses, {futures.data(), future_count}, arguments);
-  if (options.result != nullptr) state.futures.store_future({std::move(result), task->result_type}, *options.result);
+REPRISE_INLINE void issue_scalar_launch(BindingState& state, const reprise_task_type* task_type,
+                                        std::span<const reprise_access> c_accesses, const ScalarArguments& arguments,
+                                        reprise_future* result, CallSite site) {
+  const auto& task = *reinterpret_cast<const TaskType*>(task_type);
+  const std::span accesses(reinterpret_cast<const DynamicAccess*>(c_accesses.data()), c_accesses.size());
+  DynamicFuture future =
+      detail::issue_launch(state.issue_state, task, {.site = site}, accesses, arguments.get_futures(), arguments);
+  if (result != nullptr) state.futures.store_future({std::move(future), task.result_type}, *result);
 }
 
 }  // namespace reprise::bindings

@@ -41,39 +41,20 @@ const DynamicView& get_view(const reprise_task& task, std::size_t index) {
   return task.context->views[index];
 }
 
-struct Argument {
-  reprise_type type;
-  std::span<const std::byte> bytes;
-};
-
-Argument find_argument(const reprise_task& task, std::size_t index) {
-  std::span<const std::byte> rest = task.context->get_arguments();
-  std::size_t argument_count = 0;
-  for (std::size_t future_count = 0; !rest.empty(); ++argument_count) {
-    const auto header = detail::load_value<ArgumentHeader>(rest.data());
-    rest = rest.subspan(sizeof header);
-    if (argument_count == index)
-      return {static_cast<reprise_type>(header.type),
-              header.is_future ? task.context->get_future_value(future_count) : rest.first(header.byte_count)};
-    future_count += header.is_future;
-    rest = rest.subspan(detail::round_up_to_words(header.byte_count));
-  }
-  throw UsageError(fmt::format("there is no {} argument: the launch has {}", format_ordinal(index), argument_count));
+[[noreturn, gnu::noinline]] void refuse_view(const reprise_task& task, std::size_t index, reprise_privilege privilege,
+                                             reprise_type type) {
+  get_view(task, index);
+  const AccessType& access = task.context->access_types[index];
+  check_type(fmt::format("the field of the {} access", format_ordinal(index)), get_c_type(access.element), type);
+  throw UsageError(fmt::format("the {} access has the privilege {} in the launch, but {} in the task",
+                               format_ordinal(index), get_privilege_name(static_cast<std::size_t>(access.privilege)),
+                               get_privilege_name(privilege)));
 }
 
 }  // namespace
 
-const DynamicView& bindings::get_checked_view(const reprise_task& task, std::size_t index, reprise_privilege privilege,
-                                              reprise_type type) {
-  const DynamicView& view = get_view(task, index);
-  const AccessType& access = task.context->access_types[index];
-  if (static_cast<reprise_privilege>(access.privilege) != privilege)
-    throw UsageError(fmt::format("the {} access has the privilege {} in the launch, but {} in the task",
-                                 format_ordinal(index), get_privilege_name(static_cast<std::size_t>(access.privilege)),
-                                 get_privilege_name(privilege)));
-  if (const auto field_type = static_cast<reprise_type>(access.element.scalar); field_type != type)
-    check_type(fmt::format("the field of the {} access", format_ordinal(index)), field_type, type);
-  return view;
+void bindings::refuse_argument(std::size_t index, std::size_t argument_count) {
+  throw UsageError(fmt::format("there is no {} argument: the launch has {}", format_ordinal(index), argument_count));
 }
 
 const reprise_task_type* reprise_define_task(const char* name, reprise_task_function function) {
@@ -88,7 +69,10 @@ const reprise_task_type* reprise_define_task_with_result(const char* name, repri
 size_t reprise_get_view_count(const reprise_task* task) { return task->context->views.size(); }
 
 void* reprise_get_view(const reprise_task* task, size_t index, reprise_privilege privilege, reprise_type type) {
-  return report_errors(__func__, [&] { return get_checked_view(*task, index, privilege, type).data; });
+  if (index >= task->view_count || static_cast<reprise_privilege>(task->access_types[index].privilege) != privilege ||
+      get_c_type(task->access_types[index].element) != type) [[unlikely]]
+    report_errors(__func__, [=] { refuse_view(*task, index, privilege, type); });
+  return task->views[index].data;
 }
 
 size_t reprise_get_view_size(const reprise_task* task, size_t index) {
@@ -97,6 +81,7 @@ size_t reprise_get_view_size(const reprise_task* task, size_t index) {
 
 void reprise_get_argument(const reprise_task* task, size_t index, reprise_value value) {
   report_errors(__func__, [&] {
+    if (value.length == 1 && copy_scalar_argument(*task, index, value.type, value.data)) return;
     const Argument argument = find_argument(*task, index);
     copy_values("the argument", argument.type, argument.bytes, value);
   });

@@ -1,5 +1,7 @@
 #include "fortran/descriptor.hpp"
 
+#include <fmt/format.h>
+
 namespace reprise::bindings {
 namespace {
 
@@ -36,6 +38,11 @@ reprise_type get_value_type(const CFI_cdesc_t& array, bool allows_handles) {
 
 }  // namespace
 
+std::size_t check_minimum(std::string_view name, int value, int minimum) {
+  if (value < minimum) throw UsageError(fmt::format("{} is {}, but must be at least {}", name, value, minimum));
+  return value;
+}
+
 std::span<std::byte> ArrayPacker::pack_bytes(const CFI_cdesc_t& array) {
   auto* first = static_cast<std::byte*>(array.base_addr);
   std::size_t byte_count = array.elem_len;
@@ -56,7 +63,7 @@ std::span<std::byte> ArrayPacker::pack_bytes(const CFI_cdesc_t& array) {
   return buffer;
 }
 
-reprise_value ArrayPacker::pack_array(const CFI_cdesc_t& array, bool allows_handles) {
+reprise_value ArrayPacker::pack_value(const CFI_cdesc_t& array, bool allows_handles) {
   const std::span<std::byte> bytes = pack_bytes(array);
   if (array.type == CFI_type_struct && (bytes.empty() || holds_future(array)))
     return {bytes.data(), bytes.size() / sizeof(reprise_future), REPRISE_FUTURE};

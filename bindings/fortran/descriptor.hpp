@@ -1,4 +1,4 @@
-// Converts Fortran array descriptors to the values of the C API.
+// Converts Fortran array descriptors and integers to the values of the C API.
 #pragma once
 
 #include <ISO_Fortran_binding.h>
@@ -12,33 +12,40 @@
 
 namespace reprise::bindings {
 
+using Descriptor = const CFI_cdesc_t*;
+
+/// Returns `value`, or throws if it is less than `minimum`.
+std::size_t check_minimum(std::string_view name, int value, int minimum);
+
+/// Tests the first element of `array`, which must exist and have a derived type.
+inline bool holds_future(const CFI_cdesc_t& array) {
+  return array.elem_len == sizeof(reprise_future) &&
+         std::memcmp(static_cast<const std::byte*>(array.base_addr) + offsetof(reprise_future, type_tag),
+                     &future_type_tag, sizeof future_type_tag) == 0;
+}
+
+/// The type of a descriptor of one number or one future. REPRISE_BYTE for any other descriptor.
+[[gnu::always_inline]] inline reprise_type get_scalar_type(const CFI_cdesc_t& scalar) {
+  if (scalar.rank != 0) return REPRISE_BYTE;
+  if (scalar.type == CFI_type_double) [[likely]]
+    return REPRISE_DOUBLE;
+  if (scalar.type == CFI_type_int32_t) return REPRISE_INT32;
+  if (scalar.type == CFI_type_float) return REPRISE_FLOAT;
+  if (scalar.type == CFI_type_int64_t) return REPRISE_INT64;
+  return scalar.type == CFI_type_struct && holds_future(scalar) ? REPRISE_FUTURE : REPRISE_BYTE;
+}
+
 /// Gives the elements of descriptors as consecutive memory, and owns the copies of strided ones. The CONTIGUOUS
 /// attribute cannot do this: gfortran 12 ignores it for a component of an array of structures.
 class ArrayPacker {
  public:
   std::span<std::byte> pack_bytes(const CFI_cdesc_t& array);
   /// Throws if the type is not allowed. Derived types are futures or, if `allows_handles`, fields and subsets.
-  reprise_value pack_array(const CFI_cdesc_t& array, bool allows_handles);
-  /// As pack_array() without handles, and inline for the usual arguments of a launch.
-  [[gnu::always_inline]] reprise_value pack_value(const CFI_cdesc_t& array) {
-    if (array.rank == 0) {
-      if (array.type == CFI_type_double) return {array.base_addr, 1, REPRISE_DOUBLE};
-      if (array.type == CFI_type_int32_t) return {array.base_addr, 1, REPRISE_INT32};
-      if (array.type == CFI_type_struct && holds_future(array)) return {array.base_addr, 1, REPRISE_FUTURE};
-    }
-    return pack_array(array, false);
-  }
+  reprise_value pack_value(const CFI_cdesc_t& array, bool allows_handles = false);
   /// Stores the copies, which may have changed, in their Fortran arrays.
   void copy_back() const;
 
  private:
-  /// Tests the first element, which must exist.
-  static bool holds_future(const CFI_cdesc_t& array) {
-    return array.elem_len == sizeof(reprise_future) &&
-           std::memcmp(static_cast<const std::byte*>(array.base_addr) + offsetof(reprise_future, type_tag),
-                       &future_type_tag, sizeof future_type_tag) == 0;
-  }
-
   std::forward_list<std::pair<const CFI_cdesc_t*, std::vector<std::byte>>> copies_;
 };
 

@@ -204,12 +204,11 @@ interface
     integer(c_size_t), value :: result_length
   end function
 
-  type(c_ptr) function c_get_view(task, index, privilege, value_type, extents, view_rank) &
-    bind(c, name='reprise_fortran_get_view')
+  type(c_ptr) function c_get_view(task, index, privilege, value_type) bind(c, name='reprise_get_view')
     import
     type(reprise_task), intent(in) :: task
-    integer(c_int), value :: index, privilege, value_type, view_rank
-    integer(c_size_t), intent(out) :: extents(*)
+    integer(c_size_t), value :: index
+    integer(c_int), value :: privilege, value_type
   end function
 
   type(c_ptr) function c_get_staging_path(task) bind(c, name='reprise_get_staging_path')

@@ -70,13 +70,24 @@ module reprise
     type(c_ptr), private :: address = c_null_ptr
   end type
 
-  ! What a running task receives.
+  ! What a running task receives. It mirrors the structure in bindings/c/task.hpp.
   type, bind(c), public :: reprise_task
-    type(c_ptr), private :: context
+    type(c_ptr), private :: context, views, access_types
+    integer(c_size_t), private :: view_count
   end type
 
   type, bind(c), public :: reprise_statistics
     integer(c_int64_t) :: tasks_issued, tasks_analyzed, tasks_replayed, mismatch_count
+  end type
+
+  type, bind(c) :: c_view_layout
+    type(c_ptr) :: address
+    integer(c_size_t) :: element_count
+  end type
+
+  type, bind(c) :: c_access_layout
+    integer(c_int32_t) :: element_size
+    integer(c_int8_t) :: value_type, padding(3), privilege
   end type
 
   type, bind(c) :: c_partition_layout

@@ -104,7 +104,7 @@ TEST_P(Bindings, FortranErrorsNameTheCauseAndTheLine) {
       {"read_length", "reprise_read_field", "has length 6, but the variable has length 2"},
       {"write_type", "reprise_write_field", "the field has type float64, but the call has type float32"},
       {"stale_future", "reprise_wait", "use reprise_copy_future"},
-      {"unreduced_futures", "add_task", "task add_value: an argument is the result of an index launch"},
+      {"unreduced_futures", "add_task", "reduce or gather it first"},
       {"missing_result", "reprise_launch", "without calling reprise_set_result"},
       {"failed_task", "reprise_launch", "negative depth"},
       {"stop_in_task", "reprise_launch", "task execute_stop"},

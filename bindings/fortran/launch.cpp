@@ -1,0 +1,108 @@
+// reprise_launch of the Fortran module. An absent argument is a null pointer.
+#include "c/launch.hpp"
+
+#include "fortran/descriptor.hpp"
+
+using namespace reprise;
+using namespace reprise::bindings;
+
+namespace {
+
+[[gnu::noinline]] void convert_general_launch(BindingState& state, const reprise_task_type* task_type,
+                                              Descriptor accesses, std::span<const Descriptor> descriptors,
+                                              reprise_future* result, const int* point_count,
+                                              const std::array<int, 2>* placement, Descriptor output_path,
+                                              CallSite site) {
+  ArrayPacker packer;
+  std::array<reprise_value, ScalarArguments::capacity> arguments{};
+  reprise_launch_options options{};
+  options.task_type = task_type;
+  options.arguments = arguments.data();
+  options.result = result;
+  for (Descriptor descriptor : descriptors) {
+    if (descriptor == nullptr) break;
+    arguments[options.argument_count++] = packer.pack_value(*descriptor);
+  }
+  if (accesses != nullptr) {
+    const std::span<const std::byte> bytes = packer.pack_bytes(*accesses);
+    options.accesses = reinterpret_cast<const reprise_access*>(bytes.data());
+    options.access_count = bytes.size() / sizeof(reprise_access);
+  }
+  std::size_t points = 0;
+  if (point_count != nullptr) {
+    points = check_minimum("point_count", *point_count, 0);
+    options.point_count = &points;
+  }
+  reprise_placement tile{};
+  if (placement != nullptr) {
+    tile.tile = check_minimum("placement%tile", (*placement)[0], 1) - 1;
+    tile.tile_count = check_minimum("placement%tile_count", (*placement)[1], (*placement)[0]);
+    options.placement = &tile;
+  }
+  issue_general_launch(state, options,
+                       output_path == nullptr ? std::nullopt : std::optional(get_trimmed_text(*output_path)), site);
+}
+
+REPRISE_INLINE bool is_single_launch(Descriptor accesses, const void* point_count, const void* placement,
+                                     Descriptor output_path) {
+  return point_count == nullptr && placement == nullptr && output_path == nullptr && accesses != nullptr &&
+         accesses->dim[0].sm == sizeof(reprise_access);
+}
+
+REPRISE_INLINE std::span<const reprise_access> get_accesses(Descriptor accesses) {
+  return {static_cast<const reprise_access*>(accesses->base_addr), static_cast<std::size_t>(accesses->dim[0].extent)};
+}
+
+/// Calls `add(type, data)` for each argument before the first absent one, and returns false as soon as that does.
+template <class Add, class... Rest>
+REPRISE_INLINE bool add_scalars(const Add& add, Descriptor first, const Rest&... rest) {
+  if (first == nullptr) return true;
+  if (!add(get_scalar_type(*first), first->base_addr)) return false;
+  if constexpr (sizeof...(Rest) > 0) return add_scalars(add, rest...);
+  return true;
+}
+
+using ArgumentList = std::array<Descriptor, ScalarArguments::capacity>;
+
+[[gnu::noinline]] void issue_launch(const reprise_task_type* task_type, Descriptor accesses,
+                                    const ArgumentList& descriptors, reprise_future* result, const int* point_count,
+                                    const std::array<int, 2>* placement, Descriptor output_path,
+                                    const void* return_address) {
+  try {
+    BindingState& state = get_binding_state();
+    const CallSite site = state.call_sites.get_call_site(return_address);
+    ScalarArguments::Storage storage;
+    ScalarArguments arguments(storage);
+    bool is_scalar = is_single_launch(accesses, point_count, placement, output_path) &&
+                     is_scalar_launch_valid(task_type, accesses->dim[0].extent, result);
+    for (Descriptor argument : descriptors) {
+      if (argument == nullptr || !is_scalar) break;
+      is_scalar = arguments.add_scalar(state.futures, get_scalar_type(*argument), argument->base_addr);
+    }
+    if (is_scalar) [[likely]]
+      return issue_scalar_launch(state, task_type, get_accesses(accesses), arguments, result, site);
+    convert_general_launch(state, task_type, accesses, descriptors, result, point_count, placement, output_path, site);
+  } catch (...) {
+    report_current_error("reprise_launch");
+  }
+}
+
+}  // namespace
+
+extern "C" [[gnu::flatten]] void reprise_fortran_launch(const reprise_task_type* const* task_type, Descriptor accesses,
+                                                        Descriptor argument1, Descriptor argument2,
+                                                        Descriptor argument3, Descriptor argument4,
+                                                        Descriptor argument5, Descriptor argument6,
+                                                        Descriptor argument7, Descriptor argument8,
+                                                        reprise_future* result, const int* point_count,
+                                                        const std::array<int, 2>* placement, Descriptor output_path) {
+  const auto hash_arguments = [&](const auto& add) {
+    return add_scalars(add, argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8);
+  };
+  if (is_single_launch(accesses, point_count, placement, output_path) && result == nullptr &&
+      skip_remote_launch(*task_type, get_accesses(accesses), hash_arguments))
+    return;
+  issue_launch(*task_type, accesses,
+               {argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8}, result,
+               point_count, placement, output_path, __builtin_return_address(0));
+}
