@@ -50,6 +50,22 @@ TEST_P(Bindings, FortranCombinesFutures) {
             "points 1 2 2 3 3 3 private 500500\n");
 }
 
+TEST_P(Bindings, FortranReplayTakesCurrentArgumentsAndChecksHandles) {
+  const RunResult result = run_program({fortran_program, "replay"});
+  EXPECT_EQ(result.standard_output, "612501 612502 812503 812504 812505 912506\n");
+  if (!is_sequential()) {
+    EXPECT_GT(get_replayed_fraction(result), 0.8);
+  }
+  EXPECT_THAT(run_program({fortran_program, "replay_destroyed"}, 1).standard_error,
+              HasSubstr("a subset that was destroyed"));
+}
+
+TEST(FortranDivergence, ArgumentThatDiffersBetweenNodesIsAnError) {
+  const RunResult result = run_reprise({"--nodes", "4", "--workers", "1"}, {fortran_program, "replay_diverged"});
+  EXPECT_EQ(result.exit_status, 1) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("diverge"));
+}
+
 TEST_P(Bindings, FortranStopFinishesTasksAndKeepsItsStatus) {
   for (const auto& [scenario, status] : {std::pair{"stop", 0}, std::pair{"stop_3", 3}}) {
     run_program({fortran_program, scenario, directory / scenario}, status);

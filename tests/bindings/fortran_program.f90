@@ -32,6 +32,8 @@ program fortran_program
     call launch_output()
     if (scenario == 'stop_3') stop 3
     stop
+  case ('replay', 'replay_destroyed', 'replay_diverged')
+    call replay_scalars()
   case ('loop')
     call run_loop()
   case default
@@ -112,6 +114,28 @@ contains
     call reprise_reduce(reprise_sum, [points], total)
     call reprise_wait(total, scalar)
     print list, 'points', numbers, 'private', nint(scalar)
+  end subroutine
+
+  ! Most of these launches are predicted and belong to another node. The misuse comes once they are replayed.
+  subroutine replay_scalars()
+    type(reprise_task_type) :: scalar_task
+    real(real64) :: values(6)
+    integer(int64) :: clock
+    integer :: step, t
+    scalar_task = reprise_define_task('add_scalars', add_scalars)
+    do step = 1, 1000
+      do t = 1, 4
+        clock = 0
+        if (step == 900 .and. t == 3) then
+          if (scenario == 'replay_destroyed') call reprise_destroy_subset(mesh%tiles(t))
+          if (scenario == 'replay_diverged') call system_clock(clock)
+        end if
+        call reprise_launch(scalar_task, [reprise_access(depth, mesh%tiles(t), reprise_read_write)], &
+                            0.5d0, 1.5, step, 10_int64, clock, 0, 0, 100d0 * t)
+      end do
+    end do
+    call reprise_read_field(depth, mesh%whole, values)
+    print list, nint(values)
   end subroutine
 
   subroutine launch_output()

@@ -26,6 +26,22 @@ contains
     values = values + increment
   end subroutine
 
+  subroutine add_scalars(task)
+    type(reprise_task), intent(in) :: task
+    real(real64), pointer :: values(:)
+    real(real64) :: first, last
+    real(real32) :: second
+    integer(int32) :: third
+    integer(int64) :: fourth
+    call reprise_get_view(task, 1, reprise_read_write, values)
+    call reprise_get_argument(task, 1, first)
+    call reprise_get_argument(task, 2, second)
+    call reprise_get_argument(task, 3, third)
+    call reprise_get_argument(task, 4, fourth)
+    call reprise_get_argument(task, 8, last)
+    values = values + first + second + third + fourth + last
+  end subroutine
+
   subroutine scatter_point(task)
     type(reprise_task), intent(in) :: task
     real(real32), pointer :: sums(:)
