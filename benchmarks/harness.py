@@ -20,7 +20,7 @@ Key = TypeVar("Key")
 
 # Options that change the speed of a workload but not its checksum, with their number of values.
 TIMING_OPTIONS = {"--task-us": 1, "--task-mode": 1, "--launch": 1, "--baseline": 1, "--latency-us": 1,
-                  "--analysis-delay-us": 1, "--checkpoint-every": 1, "--early-step": 1, "--loop-state": 0}
+                  "--checkpoint-every": 1, "--early-step": 1, "--loop-state": 0}
 
 
 class BenchmarkError(Exception):
@@ -52,6 +52,20 @@ def get_cpus(count: int) -> list[int]:
     return sorted(os.sched_getaffinity(0), key=lambda cpu: (get_rank_in_core(cpu), cpu))[:count]
 
 
+def pin_command(command: Sequence[str], cpus: Sequence[int]) -> list[str]:
+    return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *command]
+
+
+def create_mpi_command(command: Sequence[str], rank_count: int, core_count: int | None) -> list[str]:
+    """Gives each rank its own share of the cores. The ranks communicate through shared memory."""
+    cpus = get_cpus(core_count or len(os.sched_getaffinity(0)))
+    arguments = "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 --mca btl self,vader".split()
+    for rank in range(rank_count):
+        begin, end = (index * len(cpus) // rank_count for index in (rank, rank + 1))
+        arguments += ["-n", "1", *pin_command(command, cpus[begin:max(end, begin + 1)]), ":"]
+    return arguments[:-1]
+
+
 def remove_timing_options(workload: str) -> str:
     words = iter(workload.split())
     kept_words = []
@@ -75,7 +89,7 @@ class Harness:
     def run_command(self, command: Sequence[str], core_count: int | None, environment: Mapping[str, str]) -> Summary:
         """Returns the JSON line that ends the output, with `wall_seconds` added."""
         if core_count is not None:
-            command = ["taskset", "--cpu-list", ",".join(map(str, get_cpus(core_count))), *command]
+            command = pin_command(command, get_cpus(core_count))
         print("+", shlex.join(command), file=sys.stderr, flush=True)
         start = time.monotonic()
         with subprocess.Popen(command, env={**os.environ, **environment}, stdout=subprocess.PIPE,
@@ -108,12 +122,13 @@ class Harness:
         if not Path(command[0]).exists():
             raise BenchmarkError(f"{command[0]} is missing; configure with -DREPRISE_BUILD_PEERS=ON and build")
         if peer.rank_count != 0:
-            command = ["mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "pml", "ob1",
-                       "--mca", "btl", "self,vader", "-n", str(peer.rank_count), *command]
+            command = create_mpi_command(command, peer.rank_count, core_count)
         return self.run_command(command, core_count, {
             "OMP_NUM_THREADS": str(peer.thread_count), "OMP_PROC_BIND": "true", "OMP_WAIT_POLICY": "active",
             "STARPU_NCPU": str(peer.thread_count), "STARPU_WORKERS_NOBIND": "1", "STARPU_SILENT": "1",
-            "STARPU_HOME": str(self.scratch_directory)})
+            "STARPU_HOME": str(self.scratch_directory),
+            # StarPU's communication thread shares a core with a worker.
+            "OMPI_MCA_mpi_yield_when_idle": str(int(peer.program == "starpu-mpi"))})
 
     def run(self, system: Reprise | Peer, workload: str, core_count: int | None = None,
             run_directory: Path | None = None) -> Summary:

@@ -2,6 +2,7 @@
 """Measures a group of performance targets and prints a Markdown table. The commands go to standard error."""
 
 import argparse
+import math
 import statistics
 import sys
 import tempfile
@@ -88,8 +89,8 @@ class Measurements:
                   divide_values(get_values(traced, "ns_per_task"), get_values(untraced, "ns_per_task")), "<= 1.1")
 
     def measure_slow_analysis(self) -> None:
-        cluster = self.get_cluster()
-        workload = f"dunmere --tiles {cluster.node_count} --steps {self.choose(100, 24)} --analysis-delay-us 1000"
+        cluster = add_options(self.get_cluster(), "--option analysis_delay=1000000")
+        workload = f"dunmere --tiles {cluster.node_count} --steps {self.choose(100, 24)}"
         results = self.harness.compare([(cluster, workload), (add_options(cluster, "--tracing off"), workload)])
         for setting, runs in zip(("on", "off"), results):
             print_row("", f"`dunmere`, one tile per node, 1 ms of analysis per task, tracing {setting}: steps/s",
@@ -139,7 +140,7 @@ class Measurements:
         is_slow = isinstance(system, Peer) and system.program != "mpi"
         tasks_per_core = STENCIL_PHASE_COUNT * self.get_tile_count() / self.core_count
         previous_us, previous_period_us, task_us = 0.0, 0.0, 0.0
-        while task_us < 5000:
+        while task_us < 1000:
             step_count = 4 + (3 if is_slow else max(3, round(self.choose(300_000, 20_000) / tasks_per_core
                                                              / (task_us + 1))))
             workload = self.format_workload("stencil", step_count, f"--task-us {task_us}:{task_us}")
@@ -151,7 +152,7 @@ class Measurements:
                              / (previous_excess_us - excess_us))
             previous_us, previous_period_us = task_us, period_us
             task_us = max(2 * task_us, round(period_us / 4, 2), 0.25)
-        raise BenchmarkError(f"{system} did not reach 50% efficiency with tasks of {previous_us} us")
+        return math.inf
 
     def measure_s4(self) -> None:
         cores = self.core_count

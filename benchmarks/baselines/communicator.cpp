@@ -6,6 +6,8 @@
 namespace bench {
 namespace {
 
+using namespace std::chrono_literals;
+
 struct FrameHeader {
   Channel channel;
   std::uint32_t is_last;
@@ -62,22 +64,29 @@ void Communicator::store_frame(std::uint32_t source, std::string_view frame) {
   if (header.is_last != 0) messages.push_back(std::exchange(partial_message, {}));
 }
 
-Message Communicator::receive(Channel channel, std::uint32_t source) {
-  std::deque<Message>& messages = get_inbox(channel, source).messages;
-  while (messages.empty()) poll(true);
-  return pop_message(messages);
+void Communicator::poll(reprise::Duration timeout) {
+  context_.transport->poll(timeout, frame_handler_);
+  advance_allreduces();
 }
 
-void Communicator::poll(bool may_block) {
-  const bool is_blocking = may_block && !context_.options.may_spin;
-  context_.transport->poll(std::chrono::seconds(is_blocking ? 1 : 0), frame_handler_);
-  advance_allreduces();
+/// Spins at first if this node has a core of its own, because waking a blocked thread is slow.
+template <class Condition>
+void Communicator::poll_until(Condition condition) {
+  if (condition()) return;
+  const auto spin_end = context_.clock->get_time() + (context_.options.may_spin ? 1ms : 0ms);
+  while (!condition()) poll(context_.clock->get_time() < spin_end ? 0s : 1s);
+}
+
+Message Communicator::receive(Channel channel, std::uint32_t source) {
+  std::deque<Message>& messages = get_inbox(channel, source).messages;
+  poll_until([&] { return !messages.empty(); });
+  return pop_message(messages);
 }
 
 void Communicator::make_progress() {
   if (layout_.node_count == 1) return;
   const bool is_forwarding = !children_.empty() && completed_count_ != started_count_;
-  if (is_forwarding || context_.transport->get_queued_bytes() != 0) poll(false);
+  if (is_forwarding || context_.transport->get_queued_bytes() != 0) poll(0s);
 }
 
 std::uint64_t Communicator::start_allreduce(Message values, Combine combine) {
@@ -109,7 +118,7 @@ void Communicator::broadcast_result(Message result) {
 }
 
 Message Communicator::wait_for_allreduce(std::uint64_t request) {
-  while (completed_count_ <= request) poll(true);
+  poll_until([&] { return completed_count_ > request; });
   return std::move(results_.extract(request).mapped());
 }
 
@@ -124,7 +133,7 @@ Message Communicator::allreduce_elements(const Message& values, double (*fold)(d
 
 void Communicator::finish() {
   wait_for_barrier();
-  while (layout_.node_count > 1 && context_.transport->get_queued_bytes() != 0) poll(true);
+  poll_until([this] { return layout_.node_count == 1 || context_.transport->get_queued_bytes() == 0; });
   if (context_.supervisor) context_.supervisor->report_progress({.is_final = true});
 }
 

@@ -56,7 +56,9 @@ class Communicator {
 
   Inbox& get_inbox(Channel channel, std::uint32_t source) { return inboxes_[{channel, source}]; }
   void store_frame(std::uint32_t source, std::string_view frame);
-  void poll(bool may_block);
+  void poll(reprise::Duration timeout);
+  template <class Condition>
+  void poll_until(Condition condition);
   void advance_allreduces();
   void broadcast_result(Message result);
 

@@ -33,10 +33,6 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options) {
   command
       .add_option("--early-step", options.early_step, "Step whose time and memory are compared with the last step's")
       ->check(CLI::PositiveNumber);
-  command.add_option("--analysis-delay-us", options.analysis_delay_us, "Time added to the analysis of each task")
-      ->check(CLI::Range(0.0, 1e9));
-  command.add_option("--fragment-length", options.fragment_length, "Mean fragment length; 0: the runtime's default")
-      ->check(CLI::Range(0, 1 << 16));
 }
 
 StepLoop::StepLoop(const WorkloadOptions& options)
@@ -47,10 +43,8 @@ StepLoop::StepLoop(const WorkloadOptions& options)
 reprise::NodeContext StepLoop::create_context() {
   configure_task_model(options_);
   reprise::NodeContext context = reprise::create_process_context();
-  reprise::RuntimeOptions& settings = context.options;
+  const reprise::RuntimeOptions& settings = context.options;
   if (!settings.is_sequential) machine_ = {settings.node_count, settings.worker_count};
-  if (options_.fragment_length != 0) settings.mean_fragment_length = options_.fragment_length;
-  settings.analysis_delay += reprise::Duration(static_cast<std::int64_t>(1e3 * options_.analysis_delay_us));
   return context;
 }
 

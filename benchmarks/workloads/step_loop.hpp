@@ -20,8 +20,6 @@ struct WorkloadOptions : CommonOptions {
   bool has_loop_state = false;
   std::uint64_t checkpoint_interval = 0;  ///< In steps; 0 requests none.
   std::uint64_t early_step = 2000;
-  double analysis_delay_us = 0;
-  std::uint32_t fragment_length = 0;  ///< 0 keeps the runtime's default.
 };
 void add_workload_options(CLI::App& command, WorkloadOptions& options);
 
