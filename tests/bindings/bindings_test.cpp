@@ -147,6 +147,14 @@ TEST(FortranLoopState, ResumeEntersTheLoopAtTheCheckpoint) {
   EXPECT_THAT(resumed.standard_error, HasSubstr("iterations 10\n"));
 }
 
+TEST(FortranRecovery, StandardOutputAppearsOnce) {
+  const TemporaryDirectory directory;
+  const RunResult result =
+      run_reprise({"--nodes", "3", "--workers", "1"}, {fortran_program, "crash", directory / "crashed"});
+  EXPECT_EQ(result.standard_output, "depth 7\ndepth 8\ndepth 9\ndepth 10\ndepth 11\ndepth 12\n") << result;
+  EXPECT_EQ(result.report.at("recoveries").at(0).at("resumed_position"), 3);
+}
+
 double return_two() { return 2; }
 
 TEST(SharedRuntime, ImportsCheckTypes) {

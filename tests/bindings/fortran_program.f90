@@ -34,6 +34,8 @@ program fortran_program
     stop
   case ('replay', 'replay_destroyed', 'replay_diverged')
     call replay_scalars()
+  case ('crash')
+    call crash_once()
   case ('loop')
     call run_loop()
   case default
@@ -136,6 +138,22 @@ contains
     end do
     call reprise_read_field(depth, mesh%whole, values)
     print list, nint(values)
+  end subroutine
+
+  ! The first node that creates the directory `path` kills itself, after a checkpoint.
+  subroutine crash_once()
+    type(reprise_future) :: acknowledgement
+    real(real64) :: last_depth
+    integer(int64) :: task_count
+    integer :: step
+    do step = 1, 6
+      call reprise_launch(add_task, [reprise_access(depth, mesh%whole, reprise_read_write)], 1d0)
+      call reprise_read_field(depth, mesh%tiles(4), last_depth)
+      print list, 'depth', nint(last_depth)
+      if (step == 3) call reprise_request_checkpoint(acknowledgement)
+      if (step == 3) call reprise_wait(acknowledgement, task_count)
+      if (step == 5) call execute_command_line('! mkdir "'//trim(path)//'" 2>/dev/null || kill -KILL $PPID')
+    end do
   end subroutine
 
   subroutine launch_output()
