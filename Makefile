@@ -10,7 +10,7 @@ SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run)
 PYTHON_FILES = $(call list_files,'*.py')
 PYTHON_SOURCE_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 
-.PHONY: build demo test test-release test-asan test-tsan lint format clean
+.PHONY: build demo test test-release test-asan test-tsan lint lint-format lint-scripts lint-tidy lint-packages format clean
 .NOTPARALLEL:
 
 build:
@@ -40,18 +40,25 @@ test-asan test-tsan: test-%:
 	cmake --build build-$* --parallel $(JOBS) --target sanitize_tests
 	$(shell setarch -R echo setarch -R 2>/dev/null) $(CTEST) --test-dir build-$* --label-regex sanitize
 
-lint:
-	scripts/install-packages.sh test lint
-	clang-format --dry-run --Werror $(CXX_FILES)
+lint: lint-format lint-scripts lint-tidy
+
+lint-format: lint-packages
+	@clang-format --dry-run --Werror $(CXX_FILES)
+
+lint-scripts: lint-packages
 	shellcheck $(SHELL_FILES)
-	$(if $(PYTHON_FILES),flake8 --max-line-length 120 $(PYTHON_FILES))
-	$(if $(PYTHON_SOURCE_FILES),mypy --strict --ignore-missing-imports $(PYTHON_SOURCE_FILES))
+	flake8 --max-line-length 120 $(PYTHON_FILES)
+	mypy --strict --ignore-missing-imports $(PYTHON_SOURCE_FILES)
+
+lint-tidy: lint-packages
 	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
 	run-clang-tidy -quiet -j $(JOBS) -p build '\.(c|cpp)$$'
 
-format:
-	scripts/install-packages.sh lint
-	clang-format -i $(CXX_FILES)
+lint-packages:
+	scripts/install-packages.sh test lint
+
+format: lint-packages
+	@clang-format -i $(CXX_FILES)
 
 clean:
 	rm -rf build build-asan build-tsan
