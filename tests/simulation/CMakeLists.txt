@@ -14,3 +14,5 @@ file(GLOB cluster_simulation_sources CONFIGURE_DEPENDS cluster/*.cpp)
 add_executable(simulate_cluster ${cluster_simulation_sources})
 set_target_properties(simulate_cluster PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(simulate_cluster PRIVATE reprise_simulator reprise_cluster CLI11::CLI11)
+
+reprise_add_test(cluster_simulation_test SOURCES cluster_simulation_test.cpp DEPENDS simulate_cluster)

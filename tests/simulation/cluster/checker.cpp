@@ -12,8 +12,8 @@ namespace {
 constexpr std::size_t replication_factor = 3;
 
 /// Returns the content of `pack` if `disk` has an intact copy.
-std::optional<std::string> find_pack(const DiskSnapshot& disk, const storage::Pack& pack) {
-  const auto file = disk.find(Path(node_directory) / "checkpoints" / storage::format_file_name(pack));
+std::optional<std::string> find_pack(const DiskSnapshot& disk, const Path& directory, const storage::Pack& pack) {
+  const auto file = disk.find(directory / "checkpoints" / storage::format_file_name(pack));
   if (file == disk.end() || file->second->size() < pack.size) return std::nullopt;
   std::string content = file->second->substr(file->second->size() - pack.size);
   return storage::compute_checksum(content) == pack.checksum ? std::optional(std::move(content)) : std::nullopt;
@@ -25,6 +25,7 @@ Checker::Checker(Simulation& simulation, const std::vector<Machine*>& machines, 
     : simulation_(simulation), machines_(machines), expected_(std::move(expected)) {}
 
 void Checker::observe_program_start(const ProgramConfig& config) {
+  is_directory_shared_ = config.is_directory_shared;
   Epoch started;
   for (const StoragePeer& peer : config.storage_peers) started.workers.push_back(peer.id);
   started.resume_record = config.resume_record;
@@ -52,7 +53,7 @@ void Checker::observe_acknowledgement(std::uint64_t epoch_number, std::uint64_t 
   if (position == epoch.resume_position) return;
   writing_epoch_ = epoch_number;
   const std::string& record = epoch.requested_records.at(position);
-  check_copies(record, std::min(replication_factor, epoch.workers.size()));
+  check_copies(record, is_directory_shared_ ? 1 : std::min(replication_factor, epoch.workers.size()));
   if (epoch_number == get_newest_epoch()) check_record_copies(record, epoch);
   std::erase_if(damage_times_, [&](const auto& entry) { return entry.second < epoch.start_time; });
 }
@@ -70,13 +71,15 @@ void Checker::check_copies(const std::string& record, std::size_t required_count
   std::vector<DiskSnapshot> disks(machines_.size());
   std::ranges::transform(machines_, disks.begin(),
                          [](Machine* machine) { return machine->get_disk().get_durable_snapshot(); });
+  if (is_directory_shared_) disks = {simulation_.get_shared_disk().get_durable_snapshot()};
   const auto check_pack = [&](const storage::Pack& pack) {
     std::size_t copy_count = 0;
     std::string content;
     for (NodeId node = 0; node < disks.size(); ++node) {
-      const auto copy = find_pack(disks[node], pack);
+      const auto copy = find_pack(disks[node], is_directory_shared_ ? shared_directory : node_directory, pack);
       if (copy) content = *copy;
-      if (copy || (damage_times_.contains(node) && std::ranges::count(pack.holders, node) != 0)) ++copy_count;
+      const bool is_lost = !is_directory_shared_ && damage_times_.contains(node);
+      if (copy || (is_lost && std::ranges::count(pack.holders, node) != 0)) ++copy_count;
     }
     if (copy_count < required_count) {
       simulation_.report_failure(
@@ -127,17 +130,19 @@ void Checker::observe_lines(const cluster::OutputLines& lines) {
       simulation_.report_failure(
           fmt::format("wrong result: line {} is {:?}, expected {:?}", index, line, expected_line));
     }
+    if (index < printed_line_count_) ++repeated_line_count_;
     printed_line_count_ = std::max(printed_line_count_, ++index);
   }
 }
 
-void Checker::observe_success(std::uint64_t epoch) {
+void Checker::check_outputs(std::uint64_t epoch) {
   if (printed_line_count_ != expected_.lines.size()) {
     simulation_.report_failure(
         fmt::format("standard output: {} of {} lines were printed", printed_line_count_, expected_.lines.size()));
   }
   const NodeId publisher = epochs_.at(epoch).workers.front();
-  const DiskSnapshot disk = machines_[publisher]->get_disk().get_durable_snapshot();
+  DiskSnapshot disk = machines_[publisher]->get_disk().get_durable_snapshot();
+  disk.merge(simulation_.get_shared_disk().get_durable_snapshot());
   for (const auto& [path, content] : expected_.files) {
     const auto file = disk.find(path);
     if (file != disk.end() && file->second == content) continue;
@@ -147,6 +152,8 @@ void Checker::observe_success(std::uint64_t epoch) {
 }
 
 void Checker::observe_fresh_start() {
+  epochs_.clear();
+  printed_line_count_ = 0;
   if (acknowledged_position_ == 0) return;
   simulation_.report_failure(
       fmt::format("lost checkpoint: the run cannot resume, but position {} was acknowledged", acknowledged_position_));
@@ -160,7 +167,10 @@ bool Checker::may_damage_disk(NodeId node) const {
   return damaged_count < copy_count && 2 * damaged_count < machines_.size();
 }
 
-void Checker::observe_disk_damage(NodeId node) { damage_times_[node] = simulation_.get_scheduler().get_time(); }
+void Checker::observe_disk_damage(NodeId node, bool is_permanent) {
+  damage_times_[node] =
+      std::max(damage_times_[node], is_permanent ? no_timeout : simulation_.get_scheduler().get_time());
+}
 
 NodeId Checker::get_coordinator() const { return epochs_.empty() ? 0 : epochs_.rbegin()->second.workers.front(); }
 

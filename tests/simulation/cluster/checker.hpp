@@ -9,6 +9,7 @@
 namespace reprise::simulation {
 
 inline constexpr const char* node_directory = "/run";
+inline constexpr const char* shared_directory = "/shared/run";
 
 /// Observes what crosses the agents' Host interface, and reports every broken promise to the simulation.
 class Checker {
@@ -19,17 +20,20 @@ class Checker {
   void observe_commit_request(const std::string& record);
   void observe_acknowledgement(std::uint64_t epoch, std::uint64_t position);
   void observe_lines(const cluster::OutputLines& lines);
-  /// The run has reported success in `epoch`.
-  void observe_success(std::uint64_t epoch);
-  /// The user starts the run from its beginning, because it has no checkpoint.
+  /// Requires that the run has reported success in `epoch`.
+  void check_outputs(std::uint64_t epoch);
+  /// The user starts the run from its beginning in empty directories, because it has no checkpoint.
   void observe_fresh_start();
 
   /// Whether the fault model allows the loss of this disk now: one copy and a majority of intact nodes must remain.
   [[nodiscard]] bool may_damage_disk(NodeId node) const;
-  void observe_disk_damage(NodeId node);
+  /// A permanent loss counts against the limit for the rest of the run.
+  void observe_disk_damage(NodeId node, bool is_permanent);
 
   [[nodiscard]] std::uint64_t get_acknowledged_position() const { return acknowledged_position_; }
   [[nodiscard]] std::uint64_t get_newest_epoch() const { return epochs_.empty() ? 0 : epochs_.rbegin()->first; }
+  /// Lines that were emitted more than once.
+  [[nodiscard]] std::uint64_t get_repeated_line_count() const { return repeated_line_count_; }
   /// Of the newest epoch, or node 0.
   [[nodiscard]] NodeId get_coordinator() const;
 
@@ -55,6 +59,8 @@ class Checker {
   std::uint64_t acknowledged_epoch_ = 0;
   std::uint64_t acknowledged_position_ = 0;
   std::uint64_t printed_line_count_ = 0;
+  std::uint64_t repeated_line_count_ = 0;
+  bool is_directory_shared_ = false;
   std::map<NodeId, Duration> damage_times_;  ///< Disks whose loss no later checkpoint has made up for yet.
 };
 

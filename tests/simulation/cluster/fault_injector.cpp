@@ -29,6 +29,7 @@ bool FaultInjector::inject_fault() {
     cluster_.log("FAULT: total outage");
     heal_all_faults();
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) cluster_.get_machine(node).lose_power();
+    simulation_.get_shared_disk().lose_unsynced_writes();
     for (std::uint64_t count = scheduler_.draw_integer(3); count > 0; --count) damage_disk(draw_node());
     return true;
   }
@@ -37,11 +38,20 @@ bool FaultInjector::inject_fault() {
       &FaultInjector::pause_machine,     &FaultInjector::pause_machine,     &FaultInjector::cut_power,
       &FaultInjector::cut_power,         &FaultInjector::cut_power,         &FaultInjector::partition_network,
       &FaultInjector::partition_network, &FaultInjector::partition_network, &FaultInjector::fill_disk,
-      &FaultInjector::terminate_agents};
+      &FaultInjector::terminate_agents,  &FaultInjector::destroy_node};
   do {
     (this->*faults[scheduler_.draw_integer(faults.size())])(draw_node());
   } while (scheduler_.draw_chance(0.2));
   return false;
+}
+
+void FaultInjector::inject_permanent_fault() {
+  constexpr std::array faults{&FaultInjector::signal_process, &FaultInjector::pause_machine,
+                              &FaultInjector::destroy_node, &FaultInjector::partition_network,
+                              &FaultInjector::partition_network};
+  are_faults_permanent_ = true;
+  (this->*faults[scheduler_.draw_integer(faults.size())])(draw_node());
+  are_faults_permanent_ = false;
 }
 
 void FaultInjector::heal_all_faults() {
@@ -60,6 +70,7 @@ Duration FaultInjector::draw_fault_duration() {
 }
 
 void FaultInjector::schedule_healing(Duration delay, std::function<void()> heal) {
+  if (are_faults_permanent_) return;
   pending_healings_[++last_healing_id_] = std::move(heal);
   scheduler_.schedule(delay, [this, id = last_healing_id_] {
     if (const auto entry = pending_healings_.extract(id)) entry.mapped()();
@@ -73,7 +84,7 @@ void FaultInjector::schedule_restart(NodeId node) {
 
 void FaultInjector::damage_disk(NodeId node) {
   if (!cluster_.get_checker().may_damage_disk(node)) return;
-  cluster_.get_checker().observe_disk_damage(node);
+  cluster_.get_checker().observe_disk_damage(node, false);
   SimulatedDisk& disk = cluster_.get_machine(node).get_disk();
   const std::uint64_t kind = scheduler_.draw_integer(3);
   cluster_.log(
@@ -135,12 +146,15 @@ void FaultInjector::partition_network(NodeId node) {
     cluster_.log("FAULT: a connection is reset");
     return network.reset_random_connection();
   }
+  // A permanent split could leave all copies of a tile on the side of the minority.
+  const bool is_split = kind == 1 && !are_faults_permanent_;
   std::set<NodeId> near_side{node};
   std::set<NodeId> far_side;
   for (NodeId other = 0; other < cluster_.get_node_count(); ++other) {
-    if (other != node) (kind == 1 && scheduler_.draw_chance(0.4) ? near_side : far_side).insert(other);
+    if (other != node) (is_split && scheduler_.draw_chance(0.4) ? near_side : far_side).insert(other);
   }
-  if (kind == 2) far_side = {draw_node()};
+  // Among 3 nodes, a checkpoint waits for a cut between two of them to heal, because it needs a copy on each.
+  if (kind == 2 && (!are_faults_permanent_ || cluster_.get_node_count() > 3)) far_side = {draw_node()};
   const bool is_one_way = scheduler_.draw_chance(0.4);
   if (scheduler_.draw_chance(0.5)) std::swap(near_side, far_side);
   cluster_.log(fmt::format("FAULT: partition [{}] {} [{}]", fmt::join(near_side, " "), is_one_way ? "->" : "<->",
@@ -166,6 +180,14 @@ void FaultInjector::fill_disk(NodeId node) {
     cluster_.log(fmt::format("the disk of node {} has space", node));
     cluster_.get_machine(node).get_disk().set_full(false);
   });
+}
+
+void FaultInjector::destroy_node(NodeId node) {
+  if (!cluster_.get_checker().may_damage_disk(node)) return;
+  cluster_.log(fmt::format("FAULT: node {} is destroyed", node));
+  cluster_.get_checker().observe_disk_damage(node, true);
+  cluster_.get_node(node).is_destroyed = true;
+  cluster_.get_machine(node).lose_power();
 }
 
 void FaultInjector::terminate_agents(NodeId node) {

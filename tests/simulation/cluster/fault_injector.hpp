@@ -14,7 +14,11 @@ class FaultInjector {
   void start_agents();
   /// Returns true if the fault was a total outage, after which the user must start the run again.
   bool inject_fault();
+  /// Injects a fault that never heals and that a cluster of at least 3 nodes must survive.
+  void inject_permanent_fault();
   void heal_all_faults();
+  /// Disks no longer roll back to their contents before this call.
+  void forget_old_disks() { old_disks_.assign(old_disks_.size(), {}); }
 
  private:
   NodeId draw_node();
@@ -28,6 +32,7 @@ class FaultInjector {
   void cut_power(NodeId node);
   void partition_network(NodeId node);
   void fill_disk(NodeId node);
+  void destroy_node(NodeId node);
   void terminate_agents(NodeId node);
 
   Simulation& simulation_;
@@ -35,6 +40,7 @@ class FaultInjector {
   SimulatedCluster& cluster_;
   std::map<std::uint64_t, std::function<void()>> pending_healings_;
   std::uint64_t last_healing_id_ = 0;
+  bool are_faults_permanent_ = false;
   std::vector<std::vector<DiskSnapshot>> old_disks_;  ///< By node.
 };
 

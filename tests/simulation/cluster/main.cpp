@@ -48,12 +48,16 @@ void print_summary(std::span<const ScenarioStatistics> results, std::uint64_t fa
     total.replayed_task_count += result.replayed_task_count;
     total.simulated_seconds += result.simulated_seconds;
     total.digest += result.digest;
+    total.repeated_line_count += result.repeated_line_count;
+    total.recovery_milliseconds = std::max(total.recovery_milliseconds, result.recovery_milliseconds);
   }
   fmt::print(R"({{"seeds": {}, "failures": {}, "faults": {}, "epochs": {}, "acknowledgements": {}, )"
+             R"("repeated_lines": {}, "max_recovery_ms": {}, )"
              R"("replayed_tasks": {}, "simulated_seconds": {}, "digest": "{:016x}"}})"
              "\n",
              results.size(), failure_count, total.fault_count, total.epoch_count, total.acknowledgement_count,
-             total.replayed_task_count, total.simulated_seconds, total.digest);
+             total.repeated_line_count, total.recovery_milliseconds, total.replayed_task_count, total.simulated_seconds,
+             total.digest);
 }
 
 int run_seeds(const Options& options) {

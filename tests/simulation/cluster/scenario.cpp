@@ -5,6 +5,7 @@
 #include <array>
 #include <stdexcept>
 
+#include "cluster/state_file.hpp"
 #include "simulation/cluster/fault_injector.hpp"
 
 namespace reprise::simulation {
@@ -13,6 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 using Stage = SimulatedCluster::Stage;
 
+constexpr int max_restart_count = 4;
 constexpr Duration fault_free_duration = 20s;
 /// After the last fault has healed. A run on one node takes up to 12 times fault_free_duration.
 constexpr Duration completion_timeout = 15min;
@@ -25,6 +27,8 @@ cluster::AgentConfig generate_config(Scheduler& scheduler) {
   config.target_worker_count = node_count - scheduler.draw_integer(std::min(3, (node_count + 1) / 2));
   config.secret = "secret";
   config.directory = node_directory;
+  if (scheduler.draw_chance(0.2)) config.shared_directory = shared_directory;
+  config.is_store_external = scheduler.draw_chance(0.15);
   config.has_launcher = scheduler.draw_chance(0.5);
   config.checkpoint_interval = scheduler.draw_duration(300ms, 8s);
   config.options.mean_fragment_length = 4 << scheduler.draw_integer(4);
@@ -44,38 +48,74 @@ class Scenario {
         injector_(simulation_, cluster_) {}
 
   ScenarioStatistics run() {
-    cluster_.log(fmt::format("{} nodes, {} workers, {} launcher", config_.nodes.size(), config_.target_worker_count,
-                             config_.has_launcher ? "with" : "no"));
+    cluster_.log(fmt::format("{} nodes, {} workers, {} launcher, {} checkpoints, {} etcd", config_.nodes.size(),
+                             config_.target_worker_count, config_.has_launcher ? "with" : "no",
+                             config_.shared_directory.empty() ? "replicated" : "shared",
+                             config_.is_store_external ? "external" : "own"));
     start_run(false);
-    ScenarioStatistics statistics;
-    for (std::uint64_t remaining_count = 1 + scheduler_.draw_integer(12); remaining_count > 0; --remaining_count) {
-      wait_for_fault_time();
-      if (handle_outcome()) break;
-      ++statistics.fault_count;
-      if (!injector_.inject_fault()) continue;
-      simulation_.run_for(scheduler_.draw_duration(10ms, 10s));
-      if (scheduler_.draw_chance(0.5))
-        cluster_.get_config().target_worker_count = 1 + scheduler_.draw_integer(config_.nodes.size());
-      start_run(true);
-    }
-    if (!handle_outcome()) {
-      wait_for_outcome(scheduler_.draw_duration(100ms, 60s));
-      injector_.heal_all_faults();
+    if (config_.nodes.size() >= 3 && scheduler_.draw_chance(0.2)) {
+      run_with_permanent_fault();
+    } else {
+      run_with_transient_faults();
     }
     for (int attempt = 0; !handle_outcome(); ++attempt) {
-      if (attempt > 3 || !wait_for_outcome(completion_timeout)) {
-        throw std::runtime_error("liveness: the run did not finish after all faults had healed");
+      if (attempt <= max_restart_count && wait_for_outcome(completion_timeout)) continue;
+      if (attempt > max_restart_count || !needs_explicit_resume()) {
+        throw std::runtime_error("liveness: the run did not finish although a majority of its nodes was healthy");
       }
+      start_run(true);
     }
-    statistics.epoch_count = cluster_.get_checker().get_newest_epoch();
-    statistics.acknowledgement_count = cluster_.get_stage_count(Stage::acknowledgement);
-    statistics.replayed_task_count = cluster_.get_outcome()->report.tasks_replayed;
-    statistics.simulated_seconds = scheduler_.get_time() / 1s;
-    statistics.digest = scheduler_.get_digest();
-    return statistics;
+    // Nodes of older epochs that return now must not change the outputs.
+    injector_.heal_all_faults();
+    simulation_.run_for(15s);
+    cluster_.get_checker().check_outputs(cluster_.get_outcome()->epoch);
+    simulation_.run_for(0s);
+
+    statistics_.epoch_count = cluster_.get_checker().get_newest_epoch();
+    statistics_.acknowledgement_count = cluster_.get_stage_count(Stage::acknowledgement);
+    statistics_.replayed_task_count = cluster_.get_outcome()->report.tasks_replayed;
+    statistics_.repeated_line_count = config_.has_launcher ? 0 : cluster_.get_checker().get_repeated_line_count();
+    statistics_.simulated_seconds = scheduler_.get_time() / 1s;
+    statistics_.digest = scheduler_.get_digest();
+    return statistics_;
   }
 
  private:
+  void run_with_transient_faults() {
+    for (std::uint64_t remaining_count = 1 + scheduler_.draw_integer(12); remaining_count > 0; --remaining_count) {
+      wait_for_fault_time();
+      if (handle_outcome()) return;
+      ++statistics_.fault_count;
+      if (!injector_.inject_fault()) continue;
+      simulation_.run_for(scheduler_.draw_duration(10ms, 10s));
+      if (scheduler_.draw_chance(0.5)) {
+        cluster_.get_config().target_worker_count = 1 + scheduler_.draw_integer(config_.nodes.size());
+      }
+      start_run(true);
+    }
+    if (!wait_for_outcome(scheduler_.draw_duration(100ms, 60s))) injector_.heal_all_faults();
+  }
+
+  void run_with_permanent_fault() {
+    injector_.heal_all_faults();
+    wait_for_stage(Stage::first_task, completion_timeout);
+    wait_for_fault_time();
+    if (cluster_.get_outcome()) return;
+    const Duration fault_time = scheduler_.get_time();
+    ++statistics_.fault_count;
+    injector_.inject_permanent_fault();
+    const bool has_recovered = wait_for_stage(Stage::first_task, completion_timeout);
+    if (!has_recovered) return;
+    statistics_.recovery_milliseconds = (scheduler_.get_time() - fault_time) / 1ms;
+    cluster_.log(fmt::format("tasks run again after {} ms", statistics_.recovery_milliseconds));
+  }
+
+  bool wait_for_stage(Stage stage, Duration timeout) {
+    const std::uint64_t count = cluster_.get_stage_count(stage);
+    simulation_.run_until([&] { return cluster_.get_outcome() || cluster_.get_stage_count(stage) != count; }, timeout);
+    return cluster_.get_stage_count(stage) != count;
+  }
+
   void start_run(bool is_resume) {
     injector_.heal_all_faults();
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
@@ -97,8 +137,7 @@ class Scenario {
       return;
     }
     const auto stage = static_cast<Stage>(scheduler_.draw_integer(static_cast<int>(Stage::store_member_start) + 1));
-    const std::uint64_t count = cluster_.get_stage_count(stage);
-    simulation_.run_until([&] { return cluster_.get_outcome() || cluster_.get_stage_count(stage) != count; }, 20s);
+    wait_for_stage(stage, 20s);
     wait_for_outcome(scheduler_.draw_duration(10us, 500ms));
   }
 
@@ -109,14 +148,38 @@ class Scenario {
     if (outcome.exit_status == 0) return true;
     const auto has_text = [&](const char* text) { return outcome.message.find(text) != std::string::npos; };
     const bool is_resume = !has_text("cannot resume");
-    if (!is_resume) {
-      cluster_.get_checker().observe_fresh_start();
-    } else if (!outcome.is_stopped && !has_text("pass --resume") && !has_text("No space left on device")) {
+    // A task whose write fails ends the run by design.
+    const bool is_task_error = has_text("write_snapshot") && has_text("No space left on device");
+    if (is_resume && !outcome.is_stopped && !has_text("pass --resume") && !is_task_error) {
       throw std::runtime_error("the run failed: " + outcome.message);
     }
     simulation_.run_for(scheduler_.draw_duration(10ms, 10s));
     start_run(is_resume);
+    if (!is_resume) erase_run_directories();
     return false;
+  }
+
+  void erase_run_directories() {
+    cluster_.get_checker().observe_fresh_start();
+    injector_.forget_old_disks();
+    simulation_.get_shared_disk().restore_snapshot({{"/shared", std::nullopt}});
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node)
+      cluster_.get_machine(node).get_disk().restore_snapshot({});
+  }
+
+  /// Restarted agents with empty disks cannot know what a missing node has acknowledged. Unless a majority has its
+  /// state, they wait for that node or for the user's --resume.
+  bool needs_explicit_resume() {
+    std::size_t destroyed_count = 0;
+    std::size_t intact_count = 0;
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+      if (cluster_.get_node(node).is_destroyed) {
+        ++destroyed_count;
+      } else if (cluster::load_state(cluster_.get_machine(node).get_disk(), config_).last_epoch != 0) {
+        ++intact_count;
+      }
+    }
+    return destroyed_count > 0 && 2 * intact_count <= cluster_.get_node_count() && !cluster_.get_config().is_resume;
   }
 
   Simulation simulation_;
@@ -124,6 +187,7 @@ class Scenario {
   const cluster::AgentConfig config_;
   SimulatedCluster cluster_;
   FaultInjector injector_;
+  ScenarioStatistics statistics_;
 };
 
 }  // namespace

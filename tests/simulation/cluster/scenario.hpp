@@ -8,7 +8,9 @@ struct ScenarioStatistics {
   std::uint64_t fault_count = 0;
   std::uint64_t epoch_count = 0;
   std::uint64_t acknowledgement_count = 0;
-  std::uint64_t replayed_task_count = 0;  ///< In the last epoch.
+  std::uint64_t replayed_task_count = 0;    ///< In the last epoch.
+  std::uint64_t repeated_line_count = 0;    ///< Of standard output, in a run without a launcher to remove them.
+  std::uint64_t recovery_milliseconds = 0;  ///< From a lone permanent fault until tasks run again.
   std::uint64_t simulated_seconds = 0;
   std::uint64_t digest = 0;
 };

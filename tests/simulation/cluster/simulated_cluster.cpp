@@ -12,6 +12,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr NodeId external_store_node = 1000;
+
 /// Shared with the children of an agent, which may outlive the agent's stack.
 using WakeFunction = std::shared_ptr<std::function<void()>>;
 
@@ -104,7 +106,12 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
         epoch_(config.epoch),
         pipes_(std::make_shared<ProgramPipes>(
             cluster.simulation_.get_scheduler(), wake_agent,
-            [&cluster, node](const auto& event) { observe_event(cluster, node, event); })),
+            [&cluster, node, is_starting = config.options.node_index == 0](const auto& event) mutable {
+              observe_event(cluster, node, event);
+              const auto* report = std::get_if<NodeReport>(std::get_if<ProgramMessage>(&event));
+              if (report != nullptr && !report->is_fast_forwarding && std::exchange(is_starting, false))
+                ++cluster.stage_counts_[Stage::first_task];
+            })),
         process_(cluster.get_machine(node).start_process([&cluster, config, pipes = pipes_](Process& platform) {
           run_program(cluster.simulation_, platform, config, cluster.workload_, pipes);
         })) {
@@ -177,7 +184,8 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
 
   std::unique_ptr<cluster::MetadataStore> connect_store(const std::string& run_id,
                                                         const std::vector<NodeId>& nodes) override {
-    return cluster_.etcd_.connect(agent_.get_machine().get_host(), run_id, nodes);
+    return cluster_.etcd_.connect(agent_.get_machine().get_host(), run_id,
+                                  cluster_.config_.is_store_external ? std::vector{external_store_node} : nodes);
   }
 
   void emit_event(cluster::Event event) override {
@@ -189,7 +197,7 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
     if (outcome == nullptr || cluster_.outcome_) return;
     cluster_.log(fmt::format("node {} ends the run with status {}: {}", node_, outcome->exit_status, outcome->message));
     cluster_.outcome_ = *outcome;
-    if (outcome->exit_status == 0) cluster_.checker_.observe_success(outcome->epoch);
+    if (outcome->exit_status == 0) cluster_.checker_.check_outputs(outcome->epoch);
   }
 
   std::size_t get_pending_event_count() override { return 0; }
@@ -218,10 +226,12 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig 
       etcd_(simulation),
       checker_(simulation, machines_, compute_sequential_result(workload)) {
   for (const Address& address : config_.nodes) machines_.push_back(&simulation.add_machine(address.host));
+  if (config_.is_store_external)
+    etcd_.start_member(simulation.add_machine("etcd"), {external_store_node, 0, "site", true, true}, {});
 }
 
 void SimulatedCluster::start_agent(NodeId node, bool is_restart) {
-  if (nodes_[node].agent != nullptr && nodes_[node].agent->is_running()) return;
+  if (nodes_[node].is_destroyed || (nodes_[node].agent != nullptr && nodes_[node].agent->is_running())) return;
   cluster::AgentConfig config = config_;
   config.id = node;
   config.listen_host = config.nodes[node].host;

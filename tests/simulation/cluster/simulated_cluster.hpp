@@ -13,6 +13,7 @@ class SimulatedCluster {
   /// Stages at which a fault is most likely to expose a bug.
   enum class Stage {
     program_start,
+    first_task,
     checkpoint_start,
     commit_request,
     acknowledgement,
@@ -24,11 +25,12 @@ class SimulatedCluster {
     Process* agent = nullptr;
     Process* program = nullptr;
     bool is_termination_requested = false;
+    bool is_destroyed = false;
   };
 
   SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, Workload workload, bool is_verbose);
 
-  /// Does nothing if the agent is running.
+  /// Does nothing if the agent is running or the node is destroyed.
   void start_agent(NodeId node, bool is_restart);
   /// The configuration of the agents that start from now on.
   cluster::AgentConfig& get_config() { return config_; }

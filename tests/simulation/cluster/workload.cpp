@@ -99,8 +99,9 @@ class Model {
       if (workload_.has_solver_loop && step % 3 == 0) solve_until_convergence();
       if (step % workload_.output_interval == 0) {
         const Subset tile = tiles_[step % workload_.tile_count];
-        runtime_.launch<write_snapshot>(current_[tile], fmt::format("/output/step-{}.txt", step));
-        runtime_.launch<write_snapshot>(next_[tile], std::string("/output/latest.txt"));
+        runtime_.launch<write_snapshot>(current_[tile],
+                                        fmt::format("{}/step-{}.txt", workload_.output_directory, step));
+        runtime_.launch<write_snapshot>(next_[tile], workload_.output_directory + "/latest.txt");
         print_line(fmt::format("step {}: {:x}\n", step, runtime_.read(current_[tile])[0]));
       }
       if (workload_.checkpoint_interval != 0 && step % workload_.checkpoint_interval == 1) {
@@ -183,6 +184,7 @@ Workload generate_workload(Scheduler& scheduler, std::size_t node_count, Duratio
   workload.checkpoint_interval = scheduler.draw_chance(0.3) ? 10 + scheduler.draw_integer(30) : 0;
   workload.has_loop_state = scheduler.draw_chance(0.3);
   workload.has_solver_loop = scheduler.draw_chance(0.5);
+  workload.output_directory = scheduler.draw_chance(0.5) ? "/shared/output" : "/output";
   return workload;
 }
 

@@ -23,7 +23,7 @@ Process::Process(Simulation& simulation, Machine& machine, std::function<void(Pr
   });
 }
 
-Disk& Process::get_disk() { return machine_.get_disk(); }
+Disk& Process::get_disk() { return machine_.mounted_disk_; }
 
 std::unique_ptr<Thread> Process::start_thread(std::function<void()> body) {
   return scheduler_.start_thread(group_, std::move(body));
@@ -44,7 +44,8 @@ Machine::Machine(Simulation& simulation, std::string host)
     : simulation_(simulation),
       host_(std::move(host)),
       clock_offset_(simulation.get_scheduler().draw_duration(1s, 1000h)),
-      disk_(simulation.get_scheduler()) {}
+      disk_(simulation.get_scheduler()),
+      mounted_disk_(disk_, simulation.get_shared_disk()) {}
 
 Process& Machine::start_process(std::function<void(Process&)> body) {
   simulation_.get_network().set_host_up(host_, true);
@@ -59,6 +60,10 @@ void Machine::lose_power() {
 
 void Machine::set_paused(bool is_paused) {
   for (Process& process : processes_) is_paused ? process.pause() : process.resume();
+}
+
+Simulation::Simulation(std::uint64_t seed) : scheduler_(seed), network_(scheduler_), shared_disk_(scheduler_) {
+  shared_disk_.restore_snapshot({{"/shared", std::nullopt}});
 }
 
 Simulation::~Simulation() {

@@ -14,6 +14,7 @@
 #include <string>
 
 #include "simulation/simulator/disk.hpp"
+#include "simulation/simulator/mounted_disk.hpp"
 #include "simulation/simulator/network.hpp"
 #include "simulation/simulator/scheduler.hpp"
 
@@ -75,23 +76,27 @@ class Machine {
   [[nodiscard]] Duration get_clock_offset() const { return clock_offset_; }
 
  private:
+  friend class Process;
   friend class Simulation;
 
   Simulation& simulation_;
   std::string host_;
   Duration clock_offset_;
   SimulatedDisk disk_;
+  MountedDisk mounted_disk_;
   std::deque<Process> processes_;
 };
 
 class Simulation {
  public:
-  explicit Simulation(std::uint64_t seed) : scheduler_(seed), network_(scheduler_) {}
+  explicit Simulation(std::uint64_t seed);
   ~Simulation();
 
   Machine& add_machine(std::string host) { return machines_.emplace_back(*this, std::move(host)); }
   Scheduler& get_scheduler() { return scheduler_; }
   SimulatedNetwork& get_network() { return network_; }
+  /// Holds /shared, which the processes of all machines reach, also during partitions.
+  SimulatedDisk& get_shared_disk() { return shared_disk_; }
 
   /// Runs until `is_done` or for `timeout` of simulated time, and returns `is_done()`. Throws std::runtime_error once a
   /// failure was reported or an exception has escaped a thread.
@@ -107,6 +112,7 @@ class Simulation {
  private:
   Scheduler scheduler_;
   SimulatedNetwork network_;
+  SimulatedDisk shared_disk_;
   std::deque<Machine> machines_;
   std::string failure_;
 };

@@ -1,0 +1,35 @@
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "support/command.hpp"
+
+namespace reprise {
+namespace {
+
+constexpr int seeds_per_test = 50;
+
+nlohmann::json simulate_seeds(int first_seed, int seed_count) {
+  const auto result =
+      testing::run_command({REPRISE_BINARY_DIRECTORY "/test-bin/simulate_cluster", "--jobs", "1", "--seed",
+                            std::to_string(first_seed), "--count", std::to_string(seed_count)});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  return nlohmann::json::parse(result.standard_output.substr(result.standard_output.rfind('{')));
+}
+
+class ClusterSimulationTest : public ::testing::TestWithParam<int> {};
+
+TEST_P(ClusterSimulationTest, KeepsEveryPromise) {
+  const auto summary = simulate_seeds(GetParam(), seeds_per_test);
+  EXPECT_GT(summary["epochs"], seeds_per_test);
+  EXPECT_GT(summary["acknowledgements"], seeds_per_test);
+  EXPECT_GT(summary["replayed_tasks"], 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(FirstSeed, ClusterSimulationTest, ::testing::Range(0, 400, seeds_per_test),
+                         ::testing::PrintToStringParamName());
+
+TEST(ClusterSimulationDeterminismTest, DependsOnlyOnSeeds) { EXPECT_EQ(simulate_seeds(0, 15), simulate_seeds(0, 15)); }
+
+}  // namespace
+}  // namespace reprise

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "platform/disk.hpp"
+
+namespace reprise::simulation {
+
+/// A machine's view of its own disk, with another one, such as a shared file system, at /shared.
+class MountedDisk final : public Disk {
+ public:
+  MountedDisk(Disk& local_disk, Disk& shared_disk) : local_disk_(local_disk), shared_disk_(shared_disk) {}
+
+  std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override {
+    return select_disk(path).open_file(path, mode);
+  }
+  bool exists(const Path& path) override { return select_disk(path).exists(path); }
+  void create_directory(const Path& path) override { select_disk(path).create_directory(path); }
+  std::vector<std::string> list_directory(const Path& path) override { return select_disk(path).list_directory(path); }
+  void sync_directory(const Path& path) override { select_disk(path).sync_directory(path); }
+  void rename(const Path& source, const Path& target) override { select_disk(source).rename(source, target); }
+  void remove(const Path& path) override { select_disk(path).remove(path); }
+  std::uint64_t get_free_bytes(const Path& path) override { return select_disk(path).get_free_bytes(path); }
+
+ private:
+  Disk& select_disk(const Path& path) { return path.native().starts_with("/shared") ? shared_disk_ : local_disk_; }
+
+  Disk& local_disk_;
+  Disk& shared_disk_;
+};
+
+}  // namespace reprise::simulation
