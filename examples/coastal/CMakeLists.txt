@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 find_library(metis_library metis REQUIRED)
-pkg_check_modules(netcdf REQUIRED IMPORTED_TARGET netcdf)
+pkg_check_modules(netcdf REQUIRED IMPORTED_TARGET GLOBAL netcdf)
 
 add_library(coastal_common STATIC common/record_reader.cpp)
 target_include_directories(coastal_common PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})

@@ -54,11 +54,11 @@ void evaluate_forcing(reprise::Write<Forcing> forcing, Read<Clock> clock, Read<F
 
 ForcingRecord parse_record(RecordReader& reader) {
   ForcingRecord record{.time = reader.read_real("time"), .elevation = reader.read_real("elevation")};
+  reader.reject_decimal_commas();
   if (reader.has_number()) {
     record.wind_x = reader.read_real("eastward wind");
     record.wind_y = reader.read_real("northward wind");
   }
-  reader.reject_decimal_commas();
   if (reader.has_number()) reader.throw_error("expected 2 or 4 columns, found more");
   return record;
 }

@@ -1,0 +1,71 @@
+// Compares runs on several node processes with sequential execution.
+#include <map>
+
+#include "coastal/fixtures.hpp"
+#include "support/reprise_run.hpp"
+
+namespace coastal {
+namespace {
+
+using namespace reprise::testing;
+
+struct Outcome {
+  nlohmann::json checksum;
+  nlohmann::json report;
+  std::map<std::string, std::size_t> file_hashes;
+};
+
+Outcome run_model(const Arguments& options, Arguments arguments) {
+  const TemporaryDirectory directory;
+  arguments.insert(arguments.begin(), {get_program_path("coastal"), "--output-directory", directory.get_path()});
+  const RunResult result = run_reprise(options, arguments, std::chrono::seconds(400));
+  Outcome outcome{result.parse_summary().at("checksum"), result.report, {}};
+  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
+    outcome.file_hashes[entry.path().filename()] = std::hash<std::string>()(read_file(entry.path()));
+  }
+  return outcome;
+}
+
+/// Returns the replayed fraction.
+double expect_sequential_outcome(const Arguments& options, const Arguments& arguments) {
+  const Outcome expected = run_model({"--sequential"}, arguments);
+  const Outcome actual = run_model(options, arguments);
+  EXPECT_EQ(actual.checksum, expected.checksum);
+  EXPECT_EQ(actual.file_hashes, expected.file_hashes);
+  EXPECT_FALSE(actual.file_hashes.empty());
+  return actual.report.at("tasks_replayed").get<double>() / actual.report.at("tasks_issued").get<double>();
+}
+
+class Shinnecock : public ::testing::TestWithParam<std::tuple<std::string, std::string, std::string>> {};
+
+INSTANTIATE_TEST_SUITE_P(Coastal, Shinnecock,
+                         ::testing::Combine(::testing::Values("explicit", "implicit"), ::testing::Values("1", "3", "16"),
+                                            ::testing::Values("on", "off")),
+                         [](const auto& info) {
+                           return std::get<0>(info.param) + "_" + std::get<1>(info.param) + "_nodes_tracing_" +
+                                  std::get<2>(info.param);
+                         });
+
+TEST_P(Shinnecock, EqualsSequentialExecution) {
+  SKIP_WITHOUT_SAMPLE_MESH("shinnecock_inlet.14");
+  const auto& [solver, node_count, tracing] = GetParam();
+  const double replayed_fraction = expect_sequential_outcome(
+      {"--nodes", node_count, "--tracing", tracing},
+      {"--mesh", get_sample_mesh_path("shinnecock_inlet.14"), "--solver", solver, "--steps", "1100"});
+  if (tracing == "on") {
+    EXPECT_GE(replayed_fraction, 0.95);
+  } else {
+    EXPECT_EQ(replayed_fraction, 0);
+  }
+}
+
+TEST(Lagoon, WettingAndDryingOnSeveralWorkersEqualSequentialExecution) {
+  EXPECT_GE(expect_sequential_outcome({"--nodes", "2", "--workers", "3"}, {"--tiles", "50", "--tide-amplitude", "2"}), 0.95);
+}
+
+TEST(Lagoon, ConcurrentStripeWritersEqualSequentialExecution) {
+  expect_sequential_outcome({"--nodes", "1", "--workers", "4"}, {"--refine", "3", "--steps", "4", "--snapshot-interval", "2"});
+}
+
+}  // namespace
+}  // namespace coastal

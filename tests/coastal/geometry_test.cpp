@@ -1,0 +1,104 @@
+#include <algorithm>
+#include <cmath>
+#include <numbers>
+
+#include "coastal/fixtures.hpp"
+#include "mesh/tiling.hpp"
+
+namespace coastal::mesh {
+namespace {
+
+SourceMesh create_rectangle(Location origin, Location size, double depth, Coordinates coordinates) {
+  SourceMesh source = create_grid(6, 4, [&](double column, double row) {
+    return SourceNode{{origin.x + size.x * column, origin.y + size.y * row}, depth * (1 - row / 2)};
+  });
+  source.coordinates = coordinates;
+  return source;
+}
+
+SourceMesh create_channel() { return create_rectangle({0, 0}, {6000, 4000}, 10, Coordinates::cartesian); }
+
+double sum_areas(const SourceMesh& source, const Options& options) {
+  Simulation simulation(source, {.mesh = options});
+  double area = 0;
+  for (const Cell& cell : simulation.read_cells(simulation.mesh.cells)) area += cell.area;
+  return area;
+}
+
+TEST(Geometry, RefinementPreservesArea) {
+  EXPECT_NEAR(sum_areas(create_channel(), {.refinement_level = 3}), 24e6, 1);
+  const Summary summary = check_mesh(create_channel(), 3);
+  EXPECT_EQ(summary.node_count, (6 * 8 + 1) * (4 * 8 + 1));
+  EXPECT_EQ(summary.triangle_count, 48 * 64);
+}
+
+TEST(Geometry, AreaAcrossTheAntimeridianIsSpherical) {
+  constexpr double degree = std::numbers::pi / 180;
+  const double expected = 6371e3 * 6371e3 * 12 * degree * (std::sin(80 * degree) - std::sin(40 * degree));
+  SourceMesh source = create_rectangle({175, 40}, {12, 40}, 100, Coordinates::automatic);
+  EXPECT_NEAR(sum_areas(source, {.refinement_level = 2}) / expected, 1, 1e-3);
+  for (SourceNode& node : source.nodes) node.location.x = std::remainder(node.location.x, 360);
+  EXPECT_NEAR(sum_areas(source, {.refinement_level = 2}) / expected, 1, 1e-3);
+}
+
+TEST(Geometry, AmbiguousCoordinatesNeedTheOption) {
+  const auto create_surface = [](Location origin, Coordinates coordinates) {
+    return Surface(create_rectangle(origin, {30, 20}, 1, coordinates));
+  };
+  EXPECT_THAT([&] { create_surface({0, 0}, Coordinates::automatic); }, throws_input_error("pass --coordinates"));
+  EXPECT_TRUE(create_surface({0, 0}, Coordinates::geographic).is_geographic());
+  EXPECT_FALSE(create_surface({0, 0}, Coordinates::cartesian).is_geographic());
+  EXPECT_FALSE(create_surface({0, 80}, Coordinates::automatic).is_geographic());
+  EXPECT_THAT([&] { create_surface({0, 80}, Coordinates::geographic); }, throws_input_error("are not longitudes"));
+}
+
+TEST(Geometry, ResultDoesNotDependOnTheTiling) {
+  const auto compute_energy = [](std::size_t tile_count, solver::Method method) {
+    Simulation simulation(create_channel(), {.mesh = {2, tile_count}, .solver = {method}});
+    simulation.advance_steps(10);
+    return simulation.model.read_totals()[diagnostics::energy_index];
+  };
+  for (const auto method : {solver::Method::explicit_substeps, solver::Method::semi_implicit}) {
+    const double expected = compute_energy(1, method);
+    for (const std::size_t tile_count : {2, 7, 100, 768}) {
+      EXPECT_NEAR(compute_energy(tile_count, method) / expected, 1, 1e-9) << tile_count << " tiles";
+    }
+  }
+}
+
+TEST(Geometry, TilesAreBalancedAndConsecutiveTilesAreCompact) {
+  const SourceMesh source = generate_lagoon();
+  constexpr std::size_t tile_count = 128;
+  const Tiling tiling = create_tiling(connect_triangles(source, Surface(source)), 4, tile_count);
+  EXPECT_EQ(tiling.patches.size(), 8192U) << "the main program must not refine this mesh";
+  for (std::size_t tile = 0; tile < tile_count; ++tile) EXPECT_NEAR(tiling.get_patches(tile).size(), 64, 3);
+  // Eight consecutive tiles cover a sixteenth of the grid, which as a square would have 64 sides.
+  for (std::size_t tile = 0; tile < tile_count; tile += 8) {
+    int cut_size = 0;
+    for (std::size_t patch = tiling.offsets[tile]; patch < tiling.offsets[tile + 8]; ++patch) {
+      for (const Neighbor neighbor : tiling.patches[patch].neighbors) {
+        const bool is_inside = neighbor.triangle >= tiling.offsets[tile] && neighbor.triangle < tiling.offsets[tile + 8];
+        if (!neighbor.is_boundary() && !is_inside) ++cut_size;
+      }
+    }
+    EXPECT_LT(cut_size, 100) << "tile " << tile;
+  }
+}
+
+TEST(Geometry, StationIsTheCellThatContainsIt) {
+  Simulation simulation(create_channel(), {.mesh = {3, 2, {{1234, 2345}}}});
+  const Probe probe = simulation.model.get_mesh().stations.at(0);
+  const Location centroid = simulation.read_centroids().at(probe.cell);
+  EXPECT_NEAR(centroid.x, probe.location.x, 1e-9);
+  EXPECT_NEAR(centroid.y, probe.location.y, 1e-9);
+  EXPECT_LT(std::hypot(centroid.x - 1234, centroid.y - 2345), 125);
+}
+
+TEST(Geometry, ImpossibleOptionsAreRefused) {
+  EXPECT_THAT([] { sum_areas(create_channel(), {.refinement_level = 14}); }, throws_input_error("exceed the limit"));
+  EXPECT_THAT([] { sum_areas(create_channel(), {.tile_count = 49}); }, throws_input_error("tile count 49 exceeds"));
+  EXPECT_THAT([] { sum_areas(create_channel(), {.stations = {{-1, 5}}}); }, throws_input_error("(-1, 5) is outside"));
+}
+
+}  // namespace
+}  // namespace coastal::mesh

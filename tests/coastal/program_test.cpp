@@ -1,0 +1,121 @@
+// Runs the program without the launcher.
+#include <netcdf.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "coastal/fixtures.hpp"
+#include "support/reprise_run.hpp"
+
+namespace coastal {
+namespace {
+
+using namespace reprise::testing;
+using ::testing::HasSubstr;
+
+CommandResult run_coastal(Arguments arguments) {
+  arguments.insert(arguments.begin(), get_program_path("coastal"));
+  return run_command(arguments);
+}
+
+std::vector<double> read_variable(const std::filesystem::path& path, const char* name, const char* dimension,
+                                  std::size_t values_per_entry = 1) {
+  int file_id = 0;
+  int id = 0;
+  std::size_t length = 0;
+  EXPECT_EQ(nc_open(path.c_str(), NC_NOWRITE, &file_id), NC_NOERR) << path;
+  EXPECT_EQ(nc_inq_dimid(file_id, dimension, &id), NC_NOERR) << dimension;
+  EXPECT_EQ(nc_inq_dimlen(file_id, id, &length), NC_NOERR);
+  std::vector<double> values(length * values_per_entry);
+  EXPECT_EQ(nc_inq_varid(file_id, name, &id), NC_NOERR) << name;
+  EXPECT_EQ(nc_get_var_double(file_id, id, values.data()), NC_NOERR);
+  nc_close(file_id);
+  return values;
+}
+
+double sum_face_areas(const std::filesystem::path& path) {
+  const std::vector<double> x = read_variable(path, "node_x", "node");
+  const std::vector<double> y = read_variable(path, "node_y", "node");
+  const std::vector<double> corners = read_variable(path, "face_nodes", "face", 3);
+  double area = 0;
+  for (std::size_t index = 0; index < corners.size(); ++index) {
+    const auto start = static_cast<std::size_t>(corners[index]);
+    const auto end = static_cast<std::size_t>(corners[index - index % 3 + (index + 1) % 3]);
+    area += (x.at(start) * y.at(end) - x.at(end) * y.at(start)) / 2;
+  }
+  return area;
+}
+
+TEST(CoastalProgram, CheckMeshPrintsOneJsonLine) {
+  const CommandResult result = run_coastal({"--check-mesh", "--refine", "1"});
+  EXPECT_EQ(nlohmann::json::parse(result.standard_output),
+            nlohmann::json({{"node_count", 129 * 129}, {"triangle_count", 4 * 8192}, {"maximum_depth", 20}}));
+}
+
+TEST(CoastalProgram, BadInputFailsWithItsCause) {
+  const TemporaryDirectory directory;
+  write_file(directory / "bad.14", "title\n1 3\n1 0 0 x\n");
+  const std::vector<std::pair<Arguments, std::string>> cases{
+      {{"--mesh", directory / "bad.14"}, "bad.14: line 3: depth \"x\""},
+      {{"--mesh", ""}, "cannot read"},
+      {{"--forcing", directory / "absent.txt"}, "absent.txt: No such file"},
+      {{"--refine", "12"}, "exceed the limit"},
+      {{"--steps", "-1"}, "--steps: -1 is not a number from 0"},
+      {{"--tiles", "0"}, "--tiles: 0 is not a number from 1"},
+      {{"--tide-amplitude", "nan"}, "--tide-amplitude: nan is not a number"},
+      {{"--solver", "spectral"}, "spectral"},
+      {{"--output-directory", directory / "bad.14"}, "bad.14"}};
+  for (const auto& [arguments, message] : cases) {
+    const CommandResult result = run_coastal(arguments);
+    EXPECT_NE(result.exit_status, 0) << message;
+    EXPECT_THAT(result.standard_error, HasSubstr(message));
+  }
+}
+
+TEST(CoastalProgram, WritesUgridSnapshotSeriesAndDump) {
+  const TemporaryDirectory directory;
+  const CommandResult result = run_coastal({"--steps", "530", "--output-directory", directory.get_path()});
+  ASSERT_EQ(result.exit_status, 0) << result;
+  const nlohmann::json summary = parse_last_line(result.standard_output);
+  EXPECT_GT(summary["steps_per_second"], 0);
+  EXPECT_GE(summary["step_ms"]["max"], summary["step_ms"]["p50"]);
+
+  const std::filesystem::path snapshot = directory / "snapshot_0000530.nc";
+  EXPECT_THAT(run_command({"ncdump", "-h", snapshot}).standard_output,
+              ::testing::AllOf(HasSubstr("UGRID-1.0"), HasSubstr("node = 4225"), HasSubstr("face = 8192")));
+  EXPECT_NEAR(sum_face_areas(snapshot), 32e3 * 32e3, 1e-3);
+  const double tide = 0.5 * std::sin(io::m2_angular_frequency * read_variable(snapshot, "time", "time").at(0));
+  const std::vector<double> depths = read_variable(snapshot, "depth", "face");
+  const std::vector<double> elevations = read_variable(snapshot, "elevation", "face");
+  for (std::size_t face = 0; face < depths.size(); ++face) {
+    if (depths[face] < -1) {
+      ASSERT_EQ(elevations[face], -9999) << "dry land must be masked";
+    } else if (depths[face] > 15) {
+      ASSERT_NEAR(elevations[face], tide, 0.03) << "the shelf must follow the tide";
+    }
+  }
+  const std::string series = read_file(directory / "series_0000000.csv");
+  EXPECT_EQ(std::ranges::count(series, '\n'), 1 + 54);
+  EXPECT_THAT(series, HasSubstr("\n530,"));
+  EXPECT_EQ(std::ranges::count(read_file(directory / "dump_0000500.csv"), '\n'), 1 + 32);
+}
+
+TEST(CoastalProgram, StripesOfALargeMeshCoverIt) {
+  const TemporaryDirectory directory;
+  ASSERT_EQ(run_coastal({"--refine", "3", "--steps", "0", "--output-directory", directory.get_path()}).exit_status, 0);
+  EXPECT_NEAR(sum_face_areas(directory / "snapshot_0000000_0000.nc") +
+                  sum_face_areas(directory / "snapshot_0000000_0001.nc"),
+              32e3 * 32e3, 1);
+}
+
+TEST(CoastalProgram, LongSeriesContinuesInANewFile) {
+  const TemporaryDirectory directory;
+  write_file(directory / "square.14", "title\n1 4\n1 0 0 5\n2 900 0 5\n3 900 900 5\n4 0 900 5\n1 4 1 2 3 4\n");
+  const Arguments arguments{"--mesh", directory / "square.14", "--steps", "10025", "--output-directory", directory / "out"};
+  ASSERT_EQ(run_coastal(arguments).exit_status, 0);
+  EXPECT_EQ(std::ranges::count(read_file(directory / "out/series_0000000.csv"), '\n'), 1 + 1001);
+  EXPECT_THAT(read_file(directory / "out/series_0010010.csv"), ::testing::MatchesRegex("step[^\n]*\n10010,[^\n]*\n10020,[^\n]*\n"));
+}
+
+}  // namespace
+}  // namespace coastal
