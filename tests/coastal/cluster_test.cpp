@@ -39,8 +39,8 @@ double expect_sequential_outcome(const Arguments& options, const Arguments& argu
 class Shinnecock : public ::testing::TestWithParam<std::tuple<std::string, std::string, std::string>> {};
 
 INSTANTIATE_TEST_SUITE_P(Coastal, Shinnecock,
-                         ::testing::Combine(::testing::Values("explicit", "implicit"), ::testing::Values("1", "3", "16"),
-                                            ::testing::Values("on", "off")),
+                         ::testing::Combine(::testing::Values("explicit", "implicit"),
+                                            ::testing::Values("1", "3", "16"), ::testing::Values("on", "off")),
                          [](const auto& info) {
                            return std::get<0>(info.param) + "_" + std::get<1>(info.param) + "_nodes_tracing_" +
                                   std::get<2>(info.param);
@@ -60,11 +60,13 @@ TEST_P(Shinnecock, EqualsSequentialExecution) {
 }
 
 TEST(Lagoon, WettingAndDryingOnSeveralWorkersEqualSequentialExecution) {
-  EXPECT_GE(expect_sequential_outcome({"--nodes", "2", "--workers", "3"}, {"--tiles", "50", "--tide-amplitude", "2"}), 0.95);
+  EXPECT_GE(expect_sequential_outcome({"--nodes", "2", "--workers", "3"}, {"--tiles", "50", "--tide-amplitude", "2"}),
+            0.95);
 }
 
 TEST(Lagoon, ConcurrentStripeWritersEqualSequentialExecution) {
-  expect_sequential_outcome({"--nodes", "1", "--workers", "4"}, {"--refine", "3", "--steps", "4", "--snapshot-interval", "2"});
+  expect_sequential_outcome({"--nodes", "1", "--workers", "4"},
+                            {"--refine", "3", "--steps", "4", "--snapshot-interval", "2"});
 }
 
 }  // namespace

@@ -12,8 +12,8 @@
 #include "runtime/node_context.hpp"
 
 /// The ADCIRC sample meshes have no licence for redistribution, so they are outside the repository.
-#define SKIP_WITHOUT_SAMPLE_MESH(name)                                                   \
-  if (!std::filesystem::exists(coastal::get_sample_mesh_path(name))) {                   \
+#define SKIP_WITHOUT_SAMPLE_MESH(name)                                                     \
+  if (!std::filesystem::exists(coastal::get_sample_mesh_path(name))) {                     \
     GTEST_SKIP() << "sample mesh " << coastal::get_sample_mesh_path(name) << " is absent"; \
   }
 

@@ -6,7 +6,10 @@ namespace coastal::io {
 namespace {
 
 Forcing evaluate_forcing(const ForcingOptions& options, Clock clock) {
-  Simulation simulation(create_grid(1, 1, [](double x, double y) { return mesh::SourceNode{{900 * x, 900 * y}, 5}; }),
+  Simulation simulation(create_grid(1, 1,
+                                    [](double x, double y) {
+                                      return mesh::SourceNode{{900 * x, 900 * y}, 5};
+                                    }),
                         {.mesh = {.tile_count = 1}});
   const reprise::Subset tile = simulation.mesh.tile_elements[0];
   const reprise::Field<Clock> clocks = simulation.model.get_flow().clocks;
@@ -23,7 +26,8 @@ TEST(Forcing, DefaultIsTheM2Tide) {
 
 TEST(Forcing, RecordsAreInterpolated) {
   const ForcingOptions options{
-      .records = parse_forcing("time,elevation,u,v\r\n0,0,0,0\r\n100,1,0,-20\r\n\r\n300,-1D0,0,0 ! end\r\n", "tide.csv")};
+      .records =
+          parse_forcing("time,elevation,u,v\r\n0,0,0,0\r\n100,1,0,-20\r\n\r\n300,-1D0,0,0 ! end\r\n", "tide.csv")};
   const Forcing forcing = evaluate_forcing(options, {50, 200});
   EXPECT_DOUBLE_EQ(forcing.start_elevation, 0.5);
   EXPECT_DOUBLE_EQ(forcing.end_elevation, -0.5);
@@ -33,8 +37,11 @@ TEST(Forcing, RecordsAreInterpolated) {
 
 TEST(Forcing, TimeBeyondTheLastRecordIsAnError) {
   const ForcingOptions options{.records = parse_forcing("0 0\n100 1\n", "tide.txt")};
-  EXPECT_THAT([&] { evaluate_forcing(options, {90, 20}); },
-              ::testing::ThrowsMessage<std::exception>(::testing::HasSubstr("the forcing ends at 100 s")));
+  EXPECT_THAT(
+      [&] {
+        evaluate_forcing(options, {90, 20});
+      },
+      ::testing::ThrowsMessage<std::exception>(::testing::HasSubstr("the forcing ends at 100 s")));
 }
 
 TEST(Forcing, MalformedFileGivesLineAndCause) {

@@ -77,7 +77,8 @@ TEST(Geometry, TilesAreBalancedAndConsecutiveTilesAreCompact) {
     int cut_size = 0;
     for (std::size_t patch = tiling.offsets[tile]; patch < tiling.offsets[tile + 8]; ++patch) {
       for (const Neighbor neighbor : tiling.patches[patch].neighbors) {
-        const bool is_inside = neighbor.triangle >= tiling.offsets[tile] && neighbor.triangle < tiling.offsets[tile + 8];
+        const bool is_inside =
+            neighbor.triangle >= tiling.offsets[tile] && neighbor.triangle < tiling.offsets[tile + 8];
         if (!neighbor.is_boundary() && !is_inside) ++cut_size;
       }
     }

@@ -103,18 +103,20 @@ TEST(CoastalProgram, WritesUgridSnapshotSeriesAndDump) {
 TEST(CoastalProgram, StripesOfALargeMeshCoverIt) {
   const TemporaryDirectory directory;
   ASSERT_EQ(run_coastal({"--refine", "3", "--steps", "0", "--output-directory", directory.get_path()}).exit_status, 0);
-  EXPECT_NEAR(sum_face_areas(directory / "snapshot_0000000_0000.nc") +
-                  sum_face_areas(directory / "snapshot_0000000_0001.nc"),
-              32e3 * 32e3, 1);
+  EXPECT_NEAR(
+      sum_face_areas(directory / "snapshot_0000000_0000.nc") + sum_face_areas(directory / "snapshot_0000000_0001.nc"),
+      32e3 * 32e3, 1);
 }
 
 TEST(CoastalProgram, LongSeriesContinuesInANewFile) {
   const TemporaryDirectory directory;
   write_file(directory / "square.14", "title\n1 4\n1 0 0 5\n2 900 0 5\n3 900 900 5\n4 0 900 5\n1 4 1 2 3 4\n");
-  const Arguments arguments{"--mesh", directory / "square.14", "--steps", "10025", "--output-directory", directory / "out"};
+  const Arguments arguments{"--mesh", directory / "square.14", "--steps",
+                            "10025",  "--output-directory",    directory / "out"};
   ASSERT_EQ(run_coastal(arguments).exit_status, 0);
   EXPECT_EQ(std::ranges::count(read_file(directory / "out/series_0000000.csv"), '\n'), 1 + 1001);
-  EXPECT_THAT(read_file(directory / "out/series_0010010.csv"), ::testing::MatchesRegex("step[^\n]*\n10010,[^\n]*\n10020,[^\n]*\n"));
+  EXPECT_THAT(read_file(directory / "out/series_0010010.csv"),
+              ::testing::MatchesRegex("step[^\n]*\n10010,[^\n]*\n10020,[^\n]*\n"));
 }
 
 }  // namespace

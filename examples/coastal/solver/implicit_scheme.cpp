@@ -22,13 +22,15 @@ constexpr double wave_courant_number = 9.6;
 struct EdgeColumn {
   double depth = 0;  ///< 0 if both sides are dry.
   double rise = 0;   ///< Of the surface, from left to right.
+  double minimum_depth = 0;
 };
 
 EdgeColumn compute_edge_column(const Flow& left, const Flow& right, const EdgeShape& shape) {
   const double left_depth = get_edge_depth(left.elevation, shape.bed);
   const double right_depth = get_edge_depth(right.elevation, shape.bed);
   if (std::max(left_depth, right_depth) <= dry_depth) return {};
-  return {(left_depth + right_depth) / 2, right_depth - left_depth};
+  // The difference of the reconstructed depths would hide the bed slope from a thin film, which would then not drain.
+  return {(left_depth + right_depth) / 2, right.elevation - left.elevation, std::min(left_depth, right_depth)};
 }
 
 /// Writes the transports that would occur with no change of elevation, and the system for that change.
@@ -40,7 +42,7 @@ void assemble_system(Write<KrylovCell> krylov, Write<double> preconditioned, Wri
   for (std::size_t cell = 0; cell < cells.size(); ++cell) krylov[cell] = {.inverse_diagonal = cells[cell].area};
   const auto add_edge = [&](std::size_t edge, std::uint32_t left, RightCell right, const Flow& right_flow) {
     const EdgeShape shape = shapes[edge];
-    const auto [depth, rise] = compute_edge_column(flow[left], right_flow, shape);
+    const auto [depth, rise, minimum_depth] = compute_edge_column(flow[left], right_flow, shape);
     const Flow& moving_flow = edge < ranges[0].open_begin ? right_flow : flow[left];
     const Flow mean{0, (flow[left].velocity_x + moving_flow.velocity_x) / 2,
                     (flow[left].velocity_y + moving_flow.velocity_y) / 2};
@@ -86,6 +88,13 @@ void correct_transports(Write<double> supply_fractions, ReadWrite<double> transp
   }
 }
 
+/// The volume per metre of edge with which a cell's normal velocity relaxes towards its neighbour's in one step. It is
+/// the dissipation of an upwind flux, limited to what is stable. Without it, velocities next to a boundary or in an
+/// irregular mesh keep an error that refinement does not reduce.
+double compute_damping(const Cell& cell, double depth, double duration) {
+  return depth * std::min(duration * std::sqrt(gravity * depth), static_cast<double>(cell.area_per_perimeter)) / 2;
+}
+
 void update_flow(Write<Flow> next, ReadWrite<double> transports, ReadWrite<std::uint32_t> is_wet, Read<Flow> flow,
                  Read<Flow> flow_halo, Read<double> increments, Read<double> increment_halo, Read<double> fractions,
                  Read<double> fraction_halo, Read<Cell> cells, Read<EdgeRanges> ranges, Read<Edge> edges,
@@ -93,25 +102,38 @@ void update_flow(Write<Flow> next, ReadWrite<double> transports, ReadWrite<std::
   const Sources sources{clock[0].step_duration, friction, forcing[0]};
   // Until the last loop, `next` holds each cell's change of volume and of discharge times area.
   std::ranges::fill(next, Flow{});
-  const auto add_inflow = [&](std::uint32_t cell, double inflow, const Flow& source, double force_x, double force_y) {
+  const auto add_side = [&](std::uint32_t cell, const EdgeShape& shape, double inflow, const Flow& source,
+                            double impulse) {
     next[cell].elevation += inflow;
-    next[cell].velocity_x += force_x + std::max(inflow, 0.0) * (source.velocity_x - flow[cell].velocity_x);
-    next[cell].velocity_y += force_y + std::max(inflow, 0.0) * (source.velocity_y - flow[cell].velocity_y);
+    next[cell].velocity_x +=
+        impulse * shape.length * shape.normal_x + std::max(inflow, 0.0) * (source.velocity_x - flow[cell].velocity_x);
+    next[cell].velocity_y +=
+        impulse * shape.length * shape.normal_y + std::max(inflow, 0.0) * (source.velocity_y - flow[cell].velocity_y);
   };
   const auto add_edge = [&](std::size_t edge, std::uint32_t left, RightCell right, const Flow& right_flow,
                             double right_increment, double right_fraction) {
     const EdgeShape shape = shapes[edge];
     const double transport = transports[edge] *= transports[edge] > 0 ? fractions[left] : right_fraction;
-    const auto [depth, rise] = compute_edge_column(flow[left], right_flow, shape);
-    const double share = edge < ranges[0].open_begin ? 0.5 : 1;
-    const double force =
-        -share * gravity * sources.duration * depth * shape.length * (rise + (right_increment - increments[left]));
-    add_inflow(left, -transport, right_flow, force * shape.normal_x, force * shape.normal_y);
-    if (right) add_inflow(*right, transport, flow[left], force * shape.normal_x, force * shape.normal_y);
+    const auto [depth, rise, minimum_depth] = compute_edge_column(flow[left], right_flow, shape);
+    const bool is_open = edge >= ranges[0].open_begin;
+    const double pressure =
+        (is_open ? -1 : -0.5) * gravity * sources.duration * depth * (rise + (right_increment - increments[left]));
+    const double jump = is_open ? 0 : get_normal_velocity(right_flow, shape) - get_normal_velocity(flow[left], shape);
+    add_side(left, shape, -transport, right_flow,
+             pressure + jump * compute_damping(cells[left], minimum_depth, sources.duration));
+    if (right) {
+      add_side(*right, shape, transport, flow[left],
+               pressure - jump * compute_damping(cells[*right], minimum_depth, sources.duration));
+    }
     if (!right && depth > 0) is_wet[0] = 1;
   };
   visit_edges(ranges[0], edges, add_edge, Neighborhood<Flow>{flow, flow_halo, {forcing[0].end_elevation}},
               Neighborhood<double>{increments, increment_halo}, Neighborhood<double>{fractions, fraction_halo, 1});
+  for (std::size_t wall = ranges[0].wall_begin; wall < ranges[0].end; ++wall) {
+    const std::uint32_t cell = edges[wall].left;
+    const double damping = compute_damping(cells[cell], get_depth(flow[cell], cells[cell]), sources.duration);
+    add_side(cell, shapes[wall], 0, {}, -2 * damping * get_normal_velocity(flow[cell], shapes[wall]));
+  }
   for (std::size_t cell = 0; cell < cells.size(); ++cell) {
     const double inverse_area = 1.0 / cells[cell].area;
     const double elevation = flow[cell].elevation + inverse_area * next[cell].elevation;
