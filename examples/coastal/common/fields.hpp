@@ -25,7 +25,7 @@ struct Location {
 struct Cell {
   float area = 0;
   float bed = 0;  ///< Elevation of the bed, positive upwards.
-  float area_per_perimeter = 0;
+  
   float coriolis = 0;
   float curvature = 0;  ///< tan(latitude) / radius on the sphere, 0 on the plane.
 };
@@ -64,6 +64,7 @@ struct MeshFields {
   reprise::SubsetList halos;         ///< For each tile, the right cell of each of its halo edges.
 
   reprise::Field<Cell> cells;
+  reprise::Field<float> cell_sizes;  ///< Area over perimeter.
   reprise::Field<Edge> edges;
   reprise::Field<EdgeShape> edge_shapes;
   reprise::Field<float> edge_distances;  ///< Along the normal, between the centroids or from centroid to boundary.

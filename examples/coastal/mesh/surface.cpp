@@ -100,16 +100,18 @@ double Surface::compute_distance(const Vertex& first, const Vertex& second) cons
   return compute_norm(subtract_vectors(project_vertex(first), project_vertex(second)));
 }
 
-Cell Surface::compute_cell(const Corners& corners) const {
-  const double area = compute_area(corners);
-  const double perimeter = compute_distance(corners[0], corners[1]) + compute_distance(corners[1], corners[2]) +
+double Surface::compute_perimeter(const Corners& corners) const {
+ return compute_distance(corners[0], corners[1]) + compute_distance(corners[1], corners[2]) +
                            compute_distance(corners[2], corners[0]);
-  const Vertex centroid = project_vertex(compute_centroid(corners));
+  }
+
+Cell Surface::compute_cell(const Corners& corners) const {
+ const double area = compute_area(corners);
+ const Vertex centroid = project_vertex(compute_centroid(corners));
   Cell cell{.area = static_cast<float>(area),
-            .bed = static_cast<float>(-centroid.depth),
-            .area_per_perimeter = static_cast<float>(area / perimeter)};
+            .bed = static_cast<float>(-centroid.depth)};
   if (is_geographic()) {
-    const double axis_distance = std::max(compute_norm({centroid.x, centroid.y}), perimeter);  // Finite at a pole.
+    const double axis_distance = std::max(compute_norm({centroid.x, centroid.y}), std::sqrt(area));  // Finite at a pole.
     cell.coriolis = static_cast<float>(2 * earth_angular_velocity * centroid.z / radius_);
     cell.curvature = static_cast<float>(centroid.z / axis_distance / radius_);
   }

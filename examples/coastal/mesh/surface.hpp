@@ -31,6 +31,7 @@ class Surface {
   /// Positive if the corners are counter-clockwise.
   [[nodiscard]] double compute_area(const Corners& corners) const;
   [[nodiscard]] double compute_distance(const Vertex& first, const Vertex& second) const;
+  [[nodiscard]] double compute_perimeter(const Corners& corners) const;
   [[nodiscard]] Cell compute_cell(const Corners& corners) const;
   /// The normal points to the right of the direction of travel. Swapping the ends negates it exactly.
   [[nodiscard]] EdgeShape compute_edge_shape(const Vertex& start, const Vertex& end) const;

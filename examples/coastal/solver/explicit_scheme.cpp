@@ -44,7 +44,7 @@ struct EdgeBlock {
 COASTAL_VECTORIZED void compute_fluxes(EdgeBlock& __restrict block, std::span<const EdgeShape> shapes,
                                        double duration) {
   for (std::size_t index = 0; index < shapes.size(); ++index) {
-    const EdgeShape shape = shapes[index];
+    const EdgeShape& shape = shapes[index];
     const Flow left = block.left.get_flow(index);
     const Flow right = block.right.get_flow(index);
     const double left_depth = get_edge_depth(left.elevation, shape.bed);

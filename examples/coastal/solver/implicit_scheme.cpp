@@ -91,13 +91,13 @@ void correct_transports(Write<double> supply_fractions, ReadWrite<double> transp
 /// The volume per metre of edge with which a cell's normal velocity relaxes towards its neighbour's in one step. It is
 /// the dissipation of an upwind flux, limited to what is stable. Without it, velocities next to a boundary or in an
 /// irregular mesh keep an error that refinement does not reduce.
-double compute_damping(const Cell& cell, double depth, double duration) {
-  return depth * std::min(duration * std::sqrt(gravity * depth), static_cast<double>(cell.area_per_perimeter)) / 2;
+double compute_damping(double cell_size, double depth, double duration) {
+  return depth * std::min(duration * std::sqrt(gravity * depth), cell_size) / 2;
 }
 
 void update_flow(Write<Flow> next, ReadWrite<double> transports, ReadWrite<std::uint32_t> is_wet, Read<Flow> flow,
                  Read<Flow> flow_halo, Read<double> increments, Read<double> increment_halo, Read<double> fractions,
-                 Read<double> fraction_halo, Read<Cell> cells, Read<EdgeRanges> ranges, Read<Edge> edges,
+                 Read<double> fraction_halo, Read<Cell> cells, Read<float> sizes, Read<EdgeRanges> ranges, Read<Edge> edges,
                  Read<EdgeShape> shapes, Read<Clock> clock, Read<Forcing> forcing, Friction friction) {
   const Sources sources{clock[0].step_duration, friction, forcing[0]};
   // Until the last loop, `next` holds each cell's change of volume and of discharge times area.
@@ -120,10 +120,10 @@ void update_flow(Write<Flow> next, ReadWrite<double> transports, ReadWrite<std::
         (is_open ? -1 : -0.5) * gravity * sources.duration * depth * (rise + (right_increment - increments[left]));
     const double jump = is_open ? 0 : get_normal_velocity(right_flow, shape) - get_normal_velocity(flow[left], shape);
     add_side(left, shape, -transport, right_flow,
-             pressure + jump * compute_damping(cells[left], minimum_depth, sources.duration));
+             pressure + jump * compute_damping(sizes[left], minimum_depth, sources.duration));
     if (right) {
       add_side(*right, shape, transport, flow[left],
-               pressure - jump * compute_damping(cells[*right], minimum_depth, sources.duration));
+               pressure - jump * compute_damping(sizes[*right], minimum_depth, sources.duration));
     }
     if (!right && depth > 0) is_wet[0] = 1;
   };
@@ -131,7 +131,7 @@ void update_flow(Write<Flow> next, ReadWrite<double> transports, ReadWrite<std::
               Neighborhood<double>{increments, increment_halo}, Neighborhood<double>{fractions, fraction_halo, 1});
   for (std::size_t wall = ranges[0].wall_begin; wall < ranges[0].end; ++wall) {
     const std::uint32_t cell = edges[wall].left;
-    const double damping = compute_damping(cells[cell], get_depth(flow[cell], cells[cell]), sources.duration);
+    const double damping = compute_damping(sizes[cell], get_depth(flow[cell], cells[cell]), sources.duration);
     add_side(cell, shapes[wall], 0, {}, -2 * damping * get_normal_velocity(flow[cell], shapes[wall]));
   }
   for (std::size_t cell = 0; cell < cells.size(); ++cell) {
@@ -177,7 +177,7 @@ class ImplicitScheme final : public Scheme {
     runtime_.launch_index<update_flow>(
         mesh_.tile_count, next_flow[cells], fields.transports[edges], mesh_.is_tile_wet[tiles], fields.flow[cells],
         fields.flow[halos], system_.solution[cells], system_.solution[halos], supply_fractions_[cells],
-        supply_fractions_[halos], mesh_.cells[cells], mesh_.edge_ranges[tiles], mesh_.edges[edges],
+        supply_fractions_[halos], mesh_.cells[cells], mesh_.cell_sizes[cells], mesh_.edge_ranges[tiles], mesh_.edges[edges],
         mesh_.edge_shapes[edges], fields.clocks[tiles], forcing[tiles], friction_);
     std::swap(fields.flow, next_flow);
   }
