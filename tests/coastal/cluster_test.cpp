@@ -15,7 +15,9 @@ struct Outcome {
   std::map<std::string, std::size_t> file_hashes;
 };
 
-Outcome run_model(const Arguments& options, Arguments arguments) {
+Outcome run_model(Arguments options, Arguments arguments) {
+  // Other tests share the cores, and a spinning node would delay the one that it waits for.
+  options.insert(options.end(), {"--option", "may_spin=false"});
   const TemporaryDirectory directory;
   arguments.insert(arguments.begin(), {get_program_path("coastal"), "--output-directory", directory.get_path()});
   const RunResult result = run_reprise(options, arguments, std::chrono::seconds(400));
@@ -50,7 +52,7 @@ TEST_P(Shinnecock, EqualsSequentialExecution) {
   SKIP_WITHOUT_SAMPLE_MESH("shinnecock_inlet.14");
   const auto& [solver, node_count, tracing] = GetParam();
   const double replayed_fraction = expect_sequential_outcome(
-      {"--nodes", node_count, "--tracing", tracing},
+      {"--nodes", node_count, "--workers", "1", "--tracing", tracing},
       {"--mesh", get_sample_mesh_path("shinnecock_inlet.14"), "--solver", solver, "--steps", "1100"});
   if (tracing == "on") {
     EXPECT_GE(replayed_fraction, 0.95);

@@ -25,7 +25,7 @@ struct Location {
 struct Cell {
   float area = 0;
   float bed = 0;  ///< Elevation of the bed, positive upwards.
-  
+
   float coriolis = 0;
   float curvature = 0;  ///< tan(latitude) / radius on the sphere, 0 on the plane.
 };

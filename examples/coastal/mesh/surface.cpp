@@ -101,17 +101,17 @@ double Surface::compute_distance(const Vertex& first, const Vertex& second) cons
 }
 
 double Surface::compute_perimeter(const Corners& corners) const {
- return compute_distance(corners[0], corners[1]) + compute_distance(corners[1], corners[2]) +
-                           compute_distance(corners[2], corners[0]);
-  }
+  return compute_distance(corners[0], corners[1]) + compute_distance(corners[1], corners[2]) +
+         compute_distance(corners[2], corners[0]);
+}
 
 Cell Surface::compute_cell(const Corners& corners) const {
- const double area = compute_area(corners);
- const Vertex centroid = project_vertex(compute_centroid(corners));
-  Cell cell{.area = static_cast<float>(area),
-            .bed = static_cast<float>(-centroid.depth)};
+  const double area = compute_area(corners);
+  const Vertex centroid = project_vertex(compute_centroid(corners));
+  Cell cell{.area = static_cast<float>(area), .bed = static_cast<float>(-centroid.depth)};
   if (is_geographic()) {
-    const double axis_distance = std::max(compute_norm({centroid.x, centroid.y}), std::sqrt(area));  // Finite at a pole.
+    const double axis_distance =
+        std::max(compute_norm({centroid.x, centroid.y}), std::sqrt(area));  // Finite at a pole.
     cell.coriolis = static_cast<float>(2 * earth_angular_velocity * centroid.z / radius_);
     cell.curvature = static_cast<float>(centroid.z / axis_distance / radius_);
   }

@@ -16,8 +16,8 @@ struct TilePlan {
   EdgeRanges edge_ranges;
 };
 
-void build_cells(Read<TilePlan> plan, Read<Triangle> patches, Write<Cell> cells, Write<float> sizes, Write<Location> nodes,
-                 const Surface& surface) {
+void build_cells(Read<TilePlan> plan, Read<Triangle> patches, Write<Cell> cells, Write<float> sizes,
+                 Write<Location> nodes, const Surface& surface) {
   const Subdivision subdivision(plan[0].level);
   const auto corner_indices = subdivision.create_corner_indices();
   std::size_t cell = 0;
@@ -27,9 +27,9 @@ void build_cells(Read<TilePlan> plan, Read<Triangle> patches, Write<Cell> cells,
     for (const Vertex& vertex : vertices) *node++ = surface.compute_location(vertex);
     for (const auto& [first, second, third] : corner_indices) {
       const Corners corners{vertices[first], vertices[second], vertices[third]};
- cells[cell] = surface.compute_cell(corners);
- sizes[cell] = static_cast<float>(cells[cell].area / surface.compute_perimeter(corners));
- ++cell;
+      cells[cell] = surface.compute_cell(corners);
+      sizes[cell] = static_cast<float>(cells[cell].area / surface.compute_perimeter(corners));
+      ++cell;
     }
   }
 }
@@ -155,7 +155,7 @@ MeshFields create_mesh_fields(reprise::Runtime& runtime, const Tiling& tiling, c
 
   mesh.cells = runtime.create_field<Cell>("cells", mesh.cell_tiles);
   mesh.cell_sizes = runtime.create_field<float>("cell_sizes", mesh.cell_tiles);
- mesh.edges = runtime.create_field<Edge>("edges", mesh.edge_tiles);
+  mesh.edges = runtime.create_field<Edge>("edges", mesh.edge_tiles);
   mesh.edge_shapes = runtime.create_field<EdgeShape>("edge_shapes", mesh.edge_tiles);
   mesh.edge_distances = runtime.create_field<float>("edge_distances", mesh.edge_tiles);
   mesh.edge_ranges = runtime.create_field<EdgeRanges>("edge_ranges", mesh.tile_elements);
@@ -172,7 +172,8 @@ MeshFields create_mesh_fields(reprise::Runtime& runtime, const Tiling& tiling, c
     runtime.write(patches[patch_tiles[tile]], tiling.get_patches(tile));
   }
   runtime.launch_index<build_cells>(mesh.tile_count, plans[mesh.tile_elements], patches[patch_tiles],
-                                    mesh.cells[mesh.cell_tiles], mesh.cell_sizes[mesh.cell_tiles], mesh.nodes[node_tiles], surface);
+                                    mesh.cells[mesh.cell_tiles], mesh.cell_sizes[mesh.cell_tiles],
+                                    mesh.nodes[node_tiles], surface);
   runtime.launch_index<build_edges>(mesh.tile_count, plans[mesh.tile_elements], patches[patch_tiles],
                                     mesh.cells[mesh.cell_tiles], mesh.cells[mesh.halos], mesh.edges[mesh.edge_tiles],
                                     mesh.edge_shapes[mesh.edge_tiles], mesh.edge_distances[mesh.edge_tiles],

@@ -169,7 +169,11 @@ void advance_substep(Write<Flow> next, ReadWrite<double> transports, ReadWrite<s
     return;
   }
   is_wet[0] = 1;
-  std::ranges::fill(next, Flow{});
+  // The edge loop first touches `flow` in an order that the hardware prefetcher does not follow.
+  for (std::size_t cell = 0; cell < flow.size(); ++cell) {
+    __builtin_prefetch(&flow[cell]);
+    next[cell] = {};
+  }
   update.accumulate_fluxes<true>(0, ranges[0].halo_begin);
   update.accumulate_fluxes<false>(ranges[0].halo_begin, ranges[0].end);
   update_cells(cells, flow.data(), next.data(), {duration, friction, forcing[0]});

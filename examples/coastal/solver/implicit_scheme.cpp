@@ -97,8 +97,9 @@ double compute_damping(double cell_size, double depth, double duration) {
 
 void update_flow(Write<Flow> next, ReadWrite<double> transports, ReadWrite<std::uint32_t> is_wet, Read<Flow> flow,
                  Read<Flow> flow_halo, Read<double> increments, Read<double> increment_halo, Read<double> fractions,
-                 Read<double> fraction_halo, Read<Cell> cells, Read<float> sizes, Read<EdgeRanges> ranges, Read<Edge> edges,
-                 Read<EdgeShape> shapes, Read<Clock> clock, Read<Forcing> forcing, Friction friction) {
+                 Read<double> fraction_halo, Read<Cell> cells, Read<float> sizes, Read<EdgeRanges> ranges,
+                 Read<Edge> edges, Read<EdgeShape> shapes, Read<Clock> clock, Read<Forcing> forcing,
+                 Friction friction) {
   const Sources sources{clock[0].step_duration, friction, forcing[0]};
   // Until the last loop, `next` holds each cell's change of volume and of discharge times area.
   std::ranges::fill(next, Flow{});
@@ -177,8 +178,8 @@ class ImplicitScheme final : public Scheme {
     runtime_.launch_index<update_flow>(
         mesh_.tile_count, next_flow[cells], fields.transports[edges], mesh_.is_tile_wet[tiles], fields.flow[cells],
         fields.flow[halos], system_.solution[cells], system_.solution[halos], supply_fractions_[cells],
-        supply_fractions_[halos], mesh_.cells[cells], mesh_.cell_sizes[cells], mesh_.edge_ranges[tiles], mesh_.edges[edges],
-        mesh_.edge_shapes[edges], fields.clocks[tiles], forcing[tiles], friction_);
+        supply_fractions_[halos], mesh_.cells[cells], mesh_.cell_sizes[cells], mesh_.edge_ranges[tiles],
+        mesh_.edges[edges], mesh_.edge_shapes[edges], fields.clocks[tiles], forcing[tiles], friction_);
     std::swap(fields.flow, next_flow);
   }
 

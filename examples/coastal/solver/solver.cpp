@@ -31,7 +31,8 @@ void initialize_flow(Read<Cell> cells, Write<Flow> flow, double elevation) {
 }
 
 /// Compares the rates as integers: non-negative floats have the same order, NaN ranks highest, and the loop vectorizes.
-COASTAL_VECTORIZED float find_maximum_rate(Read<Cell> cells, Read<float> sizes, Read<Flow> flow, double wave_courant_number) {
+COASTAL_VECTORIZED float find_maximum_rate(Read<Cell> cells, Read<float> sizes, Read<Flow> flow,
+                                           double wave_courant_number) {
   const auto wave_weight = static_cast<float>(1 / wave_courant_number);
   std::uint32_t maximum_bits = 0;
   for (std::size_t cell = 0; cell < cells.size(); ++cell) {
@@ -45,7 +46,8 @@ COASTAL_VECTORIZED float find_maximum_rate(Read<Cell> cells, Read<float> sizes, 
   return std::bit_cast<float>(maximum_bits);
 }
 
-double estimate_step_duration(Read<Cell> cells, Read<float> sizes, Read<Flow> flow, reprise::PointIndex tile, double wave_courant_number) {
+double estimate_step_duration(Read<Cell> cells, Read<float> sizes, Read<Flow> flow, reprise::PointIndex tile,
+                              double wave_courant_number) {
   const double rate = find_maximum_rate(cells, sizes, flow, wave_courant_number);
   if (!std::isfinite(rate)) {
     throw std::runtime_error(fmt::format("the solver is unstable: tile {} has a negative depth or NaN", tile.value));
@@ -80,8 +82,8 @@ Solver::~Solver() = default;
 reprise::Future<double> Solver::compute_step_duration() {
   return runtime_.reduce(reprise::Reduction::min,
                          runtime_.launch_index<estimate_step_duration>(
-                             mesh_.tile_count, mesh_.cells[mesh_.cell_tiles], mesh_.cell_sizes[mesh_.cell_tiles], fields_.flow[mesh_.cell_tiles],
-                             reprise::point_index, scheme_->get_wave_courant_number()));
+                             mesh_.tile_count, mesh_.cells[mesh_.cell_tiles], mesh_.cell_sizes[mesh_.cell_tiles],
+                             fields_.flow[mesh_.cell_tiles], reprise::point_index, scheme_->get_wave_courant_number()));
 }
 
 void Solver::advance_step(reprise::Field<Forcing> forcing, const std::function<void()>& on_first_iteration) {
