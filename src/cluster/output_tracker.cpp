@@ -10,7 +10,7 @@ constexpr std::size_t max_line_bytes = std::size_t{16} << 10;  ///< A longer lin
 
 }  // namespace
 
-OutputTracker::OutputTracker(std::optional<OutputPosition> resume_position, std::uint64_t printed_line_count)
+OutputTracker::OutputTracker(const std::optional<OutputPosition>& resume_position, std::uint64_t printed_line_count)
     : position_(resume_position.value_or(OutputPosition{})),
       is_discarding_(resume_position.has_value()),
       printed_line_count_(printed_line_count) {}

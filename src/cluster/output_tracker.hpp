@@ -12,7 +12,7 @@ namespace reprise::cluster {
 class OutputTracker {
  public:
   /// With `resume_position`, output is discarded up to the first mark, which corresponds to that position.
-  OutputTracker(std::optional<OutputPosition> resume_position, std::uint64_t printed_line_count);
+  OutputTracker(const std::optional<OutputPosition>& resume_position, std::uint64_t printed_line_count);
 
   void append_text(std::string_view text, Duration time);
   void add_mark(std::uint64_t stream_position);

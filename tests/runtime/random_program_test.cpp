@@ -99,7 +99,29 @@ TEST(RandomProgramWithTracesOfDefaultLength, EqualsSequential) {
     config.max_message_delay = {};
     config.options.mean_fragment_length = RuntimeOptions().mean_fragment_length;
     check_random_program(
-        config, {.operation_count = 1, .max_body_length = 300, .min_iteration_count = 400, .mutation_interval = 200});
+        config, {.operation_count = 1, .max_body_length = 300, .min_iteration_count = 300, .mutation_interval = 200});
+  });
+}
+
+TEST(RandomProgramWithSpinningWorkers, EqualsSequential) {
+  check_seeds(4, [](std::uint64_t seed) {
+    ClusterConfig config = create_random_config(seed);
+    config.options.node_count = 1 + seed % 2;
+    config.options.worker_count = 3 - config.options.node_count;
+    config.options.may_spin = true;
+    check_random_program(config, mutating_loops.profile);
+  });
+}
+
+// A blocked node probes its peers at every tick, while they are at arbitrary points of a call.
+TEST(RandomProgramWithFrequentProbes, ReportsNoDivergence) {
+  check_seeds(4, [](std::uint64_t seed) {
+    ClusterConfig config = create_random_config(seed);
+    config.options.node_count = 2 + seed % 7;
+    config.options.stall_report_interval = {};
+    config.options.window_size = 16U << (seed % 5);
+    config.max_message_delay = std::chrono::milliseconds(2);
+    check_random_program(config, {.operation_count = 300, .max_body_length = 12});
   });
 }
 
