@@ -78,6 +78,9 @@ class Launcher {
       if (exit_time && get_time() >= *exit_time) break;
       for (NodeId id = 0; id < slots_.size(); ++id) {
         auto& restart_time = slots_[id].restart_time;
+        // A suspended agent may return and rejoin, so it is replaced only if the run cannot continue without it.
+        const auto& process = slots_[id].process;
+        if (recorder_.is_waiting_for_nodes() && process && process->is_suspended()) process->send_signal(SIGKILL);
         if (exit_time || is_terminating_) restart_time.reset();
         if (restart_time && get_time() >= *restart_time) start_agent(id);
       }

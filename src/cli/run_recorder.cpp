@@ -137,7 +137,7 @@ int RunRecorder::finish() {
   const cluster::Outcome& outcome = outcome_.value();
   if (!outcome.message.empty()) handle(cluster::LogMessage{outcome.message});
   // After a run has ended, a longer run that resumes from its last checkpoint prints different lines.
-  if (outcome.epoch != 0 && !outcome.is_stopped) save_printed_line_count(0);
+  if (!outcome.is_stopped && has_received_output_) save_printed_line_count(0);
   status_.state = outcome.exit_status == 0 ? "finished" : "failed";
   if (outcome.is_stopped) status_.state = "stopped";
   status_.message = outcome.message;
@@ -180,6 +180,7 @@ void RunRecorder::write_report() const {
         recovery.detection_time + recovery.election_time + recovery.fast_forward_time + recovery.restore_time;
     recoveries.push_back({{"resumed_position", recovery.resumed_position},
                           {"seconds", to_seconds(total)},
+                          {"epoch", recovery.epoch},
                           {"detection_seconds", to_seconds(recovery.detection_time)},
                           {"election_seconds", to_seconds(recovery.election_time)},
                           {"fast_forward_seconds", to_seconds(recovery.fast_forward_time)},

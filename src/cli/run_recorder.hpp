@@ -22,6 +22,8 @@ class RunRecorder {
   /// Writes the last lines and the report. Returns the exit status: the outcome's, or 1 if a result could not be
   /// written.
   int finish();
+  /// Whether an election reports that too few nodes answer.
+  [[nodiscard]] bool is_waiting_for_nodes() const { return status_.workers.empty() && !status_.message.empty(); }
   /// Whether the reader of standard output has gone, or its disk is full.
   [[nodiscard]] bool has_output_failed() const { return has_output_failed_; }
 

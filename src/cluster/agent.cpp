@@ -266,7 +266,8 @@ class Agent {
     node_.host.emit_event(outcome);
     if (config_.has_launcher || !is_current_) return;
     // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
-    if (!outcome.is_stopped) node_.state.printed_line_count = 0;
+    const bool has_printed = outcome.exit_status == 0 || node_.state.printed_line_count != initial_line_count_;
+    if (!outcome.is_stopped && has_printed) node_.state.printed_line_count = 0;
     node_.save_state();
   }
 
@@ -316,6 +317,7 @@ class Agent {
   const AgentConfig& config_;
   std::unique_ptr<EpochMember> member_;
   bool is_current_ = false;
+  std::uint64_t initial_line_count_ = node_.state.printed_line_count;
   std::optional<Failure> last_failure_;
   std::string state_error_;
   std::uint32_t termination_tick_count_ = 0;

@@ -8,8 +8,8 @@ namespace reprise::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputPosition, line_count, partial_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, record, output)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, resumed_position, redone_task_count, cause, detection_time, election_time,
-                                   fast_forward_time, restore_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, epoch, resumed_position, redone_task_count, cause, detection_time,
+                                   election_time, fast_forward_time, restore_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count, kill_count,
                                    link_failure_count, excluded_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, promised_epoch, last_epoch, rank, checkpoint, history, printed_line_count,

@@ -146,6 +146,7 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
 
   if (is_resume || (is_in_progress && last_state.last_epoch != 0)) {
     Recovery recovery;
+    recovery.epoch = proposal.epoch;
     recovery.resumed_position = state.checkpoint ? state.checkpoint->get_record().id.task_count : 0;
     recovery.redone_task_count = task_position - std::min(task_position, recovery.resumed_position);
     recovery.election_time = proposal.election_time;
@@ -157,7 +158,7 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
       if (const auto message = count_failure(*failure, history)) {
         return create_failure_outcome(proposal.epoch, *message, history.recoveries);
       }
-      recovery.cause = failure->message;
+      recovery.cause = failure->message.substr(0, failure->message.find(';'));  // Without the standard error text.
       recovery.detection_time = failure->detection_time;
     }
     history.recoveries.push_back(std::move(recovery));

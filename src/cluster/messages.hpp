@@ -30,6 +30,7 @@ struct Checkpoint {
 
 /// One restart of the program.
 struct Recovery {
+  std::uint64_t epoch = 0;
   std::uint64_t resumed_position = 0;
   std::uint64_t redone_task_count = 0;
   std::string cause;

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <array>
 #include <mutex>
+#include <sstream>
 
 #include "cluster/codec.hpp"
 #include "reprise/error.hpp"
@@ -11,16 +13,23 @@
 namespace reprise::cluster {
 namespace {
 
-constexpr std::string_view format_name = "reprise-agent-state ";
-constexpr std::string_view format_version = "1";
-constexpr const char* state_file_name = "agent-state";
+constexpr std::string_view format_name = "reprise-agent-state";
+constexpr std::uint32_t format_version = 1;
+constexpr std::array<const char*, 2> copy_names{"agent-state.0", "agent-state.1"};
+constexpr std::size_t reserved_bytes = std::size_t{64} << 10;
 constexpr const char* shared_state_directory_name = "agent-states";
 
-std::string format_header(std::string_view body) {
-  return fmt::format("{:016x} {}", XXH3_64bits(body.data(), body.size()), format_name);
+std::uint64_t compute_checksum(std::string_view body, std::uint32_t version) {
+  return XXH3_64bits_withSeed(body.data(), body.size(), version);
 }
 
-/// The file is "CHECKSUM reprise-agent-state VERSION\nMESSAGEPACK". The checksum covers the version and the rest.
+/// The file is "reprise-agent-state VERSION SIZE CHECKSUM\n", SIZE bytes of MessagePack, and padding.
+std::string format_state(const NodeState& state) {
+  const std::string body = encode(state);
+  return fmt::format("{} {} {} {}\n{}", format_name, format_version, body.size(),
+                     compute_checksum(body, format_version), body);
+}
+
 std::optional<NodeState> read_state(Disk& disk, const Path& path) {
   std::string text;
   try {
@@ -28,16 +37,34 @@ std::optional<NodeState> read_state(Disk& disk, const Path& path) {
   } catch (const std::system_error&) {
     return std::nullopt;
   }
-  const std::size_t header_size = format_header("").size();
-  if (text.size() < header_size) return std::nullopt;
-  const std::string_view body = std::string_view(text).substr(header_size);
-  if (!text.starts_with(format_header(body))) return std::nullopt;
-  const std::string_view version = body.substr(0, body.find('\n'));
+  const std::size_t newline = text.find('\n');
+  std::string name;
+  std::uint32_t version = 0;
+  std::size_t size = 0;
+  std::uint64_t checksum = 0;
+  if (!(std::istringstream(text.substr(0, newline)) >> name >> version >> size >> checksum)) return std::nullopt;
+  const std::string_view body = std::string_view(text).substr(newline + 1, size);
+  if (name != format_name || checksum != compute_checksum(body, version)) return std::nullopt;
   if (version != format_version) {
     throw Error(fmt::format("{} has format version {}, but this release reads only version {}", path.string(), version,
                             format_version));
   }
-  return decode<NodeState>(body.substr(version.size() + 1));
+  return decode<NodeState>(body);
+}
+
+std::optional<NodeState> read_first_copy(Disk& disk, const Path& directory) {
+  for (const char* name : copy_names) {
+    if (auto state = read_state(disk, directory / name)) return state;
+  }
+  return std::nullopt;
+}
+
+/// Overwrites reserved space, so that a node whose disk has filled up can still save commit records.
+void overwrite_copy(Disk& disk, const Path& path, std::string text) {
+  const auto file = disk.open_file(path, OpenMode::update);
+  if (file->get_size() < reserved_bytes) text.resize(std::max(text.size(), reserved_bytes), ' ');
+  file->write(0, text);
+  file->sync();
 }
 
 }  // namespace
@@ -48,17 +75,17 @@ void keep_newer(std::optional<Checkpoint>& checkpoint, const std::optional<Check
 }
 
 NodeState load_state(Disk& disk, const AgentConfig& config) {
-  NodeState state = read_state(disk, Path(config.directory) / state_file_name).value_or(NodeState{});
-  std::vector<Path> other_paths;
+  NodeState state = read_first_copy(disk, config.directory).value_or(NodeState{});
+  std::vector<std::optional<NodeState>> other_states;
   if (config.id == 0) {
-    for (const auto& directory : config.extra_directories) other_paths.push_back(Path(directory) / state_file_name);
+    for (const auto& directory : config.extra_directories) other_states.push_back(read_first_copy(disk, directory));
   }
   const Path shared_path = Path(config.shared_directory) / shared_state_directory_name;
   if (!config.shared_directory.empty() && disk.exists(shared_path)) {
-    for (const auto& name : disk.list_directory(shared_path)) other_paths.push_back(shared_path / name);
+    for (const auto& name : disk.list_directory(shared_path))
+      other_states.push_back(read_state(disk, shared_path / name));
   }
-  for (const Path& path : other_paths) {
-    const auto other = read_state(disk, path);
+  for (const auto& other : other_states) {
     if (!other) continue;
     state.promised_epoch = std::max(state.promised_epoch, other->promised_epoch);
     keep_newer(state.checkpoint, other->checkpoint);
@@ -124,10 +151,16 @@ void StateFile::write_states() {
 }
 
 void StateFile::write_state(const NodeState& state) {
-  const std::string body = fmt::format("{}\n{}", format_version, encode(state));
-  const std::string text = format_header(body) + body;
-  create_directories(disk_, config_.directory);
-  write_file_atomically(disk_, Path(config_.directory) / state_file_name, text);
+  const std::string text = format_state(state);
+  if (!disk_.exists(config_.directory)) create_directories(disk_, config_.directory);
+  // A power loss can tear only one of the two copies.
+  for (const char* name : copy_names) {
+    const Path path = Path(config_.directory) / name;
+    if (!disk_.exists(path)) is_directory_synced_ = false;
+    overwrite_copy(disk_, path, text);
+  }
+  if (!is_directory_synced_) disk_.sync_directory(config_.directory);
+  is_directory_synced_ = true;
   if (config_.shared_directory.empty() || state.rank != 0) return;
 
   // One file for each epoch, so that a deposed coordinator cannot overwrite the record of its successor.

@@ -42,6 +42,7 @@ class StateFile {
   std::uint64_t saved_version_ = 0;
   std::string error_;
   bool is_closing_ = false;
+  bool is_directory_synced_ = false;  ///< Used by the background thread only.
   std::unique_ptr<Thread> thread_;
 };
 

@@ -20,10 +20,6 @@ namespace {
 
 constexpr int first_scratch_descriptor = 210;  ///< Above every descriptor that a child inherits.
 
-void check_call(bool is_successful, const std::string& description) {
-  if (!is_successful) throw std::system_error(errno, std::generic_category(), description);
-}
-
 std::vector<char*> get_pointers(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
   pointers.reserve(strings.size() + 1);
@@ -56,20 +52,18 @@ std::vector<char*> get_pointers(std::vector<std::string>& strings) {
 
 std::pair<Descriptor, Descriptor> create_pipe() {
   std::array<int, 2> ends{};
-  check_call(pipe2(ends.data(), O_CLOEXEC) == 0, "cannot create a pipe");
+  check_system_call(pipe2(ends.data(), O_CLOEXEC), "cannot create a pipe");
   return {Descriptor(ends[0]), Descriptor(ends[1])};
 }
 
 std::pair<Descriptor, Descriptor> create_socket_pair() {
   std::array<int, 2> ends{};
-  check_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) == 0, "cannot create a socket pair");
+  check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()), "cannot create a socket pair");
   return {Descriptor(ends[0]), Descriptor(ends[1])};
 }
 
 Descriptor open_descriptor(const std::string& path, int flags) {
-  const int descriptor = open(path.c_str(), flags | O_CLOEXEC, 0666);
-  check_call(descriptor >= 0, "cannot open " + path);
-  return Descriptor(descriptor);
+  return Descriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0666), "cannot open", path));
 }
 
 std::optional<std::string> find_executable(const std::string& name) {
@@ -93,8 +87,7 @@ ChildProcess::ChildProcess(Options options) {
   auto argument_pointers = get_pointers(options.arguments);
   auto variable_pointers = get_pointers(variables);
   const pid_t parent = getpid();
-  pid_ = fork();
-  check_call(pid_ >= 0, "cannot start " + options.arguments[0]);
+  pid_ = check_system_call(fork(), "cannot start", options.arguments[0]);
   if (pid_ == 0) execute_child(options, parent, argument_pointers.data(), variable_pointers.data());
   setpgid(pid_, pid_);
 }

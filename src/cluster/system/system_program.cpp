@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -42,8 +42,13 @@ class SystemProgram final : public Program {
     // A batch scheduler signals every process, and the program must live to write the final checkpoint.
     options.is_sigterm_ignored = true;
     process_.emplace(std::move(options));
-    exit_notifier_ = Descriptor(static_cast<int>(syscall(SYS_pidfd_open, process_->get_pid(), 0)));
-    if (exit_notifier_.get() < 0) throw std::system_error(errno, std::generic_category(), "pidfd_open");
+    auto [exit_notifier, exit_signaller] = create_pipe();
+    exit_notifier_ = std::move(exit_notifier);
+    waiter_ = std::thread([pid = process_->get_pid(), signaller = std::move(exit_signaller)] {
+      siginfo_t information{};
+      TEMP_FAILURE_RETRY(waitid(P_PID, pid, &information, WEXITED | WNOWAIT));
+      write_all(signaller.get(), "\n");
+    });
     link_ = std::move(link);
     output_ = std::move(output);
     error_ = std::move(error);
@@ -60,6 +65,7 @@ class SystemProgram final : public Program {
     }
     has_space_.notify_all();
     process_->send_signal(SIGKILL);
+    waiter_.join();
     reader_.join();
   }
 
@@ -160,6 +166,7 @@ class SystemProgram final : public Program {
   std::string unsent_bytes_;
   std::deque<ProgramEvent> events_;
   bool is_closing_ = false;
+  std::thread waiter_;
   std::thread reader_;
 };
 

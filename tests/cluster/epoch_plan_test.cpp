@@ -1,0 +1,97 @@
+#include "cluster/epoch_plan.hpp"
+
+#include <gmock/gmock.h>
+
+#include "cluster/node.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+AgentConfig create_config(std::uint32_t worker_count, std::uint32_t spare_count) {
+  AgentConfig config;
+  config.nodes.resize(worker_count + spare_count);
+  config.target_worker_count = worker_count;
+  return config;
+}
+
+Checkpoint create_checkpoint(std::uint64_t epoch, std::uint64_t position) {
+  return {encode_commit_record({epoch, {position, position}, "manifest"}), {}};
+}
+
+/// Members of epoch 4 in which each worker's rank equals its id.
+Presences create_members(const AgentConfig& config, const std::vector<NodeId>& ids) {
+  Presences presences;
+  for (const NodeId id : ids) {
+    Presence& presence = presences[id];
+    presence.is_current = true;
+    presence.state.last_epoch = 4;
+    presence.state.history.run_id = "run";
+    presence.state.checkpoint = create_checkpoint(4, 100);
+    if (id < config.target_worker_count) presence.state.rank = id;
+  }
+  return presences;
+}
+
+const EpochProposal proposal{5, "token", "run", {}, {}, {}};
+
+TEST(EpochPlan, NeedsAQuorumOfNodesWhoseStateCannotBeRolledBack) {
+  const AgentConfig config = create_config(4, 0);
+  EXPECT_TRUE(can_form_epoch(config, create_members(config, {1, 2, 3}), false));
+  EXPECT_TRUE(can_form_epoch(config, create_members(config, {0, 3}), false));
+  EXPECT_FALSE(can_form_epoch(config, create_members(config, {1, 2}), true));
+
+  Presences presences = create_members(config, {1, 2, 3});
+  presences[3].is_current = false;
+  EXPECT_FALSE(can_form_epoch(config, presences, false));
+  EXPECT_TRUE(can_form_epoch(config, presences, true));
+  presences[3] = {};  // An empty disk.
+  EXPECT_FALSE(can_form_epoch(config, presences, true));
+  presences[0] = {};
+  EXPECT_TRUE(can_form_epoch(config, presences, false));
+}
+
+TEST(EpochPlan, ASpareTakesTheVacantRank) {
+  const AgentConfig config = create_config(4, 2);
+  const auto start = std::get<EpochStart>(plan_epoch(config, proposal, create_members(config, {0, 2, 3, 4, 5})));
+  EXPECT_THAT(get_node_ids(start.workers), ElementsAre(0, 4, 2, 3));
+  EXPECT_THAT(get_node_ids(start.state.spares), ElementsAre(5));
+}
+
+TEST(EpochPlan, ResumesFromTheNewestRecordOfThisRun) {
+  const AgentConfig config = create_config(4, 0);
+  Presences promises = create_members(config, {0, 1, 2, 3});
+  promises[1].state.checkpoint = create_checkpoint(4, 200);
+  promises[2].state.checkpoint = create_checkpoint(3, 300);
+  promises[3] = {};
+  promises[3].state.last_epoch = 9;
+  promises[3].state.history.run_id = "another run";
+  promises[3].state.checkpoint = create_checkpoint(9, 900);
+  const auto start = std::get<EpochStart>(plan_epoch(config, proposal, promises));
+  EXPECT_EQ(start.state.history.recoveries.at(0).resumed_position, 200);
+}
+
+TEST(EpochPlan, NewAgentsContinueAnEarlierRunOnlyWithResume) {
+  const AgentConfig config = create_config(2, 0);
+  Presences promises = create_members(config, {0, 1});
+  for (auto& [id, promise] : promises) promise.is_current = false;
+  EXPECT_THAT(std::get<Outcome>(plan_epoch(config, proposal, promises)).message, HasSubstr("--resume"));
+  promises[0].is_resume = true;
+  EXPECT_TRUE(std::holds_alternative<EpochStart>(plan_epoch(config, proposal, promises)));
+}
+
+TEST(EpochPlan, CheckpointProgressResetsTheCrashCount) {
+  const AgentConfig config = create_config(1, 0);
+  Presences promises = create_members(config, {0});
+  promises[0].failure = Failure{4, Failure::Kind::program_crashed, 0, "signal 11"};
+  promises[0].state.history.crash_count = 2;
+  promises[0].state.history.recoveries.emplace_back().resumed_position = 100;
+  EXPECT_THAT(std::get<Outcome>(plan_epoch(config, proposal, promises)).message, HasSubstr("signal 11"));
+  promises[0].state.checkpoint = create_checkpoint(4, 101);
+  EXPECT_EQ(std::get<EpochStart>(plan_epoch(config, proposal, promises)).state.history.crash_count, 1);
+}
+
+}  // namespace
+}  // namespace reprise::cluster

@@ -1,0 +1,7 @@
+reprise_add_test(fault_test SOURCES fault_run.cpp local_run_test.cpp machine_test.cpp campaign_test.cpp
+                 DEPENDS reprise_cli step_program reprise-bench coastal PROCESSORS 2 TIMEOUT 600)
+
+add_custom_target(fault_campaign
+                  COMMAND ${CMAKE_COMMAND} -E env REPRISE_FAULT_COUNT=200 $<TARGET_FILE:fault_test>
+                          --gtest_filter=*Campaign*
+                  DEPENDS fault_test USES_TERMINAL)

@@ -1,0 +1,175 @@
+// Faults of separate machines under `reprise node`. Partitions and full disks need root, for namespaces.
+#include <gmock/gmock.h>
+#include <sched.h>
+#include <sys/mount.h>
+
+#include "faults/fault_run.hpp"
+
+namespace reprise::testing {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// One network namespace for each machine, joined by a bridge in a further namespace. They end with their processes.
+class BridgedNetwork {
+ public:
+  explicit BridgedNetwork(int machine_count) {
+    for (int index = 0; index <= machine_count; ++index) {
+      const auto& holder =
+          holders_.emplace_back(std::make_unique<BackgroundCommand>(Arguments{"unshare", "--net", "sleep", "1000"}));
+      wait_until([&] { return read_command_line(holder->get_pid()).starts_with("sleep"); });
+    }
+    run_on_bridge("ip link add switch up type bridge");
+    for (int machine = 0; machine < machine_count; ++machine) {
+      hosts.push_back("192.0.2." + std::to_string(machine + 1));
+      wrappers.push_back(get_wrapper(machine));
+      run_on_bridge("ip link add port" + std::to_string(machine) + " up master switch type veth peer name eth0 netns " +
+                    std::to_string(holders_[machine]->get_pid()));
+      run_script(machine,
+                 "ip link set lo up && ip link set eth0 up && ip address add dev eth0 " + hosts.back() + "/24");
+    }
+  }
+
+  static bool is_available() {
+    return run_command({"unshare", "--net", "ip", "link", "add", "type", "bridge"}).exit_status == 0;
+  }
+  void disconnect(int machine) { run_on_bridge("ip link set nomaster dev port" + std::to_string(machine)); }
+  void reconnect(int machine) { run_on_bridge("ip link set master switch dev port" + std::to_string(machine)); }
+  /// Isolated machines cannot reach each other, but reach all others.
+  void isolate(int machine) { run_on_bridge("bridge link set isolated on dev port" + std::to_string(machine)); }
+
+  Arguments hosts;
+  std::vector<Arguments> wrappers;
+
+ private:
+  [[nodiscard]] Arguments get_wrapper(std::size_t index) const {
+    return {"nsenter", "--net", "--target", std::to_string(holders_[index]->get_pid())};
+  }
+  void run_script(std::size_t index, const std::string& script) {
+    const CommandResult result = run_command(concatenate(get_wrapper(index), {"sh", "-c", script}));
+    if (result.exit_status != 0) throw std::runtime_error(script + ": " + result.standard_error);
+  }
+  void run_on_bridge(const std::string& script) { run_script(holders_.size() - 1, script); }
+
+  std::vector<std::unique_ptr<BackgroundCommand>> holders_;
+};
+
+void corrupt_files(const fs::path& directory) {
+  for (const auto& entry : fs::recursive_directory_iterator(directory)) {
+    if (!entry.is_regular_file()) continue;
+    std::string content = read_file(entry.path());
+    for (std::size_t index = 50; index < content.size(); index += 100) content[index] ^= 1;
+    write_file(entry.path(), content);
+  }
+}
+
+class ReturningDisk : public ::testing::TestWithParam<std::string> {};
+
+TEST_P(ReturningDisk, IsNotTrusted) {
+  MachineRun run(Workload::dunmere, 4, 2);
+  run.start_all_nodes();
+  Json status = run.wait_for(has_checkpoint);
+  const fs::path disk = run.get_node_directory(3);
+  run.kill_node(3);
+  remove_all(disk / "etcd");
+  copy(disk, run.get_path("old"), fs::copy_options::recursive);
+  run.start_node(3);
+  status = run.wait_for_next_checkpoint(run.wait_for_recovery(status, 4));
+
+  run.kill_node(3);
+  status = run.wait_for_next_checkpoint(run.wait_for_recovery(status, 3));
+  if (GetParam() == "corrupt") corrupt_files(disk);
+  if (GetParam() != "corrupt") remove_all(disk);
+  if (GetParam() == "old") rename(run.get_path("old"), disk);
+  run.start_node(3);
+  status = run.wait_for_next_checkpoint(run.wait_for_recovery(status, 4));
+  // The returned node is now needed for the quorum and for its copies.
+  run.kill_node(1);
+  run.kill_node(2);
+  EXPECT_GE(run.finish().size(), 4);
+}
+
+INSTANTIATE_TEST_SUITE_P(MachineRun, ReturningDisk, ::testing::Values("old", "empty", "corrupt"),
+                         [](const auto& information) { return information.param; });
+
+TEST(MachineRun, AMinorityWaitsUntilAMajorityReturns) {
+  MachineRun run(Workload::steps, 3, 1);
+  run.start_all_nodes();
+  run.wait_for(has_checkpoint);
+  for (const int node : {1, 2}) run.kill_node(node);
+  run.wait_for(
+      [](const Json& status) { return status["message"].get<std::string>().starts_with("waiting for nodes: 1 of 3"); });
+  for (const int node : {1, 2}) run.start_node(node);
+  EXPECT_GT(run.finish().at(0).at("resumed_position"), 0);
+}
+
+TEST(MachineRun, ResumesAfterATotalOutageWithOneMachineDestroyed) {
+  MachineRun run(Workload::dunmere, 4, 1);
+  run.start_all_nodes();
+  run.wait_for(has_checkpoint);
+  for (int node = 0; node < 4; ++node) run.signal_node(node, SIGSTOP);
+  for (int node = 0; node < 4; ++node) run.kill_node(node);
+  run.observe_status();
+  remove_all(run.get_node_directory(0));
+  for (int node = 1; node < 4; ++node) run.start_node(node, {"--resume", "--startup-timeout", "1"});
+  EXPECT_GT(run.finish().at(0).at("resumed_position"), 0);
+}
+
+TEST(MachineRun, SurvivesAHangupAndTheShutdownOfOneMachine) {
+  MachineRun run(Workload::steps, 4, 2);
+  run.start_all_nodes({"--spares", "1"});
+  const Json status = run.wait_for(has_checkpoint);
+  for (const auto& node : status["nodes"]) {
+    if (!node["pid"].is_null()) send_signal(read_process_state(node["pid"]).parent, SIGHUP);
+  }
+  run.signal_node(1, SIGTERM);
+  EXPECT_EQ(run.wait_for_recovery(status, 3)["nodes"][3]["rank"], 1);
+  run.kill_node(1);
+  run.finish();
+}
+
+TEST(MachineRun, ACutOffCoordinatorIsReplacedAndRejoins) {
+  if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
+  BridgedNetwork network(4);
+  MachineRun run(Workload::coastal, 4, 2, network.hosts, network.wrappers);
+  run.start_all_nodes();
+  Json status = run.wait_for(has_checkpoint);
+  network.disconnect(0);
+  status = run.wait_for_next_checkpoint(run.wait_for_recovery(status, 3));
+  network.reconnect(0);
+  run.wait_for_recovery(status, 4);
+  run.finish();
+}
+
+TEST(MachineRun, RunsAroundACutBetweenTwoWorkers) {
+  if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
+  BridgedNetwork network(4);
+  MachineRun run(Workload::dunmere, 4, 1, network.hosts, network.wrappers);
+  run.start_all_nodes();
+  run.wait_for(has_checkpoint);
+  for (const int node : {1, 2}) network.isolate(node);
+  EXPECT_THAT(run.finish().at(0).at("cause").get<std::string>(), ::testing::HasSubstr("cannot reach"));
+}
+
+TEST(MachineRun, CheckpointsContinueWhileOneDiskIsFull) {
+  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0) {
+    GTEST_SKIP() << "needs the privilege to create a mount namespace";
+  }
+  MachineRun run(Workload::dunmere, 5, 2);
+  const fs::path disk = run.get_node_directory(4);
+  create_directories(disk);
+  ASSERT_EQ(mount("disk", disk.c_str(), "tmpfs", 0, "size=200m"), 0);
+  run.start_all_nodes();
+  Json status = run.wait_for(has_checkpoint);
+  // The space of deleted checkpoints is taken again at once.
+  BackgroundCommand filler(
+      {"sh", "-c", "while :; do cat /dev/zero >> \"$0\" 2> /dev/null; sleep 0.01; done", disk / "filler"});
+  wait_until([&] { return fs::space(disk).available == 0; });
+  for (int count = 0; count < 3; ++count) status = run.wait_for_next_checkpoint(run.observe_status());
+  run.kill_node(1);
+  EXPECT_GE(run.finish().size(), 1);
+  umount2(disk.c_str(), MNT_DETACH);
+}
+
+}  // namespace
+}  // namespace reprise::testing
