@@ -52,6 +52,9 @@ void run_node(const RunOptions& options, const NodeOptions& node_options) {
     remove_all(directory);
     lock = lock_directory(directory);
   }
+  // Two runs in one shared directory would delete each other's checkpoints.
+  const bool has_shared_lock = id == 0 && !options.checkpoint_directory.empty();
+  const Descriptor shared_lock = has_shared_lock ? lock_directory(options.checkpoint_directory) : Descriptor();
   RunRecorder recorder(options, nodes, directory, false);
   cluster::run_agent_process(
       config, [&](const cluster::Event& event) { recorder.record(event); },

@@ -64,8 +64,11 @@ void RunRecorder::print_lines(const cluster::OutputLines& output) {
   for (std::size_t index = 0; index < output.lines.size(); ++index) {
     if (output.first_index + index >= printed_line_count_) text += output.lines[index];
   }
+  // Without a launcher, the run outlives its terminal.
+  const bool is_saved = printed_lines_file_.get() < 0 &&
+                        (std::ofstream(status_directory_ / "stdout", std::ios::app) << text << std::flush);
   if (has_output_failed_) return;
-  if (!write_all(STDOUT_FILENO, text)) {
+  if (!write_all(STDOUT_FILENO, text) && !is_saved) {
     has_output_failed_ = true;
     return handle(cluster::LogMessage{fmt::format("cannot write to standard output: {}", std::strerror(errno))});
   }
@@ -152,25 +155,19 @@ int RunRecorder::finish() {
 }
 
 void RunRecorder::write_status() {
-  Json nodes = Json::array();
-  for (NodeId id = 0; id < nodes_.size(); ++id) {
-    const char* state = status_.epoch == 0 ? "starting" : "failed";
-    nodes.push_back({{"index", id}, {"host", nodes_[id].host}, {"state", state}, {"pid", nullptr}, {"rank", nullptr}});
-  }
-  for (const NodeId id : status_.spares) nodes[id]["state"] = status_.workers.empty() ? "waiting" : "spare";
-  for (std::size_t rank = 0; rank < status_.workers.size(); ++rank) {
-    Json& node = nodes[status_.workers[rank]];
-    node["state"] = status_.state;
-    node["rank"] = rank;
-    if (status_.pids[rank] != 0 && !outcome_) node["pid"] = status_.pids[rank];
-  }
+  // Every node may write this at every checkpoint, so `reprise status` is left to build the list of nodes.
+  Json hosts = Json::array();
+  for (const Address& address : nodes_) hosts.push_back(address.host);
   replace_file(status_directory_ / "status.json",
                format_json({{"state", status_.state},
                             {"message", status_.message},
                             {"epoch", status_.epoch},
                             {"last_acknowledged_position", status_.last_acknowledged_position},
                             {"etcd_nodes", status_.store_nodes},
-                            {"nodes", nodes}}));
+                            {"hosts", hosts},
+                            {"workers", status_.workers},
+                            {"pids", status_.pids},
+                            {"spares", status_.spares}}));
 }
 
 void RunRecorder::write_report() const {

@@ -11,16 +11,35 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
+Json list_nodes(const Json& file, const std::string& run_state, bool is_active) {
+  const Json& workers = file.at("workers");
+  Json nodes = Json::array();
+  for (const Json& host : file.at("hosts")) {
+    const char* state = file.at("epoch") == 0 ? "starting" : "failed";
+    nodes.push_back({{"index", nodes.size()}, {"host", host}, {"state", state}, {"pid", nullptr}, {"rank", nullptr}});
+  }
+  for (const std::size_t id : file.at("spares")) nodes.at(id)["state"] = workers.empty() ? "waiting" : "spare";
+  for (std::size_t rank = 0; rank < workers.size(); ++rank) {
+    Json& node = nodes.at(workers[rank].get<std::size_t>());
+    node.update({{"state", run_state}, {"rank", rank}});
+    if (const Json& pid = file.at("pids").at(rank); is_active && pid != 0) node["pid"] = pid;
+  }
+  return nodes;
+}
+
 /// Returns null if `directory` has no status.
 Json read_status(const Path& directory) {
-  std::ifstream file(directory / "status.json");
-  Json status = Json::parse(file, nullptr, false);
-  if (!status.is_object()) return nullptr;
-  const std::string state = status.at("state");
-  if (state == "finished" || state == "failed" || state == "stopped" || is_directory_locked(directory)) return status;
-  // Its writer was killed, and the process ids may have been reused since.
-  status["state"] = "interrupted";
-  for (Json& node : status.at("nodes")) node.update({{"state", "interrupted"}, {"pid", nullptr}});
+  const bool is_locked = is_directory_locked(directory);
+  std::ifstream stream(directory / "status.json");
+  const Json file = Json::parse(stream, nullptr, false);
+  if (!file.is_object()) return nullptr;
+  std::string state = file.at("state");
+  const bool has_ended = state == "finished" || state == "failed" || state == "stopped";
+  const bool is_active = !has_ended && (is_locked || is_directory_locked(directory));
+  if (!has_ended && !is_active) state = "interrupted";
+  Json status{{"state", state}};
+  for (const char* key : {"message", "epoch", "last_acknowledged_position", "etcd_nodes"}) status[key] = file.at(key);
+  status["nodes"] = list_nodes(file, state, is_active);
   return status;
 }
 

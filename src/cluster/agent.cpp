@@ -25,19 +25,16 @@ class Agent {
   }
 
   Outcome run() {
-    Duration tick_time = node_.get_time();
     while (!is_done_) {
-      Duration wake_time = tick_time;
+      Duration wake_time = tick_time_;
       if (is_idle() && !election_) wake_time = std::min(wake_time, election_time_);
       if (const auto delivery = node_.peers.receive(std::max(Duration(0), wake_time - node_.get_time()))) {
         delivery->message ? dispatch(delivery->peer, *delivery->message) : handle_lost_peer(delivery->peer);
       }
-      if (node_.get_time() >= tick_time) {
-        tick_time = node_.get_time() + config_.get_heartbeat_interval();
-        handle_tick();
-      }
+      if (node_.get_time() >= tick_time_) handle_tick();
       advance();
     }
+    node_.peers.linger();
     return outcome_.value_or(Outcome{0, stopped_exit_status, true, "", {}, {}});
   }
 
@@ -73,7 +70,12 @@ class Agent {
     if (const auto* probe = std::get_if<Probe>(&message)) return handle_probe(peer, *probe);
     if (const auto* prepare = std::get_if<Prepare>(&message)) return handle_prepare(peer, *prepare);
     if (const auto* start = std::get_if<EpochStart>(&message)) return handle_start(peer, *start);
-    if (member_) return member_->handle_message(peer, message);
+    if (member_) {
+      member_->handle_message(peer, message);
+      const auto* heartbeat = std::get_if<Heartbeat>(&message);
+      if (heartbeat != nullptr && heartbeat->is_periodic && heartbeat->epoch == member_->get_state().epoch)
+        align_tick();
+    }
     if (!election_) return;
     if (const auto* presence = std::get_if<Presence>(&message)) election_->handle_presence(peer, *presence);
     if (const auto* promise = std::get_if<Promise>(&message)) election_->handle_promise(peer, *promise);
@@ -85,7 +87,16 @@ class Agent {
     if (awaited_farewells_) awaited_farewells_->erase(peer);
   }
 
+  /// Ticks follow the parent's. All nodes are then interrupted at once, rather than each delaying a different step.
+  void align_tick() {
+    const Duration interval = config_.get_heartbeat_interval();
+    if (node_.get_time() - last_tick_time_ >= interval / 2) handle_tick();
+    tick_time_ = node_.get_time() + interval + interval / 8;
+  }
+
   void handle_tick() {
+    last_tick_time_ = node_.get_time();
+    tick_time_ = last_tick_time_ + config_.get_heartbeat_interval();
     node_.peers.close_unanswered_connections();
     node_.check_store_member();
     if (member_) member_->handle_tick();
@@ -102,7 +113,8 @@ class Agent {
   // Finding or forming an epoch
 
   void send_join() {
-    if (!node_.state_file.get_error().empty() || node_.get_time() < promise_expiry_time_) return;
+    if (!node_.state_file.get_error().empty() || node_.get_time() < std::max(promise_expiry_time_, probe_expiry_time_))
+      return;
     std::set<NodeId> targets{coordinator_};
     if (config_.is_restart || node_.get_time() - idle_time_ > config_.failure_timeout / 2) {
       targets.insert(node_.generate_random_number() % config_.nodes.size());
@@ -119,6 +131,7 @@ class Agent {
   void handle_redirect(const Redirect& redirect) {
     if (member_ || redirect.coordinator == config_.id || (election_ && !election_->is_probing())) return;
     const bool was_candidate = election_ != nullptr;
+    probe_expiry_time_ = {};
     election_.reset();
     // If this coordinator cannot be reached, the next election follows after the delay.
     if (was_candidate || coordinator_ != redirect.coordinator) postpone_election(config_.failure_timeout);
@@ -150,6 +163,7 @@ class Agent {
       if (is_inferior) election_.reset();
     }
     if (probe.is_viable || config_.id >= independent_candidate_count) postpone_election(config_.failure_timeout);
+    if (peer != config_.id) probe_expiry_time_ = node_.get_time() + config_.failure_timeout * 3 / 4;
     node_.check_store_member();
     if (node_.state_file.get_error().empty()) node_.peers.send(peer, create_presence());
   }
@@ -213,7 +227,7 @@ class Agent {
     election_.reset();
     member_.reset();
     promise_version_.reset();
-    promise_expiry_time_ = {};
+    promise_expiry_time_ = probe_expiry_time_ = {};
     last_failure_.reset();
     termination_tick_count_ = 0;
     is_current_ = true;
@@ -316,6 +330,8 @@ class Agent {
   Node node_;
   const AgentConfig& config_;
   std::unique_ptr<EpochMember> member_;
+  Duration tick_time_{};
+  Duration last_tick_time_{};
   bool is_current_ = false;
   std::uint64_t initial_line_count_ = node_.state.printed_line_count;
   std::optional<Failure> last_failure_;
@@ -330,6 +346,7 @@ class Agent {
   NodeId promised_peer_ = 0;
   std::optional<std::uint64_t> promise_version_;  ///< Set while a promise waits for the state file.
   Duration promise_expiry_time_{};                ///< Until then, other candidates get no answer.
+  Duration probe_expiry_time_{};  ///< Until then, a candidate counts on this agent, so it sends no Join.
 
   std::optional<Outcome> outcome_;
   std::optional<std::set<NodeId>> awaited_farewells_;  ///< Set on the agent that announces the outcome.

@@ -18,6 +18,15 @@ std::optional<OutputPosition> get_resume_position(const EpochState& state) {
   return state.checkpoint ? std::optional(state.checkpoint->output) : std::nullopt;
 }
 
+Outcome create_stop_outcome(const EpochState& state) {
+  Outcome outcome{state.epoch, stopped_exit_status, true, "stopped without a checkpoint", {}, {}};
+  if (state.checkpoint) {
+    outcome.message = fmt::format("stopped at the checkpoint at task {}; pass --resume to continue",
+                                  state.history.acknowledged_task_count);
+  }
+  return outcome;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(Node& node, EpochStart start)
@@ -121,11 +130,11 @@ void Coordinator::print_output(bool is_urgent) {
   node_.state.printed_line_count = std::max(node_.state.printed_line_count, output_.get_taken_line_count());
   if (node_.state.printed_line_count > printed_line_count_ && node_.host.get_pending_event_count() == 0) {
     printed_line_count_ = node_.state.printed_line_count;
-    send_heartbeat(false);
+    send_heartbeat(false, false);
   }
   if (is_urgent && output_.get_pending_bytes() != 0 && confirmed_time >= reply_request_time_) {
     reply_request_time_ = now;
-    send_heartbeat(true);
+    send_heartbeat(false, true);
   }
 }
 
@@ -142,7 +151,7 @@ bool Coordinator::has_quorum(std::uint64_t sequence) const {
 
 void Coordinator::handle_tick() {
   EpochMember::handle_tick();
-  send_heartbeat(!node_.config.has_launcher && output_.get_pending_bytes() != 0);
+  send_heartbeat(true, false);
   if (std::exchange(saved_line_count_, printed_line_count_) != printed_line_count_) node_.save_state();
   no_quorum_tick_count_ = has_quorum(0) ? 0 : no_quorum_tick_count_ + 1;
   if (no_quorum_tick_count_ > heartbeats_per_timeout) {
@@ -226,16 +235,13 @@ void Coordinator::check_end(const SubtreeState& total) {
   if (!outcome && !relayed_error_ && milestones.has_runtime && milestones.has_exit_without_runtime) {
     outcome = Outcome{state_.epoch, 1, false, "the program created a Runtime on some nodes but not on others", {}, {}};
   }
+  // Without a Runtime and during a fast-forward, a checkpoint would save nothing.
+  if (!outcome && state_.is_stopping && !milestones.is_all_exited && (!milestones.has_runtime || is_recovering_)) {
+    outcome = create_stop_outcome(state_);
+  }
   if (!outcome && milestones.is_all_exited) {
-    outcome = Outcome{state_.epoch, 0, false, "", {}, {}};
-    if (milestones.has_stopped) {
-      outcome->exit_status = stopped_exit_status;
-      outcome->is_stopped = true;
-      outcome->message = fmt::format("stopped at the checkpoint at task {}; pass --resume to continue",
-                                     state_.history.acknowledged_task_count);
-    } else {
-      output_.finish(node_.get_time());
-    }
+    outcome = milestones.has_stopped ? create_stop_outcome(state_) : Outcome{state_.epoch, 0, false, "", {}, {}};
+    if (!milestones.has_stopped) output_.finish(node_.get_time());
   }
   if (!outcome) return;
   print_output(true);

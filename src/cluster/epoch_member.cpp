@@ -165,9 +165,9 @@ void EpochMember::forward_failure(const Failure& failure) {
   node_.peers.send(neighbours, failure);
 }
 
-void EpochMember::send_heartbeat(bool is_reply_requested) {
-  node_.peers.send(get_child_ids(), Heartbeat{state_.epoch, node_.get_time(), is_reply_requested, printed_line_count_,
-                                              node_.state.task_position});
+void EpochMember::send_heartbeat(bool is_periodic, bool is_reply_requested) {
+  node_.peers.send(get_child_ids(), Heartbeat{state_.epoch, node_.get_time(), is_periodic, is_reply_requested,
+                                              printed_line_count_, node_.state.task_position});
 }
 
 void EpochMember::handle_tick() {
@@ -182,7 +182,7 @@ void EpochMember::handle_tick() {
   }
   if (program_) program_->handle_tick();
   if (!parent_) return;
-  send_heartbeat(false);
+  send_heartbeat(true, false);
   report_to_parent(true);
 }
 

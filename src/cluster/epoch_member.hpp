@@ -46,7 +46,7 @@ class EpochMember {
 
   /// Forwards `state` to the children, and acts on its differences from the previous state.
   void apply_state(EpochState state);
-  void send_heartbeat(bool is_reply_requested);
+  void send_heartbeat(bool is_periodic, bool is_reply_requested);
   void fail(Failure::Kind kind, NodeId suspect, std::string message, Duration detection_time = {});
   /// Combines this node with the workers below it.
   [[nodiscard]] SubtreeState aggregate_subtree() const;

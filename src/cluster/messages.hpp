@@ -171,6 +171,7 @@ struct EpochStart {
 struct Heartbeat {
   std::uint64_t epoch = 0;
   Duration time{0};  ///< On the sender's clock.
+  bool is_periodic = false;
   bool is_reply_requested = false;
   std::uint64_t printed_line_count = 0;
   std::uint64_t task_position = 0;

@@ -26,6 +26,8 @@ class Peers {
   std::optional<Delivery> receive(Duration timeout);
   /// Thread-safe.
   void wake() { endpoint_.wake(); }
+  /// Waits briefly until the peers' machines have received everything.
+  void linger() { endpoint_.linger(config_.get_heartbeat_interval()); }
   /// Call once in each heartbeat interval. After a partition, a new connection does not wait for TCP's backoff.
   void close_unanswered_connections();
 

@@ -94,7 +94,11 @@ void ProgramMonitor::set_error(int exit_status, const std::string& description) 
 
 void ProgramMonitor::handle_exit(const ProgramExit& exit) {
   exit_ = exit;
-  const int signal_number = exit.signal_number;
+  int signal_number = exit.signal_number;
+  // A wrapper script exits with 128 plus the signal that ended the program.
+  for (const int number : {SIGKILL, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) {
+    if (exit.exit_status == 128 + number && has_runtime_ && !report_.is_final) signal_number = number;
+  }
   if (signal_number != 0 && !reported_error_) {
     failure_ = Failure{
         epoch_, signal_number == SIGKILL ? Failure::Kind::program_killed : Failure::Kind::program_crashed,

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <mutex>
 #include <sstream>
@@ -152,13 +153,12 @@ void StateFile::write_states() {
 
 void StateFile::write_state(const NodeState& state) {
   const std::string text = format_state(state);
-  if (!disk_.exists(config_.directory)) create_directories(disk_, config_.directory);
+  const Path node_directory = config_.directory;
+  if (!std::ranges::all_of(copy_names, [&](const char* name) { return disk_.exists(node_directory / name); }))
+    is_directory_synced_ = false;
+  if (!is_directory_synced_) create_directories(disk_, node_directory);
   // A power loss can tear only one of the two copies.
-  for (const char* name : copy_names) {
-    const Path path = Path(config_.directory) / name;
-    if (!disk_.exists(path)) is_directory_synced_ = false;
-    overwrite_copy(disk_, path, text);
-  }
+  for (const char* name : copy_names) overwrite_copy(disk_, node_directory / name, text);
   if (!is_directory_synced_) disk_.sync_directory(config_.directory);
   is_directory_synced_ = true;
   if (config_.shared_directory.empty() || state.rank != 0) return;

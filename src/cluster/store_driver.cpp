@@ -8,11 +8,12 @@
 namespace reprise::cluster {
 namespace {
 
+constexpr std::size_t max_member_count = 5;
 constexpr Duration retry_interval = std::chrono::milliseconds(25);
 
 std::size_t get_target_member_count(std::size_t host_count) {
   if (host_count < 3) return 1;
-  return host_count < 16 ? 3 : 5;
+  return host_count < 16 ? 3 : max_member_count;
 }
 
 bool is_healthy(const StoreDriver::Goal& goal, const StoreMember& member) {
@@ -107,9 +108,14 @@ bool StoreDriver::advance(const Goal& goal, Result& result) {
   if (is_managing && (is_timed_out || !has_healthy_majority(goal, result.config))) {
     // A new cluster loses nothing: a quorum of agents holds the promise for this epoch and every acknowledged record.
     if (is_timed_out) outage_timeout_ = std::min(2 * outage_timeout_, 16 * config_.failure_timeout);
+    for (const StoreMember& member : result.config.members) {
+      if (is_timed_out || !is_healthy(goal, member)) ++failure_counts_[member.node];
+      if (++replaced_member_count_ > 2 * max_member_count)
+        result.error = fmt::format("its members keep failing; see etcd.log of node {}", member.node);
+    }
     result.config.members.clear();
     result.contents.reset();
-    add_member(goal, result.config, goal.hosts[is_timed_out ? result.config.version % goal.hosts.size() : 0], true);
+    add_member(goal, result.config, choose_host(goal, result.config), true);
     success_time_ = now;
     return false;
   }
@@ -117,6 +123,7 @@ bool StoreDriver::advance(const Goal& goal, Result& result) {
   connect(goal, result.config);
   result.contents = store_->claim_epoch(goal.claim);
   success_time_ = platform_.get_clock().get_time();
+  replaced_member_count_ = 0;
   result.error.clear();
   if (result.contents->claim != goal.claim) return true;
   if (!goal.record.empty() && result.contents->record != goal.record) {
@@ -155,6 +162,7 @@ bool StoreDriver::repair_membership(const Goal& goal, StoreConfig& store) {
     if (member == store.members.end() || !is_healthy(goal, *member) ||
         (listed.is_learner && now - learner_start_time_ > outage_timeout_)) {
       store_->remove_member(listed.id);
+      ++failure_counts_[listed.node];
       return false;
     }
   }
@@ -169,13 +177,19 @@ bool StoreDriver::repair_membership(const Goal& goal, StoreConfig& store) {
   }
 
   if (store.members.size() >= get_target_member_count(goal.hosts.size())) return true;
-  const auto host = std::ranges::find_if(goal.hosts, [&](const Member& candidate) {
-    return std::ranges::count(store.members, candidate.node, &StoreMember::node) == 0;
-  });
-  store_->add_learner(host->node);
+  const Member host = choose_host(goal, store);
+  store_->add_learner(host.node);
   learner_start_time_ = now;
-  add_member(goal, store, *host, false);
+  add_member(goal, store, host, false);
   return false;
+}
+
+Member StoreDriver::choose_host(const Goal& goal, const StoreConfig& store) const {
+  return *std::ranges::min_element(goal.hosts, {}, [&](const Member& host) {
+    const auto failures = failure_counts_.find(host.node);
+    return std::pair(std::ranges::count(store.members, host.node, &StoreMember::node),
+                     failures == failure_counts_.end() ? 0 : failures->second);
+  });
 }
 
 void StoreDriver::add_member(const Goal& goal, StoreConfig& store, const Member& host, bool is_founder) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "cluster/host.hpp"
@@ -40,6 +41,8 @@ class StoreDriver {
   /// Returns whether the goal is reached.
   bool advance(const Goal& goal, Result& result);
   bool repair_membership(const Goal& goal, StoreConfig& store);
+  /// The first host without a member among those on which members have failed least often.
+  [[nodiscard]] Member choose_host(const Goal& goal, const StoreConfig& store) const;
   void add_member(const Goal& goal, StoreConfig& store, const Member& host, bool is_founder);
   void connect(const Goal& goal, const StoreConfig& store);
 
@@ -60,6 +63,8 @@ class StoreDriver {
   Duration success_time_{0};
   Duration learner_start_time_{0};
   Duration outage_timeout_;
+  std::map<NodeId, std::uint32_t> failure_counts_;
+  std::size_t replaced_member_count_ = 0;  ///< Since the last successful request.
 
   std::unique_ptr<Thread> thread_;
 };

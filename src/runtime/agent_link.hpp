@@ -92,7 +92,7 @@ struct SupervisedNode {
 SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& config,
                                       const std::shared_ptr<AgentLink>& link);
 
-/// The number of cores in this process's affinity mask.
+/// The number of cores in this process's affinity mask, or its container's CPU quota if that is less.
 std::uint32_t get_allowed_core_count();
 
 }  // namespace reprise

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <fstream>
 #include <iostream>
 #include <mutex>
 #include <thread>
@@ -122,7 +123,12 @@ NodeContext join_run() {
 std::uint32_t get_allowed_core_count() {
   std::array<cpu_set_t, 8> mask{};
   sched_getaffinity(0, sizeof(mask), mask.data());
-  return static_cast<std::uint32_t>(std::max(1, CPU_COUNT_S(sizeof(mask), mask.data())));
+  std::int64_t core_count = CPU_COUNT_S(sizeof(mask), mask.data());
+  // A container's quota is "max PERIOD" or "QUOTA PERIOD".
+  std::int64_t quota = 0;
+  std::int64_t period = 0;
+  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) core_count = std::min(core_count, quota / period);
+  return static_cast<std::uint32_t>(std::max<std::int64_t>(1, core_count));
 }
 
 NodeContext create_process_context() {

@@ -9,7 +9,7 @@ namespace {
 using ::testing::HasSubstr;
 using ::testing::Not;
 
-const Arguments three_nodes{"--nodes", "3", "--workers", "1"};
+const Arguments three_nodes{"--nodes", "3", "--workers", "1", "--option", "may_spin=false"};
 
 std::size_t count_occurrences(const std::string& text, const std::string& part) {
   std::size_t count = 0;
@@ -179,6 +179,24 @@ TEST(RunCommand, SigtermStopsAtACheckpointFromWhichOutputContinues) {
   ASSERT_EQ(resumed.report["recoveries"].size(), 1);
   EXPECT_EQ(resumed.report["recoveries"][0]["resumed_position"], status["last_acknowledged_position"]);
   EXPECT_EQ(stopped.standard_output + resumed.standard_output, run_command({step_program, "2000"}).standard_output);
+}
+
+TEST(RunCommand, SigtermStopsAProgramThatHasNoRuntime) {
+  const TemporaryDirectory directory;
+  BackgroundRun run({"--nodes", "2", "--run-directory", directory.get_path()}, {"sleep", "1000"});
+  wait_for_status(directory.get_path(), is_running);
+  kill(run.get_command().get_pid(), SIGTERM);
+  EXPECT_EQ(run.wait().exit_status, 143);
+}
+
+TEST(RunCommand, RestartsAProgramThatIsKilledUnderAWrapperScript) {
+  const TemporaryDirectory directory;
+  BackgroundRun run(concatenate(three_nodes, {"--run-directory", directory.get_path(), "--checkpoint-interval", "0.1"}),
+                    {"sh", "-c", "\"$0\" 1000; exit $?", step_program});
+  kill(list_children(wait_for_status(directory.get_path(), has_checkpoint)["nodes"][1]["pid"]).at(0), SIGKILL);
+  const RunResult result = run.wait();
+  EXPECT_EQ(result.standard_output, run_command({step_program, "1000"}).standard_output) << result;
+  EXPECT_EQ(result.report["recoveries"].size(), 1);
 }
 
 TEST(RunCommand, ALongerRunResumesFromAFinishedOne) {

@@ -81,7 +81,10 @@ Arguments CheckedRun::get_common_options() const {
           "--checkpoint-interval",
           "0.1",
           "--failure-timeout",
-          "1.5", "--quiet", "--option", "may_spin=false"};
+          "1.5",
+          "--quiet",
+          "--option",
+          "may_spin=false"};
 }
 
 void CheckedRun::record_status(const Json& status) {

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "cluster/system/child_process.hpp"
 #include "cluster/system/etcd.hpp"
 
@@ -15,8 +17,9 @@ std::vector<std::string> create_arguments(const AgentConfig& config, const Store
   for (const StoreMember& other : members) {
     cluster.push_back(other.name + '=' + get_etcd_url(config, other.node, Service::store_peer));
   }
-  // A founder waits for up to one election timeout before it serves, and a local run's first checkpoint waits for it.
-  const auto heartbeat_ms = std::max<std::int64_t>(10, config.failure_timeout / std::chrono::milliseconds(50));
+  // A founder waits for up to one election timeout before it serves. Between machines, each heartbeat costs more.
+  const auto heartbeat_ms =
+      std::clamp<std::int64_t>(config.failure_timeout / std::chrono::milliseconds(config.is_local ? 50 : 20), 10, 1000);
   std::vector<std::string> arguments{
       "etcd", "--name=" + member.name, "--initial-cluster=" + fmt::to_string(fmt::join(cluster, ",")),
       std::string("--initial-cluster-state=") + (member.is_founder ? "new" : "existing"),
