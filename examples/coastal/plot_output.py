@@ -39,15 +39,15 @@ def read_snapshot(paths: list[Path]) -> dict[str, Any]:
     for name in ("node_x", "node_y"):
         snapshot[name] = np.concatenate([stripe[name][:] for stripe in stripes]) / (1 if is_geographic else 1000)
     for name in ("elevation", "velocity_x", "velocity_y", "salinity"):
-        snapshot[name] = np.ma.concatenate([stripe[name][0] for stripe in stripes])
-    snapshot["speed"] = np.ma.hypot(snapshot["velocity_x"], snapshot["velocity_y"])
+        snapshot[name] = np.concatenate([stripe[name][0].filled(np.nan) for stripe in stripes])
+    snapshot["speed"] = np.hypot(snapshot["velocity_x"], snapshot["velocity_y"])
     return snapshot
 
 
 def plot_map(axes: Any, snapshot: dict[str, Any], variable: str, title: str, colour_map: str) -> None:
     """Dry cells show the background colour."""
     values = snapshot[variable]
-    minimum, maximum = np.percentile(values.compressed(), [2, 99.8 if variable == "speed" else 98])
+    minimum, maximum = np.nanpercentile(values, [2, 99.8 if variable == "speed" else 98])
     image = axes.tripcolor(snapshot["node_x"], snapshot["node_y"], snapshot["faces"], facecolors=values,
                            cmap=colour_map, vmin=minimum, vmax=maximum, antialiased=False)
     axes.figure.colorbar(image, ax=axes, shrink=0.85)
@@ -65,7 +65,7 @@ def plot_stations(axes: Any, output_directory: Path) -> None:
         if name.startswith("elevation_"):
             axes.plot(series["time"] / 3600, series[name], label=name.replace("elevation_", "station "))
     axes.set(xlabel="time (h)", ylabel="elevation (m)")
-    axes.legend(loc="center left", bbox_to_anchor=(1, 0.5))
+    axes.legend(loc="lower left")
 
 
 def main() -> None:
@@ -75,7 +75,7 @@ def main() -> None:
     arguments = parser.parse_args()
     snapshot = read_snapshot(find_newest_stripes(arguments.output_directory))
     figure, axes = plt.subplot_mosaic([[panel[0] for panel in PANELS], ["stations"] * len(PANELS)],
-                                      height_ratios=[2, 1], figsize=(13, 6), layout="constrained")
+                                      height_ratios=[2, 1], figsize=(13, 6.2), layout="constrained")
     for variable, title, colour_map in PANELS:
         plot_map(axes[variable], snapshot, variable, title, colour_map)
     plot_stations(axes["stations"], arguments.output_directory)

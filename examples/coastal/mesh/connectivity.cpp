@@ -46,7 +46,7 @@ class Connector {
   /// Splits along the shorter of the diagonals that lie inside the element.
   void add_quadrilateral(const SourceElement& element) {
     std::array<std::uint32_t, 4> nodes = element.nodes;
-    const auto rotate_nodes = [&] { std::ranges::rotate(nodes, nodes.begin() + 1); };
+    const auto rotate_nodes = [&] { std::rotate(nodes.begin(), nodes.begin() + 1, nodes.end()); };
     const auto is_diagonal_inside = [&] {
       const double first_area = surface_.compute_area(get_corners({nodes[0], nodes[1], nodes[2]}));
       return first_area * surface_.compute_area(get_corners({nodes[0], nodes[2], nodes[3]})) > 0;
