@@ -21,7 +21,7 @@ struct Fragment : DictionaryEntry, LaunchTotals {
   std::uint64_t last_token = 0;
   bool ends_with_output = false;
   EntryReference<Fragment> successor;  ///< What followed it last time.
-  EntryReference<Trace> trace;         ///< The last trace that started with it.
+  EntryReference<Trace> trace;         ///< The most frequent trace that starts with it.
 
   /// One recording for each state of the copies on entry, the most recently used first.
   absl::InlinedVector<std::shared_ptr<Recording>, 1> compiled;
@@ -38,7 +38,13 @@ struct TraceLinks {
 
 /// A long sequence of fragments. It predicts each next fragment, and its links replace most look-ups in the histories.
 struct Trace : DictionaryEntry {
+  /// Another trace that shares the first `index` fragments of this one.
+  struct Branch {
+    std::size_t index = 0;
+    EntryReference<Trace> trace;
+  };
   std::vector<EntryReference<Fragment>> fragments;
+  std::vector<Branch> branches;  ///< Where earlier occurrences left this trace.
 
   std::shared_ptr<TraceLinks> compiled;
   std::uint64_t last_recordings_hash = 0;  ///< Of the recordings that its last occurrence used.

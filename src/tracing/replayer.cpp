@@ -42,8 +42,16 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
   if (occurrence.starts_trace) {
     members_.clear();
     is_composable_ = true;
-    trace_links_ = occurrence.predicted_trace != nullptr ? occurrence.predicted_trace->compiled.get() : nullptr;
     trace_first_operation_ = first_operation;
+  }
+  if (occurrence.predicted_trace != nullptr && (occurrence.starts_trace || trace_links_ != nullptr)) {
+    // The links of a common prefix are equal, so another trace can take over in the middle.
+    const TraceLinks* links = occurrence.predicted_trace->compiled.get();
+    if (links != nullptr && links->recording_ids.size() > members_.size() &&
+        std::equal(members_.begin(), members_.end(), links->recording_ids.begin(),
+                   [](const Recording* member, std::uint64_t id) { return member->id == id; })) {
+      trace_links_ = links;
+    }
   }
   Recording* recording = find_recording(*occurrence.fragment);
   Release release{.is_replayed = recording != nullptr};

@@ -4,6 +4,7 @@ namespace reprise {
 namespace {
 
 constexpr std::uint64_t no_prediction = 0;
+constexpr std::size_t max_branch_count = 64;
 
 /// Counted in fragments. A trace must be long against the distance of most dependences for its links to pay.
 constexpr Chunker::Limits trace_limits{.mean_weight = 64, .min_length = 256, .min_loop_weight = 0, .max_length = 1024};
@@ -98,36 +99,58 @@ Tracer::Occurrence Tracer::end_fragment() {
   return occurrence;
 }
 
+/// Updates the predicted trace for the fragment just appended to the draft, and returns it if it has changed.
+Trace* Tracer::follow_trace(const Fragment& fragment) {
+  const std::size_t index = trace_draft_.fragments.size() - 1;
+  if (index == 0) {
+    left_trace_ = {};
+    predicted_trace_ = fragment.trace;
+    return predicted_trace_.get();
+  }
+  const auto continues = [&](const Trace* trace) {
+    return trace != nullptr && index < trace->fragments.size() &&
+           trace->fragments[index] == trace_draft_.fragments.back();
+  };
+  const Trace* trace = predicted_trace_.get();
+  if (trace == nullptr || continues(trace)) return nullptr;
+  left_trace_ = {index, std::exchange(predicted_trace_, {})};
+  for (const Trace::Branch& branch : trace->branches) {
+    if (branch.index == index && continues(branch.trace.get())) predicted_trace_ = branch.trace;
+  }
+  return predicted_trace_.get();
+}
+
+/// Makes `trace`, which has just occurred, reachable by prediction.
+void Tracer::store_trace(Trace& trace) {
+  if (Trace* left = left_trace_.trace.get(); left != nullptr && predicted_trace_.get() == nullptr) {
+    // Traces that have not recurred make room first.
+    const auto count_hits = [](const Trace::Branch& branch) {
+      return branch.trace.get() != nullptr ? branch.trace.get()->hit_count : 0;
+    };
+    if (left->branches.size() == max_branch_count)
+      left->branches.erase(std::ranges::min_element(left->branches, {}, count_hits));
+    left->branches.push_back({left_trace_.index, EntryReference(trace)});
+  }
+  if (Fragment* first = trace.fragments.front().get()) {
+    const Trace* current = first->trace.get();
+    if (current == nullptr || trace.hit_count > 2 * current->hit_count) first->trace = EntryReference(trace);
+  }
+}
+
 void Tracer::compose(Occurrence& occurrence) {
   Fragment& fragment = *occurrence.fragment;
-  const EntryReference reference(fragment);
-  const std::size_t index = trace_draft_.fragments.size();
-  if (index == 0) {
-    predicted_trace_ = fragment.trace;
-    occurrence.starts_trace = true;
-    occurrence.predicted_trace = predicted_trace_.get();
-  } else if (const Trace* trace = predicted_trace_.get();
-             trace != nullptr && (index >= trace->fragments.size() || trace->fragments[index] != reference)) {
-    predicted_trace_ = {};
-  }
-  trace_draft_.fragments.push_back(reference);
+  occurrence.starts_trace = trace_draft_.fragments.empty();
+  trace_draft_.fragments.emplace_back(fragment);
   trace_draft_.hash = detail::mix_hash(trace_draft_.hash, fragment.hash);
+  occurrence.predicted_trace = follow_trace(fragment);
   if (!trace_chunker_.append(fragment.hash, 1)) return;
 
   occurrence.ends_trace = true;
   trace_chunker_.start_chunk(fragment.hash);
-  const auto is_stored = [](const EntryReference<Fragment>& member) { return member != EntryReference<Fragment>(); };
-  if (std::all_of(trace_draft_.fragments.begin(), trace_draft_.fragments.end(), is_stored)) {
-    trace_draft_.bytes = sizeof(Trace) + trace_draft_.fragments.size() * sizeof(reference);
+  if (std::ranges::find(trace_draft_.fragments, EntryReference<Fragment>()) == trace_draft_.fragments.end()) {
+    trace_draft_.bytes = sizeof(Trace) + trace_draft_.fragments.size() * sizeof(EntryReference<Fragment>);
     occurrence.finished_trace = traces_.find_or_admit(trace_draft_);
-  }
-  if (Fragment* first = trace_draft_.fragments.front().get();
-      first != nullptr && occurrence.finished_trace != nullptr) {
-    // A trace that has never recurred does not displace one that has.
-    const Trace* current = first->trace.get();
-    if (current == nullptr || current->hit_count == 0 || occurrence.finished_trace->hit_count != 0) {
-      first->trace = EntryReference(*occurrence.finished_trace);
-    }
+    if (occurrence.finished_trace != nullptr) store_trace(*occurrence.finished_trace);
   }
   trace_draft_.fragments.clear();
   trace_draft_.hash = 0;

@@ -29,7 +29,7 @@ class Tracer {
     Fragment* fragment = nullptr;  ///< Its id is 0 if it is not stored.
     bool is_mispredicted = false;  ///< The stream left a prediction during this fragment.
     bool starts_trace = false;
-    Trace* predicted_trace = nullptr;  ///< Set if `starts_trace` and a stored trace starts with this fragment.
+    Trace* predicted_trace = nullptr;  ///< Set where the prediction changes, to a trace that matches so far.
     bool ends_trace = false;
     Trace* finished_trace = nullptr;  ///< Set if `ends_trace` and the trace is stored.
   };
@@ -70,6 +70,8 @@ class Tracer {
   bool add_to_draft(LaunchView launch);
   Fragment& identify_fragment();
   void compose(Occurrence& occurrence);
+  Trace* follow_trace(const Fragment& fragment);
+  void store_trace(Trace& trace);
 
   const Registry& registry_;
   NodeLayout layout_;
@@ -88,6 +90,7 @@ class Tracer {
   Chunker trace_chunker_;
   Trace trace_draft_;
   EntryReference<Trace> predicted_trace_;  ///< Set while trace_draft_ is a prefix of it.
+  Trace::Branch left_trace_;               ///< The last predicted trace, and where trace_draft_ left it.
 };
 
 }  // namespace reprise
