@@ -75,6 +75,12 @@ void Analyzer::refresh_invalidations(std::span<const std::uint64_t> words, Coher
   coherence.watch_version = draft_.coherence.watch_version;
 }
 
+const Links& Analyzer::compose_links(std::span<const Recording* const> recordings) {
+  links_.reset();
+  for (const Recording* recording : recordings) links_.append_links(recording->links);
+  return links_.finish();
+}
+
 std::shared_ptr<Recording> Analyzer::plan_snapshot(std::span<const std::unique_ptr<AccessPlan>> plans) {
   reset();
   for (const std::unique_ptr<AccessPlan>& plan : plans) {

@@ -12,13 +12,16 @@ namespace reprise {
 /// releasing a Recording does, in the same way whether it is fresh or replayed.
 class Analyzer {
  public:
-  Analyzer(const Registry& registry, Share& share, NodeLayout layout, std::uint32_t worker_count)
-      : registry_(registry), share_(share), layout_(layout), worker_count_(worker_count) {}
+  Analyzer(const Registry& registry, Share& share, NodeLayout layout, std::uint32_t worker_count,
+           std::uint32_t window_size)
+      : registry_(registry), share_(share), layout_(layout), worker_count_(worker_count), links_(window_size) {}
 
   /// Analyzes the launches of `words` for the current validity of copies.
   std::shared_ptr<Recording> analyze(std::span<const std::uint64_t> words);
   /// Completes the invalidations of a recording of `words` after more tiles have become watched.
   void refresh_invalidations(std::span<const std::uint64_t> words, Coherence& coherence);
+  /// The links of `recordings` in sequence. The result is valid until the next call.
+  const Links& compose_links(std::span<const Recording* const> recordings);
   /// One snapshot operation for each piece of `plans`, which must be whole local tiles.
   std::shared_ptr<Recording> plan_snapshot(std::span<const std::unique_ptr<AccessPlan>> plans);
 

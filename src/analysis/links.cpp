@@ -25,7 +25,8 @@ History& LinkBuilder::get_history(Resource& resource) {
 void LinkBuilder::link_use(Resource& resource, const IndexSet* elements, bool is_write) {
   const std::uint32_t operation = get_operation();
   const bool is_covered = get_history(resource).find_conflicts(elements, is_write, 0, [&](std::uint64_t predecessor) {
-    links_.distances.push_back(operation - static_cast<std::uint32_t>(predecessor));
+    if (operation - predecessor < window_size_)
+      links_.distances.push_back(operation - static_cast<std::uint32_t>(predecessor));
   });
   if (!is_covered) links_.entry_uses.push_back({&resource, elements, operation, is_write});
 }

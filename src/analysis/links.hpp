@@ -52,6 +52,9 @@ struct Links {
 /// Builds Links against private histories, so the result does not depend on timing.
 class LinkBuilder {
  public:
+  /// Edges of at least `window_size` are left out: the predecessor finishes before the successor is issued.
+  explicit LinkBuilder(std::uint32_t window_size) : window_size_(window_size) {}
+
   void reset();
   /// Adds an access to the current operation.
   void add_use(Resource& resource, const IndexSet* elements, bool is_write);
@@ -66,6 +69,7 @@ class LinkBuilder {
   [[nodiscard]] std::uint32_t get_operation() const { return static_cast<std::uint32_t>(links_.offsets.size() - 1); }
   void link_use(Resource& resource, const IndexSet* elements, bool is_write);
 
+  std::uint32_t window_size_;
   Links links_;
   std::vector<ResourceUse> current_uses_;
   std::vector<Resource*> resources_;

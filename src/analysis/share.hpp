@@ -72,7 +72,6 @@ struct FieldShare {
   absl::flat_hash_map<std::uint32_t, std::unique_ptr<Tile>> tiles;
   std::vector<Run> watched_remote_elements;                               ///< One run for each tile, ascending.
   absl::flat_hash_map<std::uint32_t, std::unique_ptr<AccessPlan>> plans;  ///< By subset key.
-  std::int32_t receive_rank = 0;  ///< Scratch value of the pass that ranks operations.
 
   [[nodiscard]] std::span<std::byte> get_memory(Run elements) const {
     return {storage.get() + (elements.begin - local_elements.begin) * type.size, elements.get_size() * type.size};

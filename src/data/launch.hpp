@@ -16,10 +16,8 @@ struct AccessWord {
   [[nodiscard]] std::uint32_t get_field_key() const {
     return static_cast<std::uint32_t>(word >> detail::field_key_shift);
   }
-  [[nodiscard]] std::uint32_t get_subset_key() const {
-    return static_cast<std::uint32_t>(word >> detail::subset_key_shift);
-  }
-  [[nodiscard]] Privilege get_privilege() const { return static_cast<Privilege>(word & 15); }
+  [[nodiscard]] std::uint32_t get_subset_key() const { return word & ((1U << detail::privilege_shift) - 1); }
+  [[nodiscard]] Privilege get_privilege() const { return static_cast<Privilege>(word >> detail::privilege_shift & 15); }
   [[nodiscard]] bool is_read_only() const { return get_privilege() == Privilege::read; }
 };
 

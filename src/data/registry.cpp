@@ -8,7 +8,7 @@ namespace reprise {
 namespace {
 
 constexpr std::size_t retained_field_bytes = std::size_t{64} << 20;
-constexpr std::size_t retained_subset_bytes = std::size_t{16} << 20;
+constexpr std::size_t retained_subset_bytes = std::size_t{8} << 20;
 constexpr std::size_t max_quarantined_keys = std::size_t{1} << 18;
 
 std::uint64_t hash_handle(Handle handle) {
@@ -22,31 +22,31 @@ std::uint64_t detail::hash_bytes(std::span<const std::byte> bytes) { return XXH3
 HandleTable::HandleTable(detail::KeyTable& view) : view_(view), entries_(1) { view_ = {entries_.data(), 0}; }
 
 Handle HandleTable::insert(std::uint32_t key) {
+  if (key >> detail::privilege_shift != 0) throw Error("more than 2^28 different subsets or fields exist at once");
   const std::uint32_t slot = get_next_slot();
   if (!free_slots_.empty()) {
     free_slots_.pop();
-  } else if (++slot_count_ > entries_.size()) {
-    entries_.resize(entries_.size() * 2);
-    view_ = {entries_.data(), static_cast<std::uint32_t>(entries_.size() - 1)};
+  } else {
+    handles_.push_back({slot, 0});
   }
-  detail::KeyTable::Entry& entry = entries_[slot];
-  entry = {std::max(entry.generation + 1, 1U), key};
-  const Handle handle{slot, entry.generation};
+  while (entries_.size() < handles_.size()) entries_.resize(2 * entries_.size(), ~std::uint64_t{0});
+  view_ = {entries_.data(), entries_.size() - 1};
+  Handle& handle = handles_[slot];
+  handle.generation = std::max(handle.generation + 1, 1U);
+  entries_[slot] = std::bit_cast<std::uint64_t>(handle) ^ key;
   live_digest_ += hash_handle(handle);
   return handle;
 }
 
 void HandleTable::erase(Handle handle) {
-  entries_[handle.slot].key = 0;
+  entries_[handle.slot] = std::bit_cast<std::uint64_t>(handle);
   free_slots_.push(handle.slot);
   live_digest_ -= hash_handle(handle);
 }
 
 std::vector<Handle> HandleTable::list_live_handles() const {
-  std::vector<Handle> handles;
-  for (std::uint32_t slot = 0; slot < slot_count_; ++slot) {
-    if (entries_[slot].key != 0) handles.push_back({slot, entries_[slot].generation});
-  }
+  std::vector<Handle> handles = handles_;
+  std::erase_if(handles, [this](Handle handle) { return find_key(handle) == 0; });
   return handles;
 }
 

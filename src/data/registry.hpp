@@ -53,7 +53,9 @@ struct SubsetEntry {
 class HandleTable {
  public:
   explicit HandleTable(detail::KeyTable& view);
-  [[nodiscard]] std::uint32_t get_next_slot() const { return free_slots_.empty() ? slot_count_ : free_slots_.top(); }
+  [[nodiscard]] std::uint32_t get_next_slot() const {
+    return free_slots_.empty() ? static_cast<std::uint32_t>(handles_.size()) : free_slots_.top();
+  }
   Handle insert(std::uint32_t key);
   void erase(Handle handle);
   [[nodiscard]] std::uint32_t find_key(Handle handle) const { return view_.find_key(handle); }
@@ -63,8 +65,9 @@ class HandleTable {
 
  private:
   detail::KeyTable& view_;
-  std::vector<detail::KeyTable::Entry> entries_;
-  std::uint32_t slot_count_ = 0;
+  std::vector<std::uint64_t> entries_;
+  std::vector<Handle> handles_;  ///< The latest of each slot.
+
   std::priority_queue<std::uint32_t, std::vector<std::uint32_t>, std::greater<>> free_slots_;
   std::uint64_t live_digest_ = 0;
 };

@@ -11,6 +11,11 @@ constexpr std::size_t arena_block_bytes = std::size_t{32} << 10;
 constexpr std::size_t max_batch_size = 64;
 /// The clock is read once for each batch of operations, whose size adapts to take about this long.
 constexpr Duration batch_duration = 4us;
+/// Shorter tasks run in program order: ranking them would cost more than it gains.
+constexpr Duration min_ranked_task_duration = 10us;
+constexpr Duration max_hold_duration = 10ms;
+/// A sleep cannot be shorter than about this.
+constexpr Duration min_idle_hold_duration = 500us;
 constexpr Duration max_spin_duration = 1ms;
 constexpr Duration tick_interval = 1ms;
 /// How long issuing may keep a node's only worker from running tasks.
@@ -110,6 +115,7 @@ void Executor::release(const Release& release, std::uint64_t position) {
     scheduler_.publish();
   }
   releasing_position_ = ~std::uint64_t{0};
+  has_stale_ranks_ = true;
   if (release.recording->transfer_bytes != 0) call_when_retired(nullptr, release.recording->transfer_bytes);
 }
 
@@ -177,44 +183,83 @@ void Executor::begin_loop() {
 }
 
 bool Executor::run_batch() {
+  if (has_stale_ranks_ && options_.layout.node_count > 1) update_ranks();
   const std::uint64_t first_pending = get_first_pending();
   const std::size_t count = scheduler_.run_operations(batch_size_);
   const bool has_results = retire();
   const Duration previous = std::exchange(now_, clock_.get_time());
   const bool has_progress = count != 0 || has_results || get_first_pending() != first_pending;
+  if (count != 0 && !is_loop_start_)
+    task_duration_ += (std::min<Duration>(now_ - previous, 1ms) / static_cast<int>(count) - task_duration_) / 32;
   if (std::exchange(is_loop_start_, false) || has_progress) last_run_time_ = now_;
   if (now_ - previous > 4 * batch_duration) {
     batch_size_ = std::max<std::size_t>(1, batch_size_ * batch_duration / (now_ - previous));
-  } else if (count == batch_size_ && now_ - previous < batch_duration) {
+  } else if (count >= batch_size_ && now_ - previous < batch_duration) {
     batch_size_ = std::min(max_batch_size, 2 * batch_size_);
   }
-  if (has_progress && now_ >= next_exchange_time_) exchange_messages(now_);
+  if (has_progress) {
+    flush_if_due(false);
+    poll_if_due();
+  }
   if (now_ < next_tick_time_) return has_progress;
   tick(now_);
   return true;  // The handler may have made an operation ready.
 }
 
-/// Flushes and polls without blocking, and schedules the next exchange so that exchanges take a bounded share of time.
-void Executor::exchange_messages(Duration now) {
-  if (options_.layout.node_count == 1) {
-    next_exchange_time_ = Duration::max();
-    return;
+void Executor::update_ranks() {
+  is_ranked_ = task_duration_ >= min_ranked_task_duration && !getenv("NO_RANK");
+  if (!is_ranked_ || !ranking_.is_due(now_)) return;
+  const Duration start = clock_.get_time();
+  critical_path_.rank_operations(awaited_position_);
+  has_stale_ranks_ = false;
+  ranking_.record(start, now_ = clock_.get_time());
+}
+
+void Executor::poll_if_due() {
+  if (options_.layout.node_count == 1 || !poll_.is_due(now_)) return;
+  const bool has_frames = messenger_.poll(Duration::zero());
+  const Duration start = std::exchange(now_, clock_.get_time());
+  // Frames cost the same whenever they are read, so only an empty poll measures the overhead.
+  if (has_frames) {
+    poll_.end_time = now_;
+  } else {
+    poll_.record(start, now_);
   }
+}
+
+Duration Executor::flush_if_due(bool is_idle) {
+  if (is_ranked_ && messenger_.has_unflushed_messages()) messenger_.flush_urgent();
+  if (!messenger_.has_unflushed_messages()) {
+    hold_start_time_.reset();
+    return max_sleep_duration;
+  }
+  if (!hold_start_time_) hold_start_time_ = now_;
+  const Duration remaining =
+      (is_ranked_ ? *hold_start_time_ : flush_.end_time) + std::min(flush_.get_interval(), max_hold_duration) - now_;
+  bool should_hold = !is_idle;
+  if (is_ranked_) {
+    // Hold messages for a more critical one that will carry them, and for ready tasks that are just as critical.
+    constexpr std::int32_t tolerance = CriticalPath::message_length / 2;
+    const std::int32_t rank = messenger_.get_unflushed_rank();
+    should_hold = critical_path_.get_highest_send_rank() > rank + tolerance ||
+                  (!is_idle && scheduler_.get_highest_ready_rank() > std::max(rank - tolerance, 0));
+  }
+  if (should_hold && remaining > (is_idle ? min_idle_hold_duration : Duration::zero())) return remaining;
+  const Duration start = clock_.get_time();
   messenger_.flush();
-  messenger_.poll(Duration::zero());
-  now_ = clock_.get_time();
-  exchange_cost_ += (std::min<Duration>(now_ - now, 1ms) - exchange_cost_) / 8;
-  next_exchange_time_ = now_ + 16 * exchange_cost_;
+  flush_.record(start, now_ = clock_.get_time());
+  hold_start_time_.reset();
+  return max_sleep_duration;
 }
 
 void Executor::wait_for_event() {
-  messenger_.flush();
+  const Duration timeout = flush_if_due(true);
   if (options_.may_spin && now_ - last_run_time_ < max_spin_duration) {
     if (options_.layout.node_count > 1) messenger_.poll(Duration::zero());
     return;
   }
   if (!scheduler_.announce_sleep()) return;
-  const bool has_frames = messenger_.poll(runner_.has_posted_results() ? Duration::zero() : max_sleep_duration);
+  const bool has_frames = messenger_.poll(runner_.has_posted_results() ? Duration::zero() : timeout);
   scheduler_.announce_wakeup();
   now_ = clock_.get_time();
   // The checkpoint service also ends a poll.
@@ -224,7 +269,8 @@ void Executor::wait_for_event() {
 void Executor::service_from_issue() {
   now_ = clock_.get_time();
   retire();
-  if (now_ >= next_exchange_time_) exchange_messages(now_);
+  flush_if_due(false);
+  poll_if_due();
   if (now_ >= next_tick_time_) {
     next_tick_time_ = now_ + tick_interval;
     on_tick_(now_, Duration::zero());

@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "execution/critical_path.hpp"
 #include "execution/future_state.hpp"
 #include "execution/messenger.hpp"
 #include "execution/scheduler.hpp"
@@ -47,6 +48,11 @@ class Executor {
       if (!run_batch() && !is_done()) wait_for_event();
     }
   }
+  /// Tells the scheduler which future the program is blocked on.
+  void set_awaited_future(std::optional<std::uint64_t> position) {
+    awaited_position_ = position;
+    has_stale_ranks_ = has_stale_ranks_ || position;
+  }
   /// Keeps messages and operations moving while the program issues without blocking. Cheap; call it often.
   void make_progress() {
     if (++progress_call_count_ % 16 == 0) service_from_issue();
@@ -60,6 +66,22 @@ class Executor {
   void stop() { scheduler_.stop(); }
 
  private:
+  /// Something whose interval follows its own measured cost, so that it takes a bounded share of time on any machine.
+  struct PacedAction {
+    int cost_factor;
+    Duration cost{};
+    Duration end_time{};
+
+    [[nodiscard]] Duration get_interval() const { return cost_factor * cost; }
+    [[nodiscard]] bool is_due(Duration now) const { return now >= end_time + get_interval(); }
+    /// One slow measurement, such as a preemption, moves the cost by a bounded factor.
+    void record(Duration start, Duration end) {
+      cost += (std::min(end - start, 4 * cost + std::chrono::microseconds(1)) - cost) / 8;
+      end_time = end;
+    }
+  };
+  static constexpr int poll_cost_factor = 16, flush_cost_factor = 16, ranking_cost_factor = 100;
+
   struct Retention {
     std::uint64_t operation_limit;
     std::size_t bytes;
@@ -76,7 +98,10 @@ class Executor {
   /// Returns false if the thread has nothing to do until the next event.
   bool run_batch();
   void wait_for_event();
-  void exchange_messages(Duration now);
+  void update_ranks();
+  void poll_if_due();
+  /// Flushes unless waiting is likely to save messages at no cost. Returns how much longer messages may be held.
+  Duration flush_if_due(bool is_idle);
   void service_from_issue();
   void tick(Duration now);
 
@@ -101,12 +126,19 @@ class Executor {
   std::uint64_t progress_call_count_ = 0;
   Duration now_{};  ///< When the clock was last read.
   Duration last_run_time_{};
-  Duration next_exchange_time_{};
-  Duration exchange_cost_{};
+  PacedAction poll_{poll_cost_factor};
+  PacedAction flush_{flush_cost_factor};
+  PacedAction ranking_{ranking_cost_factor};
+  std::optional<Duration> hold_start_time_;  ///< Since when messages have been waiting for a flush.
+  Duration task_duration_{};                 ///< A moving average.
+  bool is_ranked_ = false;
+  bool has_stale_ranks_ = false;
+  std::optional<std::uint64_t> awaited_position_;
   Duration next_tick_time_{};
 
   OperationRunner runner_;
-  Scheduler scheduler_;  ///< Last, so that its workers stop before the memory that they use is freed.
+  Scheduler scheduler_;  ///< After the memory that its workers use, so that they stop before that is freed.
+  CriticalPath critical_path_{scheduler_};
 };
 
 }  // namespace reprise

@@ -27,6 +27,7 @@ struct FutureState : detail::FutureHeader, FutureHook {
 
   std::uint32_t owner = 0;  ///< The node that contributes the value of a future that is not a list.
   std::uint32_t reference_count = 0;
+  std::uint64_t combined_position = 0;  ///< Of the latest reduction or gather that takes this future, or 0.
   std::uint64_t point_count = 1;
   std::uint64_t pending_point_count = 0;  ///< Local points of a list that have not returned.
   std::string value;  ///< For a list: entries (see append_entry) of the local points, keyed by stream position.

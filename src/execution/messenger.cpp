@@ -8,6 +8,7 @@ namespace reprise {
 namespace {
 
 constexpr int source_shift = 40;
+constexpr std::size_t deferred_overhead_bytes = 128;  ///< A map node and a string.
 
 /// Frames carry a byte stream of these headers, each followed by its payload.
 struct MessageHeader {
@@ -49,23 +50,26 @@ Messenger::Peer& Messenger::get_peer(std::uint32_t node) {
   return *peer;
 }
 
-std::string& Messenger::get_outgoing(std::uint32_t node) {
+std::string& Messenger::get_outgoing(std::uint32_t node, bool is_urgent) {
   Peer& peer = get_peer(node);
+  peer.is_urgent = peer.is_urgent || is_urgent;
   if (peer.outgoing.empty()) unflushed_peers_.push_back(node);
   return peer.outgoing;
 }
 
-void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view payload) {
+void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view payload,
+                     std::optional<std::int32_t> rank) {
   if (destination == layout_.node_index) {
     deliver(destination, key, payload);
     return;
   }
   Peer& peer = get_peer(destination);
   if (take_credit(peer, key.position, sizeof(MessageHeader) + payload.size())) {
-    append_message(get_outgoing(destination), key, payload);
+    append_message(get_outgoing(destination, !rank), key, payload);
+    unflushed_rank_ = std::max(unflushed_rank_, rank.value_or(-1));
   } else {
     append_message(peer.deferred.emplace(key.position, "")->second, key, payload);
-    deferred_bytes_ += sizeof(MessageHeader) + payload.size();
+    deferred_bytes_ += deferred_overhead_bytes + sizeof(MessageHeader) + payload.size();
   }
   request_credit(destination);
 }
@@ -110,7 +114,7 @@ void Messenger::return_credit(std::uint32_t node, std::uint64_t released_positio
        message != peer.deferred.end() && take_credit(peer, message->first, message->second.size());
        message = peer.deferred.erase(message)) {
     get_outgoing(node) += message->second;
-    deferred_bytes_ -= message->second.size();
+    deferred_bytes_ -= deferred_overhead_bytes + message->second.size();
   }
   request_credit(node);
 }
@@ -129,17 +133,28 @@ void Messenger::answer_credit_requests() {
   });
 }
 
-void Messenger::flush() {
-  for (const std::uint32_t node : unflushed_peers_) {
-    Peer& peer = *peers_[node];
-    append_message(peer.outgoing, get_control_key(Control::mark), view_bytes(mark_));
-    for (std::size_t offset = 0; offset < peer.outgoing.size(); offset += max_frame_bytes) {
-      transport_.send(node, std::string_view(peer.outgoing).substr(offset, max_frame_bytes));
-    }
-    reset_buffer(peer.outgoing);
-    peer.is_early_group_open = false;
+void Messenger::flush_peer(std::uint32_t node) {
+  Peer& peer = *peers_[node];
+  append_message(peer.outgoing, get_control_key(Control::mark), view_bytes(mark_));
+  for (std::size_t offset = 0; offset < peer.outgoing.size(); offset += max_frame_bytes) {
+    transport_.send(node, std::string_view(peer.outgoing).substr(offset, max_frame_bytes));
   }
+  reset_buffer(peer.outgoing);
+  peer.is_early_group_open = peer.is_urgent = false;
+}
+
+void Messenger::flush() {
+  for (const std::uint32_t node : unflushed_peers_) flush_peer(node);
   unflushed_peers_.clear();
+  unflushed_rank_ = -1;
+}
+
+void Messenger::flush_urgent() {
+  std::erase_if(unflushed_peers_, [this](std::uint32_t node) {
+    if (peers_[node]->is_urgent) flush_peer(node);
+    return peers_[node]->outgoing.empty();
+  });
+  if (unflushed_peers_.empty()) unflushed_rank_ = -1;
 }
 
 bool Messenger::poll(Duration timeout) {

@@ -53,7 +53,9 @@ class Messenger {
   Messenger(Transport& transport, NodeLayout layout, std::size_t credit_bytes);
 
   /// `destination` may be this node. The message leaves at the next flush at which the peer has credit for it.
-  void send(std::uint32_t destination, MessageKey key, std::string_view payload);
+  /// One without a rank is urgent.
+  void send(std::uint32_t destination, MessageKey key, std::string_view payload,
+            std::optional<std::int32_t> rank = std::nullopt);
   /// Calls `handler` with the message: now, if it has arrived.
   void expect(std::uint32_t source, MessageKey key, Handler handler);
   void send_control(std::uint32_t destination, Control type, std::string_view payload);
@@ -68,7 +70,11 @@ class Messenger {
   }
 
   [[nodiscard]] bool has_unflushed_messages() const { return !unflushed_peers_.empty(); }
+  /// The highest rank of an unflushed message, or -1.
+  [[nodiscard]] std::int32_t get_unflushed_rank() const { return unflushed_rank_; }
   void flush();
+  /// Flushes only the peers for which an urgent message waits.
+  void flush_urgent();
   /// Returns whether a frame arrived.
   bool poll(Duration timeout);
 
@@ -84,6 +90,7 @@ class Messenger {
 
   struct Peer {
     std::string outgoing;
+    bool is_urgent = false;
     std::string incoming;  ///< The start of a message that spans frames.
     std::uint64_t released_position = 0;
     /// Bytes sent ahead of released_position, grouped by frame: (last position, bytes).
@@ -102,7 +109,8 @@ class Messenger {
   using SlotKey = std::pair<std::uint64_t, std::uint64_t>;
 
   Peer& get_peer(std::uint32_t node);
-  std::string& get_outgoing(std::uint32_t node);
+  std::string& get_outgoing(std::uint32_t node, bool is_urgent = true);
+  void flush_peer(std::uint32_t node);
   bool take_credit(Peer& peer, std::uint64_t position, std::size_t bytes) const;
   void request_credit(std::uint32_t node);
   void return_credit(std::uint32_t node, std::uint64_t released_position);
@@ -120,6 +128,7 @@ class Messenger {
   std::vector<std::uint32_t> unflushed_peers_;
   std::vector<std::uint32_t> requesting_peers_;
   absl::flat_hash_map<SlotKey, Slot> slots_;
+  std::int32_t unflushed_rank_ = -1;
   StreamMark mark_;
   std::uint64_t first_requested_position_ = no_position;
   std::size_t deferred_bytes_ = 0;

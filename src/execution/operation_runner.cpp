@@ -68,7 +68,7 @@ void stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
 
 }  // namespace
 
-void OperationRunner::run_general(const OperationInput& input, std::string& message, WorkerScratch& scratch) {
+void OperationRunner::run_operation(const OperationInput& input, std::string& message, WorkerScratch& scratch) {
   const OperationPlan& plan = *input.plan;
   switch (plan.kind) {
     case OperationKind::task:
@@ -138,7 +138,8 @@ void OperationRunner::send_reduction(const OperationInput& input, std::size_t ac
   }
 }
 
-void OperationRunner::post_result(const Result& result, WorkerScratch& scratch) {
+void OperationRunner::post_result(Result result, WorkerScratch& scratch) {
+  result.rank = scratch.rank;
   if (scratch.is_issuer) {
     deliver_result(result, scratch.bytes);
     return;
@@ -163,7 +164,7 @@ void OperationRunner::deliver_result(const Result& result, std::string_view byte
   if (result.future != nullptr) {
     get_state(result.future).add_result(result.key.position, bytes);
   } else {
-    messenger_.send(result.destination, result.key, bytes);
+    messenger_.send(result.destination, result.key, bytes, result.rank);
   }
 }
 

@@ -34,6 +34,7 @@ struct OperationInput {
 /// Memory that one worker reuses from operation to operation.
 struct WorkerScratch {
   bool is_issuer = false;
+  std::int32_t rank = 0;  ///< Of the current operation.
   std::vector<DynamicView> views;
   std::vector<std::byte> staging;
   std::string bytes;
@@ -45,16 +46,12 @@ class OperationRunner {
   OperationRunner(const ExecutionOptions& options, Messenger& messenger, std::function<void()> notify_issuer)
       : options_(options), messenger_(messenger), notify_issuer_(std::move(notify_issuer)) {}
 
-  /// Consumes `message` if the operation is a receive or a fold.
-  void run(const OperationInput& input, std::string& message, WorkerScratch& scratch) {
-    const OperationPlan& plan = *input.plan;
-    if (plan.is_plain) [[likely]] {
-      TaskContext context = create_context(input);
-      invoke_task(*plan.task, context, plan.is_index);
-    } else {
-      run_general(input, message, scratch);
-    }
+  static void run_plain_task(const OperationInput& input) {
+    TaskContext context = create_context(input);
+    invoke_task(*input.plan->task, context, input.plan->is_index);
   }
+  /// Consumes `message` if the operation is a receive or a fold.
+  void run_operation(const OperationInput& input, std::string& message, WorkerScratch& scratch);
 
   [[nodiscard]] bool has_posted_results() const { return has_posted_results_.load(); }
   /// Delivers what other workers have posted. An operation posts before it finishes.
@@ -66,6 +63,7 @@ class OperationRunner {
     detail::FutureHeader* future;
     std::uint32_t destination;
     MessageKey key;
+    std::int32_t rank = 0;
   };
 
   static TaskContext create_context(const OperationInput& input) {
@@ -75,11 +73,11 @@ class OperationRunner {
             .record = input.record,
             .point = plan.point};
   }
-  void run_general(const OperationInput& input, std::string& message, WorkerScratch& scratch);
+
   void run_task(const OperationInput& input, WorkerScratch& scratch);
   void send_reduction(const OperationInput& input, std::size_t access, WorkerScratch& scratch);
   /// Delivers `scratch.bytes`.
-  void post_result(const Result& result, WorkerScratch& scratch);
+  void post_result(Result result, WorkerScratch& scratch);
   void deliver_result(const Result& result, std::string_view bytes);
 
   ExecutionOptions options_;

@@ -2,11 +2,19 @@
 
 #include <algorithm>
 #include <chrono>
+#include <limits>
 
 namespace reprise {
 namespace {
 
 constexpr auto max_spin_duration = std::chrono::microseconds(200);
+
+/// Transfers are short and other work waits for them, so they precede every task.
+constexpr std::int32_t transfer_rank = std::numeric_limits<std::int32_t>::max();
+
+std::int32_t get_rank(const Operation& operation) {
+  return operation.plan->kind == OperationKind::task ? operation.rank.load(std::memory_order_relaxed) : transfer_rank;
+}
 
 void pause_processor() {
 #if defined(__x86_64__)
@@ -67,17 +75,15 @@ void Scheduler::stop() {
 /// the predecessor.
 template <bool IsConcurrent>
 inline bool Scheduler::check_predecessors(Operation& operation) {
-  const std::uint32_t* distance = operation.distances;
-  for (const std::uint32_t* end = distance + operation.distance_count; distance != end;) {
-    if (*distance >= window_size_) {
-      ++distance;
-      continue;
-    }
-    std::atomic<std::uint32_t>& state = get_operation(operation.index - *distance++).state;
-    std::uint32_t first_waiter = state.load(std::memory_order_acquire);
+  Operation* const ring = ring_.data();
+  const std::uint64_t mask = ring_mask_;
+  const std::uint64_t index = operation.index;
+  const std::span<const std::uint32_t> distances = operation.get_distances();
+  for (std::size_t count = operation.checked_count; count != distances.size();) {
+    std::atomic<std::uint32_t>& state = ring[(index - distances[count++]) & mask].state;
+    std::uint32_t first_waiter = state.load(IsConcurrent ? std::memory_order_acquire : std::memory_order_relaxed);
     while (first_waiter != Operation::finished_state) {
-      operation.distances = distance;
-      operation.distance_count = static_cast<std::uint32_t>(end - distance);
+      operation.checked_count = static_cast<std::uint32_t>(count);
       operation.next_waiter = first_waiter;
       if constexpr (IsConcurrent) {
         if (state.compare_exchange_weak(first_waiter, get_slot(operation) + 1)) return false;
@@ -94,12 +100,9 @@ template <bool IsConcurrent>
 void Scheduler::push_ready(Operation& operation) {
   const std::size_t worker_index = operation.plan->worker;
   Worker& worker = workers_[worker_index];
-  // Transfers are short and other work waits for them; the rest run oldest first.
-  const std::int64_t key = (operation.plan->kind != OperationKind::task ? std::int64_t{1} << 62 : 0) -
-                           static_cast<std::int64_t>(operation.index);
   {
     const SpinGuard<IsConcurrent> guard(worker.is_locked);
-    worker.ready.push_back({key, get_slot(operation)});
+    worker.ready.push_back({get_rank(operation), get_slot(operation), operation.index});
     std::push_heap(worker.ready.begin(), worker.ready.end());
     worker.ready_count.store(worker.ready.size(), IsConcurrent ? std::memory_order_seq_cst : std::memory_order_relaxed);
   }
@@ -107,19 +110,28 @@ void Scheduler::push_ready(Operation& operation) {
 }
 
 template <bool IsConcurrent>
+inline Operation* Scheduler::take_ready(Worker& worker, std::int32_t min_rank) {
+  if (worker.ready_count.load(std::memory_order_relaxed) == 0) return nullptr;
+  const SpinGuard<IsConcurrent> guard(worker.is_locked);
+  if (worker.ready.empty() || worker.ready.front().rank < min_rank) return nullptr;
+  std::pop_heap(worker.ready.begin(), worker.ready.end());
+  const std::uint32_t slot = worker.ready.back().slot;
+  worker.ready.pop_back();
+  worker.ready_count.store(worker.ready.size(), std::memory_order_relaxed);
+  return &ring_[slot];
+}
+
+template <bool IsConcurrent>
 inline Operation* Scheduler::take_operation(Worker& worker) {
-  if (worker.ready_count.load(std::memory_order_relaxed) != 0) {
-    const SpinGuard<IsConcurrent> guard(worker.is_locked);
-    if (!worker.ready.empty()) {
-      std::pop_heap(worker.ready.begin(), worker.ready.end());
-      const std::uint32_t slot = worker.ready.back().slot;
-      worker.ready.pop_back();
-      worker.ready_count.store(worker.ready.size(), std::memory_order_relaxed);
-      return &ring_[slot];
-    }
-  }
+  Operation* operation = take_ready<IsConcurrent>(worker, 0);
+  return operation != nullptr ? operation : take_enqueued<IsConcurrent>(worker);
+}
+
+/// Returns the first enqueued operation that is ready, and parks those before it.
+template <bool IsConcurrent>
+inline Operation* Scheduler::take_enqueued(Worker& worker) {
   std::uint64_t head = worker.head.load(std::memory_order_relaxed);
-  while (head < worker.tail.load(std::memory_order_acquire)) {
+  while (head < worker.tail.load(IsConcurrent ? std::memory_order_acquire : std::memory_order_relaxed)) {
     Operation& operation = ring_[worker.queue[head & (window_size_ - 1)].load(std::memory_order_relaxed)];
     if constexpr (IsConcurrent) {
       if (!worker.head.compare_exchange_weak(head, head + 1)) continue;
@@ -135,7 +147,12 @@ inline Operation* Scheduler::take_operation(Worker& worker) {
 template <bool IsConcurrent>
 inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
   const std::uint64_t index = operation.index;
-  runner_.run(operation, get_message(index), worker.scratch);
+  if (operation.plan->is_plain) [[likely]] {
+    OperationRunner::run_plain_task(operation);
+  } else {
+    worker.scratch.rank = operation.rank.load(std::memory_order_relaxed);
+    runner_.run_operation(operation, get_message(index), worker.scratch);
+  }
   std::uint32_t waiter = 0;
   if constexpr (IsConcurrent) {
     waiter = operation.state.exchange(Operation::finished_state);
@@ -184,19 +201,38 @@ Operation* Scheduler::find_operation(std::size_t worker_index) {
   return nullptr;
 }
 
-std::size_t Scheduler::run_operations(std::size_t limit) {
-  std::size_t count = 0;
-  if (is_concurrent_) {
-    for (Operation* operation = nullptr; count < limit && (operation = find_operation(0)) != nullptr; ++count) {
-      run_operation<true>(*operation, workers_[0]);
-    }
-  } else {
-    for (Operation* operation = nullptr; count < limit && (operation = take_operation<false>(workers_[0])) != nullptr;
-         ++count) {
-      run_operation<false>(*operation, workers_[0]);
-    }
+template <bool IsConcurrent>
+std::size_t Scheduler::run_on_issuer(std::size_t limit) {
+  Worker& worker = workers_[0];
+  for (std::size_t count = 0;; ++count) {
+    Operation* operation = count >= limit ? take_ready<IsConcurrent>(worker, transfer_rank)
+                           : IsConcurrent ? find_operation(0)
+                                          : take_operation<false>(worker);
+    if (operation == nullptr) return count;
+    run_operation<IsConcurrent>(*operation, worker);
   }
-  return count;
+}
+
+std::size_t Scheduler::run_operations(std::size_t limit) {
+  return is_concurrent_ ? run_on_issuer<true>(limit) : run_on_issuer<false>(limit);
+}
+
+void Scheduler::apply_ranks() {
+  for (Worker& worker : workers_) {
+    while (Operation* operation = take_enqueued<true>(worker)) push_ready<true>(*operation);
+    const SpinGuard<true> guard(worker.is_locked);
+    for (ReadyEntry& entry : worker.ready) entry.rank = get_rank(ring_[entry.slot]);
+    std::make_heap(worker.ready.begin(), worker.ready.end());
+  }
+}
+
+std::int32_t Scheduler::get_highest_ready_rank() {
+  std::int32_t rank = -1;
+  for (Worker& worker : workers_) {
+    const SpinGuard<true> guard(worker.is_locked);
+    if (!worker.ready.empty()) rank = std::max(rank, worker.ready.front().rank);
+  }
+  return rank;
 }
 
 bool Scheduler::has_work() const {

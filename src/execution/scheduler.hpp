@@ -17,16 +17,18 @@ namespace reprise {
 
 /// One instance of an OperationPlan.
 struct alignas(64) Operation : OperationInput {
-  const std::uint32_t* distances = nullptr;  ///< To the predecessors that are not yet known to have finished.
+  const std::uint32_t* distances = nullptr;  ///< To the predecessors.
   std::uint32_t distance_count = 0;
-  std::uint32_t gate_count = 0;  ///< Messages and futures that have not arrived. Only the issuing thread uses it.
+  std::uint32_t checked_count = 0;  ///< Predecessors that have finished, or on which the operation is parked.
+  std::uint32_t gate_count = 0;     ///< Messages and futures that have not arrived. Only the issuing thread uses it.
   /// finished_state, or else 1 + the slot of the first operation that waits for this one, or 0.
   std::atomic<std::uint32_t> state = 0;
   std::uint32_t next_waiter = 0;
+  std::atomic<std::int32_t> rank = 0;  ///< Of two ready tasks, that with the higher rank runs first.
   std::uint64_t index = 0;
-  std::atomic<std::int32_t> rank = 0;  ///< Of two ready operations, that with the higher rank runs first.
 
   static constexpr std::uint32_t finished_state = ~std::uint32_t{0};
+  [[nodiscard]] std::span<const std::uint32_t> get_distances() const { return {distances, distance_count}; }
   [[nodiscard]] bool is_finished() const { return state.load(std::memory_order_acquire) == finished_state; }
 };
 
@@ -53,6 +55,7 @@ class Scheduler {
     static_cast<OperationInput&>(operation) = input;
     operation.distances = distances.data();
     operation.distance_count = static_cast<std::uint32_t>(distances.size());
+    operation.checked_count = 0;
     operation.state.store(0, std::memory_order_relaxed);
     operation.rank.store(0, std::memory_order_relaxed);
     operation.index = issued_count_++;
@@ -67,7 +70,12 @@ class Scheduler {
   /// Makes the operation ready as soon as its predecessors have finished, ahead of enqueued ones.
   void activate(Operation& operation);
 
-  /// Runs up to `limit` operations on the calling thread, and returns their number.
+  /// Orders all issued operations by their current ranks.
+  void apply_ranks();
+  /// The highest rank of a ready operation, or -1.
+  std::int32_t get_highest_ready_rank();
+
+  /// Runs up to `limit` operations on the calling thread, then any ready transfers, and returns their number.
   std::size_t run_operations(std::size_t limit);
   /// Advances get_first_pending().
   void retire_operations() {
@@ -88,9 +96,12 @@ class Scheduler {
 
  private:
   struct ReadyEntry {
-    std::int64_t key;
+    std::int32_t rank;
     std::uint32_t slot;
-    bool operator<(const ReadyEntry& other) const { return key < other.key; }
+    std::uint64_t index;
+    bool operator<(const ReadyEntry& other) const {
+      return rank != other.rank ? rank < other.rank : index > other.index;
+    }
   };
 
   // Members are grouped on cache lines by the thread that writes them.
@@ -115,7 +126,13 @@ class Scheduler {
   template <bool IsConcurrent>
   void push_ready(Operation& operation);
   template <bool IsConcurrent>
+  Operation* take_ready(Worker& worker, std::int32_t min_rank);
+  template <bool IsConcurrent>
+  Operation* take_enqueued(Worker& worker);
+  template <bool IsConcurrent>
   Operation* take_operation(Worker& worker);
+  template <bool IsConcurrent>
+  std::size_t run_on_issuer(std::size_t limit);
   template <bool IsConcurrent>
   void run_operation(Operation& operation, Worker& worker);
   Operation* find_operation(std::size_t worker_index);

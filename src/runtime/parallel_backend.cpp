@@ -80,7 +80,9 @@ class ParallelBackend final : public Backend {
     if (is_fast_forwarding()) {
       future.value = resumer_.read_wait_result();
     } else {
+      pipeline_.executor.set_awaited_future(future.position);
       block_until([&] { return future.is_ready && replicating_count_ == 0; });
+      pipeline_.executor.set_awaited_future(std::nullopt);
       resumer_.append_wait_result(future.value);
     }
     pass_candidate();
@@ -98,6 +100,7 @@ class ParallelBackend final : public Backend {
     begin_call(Call::combine, hash_combination(reduction, futures));
     DynamicFuture result = stream_.create_call_result(result_type);
     if (!is_fast_forwarding()) {
+      for (const auto& [ordinal, future] : request.futures) future->combined_position = result.get_header()->position;
       request.finish = [=](const std::string& entries) { return combine_entries(reduction, result_type, entries); };
       request.on_result = create_setter(get_state(result.get_header()));
       pipeline_.collectives.start(pipeline_.mark, std::move(request));
@@ -204,11 +207,11 @@ class ParallelBackend final : public Backend {
     predict();
   }
 
-  /// The program may not call the runtime again for a long time, so nothing is left unflushed.
+  /// The program may not call the runtime again for a long time, so what other nodes are blocked on leaves now.
   template <class Predicate>
   void block_until(const Predicate& is_done) {
     pipeline_.executor.run_until(is_done);
-    pipeline_.messenger.flush();
+    pipeline_.messenger.flush_urgent();
   }
 
   /// Blocks for the result, which is empty while fast-forwarding.

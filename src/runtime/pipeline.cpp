@@ -50,7 +50,7 @@ Pipeline::Pipeline(Stream& stream, Executor::TickHandler on_tick)
     : stream(stream),
       layout(validate_context(stream.context)),
       share(stream.registry, layout),
-      analyzer(stream.registry, share, layout, stream.context.options.worker_count),
+      analyzer(stream.registry, share, layout, stream.context.options.worker_count, stream.context.options.window_size),
       replayer(analyzer, share,
                {.is_enabled = !stream.context.options.is_replay_disabled,
                 // A launch that runs here takes about four times more memory recorded than as words.

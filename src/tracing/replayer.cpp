@@ -116,10 +116,8 @@ void Replayer::compile_trace(Trace& trace) {
   const std::uint64_t hash = detail::hash_bytes(std::as_bytes(std::span(ids)));
   if (std::exchange(trace.last_recordings_hash, hash) != hash || operation_count > max_trace_operations) return;
   if (trace.compiled && trace.compiled->recording_ids == ids) return;
-  link_builder_.reset();
-  for (const Recording* member : members_) link_builder_.append_links(member->links);
   discard_links(trace);
-  trace.compiled = std::make_shared<TraceLinks>(TraceLinks{std::move(ids), link_builder_.finish()});
+  trace.compiled = std::make_shared<TraceLinks>(TraceLinks{std::move(ids), analyzer_.compose_links(members_)});
   compiled_bytes_ += trace.compiled->links.get_bytes();
 }
 

@@ -7,7 +7,7 @@ constexpr std::uint64_t no_prediction = 0;
 constexpr std::size_t max_branch_count = 64;
 
 /// Counted in fragments. A trace must be long against the distance of most dependences for its links to pay.
-constexpr Chunker::Limits trace_limits{.mean_weight = 64, .min_length = 256, .min_loop_weight = 0, .max_length = 1024};
+constexpr Chunker::Limits trace_limits{.mean_weight = 64, .min_length = 512, .min_loop_weight = 0, .max_length = 2048};
 
 Chunker::Limits get_fragment_limits(const TracerOptions& options) {
   return {.mean_weight = options.mean_fragment_length,

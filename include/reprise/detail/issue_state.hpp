@@ -1,6 +1,8 @@
 // The inline part of a launch: exact comparison with the predicted launch, and capture of the arguments.
 #pragma once
 
+#include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -30,9 +32,9 @@ constexpr std::size_t round_up_to_words(std::size_t size) { return (size + 7) & 
 // an action. All but the action are compared. The action is derived from them, and says what this node does next.
 
 enum class Form : std::uint8_t { single, placed, index };
-inline constexpr std::size_t max_access_count = 8191;
+inline constexpr std::size_t max_access_count = 8191, max_parameter_count = 64;
 inline constexpr int form_shift = 48, output_shift = 50, access_count_shift = 51;
-inline constexpr int subset_key_shift = 4, field_key_shift = 36;
+inline constexpr int field_key_shift = 32, privilege_shift = 28;
 inline constexpr std::uint64_t action_is_local = 1, action_is_last = 2;
 inline constexpr int owner_shift = 2, position_offset_shift = 24;
 
@@ -46,16 +48,19 @@ constexpr std::uint64_t encode_placement(Placement placement) {
 
 /// Maps handles to keys. Equal keys mean equal contents, and key 0 means that the handle is not live.
 struct KeyTable {
-  struct Entry {
-    std::uint32_t generation = 0;
-    std::uint32_t key = 0;
-  };
-  const Entry* entries = nullptr;
-  std::uint32_t mask = 0;
+  /// For each slot, its latest handle XOR its key. So one XOR with a handle both checks the generation and gives the
+  /// key.
+  const std::uint64_t* entries = nullptr;
+  std::uint64_t mask = 0;
 
+  /// The key, with bits above the low 32 set if the generation differs.
+  [[nodiscard]] std::uint64_t decode(Handle handle) const {
+    const auto bits = std::bit_cast<std::uint64_t>(handle);
+    return entries[bits & mask] ^ bits;
+  }
   [[nodiscard]] std::uint32_t find_key(Handle handle) const {
-    const Entry entry = entries[handle.slot & mask];
-    return entry.generation == handle.generation ? entry.key : 0;
+    const std::uint64_t key = decode(handle);
+    return handle.slot <= mask && key >> 32 == 0 ? static_cast<std::uint32_t>(key) : 0;
   }
 };
 
@@ -88,11 +93,11 @@ struct IssueState {
   std::byte* arena_end = nullptr;
   LaunchRecord** record_cursor = nullptr;  ///< End of the local records of the unreleased fragment.
   Frontend* frontend = nullptr;
+  std::array<DynamicAccess, max_parameter_count> unmatched_accesses;
 
   [[nodiscard]] std::uint64_t encode_access(const DynamicAccess& access) const {
-    return std::uint64_t{fields.find_key(access.field)} << field_key_shift |
-           std::uint64_t{subsets.find_key(access.subset)} << subset_key_shift |
-           static_cast<std::uint64_t>(access.privilege);
+    return std::uint64_t{fields.find_key(access.field)} << field_key_shift | subsets.find_key(access.subset) |
+           static_cast<std::uint64_t>(access.privilege) << privilege_shift;
   }
   REPRISE_INLINE std::byte* allocate(std::size_t size) {
     if (size > static_cast<std::size_t>(arena_end - arena_cursor)) [[unlikely]] {
@@ -133,14 +138,30 @@ REPRISE_INLINE std::uint64_t match_launch(IssueState& state, const TaskType& tas
   if (*expected++ == header) [[likely]] {
     std::uint64_t difference = options.form == Form::single ? 0 : *expected++ ^ options.form_value;
 #pragma GCC unroll 16
-    for (const DynamicAccess& access : accesses) difference |= *expected++ ^ state.encode_access(access);
+    for (const DynamicAccess& access : accesses) {
+      const std::uint64_t word = *expected++ ^ static_cast<std::uint64_t>(access.privilege) << privilege_shift;
+      difference |= (state.fields.decode(access.field) ^ word >> field_key_shift) |
+                    (state.subsets.decode(access.subset) ^ static_cast<std::uint32_t>(word));
+    }
     if (difference == 0) [[likely]] {
       state.cursor = expected + 1;
       return *expected;
     }
   }
-  const Accesses copy = accesses;  // Only the copy's address escapes, so the matching path stays in registers.
-  return state.append_launch(header, options.form_value, copy, options.site);
+  if constexpr (std::is_convertible_v<std::span<DynamicAccess>, Accesses>) {
+    return state.append_launch(header, options.form_value, accesses, options.site);
+  } else {
+    // The address of the array never escapes, so the matching path keeps it in registers.
+    DynamicAccess* copy = state.unmatched_accesses.data();
+#pragma GCC unroll 16
+    for (const DynamicAccess& access : accesses) {
+      copy->field = access.field;
+      copy->subset = access.subset;
+      copy++->privilege = access.privilege;
+    }
+    return state.append_launch(header, options.form_value, {state.unmatched_accesses.data(), accesses.size()},
+                               options.site);
+  }
 }
 
 /// Issues one launch. `Arguments` has get_size(), update_digest(std::uint64_t&) and copy_to(std::byte*).

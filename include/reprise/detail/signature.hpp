@@ -180,7 +180,7 @@ constexpr std::uint64_t hash_name(std::string_view name) {
 
 template <auto Function, class Result, class... Parameters>
 struct SignatureOf {
-  static_assert(sizeof...(Parameters) <= 64, "a task takes at most 64 parameters; use launch_dynamic");
+  static_assert(sizeof...(Parameters) <= max_parameter_count, "a task takes at most 64 parameters; use launch_dynamic");
   static_assert((0 + ... + std::is_same_v<Parameters, OutputFile>) <= 1, "a task declares at most one output file");
   static_assert(std::is_void_v<Result> || is_vector<Result> || PlainValue<Result>,
                 "a task returns void, a trivially copyable type or a std::vector of one");
