@@ -58,11 +58,8 @@ REPRISE_INLINE bool skip_remote_launch(const reprise_task_type* task_type, std::
           [&](reprise_type type, const void* data) { return add_number(type, data, hash, [](auto...) {}); }))
     return false;
   for (const reprise_access& access : accesses) {
-    const auto& field = state.fields.entries[access.field.slot & state.fields.mask];
-    const auto& subset = state.subsets.entries[access.subset.slot & state.subsets.mask];
-    if (field.generation != access.field.generation || subset.generation != access.subset.generation ||
-        *expected++ != (std::uint64_t{field.key} << detail::field_key_shift |
-                        std::uint64_t{subset.key} << detail::subset_key_shift | access.privilege)) [[unlikely]]
+    if (access.privilege > 0xff || state.compare_access(std::bit_cast<DynamicAccess>(access), *expected++) != 0)
+        [[unlikely]]
       return false;
   }
   state.cursor = expected + 1;

@@ -99,6 +99,12 @@ struct IssueState {
     return std::uint64_t{fields.find_key(access.field)} << field_key_shift | subsets.find_key(access.subset) |
            static_cast<std::uint64_t>(access.privilege) << privilege_shift;
   }
+  /// Zero if both handles are live and the access encodes to `word`.
+  [[nodiscard]] REPRISE_INLINE std::uint64_t compare_access(const DynamicAccess& access, std::uint64_t word) const {
+    const std::uint64_t subset = subsets.decode(access.subset) | static_cast<std::uint64_t>(access.privilege)
+                                                                     << privilege_shift;
+    return (fields.decode(access.field) ^ word >> field_key_shift) | (subset ^ static_cast<std::uint32_t>(word));
+  }
   REPRISE_INLINE std::byte* allocate(std::size_t size) {
     if (size > static_cast<std::size_t>(arena_end - arena_cursor)) [[unlikely]] {
       grow_arena(size);
@@ -138,11 +144,7 @@ REPRISE_INLINE std::uint64_t match_launch(IssueState& state, const TaskType& tas
   if (*expected++ == header) [[likely]] {
     std::uint64_t difference = options.form == Form::single ? 0 : *expected++ ^ options.form_value;
 #pragma GCC unroll 16
-    for (const DynamicAccess& access : accesses) {
-      const std::uint64_t word = *expected++ ^ static_cast<std::uint64_t>(access.privilege) << privilege_shift;
-      difference |= (state.fields.decode(access.field) ^ word >> field_key_shift) |
-                    (state.subsets.decode(access.subset) ^ static_cast<std::uint32_t>(word));
-    }
+    for (const DynamicAccess& access : accesses) difference |= state.compare_access(access, *expected++);
     if (difference == 0) [[likely]] {
       state.cursor = expected + 1;
       return *expected;
