@@ -75,7 +75,9 @@ TEST(MeshReader, EquivalentFormsGiveTheSameMesh) {
 }
 
 TEST(MeshReader, MeshWithoutBoundarySectionsIsClosed) {
-  for (const auto& description : describe_triangles(header + node_rows + element_rows)) EXPECT_EQ(description[4], 0);
+  const auto descriptions = describe_triangles(header + node_rows + element_rows);
+  ASSERT_EQ(descriptions.size(), 4U);
+  for (const auto& description : descriptions) EXPECT_EQ(description[4], 0);
 }
 
 TEST(MeshReader, CountsSegmentsThatAreNotWalls) {
