@@ -29,8 +29,9 @@ class StepTimer {
  public:
   /// Receives each measured step, warm-up included, some time after it. It must not influence later launches.
   using StepObserver = std::function<void(std::uint64_t step, double seconds)>;
-  /// Collecting blocks, so it is rare enough to stay out of the 99.9th percentile.
-  static constexpr std::uint64_t batch_step_count = 2000;
+  /// Collecting blocks, so it is rare enough to stay out of the 99.9th percentile. It is prime, so that it does not
+  /// coincide with a program's output intervals.
+  static constexpr std::uint64_t batch_step_count = 2111;
 
   /// Construct it just before the first step. To keep a run resumable with a larger step count, do not derive
   /// `warmup_step_count` from the step count.
@@ -46,9 +47,9 @@ class StepTimer {
   void mark_step(std::uint64_t step) {
     runtime_.mark_time();
     end_step_ = step + 1;
-    // One step early, so that the pipeline refills during the warm-up.
-    if (end_step_ + 1 == warmup_step_count_) warmup_statistics_ = runtime_.collect_statistics();
-    if (end_step_ % batch_step_count == 0) collect_marks();
+    // Collecting drains the pipeline, so that no measured step is issued or analyzed during the warm-up.
+    if (end_step_ == warmup_step_count_ || end_step_ % batch_step_count == 0) collect_marks();
+    if (end_step_ == warmup_step_count_) warmup_statistics_ = runtime_.collect_statistics();
   }
 
   /// Call after the last step. Blocks.
