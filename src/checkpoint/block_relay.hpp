@@ -9,7 +9,8 @@
 namespace reprise::storage {
 
 /// Distributes the blocks that every node reads (manifest, metadata and log) down a tree of servers with a cache in
-/// each, so that their holders send them once instead of once for each node. For one thread, except for cancel().
+/// each, so that their holders send them once instead of once for each node. For one thread, except as in
+/// StorageChannel.
 class BlockRelay {
  public:
   BlockRelay(Platform& platform, const Credentials& credentials, NodeId self);
@@ -18,6 +19,7 @@ class BlockRelay {
   Reply fetch_block(std::span<const StoragePeer> peers, const Pack& pack, const Block& block);
   void clear_cache();
   void cancel() { channel_.cancel(); }
+  void set_interrupted(bool is_interrupted) { channel_.set_interrupted(is_interrupted); }
 
  private:
   Reply fetch_uncached_block(std::span<const StoragePeer> peers, const Pack& pack, const Block& block);

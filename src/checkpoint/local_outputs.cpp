@@ -25,14 +25,15 @@ class LocalOutputService final : public OutputService {
   }
 
   std::string create_staging_path(std::uint64_t /*position*/, const std::string& final_path) override {
-    const Path target = std::filesystem::absolute(final_path);
+    const Path target = storage::resolve_output_path(disk_, final_path);
     try {
       create_directories(disk_, target.parent_path());
     } catch (const std::system_error& error) {
       throw Error(fmt::format("cannot create the directory of output file '{}': {}", final_path, error.what()));
     }
     const std::scoped_lock lock(*monitor_);
-    const auto name = fmt::format(".reprise-{}-{}{}", process_token_, file_count_++, target.extension().string());
+    const auto name =
+        fmt::format(".reprise-{}-{}{}", process_token_, file_count_++, Path(final_path).extension().string());
     return *staging_paths_.insert((target.parent_path() / name).string()).first;
   }
 
@@ -42,20 +43,20 @@ class LocalOutputService final : public OutputService {
     } catch (const std::system_error& error) {
       throw Error(fmt::format("output file '{}' was not written to its staging_path: {}", final_path, error.what()));
     }
+    const Path target = storage::resolve_output_path(disk_, final_path);
     const std::scoped_lock lock(*monitor_);
-    staged_files_.emplace(position, StagedFile{staging_path, final_path});
+    staged_files_.emplace(position, StagedFile{staging_path, target});
   }
 
   void confirm_outputs(std::uint64_t position) override {
     const std::scoped_lock lock(*monitor_);
     while (!staged_files_.empty() && staged_files_.begin()->first < position) {
       const StagedFile file = std::move(staged_files_.extract(staged_files_.begin()).mapped());
-      const Path directory = Path(file.staging_path).parent_path();
       try {
-        disk_.rename(file.staging_path, directory / Path(file.final_path).filename());
-        disk_.sync_directory(directory);
+        disk_.rename(file.staging_path, file.final_path);
+        disk_.sync_directory(file.final_path.parent_path());
       } catch (const std::system_error& error) {
-        throw Error(fmt::format("cannot publish output file '{}': {}", file.final_path, error.what()));
+        throw Error(fmt::format("cannot publish output file '{}': {}", file.final_path.string(), error.what()));
       }
       staging_paths_.erase(file.staging_path);
     }
@@ -66,7 +67,7 @@ class LocalOutputService final : public OutputService {
  private:
   struct StagedFile {
     std::string staging_path;
-    std::string final_path;
+    Path final_path;
   };
 
   Disk& disk_;

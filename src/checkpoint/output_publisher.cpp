@@ -54,7 +54,9 @@ void OutputPublisher::restore_files(const Manifest& manifest) {
   PackTable packs;
   insert_packs(packs, manifest.packs);
   for (const OutputEntry& file : decode<std::vector<OutputEntry>>(store_.read_blob(packs, manifest.outputs))) {
-    if (add_version(file) && !is_intact(file)) publish_file(file, packs);
+    if (!add_version(file) || is_intact(file)) continue;
+    back_up_file(resolve_output_path(disk_, file.path));
+    publish_file(file, packs);
   }
 }
 
@@ -78,15 +80,16 @@ void OutputPublisher::publish_batches() {
 
 /// Returns whether `file` is the newest version of its path.
 bool OutputPublisher::add_version(const OutputEntry& file) {
+  const Path path = resolve_output_path(disk_, file.path);
   const std::scoped_lock lock(*monitor_);
-  auto& versions = versions_[std::filesystem::absolute(file.path).lexically_normal()];
+  auto& versions = versions_[path];
   versions.insert_or_assign(file.position, file);
   return versions.rbegin()->first == file.position;
 }
 
 bool OutputPublisher::is_intact(const OutputEntry& file) {
   try {
-    const Path path = std::filesystem::absolute(file.path);
+    const Path path = resolve_output_path(disk_, file.path);
     const auto published = disk_.open_file(path, OpenMode::read);
     std::uint64_t offset = 0;
     for (const Block& block : file.content) {
@@ -97,6 +100,23 @@ bool OutputPublisher::is_intact(const OutputEntry& file) {
     return published->get_size() == offset;
   } catch (const std::system_error&) {
     return false;
+  }
+}
+
+// A file that differs is usually a later version from the failed epoch, but it may be the user's edit.
+void OutputPublisher::back_up_file(const Path& path) {
+  const Path backup_path = options_.staging_directory.parent_path() / "replaced-outputs" /
+                           std::to_string(options_.epoch) / path.relative_path();
+  try {
+    const auto source = disk_.open_file(path, OpenMode::read);
+    create_directories(disk_, backup_path.parent_path());
+    const auto backup = disk_.open_file(backup_path, OpenMode::replace);
+    for (std::uint64_t offset = 0; offset < source->get_size(); offset += max_block_bytes) {
+      backup->write(offset, source->read(offset, max_block_bytes));
+    }
+    backup->sync();
+    disk_.sync_directory(backup_path.parent_path());
+  } catch (const std::system_error&) {  // The file is missing, or a disk is full or failing: the recovery goes on.
   }
 }
 
@@ -118,7 +138,7 @@ void OutputPublisher::replace_file(const OutputEntry& file, const PackTable& pac
 }
 
 void OutputPublisher::publish_file(const OutputEntry& file, const PackTable& packs) {
-  const Path path = std::filesystem::absolute(file.path);
+  const Path path = resolve_output_path(disk_, file.path);
   const Path temporary_path = path.parent_path() / format_temporary_name(options_.epoch);
   store_.retry_until_success(fmt::format("output file '{}'", file.path), [&] {
     std::optional<std::system_error> failure;

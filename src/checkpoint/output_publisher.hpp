@@ -39,6 +39,7 @@ class OutputPublisher {
   void publish_batches();
   bool add_version(const OutputEntry& file);
   bool is_intact(const OutputEntry& file);
+  void back_up_file(const Path& path);
   void publish_file(const OutputEntry& file, const PackTable& packs);
   void replace_file(const OutputEntry& file, const PackTable& packs, const Path& path, const Path& temporary_path);
   void sync_directories();

@@ -70,7 +70,9 @@ struct StorageClientOptions {
   std::uint32_t node_index = 0;
   std::vector<StoragePeer> members;  ///< The nodes of the epoch, by node index.
   bool is_directory_shared = false;
-  Path staging_directory;  ///< Private to this node. Tasks write their output files here. Emptied at start-up.
+  /// Private to this node, and emptied at start-up. Tasks write their output files here. Files that a recovery
+  /// overwrites are kept in "replaced-outputs" beside it.
+  Path staging_directory;
   Path fallback_staging_parent = "/dev/shm";  ///< Stages output files while `staging_directory` is nearly full.
   std::optional<CommitRecord> resume_record;
   Duration checkpoint_interval = std::chrono::seconds(60);  ///< Zero disables automatic checkpoints.

@@ -86,9 +86,15 @@ void StorageChannel::cancel() {
   endpoint_.wake();
 }
 
+void StorageChannel::set_interrupted(bool is_interrupted) {
+  is_interrupted_ = is_interrupted;
+  if (is_interrupted) endpoint_.wake();
+}
+
 std::optional<ConnectionEvent> StorageChannel::receive_until(Duration deadline) {
   while (true) {
     if (is_cancelled_) throw Cancelled{};
+    if (is_interrupted_) return std::nullopt;
     const Duration timeout = std::max(deadline - clock_.get_time(), Duration::zero());
     const auto event = endpoint_.receive(timeout);
     if (!event) {

@@ -15,7 +15,7 @@ namespace reprise::storage {
 /// Thrown by a blocking call after cancel(), to unwind a background thread.
 struct Cancelled {};
 
-/// Blocking requests to storage servers, for one thread. Only cancel() is thread-safe.
+/// Blocking requests to storage servers, for one thread. Only cancel() and set_interrupted() are thread-safe.
 class StorageChannel {
  public:
   using ReplyValidator = std::function<bool(const StoragePeer& server, std::string_view data)>;
@@ -33,6 +33,8 @@ class StorageChannel {
                       const ReplyValidator& is_valid);
   void sleep_for(Duration duration);
   void cancel();
+  /// While set, the current call and later ones time out at once.
+  void set_interrupted(bool is_interrupted);
 
  private:
   /// Returns the next reply or loss of a connection, or nothing at `deadline`.
@@ -46,6 +48,7 @@ class StorageChannel {
   std::map<std::pair<NodeId, Address>, ConnectionId> connections_;
   NodeId last_source_ = 0;  ///< The node at which search_copies() last succeeded.
   std::atomic<bool> is_cancelled_ = false;
+  std::atomic<bool> is_interrupted_ = false;
 };
 
 }  // namespace reprise::storage

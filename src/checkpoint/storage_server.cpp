@@ -39,6 +39,8 @@ class Server final : public StorageServer {
 
   void set_membership(std::uint64_t epoch, std::vector<StoragePeer> peers) override {
     const std::scoped_lock lock(*monitor_);
+    // The relay thread may be waiting for the node that has just failed, and the restore needs that thread.
+    if (epoch > announced_epoch_) relay_.set_interrupted(true);
     announced_epoch_ = std::max(announced_epoch_, epoch);
     peers_ = std::make_shared<const std::vector<StoragePeer>>(std::move(peers));
   }
@@ -205,8 +207,14 @@ class Server final : public StorageServer {
 
   // The relay thread
 
+  std::shared_ptr<const std::vector<StoragePeer>> begin_relay_job() {
+    const std::scoped_lock lock(*monitor_);
+    relay_.set_interrupted(false);
+    return peers_;
+  }
+
   void relay_block(ConnectionId connection, const Pack& pack, const Block& block) {
-    Reply reply = relay_.fetch_block(*get_peers(), pack, block);
+    Reply reply = relay_.fetch_block(*begin_relay_job(), pack, block);
     const std::scoped_lock lock(*monitor_);
     relayed_replies_.emplace_back(connection, std::move(reply));
     endpoint_.wake();
@@ -218,7 +226,7 @@ class Server final : public StorageServer {
   }
 
   void remove_superseded_files(const CommitRecord& record) {
-    const auto peers = get_peers();
+    const auto peers = begin_relay_job();
     if (is_superseded(record)) return;
     if (options_.is_directory_shared && (peers->empty() || peers->front().id != options_.id)) return;
     relay_.clear_cache();

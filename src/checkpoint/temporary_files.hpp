@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "platform/platform.hpp"
+#include "reprise/error.hpp"
 
 namespace reprise::storage {
 
@@ -23,6 +24,14 @@ inline void try_remove(Disk& disk, const Path& path) {
   try {
     disk.remove(path);
   } catch (const std::system_error&) {
+  }
+}
+
+inline Path resolve_output_path(Disk& disk, const std::string& final_path) {
+  try {
+    return disk.resolve_file(final_path);
+  } catch (const std::system_error& error) {
+    throw Error(fmt::format("cannot publish output file '{}': {}", final_path, error.what()));
   }
 }
 

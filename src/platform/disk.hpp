@@ -43,6 +43,9 @@ class Disk {
   virtual bool exists(const Path& path) = 0;
   /// The space that this user may still use on the file system of `path`, which must exist.
   virtual std::uint64_t get_free_bytes(const Path& path) = 0;
+  /// Returns the absolute path that a write to `path` would reach through symbolic links. The file may be missing.
+  /// Fails if it is a directory, a device or another special file.
+  virtual Path resolve_file(const Path& path) { return ("/" / path).lexically_normal(); }
   /// The parent must exist. Does nothing if the directory exists.
   virtual void create_directory(const Path& path) = 0;
   /// Returns the names of the entries in ascending order.

@@ -72,6 +72,14 @@ class SystemDisk final : public Disk {
 
   bool exists(const Path& path) override { return std::filesystem::exists(path); }
   std::uint64_t get_free_bytes(const Path& path) override { return std::filesystem::space(path).available; }
+  Path resolve_file(const Path& path) override {
+    Path target = std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+    if (std::filesystem::exists(target) && !std::filesystem::is_regular_file(target)) {
+      throw std::system_error(std::make_error_code(std::errc::invalid_argument),
+                              target.string() + " is not a regular file");
+    }
+    return target;
+  }
   void create_directory(const Path& path) override { std::filesystem::create_directory(path); }
 
   std::vector<std::string> list_directory(const Path& path) override {

@@ -103,6 +103,17 @@ TEST(CrashTest, NodeLossDuringRestore) {
   }
 }
 
+TEST(CrashTest, RestoreDoesNotWaitForARequestToTheFailedNode) {
+  SimulatedRun run({});
+  run.start_epoch({0, 1, 2, 3});
+  ASSERT_TRUE(run.run_to_step(1));
+  run.lose_power(0);
+  for (const NodeId id : {1, 2, 3}) run.get_server(id).collect_garbage(*run.record);
+  run.simulation.run_for(1s);
+  run.start_epoch({1, 2, 3});
+  EXPECT_TRUE(run.simulation.run_until([&] { return run.resumed_step == 1; }, 3s));
+}
+
 TEST(CrashTest, ConnectionResetsOnlyCostTime) {
   for (std::uint64_t seed = 0; seed < 20; ++seed) {
     SimulatedRun run({.seed = seed});

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 
 #include "reprise/error.hpp"
 #include "support/temporary_directory.hpp"
@@ -53,11 +54,21 @@ TEST_F(LocalOutputTest, ErrorsNameTheFinalPath) {
   const std::string path = directory / "missing.nc";
   EXPECT_THAT([&] { service->stage_output(1, service->create_staging_path(1, path), path); },
               ThrowsMessage<Error>(HasSubstr("missing.nc' was not written")));
-  std::filesystem::create_directory(directory / "taken");
-  write_output(2, "taken", "content");
-  EXPECT_THAT([&] { service->confirm_outputs(3); }, ThrowsMessage<Error>(HasSubstr("taken")));
-  service.reset();
-  EXPECT_THAT(list_names(), ElementsAre("taken"));
+}
+
+TEST_F(LocalOutputTest, FollowsSymbolicLinksAndRefusesSpecialFiles) {
+  write_file(directory / "target", "old");
+  std::filesystem::create_symlink("target", directory / "link");
+  write_output(1, "link", "new");
+  service->confirm_outputs(2);
+  EXPECT_EQ(read_file(directory / "target"), "new");
+
+  std::filesystem::create_directory(directory / "directory");
+  ASSERT_EQ(mkfifo((directory / "pipe").c_str(), 0600), 0);
+  for (const std::string name : {"directory", "pipe"}) {
+    EXPECT_THAT([&] { write_output(2, name, ""); }, ThrowsMessage<Error>(HasSubstr(name + " is not a regular file")));
+  }
+  EXPECT_THAT(list_names(), ElementsAre("directory", "link", "pipe", "target"));
 }
 
 }  // namespace

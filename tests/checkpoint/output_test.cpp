@@ -50,6 +50,8 @@ TEST(OutputTest, MissingAndDamagedFilesAreRestoredAndIntactOnesAreNotRewritten) 
   ASSERT_TRUE(run.run_to_step(4));
   ASSERT_TRUE(run.finish_run());
   EXPECT_TRUE(run.list_files(0, "/output") == get_expected_outputs({.output_bytes = 100'000}, 4));
+  EXPECT_EQ(run.list_files(0, "/replaced-outputs/2/output").at("/replaced-outputs/2/output/latest"),
+            "last version of step 4x");
   EXPECT_LT(run.get_counters(0).written_bytes, 250'000);
 }
 
