@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Shows that the simulator can fail. Applies each patch to a scratch copy of the sources, and expects a seed to fail with
-# a message that matches the patch's "Expected:" line.
+# a message that matches the patch's "Expected:" line. That seed must pass without the patch.
 #
 # Usage: check-mutations.sh [PATCH...]    Environment: JOBS, SEED_COUNT
 set -euo pipefail
@@ -14,12 +14,18 @@ git -C "$source_directory" ls-files -z --cached --others --exclude-standard |
   tar -C "$source_directory" --null -T - -cf - | tar -C "$scratch_directory" -xf -
 cmake -S "$scratch_directory" -B "$scratch_directory/build" -G Ninja --log-level=WARNING >/dev/null
 
+build_simulator() { ninja -C "$scratch_directory/build" --quiet -j "$jobs" simulate_cluster >&2; }
+build_simulator
+mkdir "$scratch_directory/original"
+cp -r "$scratch_directory"/build/{lib,test-bin} "$scratch_directory/original"
+
 status=0
 for patch_file in "$@"; do
   patch --quiet --no-backup-if-mismatch -d "$scratch_directory" -p1 <"$patch_file"
-  ninja -C "$scratch_directory/build" --quiet -j "$jobs" simulate_cluster >&2
+  build_simulator
   output=$("$scratch_directory/build/test-bin/simulate_cluster" --count "${SEED_COUNT:-3000}" --jobs "$jobs" --fail-fast || true)
-  if failure=$(grep -E -m1 "^seed [0-9]+: ($(sed -n 's/^Expected: //p' "$patch_file"))" <<<"$output"); then
+  if failure=$(grep -E -m1 "^seed [0-9]+: ($(sed -n 's/^Expected: //p' "$patch_file"))" <<<"$output") &&
+    "$scratch_directory/original/test-bin/simulate_cluster" --seed "$(tr -dc 0-9 <<<"${failure%%:*}")" >/dev/null; then
     echo "caught $(basename "$patch_file"): $failure"
   else
     echo "MISSED $(basename "$patch_file"): $output"
