@@ -8,11 +8,11 @@ namespace reprise {
 namespace {
 
 constexpr int seeds_per_test = 50;
+constexpr const char* simulator_path = REPRISE_BINARY_DIRECTORY "/test-bin/simulate_cluster";
 
 nlohmann::json simulate_seeds(int first_seed, int seed_count) {
-  const auto result =
-      testing::run_command({REPRISE_BINARY_DIRECTORY "/test-bin/simulate_cluster", "--jobs", "1", "--seed",
-                            std::to_string(first_seed), "--count", std::to_string(seed_count)});
+  const auto result = testing::run_command(
+      {simulator_path, "--jobs", "1", "--seed", std::to_string(first_seed), "--count", std::to_string(seed_count)});
   EXPECT_EQ(result.exit_status, 0) << result;
   return nlohmann::json::parse(result.standard_output.substr(result.standard_output.rfind('{')));
 }

@@ -216,7 +216,7 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
   WakeFunction wake_ = std::make_shared<std::function<void()>>();
 };
 
-SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, Workload workload,
+SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, const Workload& workload,
                                    bool is_verbose)
     : simulation_(simulation),
       config_(std::move(config)),

@@ -28,7 +28,7 @@ class SimulatedCluster {
     bool is_destroyed = false;
   };
 
-  SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, Workload workload, bool is_verbose);
+  SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, const Workload& workload, bool is_verbose);
 
   /// Does nothing if the agent is running or the node is destroyed.
   void start_agent(NodeId node, bool is_restart);

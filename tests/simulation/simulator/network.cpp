@@ -282,6 +282,7 @@ bool SimulatedNetwork::transmit(Stream& stream) {
   if (!is_reachable(stream.host, stream.peer_address.host)) return false;
   const bool is_acknowledged = is_reachable(stream.peer_address.host, stream.host);
   if (stream.peer == nullptr) return stream.is_closed || (is_acknowledged && establish_connection(stream));
+  if (!is_acknowledged && stream.unacknowledged_count > 0) return false;  // Only old segments are retransmitted.
   Stream& peer = *stream.peer;
   if (peer.is_closed && !stream.unsent_bytes.empty()) fail_stream(peer, std::errc::connection_reset);
   if (peer.error) {
