@@ -29,11 +29,6 @@ const reprise_task_type* define_task(std::string_view operation, const char* nam
   });
 }
 
-std::string_view get_privilege_name(std::size_t privilege) {
-  static constexpr std::array names{"read", "write", "read_write", "sum", "min", "max"};
-  return privilege < names.size() ? names[privilege] : "invalid";
-}
-
 const DynamicView& get_view(const reprise_task& task, std::size_t index) {
   if (index >= task.context->views.size())
     throw UsageError(

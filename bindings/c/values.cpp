@@ -32,13 +32,6 @@ std::string format_element_type(ElementType type) {
   return fmt::format("{} {}", length == 0 ? "any number of" : std::to_string(length), get_type_name(get_c_type(type)));
 }
 
-std::string format_ordinal(std::size_t index) {
-  static constexpr std::array suffixes{"th", "st", "nd", "rd"};
-  const auto number = static_cast<std::ptrdiff_t>(index + 1);
-  const bool is_regular = number < 0 || number % 10 > 3 || number / 10 % 10 == 1;
-  return fmt::format("{}{}", number, suffixes.at(is_regular ? 0 : number % 10));
-}
-
 void check_type(std::string_view subject, reprise_type actual, reprise_type expected) {
   if (actual != expected)
     throw UsageError(fmt::format("{} has type {}, but the call has type {}", subject, get_type_name(actual),

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "data/names.hpp"
 #include "reprise/data.hpp"
 #include "reprise/error.hpp"
 #include "reprise/reprise.h"
@@ -43,8 +44,6 @@ Handle get_handle(CHandle handle) {
 ElementType create_element_type(reprise_type type, std::size_t length);
 /// Such as "3 float64".
 std::string format_element_type(ElementType type);
-/// "1st" for index 0, so that a message is right whether its reader counts from 0 or from 1.
-std::string format_ordinal(std::size_t index);
 
 /// Throws unless the two types are equal. `subject` names the data in the message.
 void check_type(std::string_view subject, reprise_type actual, reprise_type expected);

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "cli/commands.hpp"
+#include "cli/explain_command.hpp"
 #include "cli/launcher.hpp"
 #include "cli/run_directory.hpp"
 
@@ -80,7 +81,9 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
     return config;
   };
   RunRecorder recorder(options, nodes, options.run_directory, true);
-  return supervise_agents(starter, recorder);
+  const int exit_status = supervise_agents(starter, recorder);
+  if (options.is_profiling) write_default_timeline(options.run_directory);
+  return exit_status;
 }
 
 }  // namespace reprise::cli

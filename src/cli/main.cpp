@@ -2,6 +2,7 @@
 #include <cstdio>
 
 #include "cli/commands.hpp"
+#include "cli/explain_command.hpp"
 #include "cli/launcher.hpp"
 
 namespace reprise::cli {
@@ -29,6 +30,12 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.add_option("--spares", options.spare_count, "Nodes that stand by to replace failed ones")
       ->check(CLI::Range(0U, max_node_count));
   command.add_flag("--sequential", options.is_sequential, "Run each task inside its launch call, on one node");
+  command
+      .add_flag("--profile", options.is_profiling,
+                "Record a timeline of the latest tasks, messages, waits and checkpoints")
+      ->excludes("--sequential");
+  command.add_flag("--checked", options.is_checked,
+                   "Fail if a task accesses memory outside its views, or writes a read view");
   command.add_option("--tracing", options.tracing, "Find and replay repeated fragments")
       ->check(CLI::IsMember({"on", "off"}))
       ->capture_default_str();
@@ -111,6 +118,19 @@ void add_status_command(CLI::App& app, int& exit_status) {
       [=, &exit_status] { exit_status = print_status(run_directory->as<std::string>(), !json->empty()); });
 }
 
+void add_explain_command(CLI::App& app) {
+  auto* command =
+      app.add_subcommand("explain", "Show what repeats in a run, what interrupts replay, and where the time went");
+  const auto options = std::make_shared<ExplainOptions>();
+  command->add_option("--run-directory", options->run_directory, "The run's directory")->required();
+  command->add_option("--html", options->html_path, "Also write a page with a picture of the stream");
+  command->add_option("--timeline", options->timeline_path, "Also write the timeline of a profiled run, for Perfetto");
+  command->add_option("--rows", options->row_limit, "Rows of each table in the text")
+      ->check(CLI::Range(1, 1000000))
+      ->capture_default_str();
+  command->callback([=] { explain_run(*options); });
+}
+
 int run_command_line(int argument_count, char** arguments) {
   // A launcher starts agents as `reprise agent NODE`. The argument only labels the process.
   if (argument_count > 1 && std::string_view(arguments[1]) == "agent") run_launched_agent();
@@ -121,6 +141,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_run_command(app, exit_status);
   add_node_command(app);
   add_status_command(app, exit_status);
+  add_explain_command(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

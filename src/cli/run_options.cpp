@@ -28,8 +28,9 @@ void apply_runtime_option(const std::string& assignment, NodeId id, RuntimeOptio
                                             assignment, settable_values.dump()));
   }
   auto& target = values[match.str(2)];
-  const auto value = nlohmann::json::parse(match.str(3), nullptr, false);
-  const bool has_type = target.is_boolean() ? value.is_boolean() : value.is_number_unsigned();
+  const auto value =
+      target.is_string() ? nlohmann::json(match.str(3)) : nlohmann::json::parse(match.str(3), nullptr, false);
+  const bool has_type = target.is_number() ? value.is_number_unsigned() : value.type() == target.type();
   const char* type_name = target.is_boolean() ? "true or false" : "a non-negative integer within the option's range";
   if (has_type) target = value;
   if (!has_type || nlohmann::json(values.get<RuntimeOptions>()) != values) {
@@ -62,6 +63,8 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   const std::size_t core_count = get_allowed_core_count();
   RuntimeOptions& runtime = agent.options;
   runtime.is_sequential = options.is_sequential;
+  runtime.is_profiling = options.is_profiling;
+  runtime.is_checked = options.is_checked;
   runtime.is_tracing = options.tracing == "on";
   runtime.worker_count = options.worker_count.value_or(std::max<std::size_t>(1, core_count / colocated_count));
   // On a single core, spinning would hold off the kernel's network processing and the agent.

@@ -14,6 +14,8 @@ struct RunOptions {
   std::uint32_t spare_count = 0;
   std::optional<std::uint32_t> worker_count;
   bool is_sequential = false;
+  bool is_profiling = false;
+  bool is_checked = false;
   std::string tracing = "on";
   std::string transport = "auto";
   std::vector<std::string> runtime_options;  ///< [NODE:]NAME=VALUE

@@ -21,6 +21,7 @@ class InternTable {
  public:
   const Entry& operator[](std::uint32_t key) const { return nodes_[key]->entry; }
   Entry& operator[](std::uint32_t key) { return nodes_[key]->entry; }
+  [[nodiscard]] bool contains(std::uint32_t key) const { return nodes_[key] != nullptr; }
 
   /// Pins and returns the key of `entry`, and whether the key is new.
   std::pair<std::uint32_t, bool> intern(Entry entry) {

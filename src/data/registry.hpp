@@ -93,6 +93,9 @@ class Registry {
   /// Returns 0 unless the handle is live.
   [[nodiscard]] std::uint32_t find_field_key(Handle handle) const { return field_handles_.find_key(handle); }
   [[nodiscard]] std::uint32_t find_subset_key(Handle handle) const { return subset_handles_.find_key(handle); }
+  /// False once the key is freed. A recorded launch may still hold it.
+  [[nodiscard]] bool has_field(std::uint32_t key) const { return fields_.contains(key); }
+  [[nodiscard]] bool has_subset(std::uint32_t key) const { return subsets_.contains(key); }
   [[nodiscard]] const FieldEntry& get_field(std::uint32_t key) const { return fields_[key]; }
   [[nodiscard]] const SubsetEntry& get_subset(std::uint32_t key) const { return subsets_[key]; }
   /// The key of the subset that `point` receives through `key`, which names a subset or a list.

@@ -106,6 +106,9 @@ void Executor::release(const Release& release, std::uint64_t position) {
       }
       const detail::LaunchRecord* record = records_[plan.record_index];
       Operation& operation = scheduler_.add_operation({&plan, record, position + plan.position_offset}, distances);
+      if (options_.profiler != nullptr) [[unlikely]] {
+        options_.profiler->record_issue(operation.index, plan, record, operation.position, distances);
+      }
       if (plan.is_plain && record->future_count == 0) [[likely]] {
         scheduler_.enqueue(operation);
       } else {
@@ -154,6 +157,7 @@ void Executor::gate_operation(Operation& operation) {
 }
 
 void Executor::open_gate(std::uint64_t index) {
+  if (options_.profiler != nullptr) options_.profiler->record_gate(index);
   Operation& operation = scheduler_.get_operation(index);
   if (--operation.gate_count == 0) scheduler_.activate(operation);
 }

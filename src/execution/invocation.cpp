@@ -34,7 +34,7 @@ void check_result_size(const TaskType& task, const TaskContext& context) {
 }
 
 void invoke_output_task(const TaskType& task, TaskContext context, bool is_index, OutputService* outputs,
-                        std::uint64_t position) {
+                        std::uint64_t position, bool is_checked) {
   const auto call_service = [&](const auto& function) {
     try {
       return function();
@@ -52,7 +52,7 @@ void invoke_output_task(const TaskType& task, TaskContext context, bool is_index
     return outputs->create_staging_path(position, final_path);
   });
   context.staging_path = staging_path.c_str();
-  invoke_task(task, context, is_index);
+  invoke_task(task, context, is_index, is_checked);
   call_service([&] { outputs->stage_output(position, staging_path, final_path); });
 }
 

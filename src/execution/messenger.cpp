@@ -37,10 +37,11 @@ void throw_divergence(std::uint32_t node, std::uint32_t other_node, std::uint64_
       std::min(node, other_node), std::max(node, other_node), position));
 }
 
-Messenger::Messenger(Transport& transport, NodeLayout layout, std::size_t credit_bytes)
+Messenger::Messenger(Transport& transport, NodeLayout layout, std::size_t credit_bytes, Profiler* profiler)
     : transport_(transport),
       layout_(layout),
       credit_bytes_(credit_bytes),
+      profiler_(profiler),
       frame_handler_([this](std::uint32_t source, std::string_view frame) { receive_frame(source, frame); }),
       peers_(layout.node_count) {}
 
@@ -63,6 +64,8 @@ void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view
     deliver(destination, key, payload);
     return;
   }
+  if (profiler_ != nullptr)
+    profiler_->record_message(EventKind::message_sent, destination, key.position, key.tag, payload.size());
   Peer& peer = get_peer(destination);
   if (take_credit(peer, key.position, sizeof(MessageHeader) + payload.size())) {
     append_message(get_outgoing(destination, !rank), key, payload);
@@ -134,11 +137,13 @@ void Messenger::answer_credit_requests() {
 }
 
 void Messenger::flush_peer(std::uint32_t node) {
+  const std::int64_t start_time = profiler_ != nullptr ? profiler_->get_time() : 0;
   Peer& peer = *peers_[node];
   append_message(peer.outgoing, get_control_key(Control::mark), view_bytes(mark_));
   for (std::size_t offset = 0; offset < peer.outgoing.size(); offset += max_frame_bytes) {
     transport_.send(node, std::string_view(peer.outgoing).substr(offset, max_frame_bytes));
   }
+  if (profiler_ != nullptr) profiler_->record_flush(start_time, node, peer.outgoing.size());
   reset_buffer(peer.outgoing);
   peer.is_early_group_open = peer.is_urgent = false;
 }
@@ -174,6 +179,9 @@ void Messenger::receive_frame(std::uint32_t source, std::string_view frame) {
     const std::string_view payload = stream.substr(sizeof(header), header.size);
     stream.remove_prefix(sizeof(header) + header.size);
     if (header.key.tag != make_tag(MessageKind::control)) {
+      if (profiler_ != nullptr)
+        profiler_->record_message(EventKind::message_arrived, source, header.key.position, header.key.tag,
+                                  payload.size());
       deliver(source, header.key, payload);
     } else if (header.key.position < control_handlers_.size()) {
       receive_control(source, static_cast<Control>(header.key.position), payload);

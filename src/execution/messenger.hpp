@@ -14,6 +14,7 @@
 
 #include "data/bytes.hpp"
 #include "data/placement.hpp"
+#include "diagnostics/profiler.hpp"
 #include "network/transport.hpp"
 
 namespace reprise {
@@ -50,7 +51,7 @@ class Messenger {
   using Handler = std::function<void(std::string payload)>;
   using ControlHandler = std::function<void(std::uint32_t source, std::string_view payload)>;
 
-  Messenger(Transport& transport, NodeLayout layout, std::size_t credit_bytes);
+  Messenger(Transport& transport, NodeLayout layout, std::size_t credit_bytes, Profiler* profiler = nullptr);
 
   /// `destination` may be this node. The message leaves at the next flush at which the peer has credit for it.
   /// One without a rank is urgent.
@@ -122,6 +123,7 @@ class Messenger {
   Transport& transport_;
   NodeLayout layout_;
   std::size_t credit_bytes_;
+  Profiler* profiler_;
   Transport::FrameHandler frame_handler_;
   std::array<ControlHandler, static_cast<int>(Control::count)> control_handlers_;
   std::vector<std::unique_ptr<Peer>> peers_;

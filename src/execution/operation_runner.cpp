@@ -107,9 +107,9 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
   context.views = scratch.views;
   context.result = &scratch.bytes;
   if (plan.has_output) {
-    invoke_output_task(*plan.task, context, plan.is_index, options_.outputs, input.position);
+    invoke_output_task(*plan.task, context, plan.is_index, options_.outputs, input.position, options_.is_checked);
   } else {
-    invoke_task(*plan.task, context, plan.is_index);
+    invoke_task(*plan.task, context, plan.is_index, options_.is_checked);
   }
   if (plan.task->has_result) post_result({input.record->result, 0, {input.position, 0}}, scratch);
   for (std::size_t access = 0; access < plan.access_count; ++access) {

@@ -22,6 +22,8 @@ struct ExecutionOptions {
   std::uint64_t initial_position = 0;
   OutputService* outputs = nullptr;
   CheckpointService* checkpoints = nullptr;
+  Profiler* profiler = nullptr;  ///< Optional.
+  bool is_checked = false;
 };
 
 /// What one instance of an operation adds to its plan.

@@ -51,6 +51,8 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, s
       ring_mask_(2 * window_size_ - 1),
       is_concurrent_(options.worker_count > 1),
       may_spin_(options.may_spin),
+      is_instrumented_(options.is_checked || options.profiler != nullptr),
+      profiler_(options.profiler),
       ring_(2 * window_size_),
       messages_(window_size_),
       workers_(options.worker_count),
@@ -147,11 +149,13 @@ inline Operation* Scheduler::take_enqueued(Worker& worker) {
 template <bool IsConcurrent>
 inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
   const std::uint64_t index = operation.index;
-  if (operation.plan->is_plain) [[likely]] {
+  if (operation.plan->is_plain && !is_instrumented_) [[likely]] {
     OperationRunner::run_plain_task(operation);
   } else {
     worker.scratch.rank = operation.rank.load(std::memory_order_relaxed);
+    if (profiler_ != nullptr) profiler_->record_start(index, &worker - workers_.data());
     runner_.run_operation(operation, get_message(index), worker.scratch);
+    if (profiler_ != nullptr) profiler_->record_end(index);
   }
   std::uint32_t waiter = 0;
   if constexpr (IsConcurrent) {

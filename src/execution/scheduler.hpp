@@ -148,6 +148,8 @@ class Scheduler {
   std::uint64_t ring_mask_;
   bool is_concurrent_;
   bool may_spin_;
+  bool is_instrumented_;
+  Profiler* profiler_;
   /// Twice the window, so the slot of a predecessor within the window is never reused while its successor is pending.
   std::vector<Operation> ring_;
   std::vector<std::string> messages_;

@@ -9,7 +9,8 @@ namespace reprise {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worker_count, is_sequential, is_tracing,
                                    may_spin, mean_fragment_length, trace_cache_bytes, window_size, window_bytes,
                                    peer_credit_bytes, stall_report_interval, is_hash_constant, is_replay_disabled,
-                                   analysis_delay, initial_position)
+                                   analysis_delay, initial_position, is_checked, is_profiling, profile_event_limit,
+                                   token_path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, tasks_analyzed, tasks_replayed, mismatch_count,
                                    boundary_digest, is_fast_forwarding, is_final)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)

@@ -20,8 +20,10 @@ void Checkpointer::on_tick() {
   if (service_ == nullptr) return;
   if (unacknowledged_position_ && service_->get_acknowledged_position() >= *unacknowledged_position_) {
     unacknowledged_position_.reset();
+    if (Profiler* profiler = pipeline_.stream.diagnostics.get_profiler()) profiler->record_checkpoint_acknowledgement();
     if (should_stop_ && pipeline_.stream.context.supervisor) {
       pipeline_.executor.stop();
+      pipeline_.stream.diagnostics.save_final_state(RunState::stopped);
       pipeline_.stream.context.supervisor->stop_run();
     }
     if (acknowledgement_) (*acknowledgement_)->set_ready();
@@ -90,6 +92,7 @@ void Checkpointer::wait_for_request() {
 void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
   const std::uint64_t position = pipeline_.stream.position;
   unacknowledged_position_ = position;
+  if (Profiler* profiler = pipeline_.stream.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
   service_->begin_checkpoint({position, pipeline_.stream.report.task_position});
   release_snapshot();
 

@@ -49,6 +49,7 @@ void Frontend::close(std::string reason) {
 
 void Frontend::fail(const std::string& message) {
   close(message);
+  diagnostics.save_final_state(RunState::failed);
   if (context.supervisor) context.supervisor->report_failure(message);
   backend_->abort_run(message);
   throw Error(message);

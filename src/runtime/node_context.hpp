@@ -23,12 +23,17 @@ struct RuntimeOptions {
 
   std::uint32_t mean_fragment_length = 32;
   std::size_t trace_cache_bytes = std::size_t{96} << 20;
-  std::uint32_t window_size = 8192;                     ///< Operations in flight; a power of two. May differ.
-  std::size_t window_bytes = std::size_t{32} << 20;     ///< Argument and transfer bytes in flight. May differ.
-  std::size_t peer_credit_bytes = std::size_t{1} << 20; ///< Bytes sent ahead of a peer's stream position.
+  std::uint32_t window_size = 8192;                          ///< Operations in flight; a power of two. May differ.
+  std::size_t window_bytes = std::size_t{32} << 20;          ///< Argument and transfer bytes in flight. May differ.
+  std::size_t peer_credit_bytes = std::size_t{1} << 20;      ///< Bytes sent ahead of a peer's stream position.
   Duration stall_report_interval = std::chrono::seconds(2);  ///< A node blocked this long reports its digest.
 
+  bool is_checked = false;              ///< Tasks run between guard pages, many times slower. May differ.
+  bool is_profiling = false;            ///< Records a timeline, at about 0.2 us for each operation.
+  std::size_t profile_event_limit = 0;  ///< Events that this node keeps; 0: by the node count. May differ.
+
   // For tests and benchmarks.
+  std::string token_path{};            ///< If not empty, the sequential mode writes its token stream to this file.
   bool is_hash_constant = false;       ///< Every token hashes alike, so only exact comparison tells launches apart.
   bool is_replay_disabled = false;     ///< This node analyzes everything, with unchanged boundaries. May differ.
   Duration analysis_delay{0};          ///< Added for each task that this node analyzes and runs. May differ.
@@ -63,7 +68,7 @@ class Supervisor {
 struct NodeContext {
   RuntimeOptions options;
   Clock* clock = &get_system_clock();
-  std::shared_ptr<Transport> transport;  ///< Required unless sequential. A single node blocks in its poll().
+  std::shared_ptr<Transport> transport;            ///< Required unless sequential. A single node blocks in its poll().
   std::shared_ptr<Supervisor> supervisor;          ///< Optional.
   std::shared_ptr<CheckpointService> checkpoints;  ///< Optional.
   std::shared_ptr<OutputService> outputs;          ///< Required if a task declares a file.

@@ -37,9 +37,11 @@ class ParallelBackend final : public Backend {
   void grow_arena(std::size_t size) override { pipeline_.executor.grow_arena(size); }
   void hold_futures(const detail::LaunchRecord& record) override { pipeline_.executor.hold_futures(record); }
 
-  std::uint64_t append_launch(LaunchView launch, CallSite /*site*/) override {
+  std::uint64_t append_launch(LaunchView launch, CallSite site) override {
     const std::uint64_t position_count = pipeline_.tracer.count_unreleased_positions() + launch.get_position_count();
-    return pipeline_.tracer.append_launch(launch, position_count >= resumer_.get_remaining_positions()).word;
+    const Action action = pipeline_.tracer.append_launch(launch, position_count >= resumer_.get_remaining_positions());
+    stream_.diagnostics.get_recorder().record_launch(launch, site);
+    return action.word;
   }
 
   void end_fragment() override {

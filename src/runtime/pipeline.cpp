@@ -32,7 +32,8 @@ TracerOptions get_tracer_options(const RuntimeOptions& options) {
   return {options.is_tracing, options.is_hash_constant, options.mean_fragment_length, options.trace_cache_bytes};
 }
 
-ExecutionOptions get_execution_options(const NodeContext& context) {
+ExecutionOptions get_execution_options(Stream& stream) {
+  const NodeContext& context = stream.context;
   const RuntimeOptions& options = context.options;
   return {.layout = {options.node_index, options.node_count},
           .worker_count = options.worker_count,
@@ -41,7 +42,9 @@ ExecutionOptions get_execution_options(const NodeContext& context) {
           .may_spin = options.may_spin,
           .initial_position = options.initial_position,
           .outputs = context.outputs.get(),
-          .checkpoints = context.checkpoints.get()};
+          .checkpoints = context.checkpoints.get(),
+          .profiler = stream.diagnostics.get_profiler(),
+          .is_checked = options.is_checked};
 }
 
 }  // namespace
@@ -58,10 +61,15 @@ Pipeline::Pipeline(Stream& stream, Executor::TickHandler on_tick)
                 .retain = [this](std::shared_ptr<void> memory) { executor.retain(std::move(memory)); },
                 .get_first_pending = [this] { return executor.get_first_pending(); }}),
       tracer(stream.registry, layout, get_tracer_options(stream.context.options), stream.state.cursor,
-             {[this](Fragment& fragment) { replayer.discard_recordings(fragment); },
-              [this](Trace& trace) { replayer.discard_links(trace); }}),
-      messenger(*stream.context.transport, layout, stream.context.options.peer_credit_bytes),
-      executor(get_execution_options(stream.context), stream.state,
+             {[this](Fragment& fragment) {
+                this->stream.diagnostics.get_recorder().record_eviction(fragment);
+                replayer.discard_recordings(fragment);
+              },
+              [this](Trace& trace) { replayer.discard_links(trace); },
+              std::bind_front(&StreamRecorder::record_abandoned_prediction, &stream.diagnostics.get_recorder())}),
+      messenger(*stream.context.transport, layout, stream.context.options.peer_credit_bytes,
+                stream.diagnostics.get_profiler()),
+      executor(get_execution_options(stream), stream.state,
                Tracer::get_max_fragment_length(get_tracer_options(stream.context.options)) + 1, *stream.context.clock,
                *stream.context.transport, messenger, std::move(on_tick)),
       collectives(layout, messenger, executor),
@@ -69,7 +77,7 @@ Pipeline::Pipeline(Stream& stream, Executor::TickHandler on_tick)
 
 void Pipeline::release_fragment() {
   const Tracer::Occurrence occurrence = tracer.end_fragment();
-  const Fragment& fragment = *occurrence.fragment;
+  Fragment& fragment = *occurrence.fragment;
   const std::uint64_t position = stream.position;
   NodeReport& report = stream.report;
   stream.add_launches(fragment);
@@ -77,6 +85,7 @@ void Pipeline::release_fragment() {
   if (!report.is_fast_forwarding) {
     const Release release = replayer.begin_fragment(occurrence, executor.get_issued_count());
     const Recording& recording = *release.recording;
+    stream.diagnostics.get_recorder().record_fragment(fragment, release.is_replayed, report.task_position);
     if (release.is_replayed) {
       report.tasks_replayed += recording.task_count;
     } else {
@@ -95,6 +104,8 @@ void Pipeline::release_fragment() {
       executor.release(release, position);
     }
     replayer.end_fragment(occurrence, tracer);
+  } else {
+    stream.diagnostics.get_recorder().record_skipped_fragment(fragment);
   }
   const bool ends_with_output = fragment.ends_with_output;
   executor.retire_records();

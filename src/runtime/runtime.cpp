@@ -79,7 +79,11 @@ std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite sit
         fmt::format("wait at {}:{}: the argument is the future list of an index launch; reduce or gather it first",
                     site.file, site.line));
   }
-  frontend_->call_backend([&](Backend& backend) { backend.wait_for_future(state); });
+  frontend_->call_backend([&](Backend& backend) {
+    std::optional<DiagnosticsCollector::WaitScope> scope;
+    if (!frontend_->report.is_fast_forwarding) scope.emplace(frontend_->diagnostics, site);
+    backend.wait_for_future(state);
+  });
   return state.value;
 }
 

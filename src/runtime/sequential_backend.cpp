@@ -4,6 +4,7 @@
 
 #include "data/bytes.hpp"
 #include "data/reduction.hpp"
+#include "diagnostics/token_file.hpp"
 #include "execution/invocation.hpp"
 #include "runtime/backend.hpp"
 #include "runtime/resumer.hpp"
@@ -19,6 +20,7 @@ class SequentialBackend final : public Backend {
       : stream_(stream),
         resumer_(stream, [this](std::uint32_t key, Run elements) { return get_memory(key, elements); }) {
     stream_.state.record_cursor = &record_;
+    if (!stream_.context.options.token_path.empty()) tokens_.emplace(stream_.context.options.token_path);
     stream_.report_progress();
   }
 
@@ -35,7 +37,9 @@ class SequentialBackend final : public Backend {
   void end_fragment() override {
     const LaunchView launch(words_.data());
     LaunchTotals totals;
-    totals.add_launch(launch, compute_token(stream_.registry, launch));
+    const std::uint64_t token = compute_token(stream_.registry, launch);
+    totals.add_launch(launch, token);
+    if (tokens_) tokens_->write_launch(token, stream_.position, totals.position_count);
     if (!is_fast_forwarding()) {
       if (record_->result != nullptr) get_state(record_->result).pending_point_count = launch.get_point_count();
       for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) run_task(launch, point);
@@ -59,6 +63,7 @@ class SequentialBackend final : public Backend {
 
   void wait_for_future(FutureState& future) override {
     stream_.add_call(Call::wait, future.position);
+    if (tokens_) tokens_->record_wait();
     future.is_replicated = true;
     if (is_fast_forwarding()) {
       future.value = resumer_.read_wait_result();
@@ -125,6 +130,7 @@ class SequentialBackend final : public Backend {
   void finish() override {
     stream_.add_call(Call::finish, 0);
     if (is_fast_forwarding()) resumer_.refuse_changed_program("it ends before that position");
+    if (tokens_) tokens_->flush();
     stream_.finish();
   }
 
@@ -229,9 +235,9 @@ class SequentialBackend final : public Backend {
         .views = views_, .access_types = access_types_.data(), .record = record_, .point = point, .result = &result_};
     if (launch.has_output()) {
       invoke_output_task(launch.get_task(), context, launch.is_index(), stream_.context.outputs.get(),
-                         stream_.position + point);
+                         stream_.position + point, stream_.context.options.is_checked);
     } else {
-      invoke_task(launch.get_task(), context, launch.is_index());
+      invoke_task(launch.get_task(), context, launch.is_index(), stream_.context.options.is_checked);
     }
     if (record_->result != nullptr) get_state(record_->result).add_result(stream_.position + point, result_);
     for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
@@ -250,6 +256,7 @@ class SequentialBackend final : public Backend {
 
   Stream& stream_;
   Resumer resumer_;
+  std::optional<TokenWriter> tokens_;
   std::vector<std::vector<std::byte>> fields_;  ///< By key.
   std::vector<std::uint64_t> words_;
   std::vector<std::byte> arena_;

@@ -4,6 +4,7 @@
 
 #include "data/launch.hpp"
 #include "data/placement.hpp"
+#include "diagnostics/collector.hpp"
 #include "execution/future_state.hpp"
 #include "runtime/node_context.hpp"
 
@@ -22,6 +23,8 @@ enum class Call : std::uint8_t {
   finish
 };
 
+DiagnosticsCollector::Options get_diagnostics_options(const NodeContext& context);
+
 /// The program's progress on one node, which the front end and either backend share.
 struct Stream {
   Stream(detail::IssueState& state, NodeContext context)
@@ -29,7 +32,8 @@ struct Stream {
         context(std::move(context)),
         layout{this->context.options.node_index, this->context.options.node_count},
         registry(state),
-        position(this->context.options.initial_position) {}
+        position(this->context.options.initial_position),
+        diagnostics(registry, *this->context.clock, get_diagnostics_options(this->context)) {}
 
   detail::IssueState& state;
   NodeContext context;
@@ -40,6 +44,7 @@ struct Stream {
   std::uint64_t position;
   std::uint64_t token_digest = 0;
   NodeReport report;  ///< While `is_fast_forwarding` is set, launches are hashed but not run.
+  DiagnosticsCollector diagnostics;
 
   /// Covers every launch, argument and call so far. It depends on neither the node count nor the boundaries.
   [[nodiscard]] std::uint64_t get_logical_digest() const {
@@ -78,6 +83,7 @@ struct Stream {
   void report_periodically(Duration now) {
     if (now < next_report_time_) return;
     next_report_time_ = now + std::chrono::milliseconds(250);
+    diagnostics.save_periodically(now);
     report_progress();
   }
   /// Lets the output service publish the files of the tasks before `end_position`.
@@ -90,6 +96,7 @@ struct Stream {
   void finish() {
     confirm_outputs(position);
     if (context.outputs) context.outputs->finish_outputs();
+    diagnostics.save_final_state(RunState::finished);
     report.is_final = true;
     report_progress();
   }

@@ -13,6 +13,7 @@
 
 namespace reprise {
 
+struct FragmentUsage;
 struct Trace;
 
 /// A short sequence of launches: the unit of analysis, verification and fall-back.
@@ -20,6 +21,7 @@ struct Fragment : DictionaryEntry, LaunchTotals {
   std::vector<std::uint64_t> words;  ///< The launches, then a zero word, which no launch matches.
   std::uint64_t last_token = 0;
   bool ends_with_output = false;
+  FragmentUsage* usage = nullptr;      ///< Belongs to the StreamRecorder.
   EntryReference<Fragment> successor;  ///< What followed it last time.
   EntryReference<Trace> trace;         ///< The most frequent trace that starts with it.
 

@@ -24,6 +24,7 @@ Tracer::Tracer(const Registry& registry, NodeLayout layout, const TracerOptions&
       layout_(layout),
       options_(options),
       cursor_(cursor),
+      on_prediction_abandoned_(std::move(listener.on_prediction_abandoned)),
       fragments_(options.cache_bytes, options.cache_bytes / 12, std::move(listener.on_fragment_evicted)),
       fragment_chunker_(get_fragment_limits(options)),
       traces_(options.cache_bytes / 16, options.cache_bytes / 128, std::move(listener.on_trace_evicted)),
@@ -41,6 +42,7 @@ bool Tracer::add_to_draft(LaunchView launch) {
 
 void Tracer::abandon_prediction() {
   if (predicted_ == nullptr) return;
+  on_prediction_abandoned_(*predicted_, cursor_);
   draft_.words.assign(static_cast<const std::uint64_t*>(predicted_->words.data()), cursor_);
   for_each_launch(draft_.words, [this](LaunchView launch) { add_to_draft(launch); });
   predicted_ = nullptr;

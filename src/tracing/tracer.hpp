@@ -22,6 +22,8 @@ class Tracer {
   struct Listener {
     std::function<void(Fragment&)> on_fragment_evicted;
     std::function<void(Trace&)> on_trace_evicted;
+    /// The stream has followed the predicted fragment up to the given word, and leaves it there.
+    std::function<void(const Fragment&, const std::uint64_t*)> on_prediction_abandoned;
   };
 
   /// A finished fragment. Its pointers are valid until the next call of end_fragment or clear.
@@ -77,6 +79,7 @@ class Tracer {
   NodeLayout layout_;
   TracerOptions options_;
   const std::uint64_t*& cursor_;
+  decltype(Listener::on_prediction_abandoned) on_prediction_abandoned_;
   std::uint64_t boundary_digest_ = 0;
 
   Dictionary<Fragment> fragments_;

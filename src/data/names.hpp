@@ -1,0 +1,29 @@
+// Words for messages about accesses.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <array>
+#include <string>
+#include <string_view>
+
+#include "reprise/data.hpp"
+
+namespace reprise {
+
+/// `privilege` is a Privilege, or an integer from C that may be out of range.
+inline std::string_view get_privilege_name(auto privilege) {
+  static constexpr std::array names{"read", "write", "read_write", "sum", "min", "max"};
+  const auto index = static_cast<std::size_t>(privilege);
+  return index < names.size() ? names[index] : "invalid";
+}
+
+/// "1st" for index 0, so that a message is right whether its reader counts from 0 or from 1.
+inline std::string format_ordinal(std::size_t index) {
+  static constexpr std::array suffixes{"th", "st", "nd", "rd"};
+  const auto number = static_cast<std::ptrdiff_t>(index + 1);
+  const bool is_regular = number < 0 || number % 10 > 3 || number / 10 % 10 == 1;
+  return fmt::format("{}{}", number, suffixes.at(is_regular ? 0 : number % 10));
+}
+
+}  // namespace reprise
