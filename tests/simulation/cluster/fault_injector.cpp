@@ -8,15 +8,12 @@ namespace reprise::simulation {
 
 using namespace std::chrono_literals;
 
-FaultInjector::FaultInjector(Simulation& simulation, SimulatedCluster& cluster)
-    : simulation_(simulation),
-      scheduler_(simulation.get_scheduler()),
-      cluster_(cluster),
-      old_disks_(cluster.get_node_count()) {}
+FaultInjector::FaultInjector(Simulation& simulation, Random& random, SimulatedCluster& cluster)
+    : simulation_(simulation), random_(random), cluster_(cluster), old_disks_(cluster.get_node_count()) {}
 
 void FaultInjector::start_agents() {
   for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
-    schedule_healing(scheduler_.draw_chance(0.02) ? 60s : scheduler_.draw_duration(1ms, 1s),
+    schedule_healing(random_.draw_chance(0.02) ? 60s : random_.draw_duration(1ms, 1s),
                      [this, node] { cluster_.start_agent(node, false); });
   }
 }
@@ -25,12 +22,12 @@ bool FaultInjector::inject_fault() {
   for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
     old_disks_[node].push_back(cluster_.get_machine(node).get_disk().get_durable_snapshot());
   }
-  if (scheduler_.draw_chance(0.06)) {
+  if (random_.draw_chance(0.06)) {
     cluster_.log("FAULT: total outage");
     heal_all_faults();
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) cluster_.get_machine(node).lose_power();
     simulation_.get_shared_disk().lose_unsynced_writes();
-    for (std::uint64_t count = scheduler_.draw_integer(3); count > 0; --count) damage_disk(draw_node());
+    for (std::uint64_t count = random_.draw_integer(3); count > 0; --count) damage_disk(draw_node());
     return true;
   }
   constexpr std::array faults{
@@ -40,8 +37,8 @@ bool FaultInjector::inject_fault() {
       &FaultInjector::partition_network, &FaultInjector::partition_network, &FaultInjector::fill_disk,
       &FaultInjector::terminate_agents,  &FaultInjector::destroy_node};
   do {
-    (this->*faults[scheduler_.draw_integer(faults.size())])(draw_node());
-  } while (scheduler_.draw_chance(0.2));
+    (this->*faults[random_.draw_integer(faults.size())])(draw_node());
+  } while (random_.draw_chance(0.2));
   return false;
 }
 
@@ -50,7 +47,7 @@ void FaultInjector::inject_permanent_fault() {
                               &FaultInjector::destroy_node, &FaultInjector::partition_network,
                               &FaultInjector::partition_network};
   are_faults_permanent_ = true;
-  (this->*faults[scheduler_.draw_integer(faults.size())])(draw_node());
+  (this->*faults[random_.draw_integer(faults.size())])(draw_node());
   are_faults_permanent_ = false;
 }
 
@@ -60,19 +57,19 @@ void FaultInjector::heal_all_faults() {
 }
 
 NodeId FaultInjector::draw_node() {
-  return scheduler_.draw_chance(0.3) ? cluster_.get_checker().get_coordinator()
-                                     : scheduler_.draw_integer(cluster_.get_node_count());
+  return random_.draw_chance(0.3) ? cluster_.get_checker().get_coordinator()
+                                  : random_.draw_integer(cluster_.get_node_count());
 }
 
 Duration FaultInjector::draw_fault_duration() {
   // Durations near the failure timeout make a node return just as the others give it up.
-  return scheduler_.draw_chance(0.5) ? scheduler_.draw_duration(3s, 12s) : scheduler_.draw_duration(20ms, 200s);
+  return random_.draw_chance(0.5) ? random_.draw_duration(3s, 12s) : random_.draw_duration(20ms, 200s);
 }
 
 void FaultInjector::schedule_healing(Duration delay, std::function<void()> heal) {
   if (are_faults_permanent_) return;
   pending_healings_[++last_healing_id_] = std::move(heal);
-  scheduler_.schedule(delay, [this, id = last_healing_id_] {
+  simulation_.get_scheduler().schedule(delay, [this, id = last_healing_id_] {
     if (const auto entry = pending_healings_.extract(id)) entry.mapped()();
   });
 }
@@ -86,29 +83,29 @@ void FaultInjector::damage_disk(NodeId node) {
   if (!cluster_.get_checker().may_damage_disk(node)) return;
   cluster_.get_checker().observe_disk_damage(node, false);
   SimulatedDisk& disk = cluster_.get_machine(node).get_disk();
-  const std::uint64_t kind = scheduler_.draw_integer(3);
+  const std::uint64_t kind = random_.draw_integer(3);
   cluster_.log(
       fmt::format("FAULT: the disk of node {} is {}", node, std::array{"empty", "rolled back", "corrupt"}[kind]));
   DiskSnapshot snapshot;
-  if (kind == 1) snapshot = old_disks_[node][scheduler_.draw_integer(old_disks_[node].size())];
+  if (kind == 1) snapshot = old_disks_[node][random_.draw_integer(old_disks_[node].size())];
   if (kind == 2) {
     snapshot = disk.get_durable_snapshot();
     for (auto& [path, content] : snapshot) {
-      if (!content || content->empty() || scheduler_.draw_chance(0.4)) continue;
-      const std::size_t offset = scheduler_.draw_integer(content->size());
+      if (!content || content->empty() || random_.draw_chance(0.4)) continue;
+      const std::size_t offset = random_.draw_integer(content->size());
       (*content)[offset] ^= 4;
-      if (scheduler_.draw_chance(0.3)) content->resize(offset);
+      if (random_.draw_chance(0.3)) content->resize(offset);
     }
   }
   disk.restore_snapshot(snapshot);
 }
 
 void FaultInjector::signal_process(NodeId node) {
-  const std::uint64_t kind = scheduler_.draw_integer(3);
+  const std::uint64_t kind = random_.draw_integer(3);
   Process* process = std::array{cluster_.get_node(node).agent, cluster_.get_node(node).program,
                                 cluster_.get_etcd().find_process(node)}[kind];
   if (process == nullptr) return;
-  const bool is_kill = scheduler_.draw_chance(0.5);
+  const bool is_kill = random_.draw_chance(0.5);
   cluster_.log(fmt::format("FAULT: {} to the {} on node {}", is_kill ? "SIGKILL" : "SIGSTOP",
                            std::array{"agent", "program", "etcd member"}[kind], node));
   if (is_kill) {
@@ -135,13 +132,13 @@ void FaultInjector::pause_machine(NodeId node) {
 void FaultInjector::cut_power(NodeId node) {
   cluster_.log(fmt::format("FAULT: node {} loses power", node));
   cluster_.get_machine(node).lose_power();
-  if (scheduler_.draw_chance(0.5)) damage_disk(node);
+  if (random_.draw_chance(0.5)) damage_disk(node);
   schedule_restart(node);
 }
 
 void FaultInjector::partition_network(NodeId node) {
   SimulatedNetwork& network = simulation_.get_network();
-  const std::uint64_t kind = scheduler_.draw_integer(5);
+  const std::uint64_t kind = random_.draw_integer(5);
   if (kind == 0) {
     cluster_.log("FAULT: a connection is reset");
     return network.reset_random_connection();
@@ -151,12 +148,12 @@ void FaultInjector::partition_network(NodeId node) {
   std::set<NodeId> near_side{node};
   std::set<NodeId> far_side;
   for (NodeId other = 0; other < cluster_.get_node_count(); ++other) {
-    if (other != node) (is_split && scheduler_.draw_chance(0.4) ? near_side : far_side).insert(other);
+    if (other != node) (is_split && random_.draw_chance(0.4) ? near_side : far_side).insert(other);
   }
   // Among 3 nodes, a checkpoint waits for a cut between two of them to heal, because it needs a copy on each.
   if (kind == 2 && (!are_faults_permanent_ || cluster_.get_node_count() > 3)) far_side = {draw_node()};
-  const bool is_one_way = scheduler_.draw_chance(0.4);
-  if (scheduler_.draw_chance(0.5)) std::swap(near_side, far_side);
+  const bool is_one_way = random_.draw_chance(0.4);
+  if (random_.draw_chance(0.5)) std::swap(near_side, far_side);
   cluster_.log(fmt::format("FAULT: partition [{}] {} [{}]", fmt::join(near_side, " "), is_one_way ? "->" : "<->",
                            fmt::join(far_side, " ")));
   for (const NodeId source : near_side) {
@@ -191,7 +188,7 @@ void FaultInjector::destroy_node(NodeId node) {
 }
 
 void FaultInjector::terminate_agents(NodeId node) {
-  const bool is_whole_job = scheduler_.draw_chance(0.5);
+  const bool is_whole_job = random_.draw_chance(0.5);
   cluster_.log(is_whole_job ? "FAULT: SIGTERM to all agents"
                             : fmt::format("FAULT: SIGTERM to the agent on node {}", node));
   for (NodeId other = 0; other < cluster_.get_node_count(); ++other) {

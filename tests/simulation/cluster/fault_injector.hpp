@@ -8,7 +8,7 @@ namespace reprise::simulation {
 /// are damaged only within the limits of Checker::may_damage_disk.
 class FaultInjector {
  public:
-  FaultInjector(Simulation& simulation, SimulatedCluster& cluster);
+  FaultInjector(Simulation& simulation, Random& random, SimulatedCluster& cluster);
 
   /// Starts every agent that is not running, as the user does, with a random skew.
   void start_agents();
@@ -36,7 +36,7 @@ class FaultInjector {
   void terminate_agents(NodeId node);
 
   Simulation& simulation_;
-  Scheduler& scheduler_;
+  Random& random_;
   SimulatedCluster& cluster_;
   std::map<std::uint64_t, std::function<void()>> pending_healings_;
   std::uint64_t last_healing_id_ = 0;

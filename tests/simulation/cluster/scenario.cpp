@@ -19,20 +19,20 @@ constexpr Duration fault_free_duration = 20s;
 /// After the last fault has healed. A run on one node takes up to 12 times fault_free_duration.
 constexpr Duration completion_timeout = 15min;
 
-cluster::AgentConfig generate_config(Scheduler& scheduler) {
+cluster::AgentConfig generate_config(Random& random) {
   constexpr std::array node_counts{1, 2, 3, 3, 4, 4, 5, 5, 5, 6, 7, 12};
   cluster::AgentConfig config;
-  const int node_count = node_counts[scheduler.draw_integer(node_counts.size())];
+  const int node_count = node_counts[random.draw_integer(node_counts.size())];
   for (int node = 0; node < node_count; ++node) config.nodes.push_back({fmt::format("host{}", node), 7000});
-  config.target_worker_count = node_count - scheduler.draw_integer(std::min(3, (node_count + 1) / 2));
+  config.target_worker_count = node_count - random.draw_integer(std::min(3, (node_count + 1) / 2));
   config.secret = "secret";
   config.directory = node_directory;
-  if (scheduler.draw_chance(0.2)) config.shared_directory = shared_directory;
-  config.is_store_external = scheduler.draw_chance(0.15);
-  config.has_launcher = scheduler.draw_chance(0.5);
-  config.checkpoint_interval = scheduler.draw_duration(300ms, 8s);
-  config.options.mean_fragment_length = 4 << scheduler.draw_integer(4);
-  config.options.window_size = 64 << scheduler.draw_integer(4);
+  if (random.draw_chance(0.2)) config.shared_directory = shared_directory;
+  config.is_store_external = random.draw_chance(0.15);
+  config.has_launcher = random.draw_chance(0.5);
+  config.checkpoint_interval = random.draw_duration(300ms, 8s);
+  config.options.mean_fragment_length = 4 << random.draw_integer(4);
+  config.options.window_size = 64 << random.draw_integer(4);
   return config;
 }
 
@@ -42,10 +42,11 @@ class Scenario {
   Scenario(std::uint64_t seed, bool is_verbose)
       : simulation_(seed),
         scheduler_(simulation_.get_scheduler()),
-        config_(generate_config(scheduler_)),
-        cluster_(simulation_, config_, generate_workload(scheduler_, config_.target_worker_count, fault_free_duration),
+        random_(~seed),
+        config_(generate_config(random_)),
+        cluster_(simulation_, config_, generate_workload(random_, config_.target_worker_count, fault_free_duration),
                  is_verbose),
-        injector_(simulation_, cluster_) {}
+        injector_(simulation_, random_, cluster_) {}
 
   ScenarioStatistics run() {
     cluster_.log(fmt::format("{} nodes, {} workers, {} launcher, {} checkpoints, {} etcd", config_.nodes.size(),
@@ -53,7 +54,7 @@ class Scenario {
                              config_.shared_directory.empty() ? "replicated" : "shared",
                              config_.is_store_external ? "external" : "own"));
     start_run(false);
-    if (config_.nodes.size() >= 3 && scheduler_.draw_chance(0.2)) {
+    if (config_.nodes.size() >= 3 && random_.draw_chance(0.2)) {
       run_with_permanent_fault();
     } else {
       run_with_transient_faults();
@@ -82,18 +83,18 @@ class Scenario {
 
  private:
   void run_with_transient_faults() {
-    for (std::uint64_t remaining_count = 1 + scheduler_.draw_integer(12); remaining_count > 0; --remaining_count) {
+    for (std::uint64_t remaining_count = 1 + random_.draw_integer(12); remaining_count > 0; --remaining_count) {
       wait_for_fault_time();
       if (handle_outcome()) return;
       ++statistics_.fault_count;
       if (!injector_.inject_fault()) continue;
-      simulation_.run_for(scheduler_.draw_duration(10ms, 10s));
-      if (scheduler_.draw_chance(0.5)) {
-        cluster_.get_config().target_worker_count = 1 + scheduler_.draw_integer(config_.nodes.size());
+      simulation_.run_for(random_.draw_duration(10ms, 10s));
+      if (random_.draw_chance(0.5)) {
+        cluster_.get_config().target_worker_count = 1 + random_.draw_integer(config_.nodes.size());
       }
       start_run(true);
     }
-    if (!wait_for_outcome(scheduler_.draw_duration(100ms, 60s))) injector_.heal_all_faults();
+    if (!wait_for_outcome(random_.draw_duration(100ms, 60s))) injector_.heal_all_faults();
   }
 
   void run_with_permanent_fault() {
@@ -132,13 +133,13 @@ class Scenario {
 
   /// Most faults strike shortly after a stage of a checkpoint or of a recovery, or after the previous fault.
   void wait_for_fault_time() {
-    if (scheduler_.draw_chance(0.4)) {
-      wait_for_outcome(scheduler_.draw_duration(1ms, 30s));
+    if (random_.draw_chance(0.4)) {
+      wait_for_outcome(random_.draw_duration(1ms, 30s));
       return;
     }
-    const auto stage = static_cast<Stage>(scheduler_.draw_integer(static_cast<int>(Stage::store_member_start) + 1));
+    const auto stage = static_cast<Stage>(random_.draw_integer(static_cast<int>(Stage::store_member_start) + 1));
     wait_for_stage(stage, 20s);
-    wait_for_outcome(scheduler_.draw_duration(10us, 500ms));
+    wait_for_outcome(random_.draw_duration(10us, 500ms));
   }
 
   /// Returns whether the run has succeeded.
@@ -153,7 +154,7 @@ class Scenario {
     if (is_resume && !outcome.is_stopped && !has_text("pass --resume") && !is_task_error) {
       throw std::runtime_error("the run failed: " + outcome.message);
     }
-    simulation_.run_for(scheduler_.draw_duration(10ms, 10s));
+    simulation_.run_for(random_.draw_duration(10ms, 10s));
     start_run(is_resume);
     if (!is_resume) erase_run_directories();
     return false;
@@ -184,6 +185,7 @@ class Scenario {
 
   Simulation simulation_;
   Scheduler& scheduler_;
+  Random random_;  ///< Apart from the scheduler's, so that a seed keeps its faults when the simulated code changes.
   const cluster::AgentConfig config_;
   SimulatedCluster cluster_;
   FaultInjector injector_;

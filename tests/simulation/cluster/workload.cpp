@@ -173,18 +173,18 @@ class RecordingOutputService final : public OutputService {
 
 }  // namespace
 
-Workload generate_workload(Scheduler& scheduler, std::size_t node_count, Duration duration) {
+Workload generate_workload(Random& random, std::size_t node_count, Duration duration) {
   Workload workload;
-  workload.tile_count = 3 + scheduler.draw_integer(2 * node_count);
-  workload.tile_size = std::size_t{2} << scheduler.draw_integer(9);
-  workload.step_count = 60 + scheduler.draw_integer(100);
+  workload.tile_count = 3 + random.draw_integer(2 * node_count);
+  workload.tile_size = std::size_t{2} << random.draw_integer(9);
+  workload.step_count = 60 + random.draw_integer(100);
   workload.task_time = duration / workload.step_count / ((workload.tile_count + node_count - 1) / node_count);
-  workload.forcing_interval = 2 + scheduler.draw_integer(20);
-  workload.output_interval = 3 + scheduler.draw_integer(20);
-  workload.checkpoint_interval = scheduler.draw_chance(0.3) ? 10 + scheduler.draw_integer(30) : 0;
-  workload.has_loop_state = scheduler.draw_chance(0.3);
-  workload.has_solver_loop = scheduler.draw_chance(0.5);
-  workload.output_directory = scheduler.draw_chance(0.5) ? "/shared/output" : "/output";
+  workload.forcing_interval = 2 + random.draw_integer(20);
+  workload.output_interval = 3 + random.draw_integer(20);
+  workload.checkpoint_interval = random.draw_chance(0.3) ? 10 + random.draw_integer(30) : 0;
+  workload.has_loop_state = random.draw_chance(0.3);
+  workload.has_solver_loop = random.draw_chance(0.5);
+  workload.output_directory = random.draw_chance(0.5) ? "/shared/output" : "/output";
   return workload;
 }
 

@@ -29,7 +29,7 @@ struct WorkloadResult {
 };
 
 /// The run takes at least `duration` on `node_count` nodes.
-Workload generate_workload(Scheduler& scheduler, std::size_t node_count, Duration duration);
+Workload generate_workload(Random& random, std::size_t node_count, Duration duration);
 
 /// Must be called by a process of `simulation`.
 void run_workload(Simulation& simulation, const Workload& workload, Runtime& runtime,

@@ -1,6 +1,5 @@
 #include "simulation/simulator/scheduler.hpp"
 
-#include <cmath>
 #include <optional>
 #include <stdexcept>
 #include <utility>
@@ -85,7 +84,7 @@ class SimulatedMonitor final : public Monitor {
 }  // namespace
 
 // Killed processes leak their heap objects by design.
-Scheduler::Scheduler(std::uint64_t seed) : random_(seed) {
+Scheduler::Scheduler(std::uint64_t seed) : Random(seed) {
 #ifdef __SANITIZE_ADDRESS__
   __lsan_disable();
 #endif
@@ -95,13 +94,6 @@ Scheduler::~Scheduler() {
 #ifdef __SANITIZE_ADDRESS__
   __lsan_enable();
 #endif
-}
-
-bool Scheduler::draw_chance(double probability) { return std::generate_canonical<double, 53>(random_) < probability; }
-
-Duration Scheduler::draw_duration(Duration minimum, Duration maximum) {
-  const double ratio = static_cast<double>(maximum.count()) / static_cast<double>(minimum.count());
-  return std::chrono::duration_cast<Duration>(minimum * std::pow(ratio, std::generate_canonical<double, 53>(random_)));
 }
 
 void Scheduler::schedule(Duration delay, std::function<void()> action) {

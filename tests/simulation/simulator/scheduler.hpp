@@ -5,10 +5,10 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <random>
 #include <vector>
 
 #include "platform/platform.hpp"
+#include "simulation/simulator/random.hpp"
 
 namespace reprise::simulation {
 
@@ -29,7 +29,7 @@ struct FiberGroup {
 /// Fibers that wait for a change of some state.
 using WaitList = std::vector<std::weak_ptr<Fiber>>;
 
-class Scheduler {
+class Scheduler : public Random {
  public:
   explicit Scheduler(std::uint64_t seed);
   ~Scheduler();
@@ -39,12 +39,6 @@ class Scheduler {
   void advance_time(Duration duration) { time_ += duration; }
   /// A hash of the time of every event so far. Equal seeds must give equal digests.
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
-
-  /// Uniform in [0, bound).
-  std::uint64_t draw_integer(std::uint64_t bound) { return random_() % bound; }
-  bool draw_chance(double probability);
-  /// Log-uniform, so that both short and long values are common. `minimum` must be positive.
-  Duration draw_duration(Duration minimum, Duration maximum);
 
   /// `action` runs outside any fiber and must not block.
   void schedule(Duration delay, std::function<void()> action);
@@ -68,7 +62,6 @@ class Scheduler {
   void wake_fiber(const std::shared_ptr<Fiber>& fiber);
   void run_fiber(const std::shared_ptr<Fiber>& fiber);
 
-  std::mt19937_64 random_;
   Duration time_{};
   std::uint64_t digest_ = 0;
   EventQueue events_;
