@@ -42,6 +42,11 @@ of the 128 MiB case 81% is in the kernel: `pwrite` 37% (mostly allocating page-c
 system time from 865 to 726 ms. That is within the spread (654-1,193 against 574-823 ms), and it makes every restore read
 from a cold disk, so it was not kept. `O_DIRECT` is the next thing to try if the largest checkpoints matter.
 
+The snapshot is a plain copy. With `dunmere --tiles 48 --cells 50000` on 3 nodes (about 130 MB each, load average above
+100), checkpoints raised peak memory from 151 to 274 MB and the slowest step from 150 to 365 ms, against a median of
+93 ms. Blocking in `save_tile` would bound the memory but stall the step for the whole replication; copy-on-write in the
+runtime would improve both. Neither was built.
+
 ## No hot node
 
 All nodes read the manifest, the metadata and the log. On 300 simulated nodes with a 40 kB log, reading them from their
