@@ -10,15 +10,18 @@ SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run)
 PYTHON_FILES = $(call list_files,'*.py')
 PYTHON_SOURCE_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 
-.PHONY: build demo test test-release test-asan test-tsan lint lint-format lint-scripts lint-tidy lint-packages format clean
+.PHONY: build demo demo-programs test test-release test-asan test-tsan
+.PHONY: lint lint-format lint-scripts lint-tidy lint-packages format clean
 .NOTPARALLEL:
 
-build:
+build: TARGETS = all
+demo-programs: TARGETS = reprise_cli coastal
+build demo-programs:
 	scripts/install-packages.sh
 	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=OFF
-	cmake --build build --parallel $(JOBS)
+	cmake --build build --parallel $(JOBS) --target $(TARGETS)
 
-demo: build
+demo: demo-programs
 	scripts/run-demo.sh build
 
 test: test-release test-asan test-tsan
