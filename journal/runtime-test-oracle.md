@@ -32,4 +32,8 @@ The first parallel runtime gave no wrong answer. Besides the suite's own seeds, 
 720 under AddressSanitizer and UndefinedBehaviorSanitizer, and 230 under ThreadSanitizer. The tests found two accepted
 misuses (a field handle of another element type, which corrupted the heap, and a future list passed as a future) and
 the missing checkpoints of the sequential mode. They missed a false divergence report and a hang at a requested stop,
-both of which need a pause at one exact point; the cluster simulator found those.
+which the cluster simulator found.
+
+Four faults were then put into the runtime, one at a time, and the random programs' default seeds caught each: no
+refresh of a recording's invalidations, no check of its precondition, no entry links for writes, and no deferred exits
+when the stream leaves a trace. Only the stable workloads caught the last one.
