@@ -16,6 +16,8 @@ add_executable(reprise-bench
   workloads/sweep_workloads.cpp)
 target_link_libraries(reprise-bench PRIVATE bench_common bench_grid reprise)
 
+add_subdirectory(detectors)
+
 option(REPRISE_BUILD_PEERS "Build the stencil stream on OpenMP, StarPU and MPI" OFF)
 if(REPRISE_BUILD_PEERS)
   add_subdirectory(peers)

@@ -8,7 +8,7 @@ namespace reprise {
 namespace {
 
 std::string describe_shape(LaunchView launch) {
-  std::string text = fmt::format("{} accesses", launch.get_access_count());
+  std::string text = fmt::format("{} access{}", launch.get_access_count(), launch.get_access_count() == 1 ? "" : "es");
   if (launch.is_index()) text += fmt::format(", {} points", launch.get_point_count());
   if (launch.get_form() == detail::Form::placed) {
     text += fmt::format(", placed at tile {} of {}", launch.get_placement().tile, launch.get_placement().tile_count);

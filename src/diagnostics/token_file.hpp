@@ -5,16 +5,17 @@
 #include <fstream>
 #include <string>
 
-#include "reprise/error.hpp"
+#include "data/launch.hpp"
 
 namespace reprise {
 
 struct TokenRecord {
   /// What happened since the previous launch.
-  enum class Boundary : std::uint32_t { none, call, wait };
+  enum class Boundary : std::uint16_t { none, call, wait };
   std::uint64_t token = 0;
-  std::uint32_t task_count = 0;
+  std::uint32_t weight = 1;  ///< Its stream positions: one for each task.
   Boundary boundary = Boundary::none;
+  std::uint16_t is_internal = 0;  ///< Issued by the runtime itself, and left out of the task counts.
 };
 
 class TokenWriter {
@@ -25,12 +26,14 @@ class TokenWriter {
   }
 
   /// A gap between the stream positions of two launches is a call.
-  void write_launch(std::uint64_t token, std::uint64_t position, std::uint64_t position_count) {
-    TokenRecord record{token, static_cast<std::uint32_t>(position_count)};
+  void write_launch(LaunchView launch, std::uint64_t token, std::uint64_t position) {
+    TokenRecord record{.token = token,
+                       .weight = static_cast<std::uint32_t>(launch.get_position_count()),
+                       .is_internal = launch.get_task().is_internal};
     if (position != next_position_)
       record.boundary = has_waited_ ? TokenRecord::Boundary::wait : TokenRecord::Boundary::call;
     file_.write(reinterpret_cast<const char*>(&record), sizeof(record));
-    next_position_ = position + position_count;
+    next_position_ = position + record.weight;
     has_waited_ = false;
   }
   void record_wait() { has_waited_ = true; }

@@ -50,7 +50,7 @@ class StreamPicture {
     // A scale by the maximum would let one pause flatten everything else.
     const double limit = std::max(4 * get_task_time(samples_.front(), samples_.back()), 1e-9);
     add_rectangle("row", label_width, top_, plot_width, band_height, "");
-    draw_band("time for each task, 0 to " + format_duration(limit), "rate",
+    draw_band("issue time for each task, 0 to " + format_duration(limit), "rate",
               [&](const StreamSample& first, const StreamSample& last) {
                 return std::pair(get_task_time(first, last) / limit,
                                  format_duration(get_task_time(first, last)) + " for each");

@@ -56,7 +56,7 @@ Section create_overview(const RunDocuments& documents, const RunSummary& summary
   for (const RunSummary::Mismatch& mismatch : summary.mismatches) mismatch_task_count += mismatch.record.tasks_analyzed;
   paragraphs.push_back(fmt::format("Of {} tasks, {} were replayed ({}).", format_count(count_tasks(total)),
                                    format_count(total.tasks_replayed), format_replayed_fraction(total)));
-  paragraphs.push_back(fmt::format("{} were analyzed after a mismatch, and {} where nothing was predicted yet.",
+  paragraphs.push_back(fmt::format("Analyzed after a mismatch: {}. Analyzed where nothing was predicted yet: {}.",
                                    format_count(mismatch_task_count),
                                    format_count(total.tasks_analyzed - mismatch_task_count)));
   if (!summary.source_directory.empty()) paragraphs.push_back("Paths are relative to " + summary.source_directory);

@@ -39,7 +39,7 @@ class SequentialBackend final : public Backend {
     LaunchTotals totals;
     const std::uint64_t token = compute_token(stream_.registry, launch);
     totals.add_launch(launch, token);
-    if (tokens_) tokens_->write_launch(token, stream_.position, totals.position_count);
+    if (tokens_) tokens_->write_launch(launch, token, stream_.position);
     if (!is_fast_forwarding()) {
       if (record_->result != nullptr) get_state(record_->result).pending_point_count = launch.get_point_count();
       for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) run_task(launch, point);

@@ -9,14 +9,14 @@ constexpr std::size_t max_branch_count = 64;
 /// Counted in fragments. A trace must be long against the distance of most dependences for its links to pay.
 constexpr Chunker::Limits trace_limits{.mean_weight = 64, .min_length = 512, .min_loop_weight = 0, .max_length = 2048};
 
-Chunker::Limits get_fragment_limits(const TracerOptions& options) {
+}  // namespace
+
+Chunker::Limits Tracer::get_fragment_limits(const TracerOptions& options) {
   return {.mean_weight = options.mean_fragment_length,
           .min_length = 1,
           .min_loop_weight = options.mean_fragment_length,
-          .max_length = Tracer::get_max_fragment_length(options)};
+          .max_length = get_max_fragment_length(options)};
 }
-
-}  // namespace
 
 Tracer::Tracer(const Registry& registry, NodeLayout layout, const TracerOptions& options, const std::uint64_t*& cursor,
                Listener listener)
@@ -25,7 +25,7 @@ Tracer::Tracer(const Registry& registry, NodeLayout layout, const TracerOptions&
       options_(options),
       cursor_(cursor),
       on_prediction_abandoned_(std::move(listener.on_prediction_abandoned)),
-      fragments_(options.cache_bytes, options.cache_bytes / 12, std::move(listener.on_fragment_evicted)),
+      fragments_(options.cache_bytes, get_probation_bytes(options), std::move(listener.on_fragment_evicted)),
       fragment_chunker_(get_fragment_limits(options)),
       traces_(options.cache_bytes / 16, options.cache_bytes / 128, std::move(listener.on_trace_evicted)),
       trace_chunker_(trace_limits) {

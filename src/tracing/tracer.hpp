@@ -62,6 +62,10 @@ class Tracer {
   std::uint64_t count_unreleased_positions();
   std::deque<Fragment>& get_fragments() { return fragments_.get_entries(); }
   std::deque<Trace>& get_traces() { return traces_.get_entries(); }
+  [[nodiscard]] static Chunker::Limits get_fragment_limits(const TracerOptions& options);
+  [[nodiscard]] static std::size_t get_probation_bytes(const TracerOptions& options) {
+    return options.cache_bytes / 12;
+  }
   [[nodiscard]] static std::size_t get_max_fragment_length(const TracerOptions& options) {
     return 8 * options.mean_fragment_length;
   }

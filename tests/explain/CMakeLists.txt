@@ -1,0 +1,15 @@
+add_executable(overrun_in_c overrun.c)
+add_executable(overrun_in_fortran overrun.f90)
+add_executable(unusual_names unusual_names.cpp)
+foreach(program overrun_in_c overrun_in_fortran unusual_names)
+  target_link_libraries(${program} PRIVATE reprise::reprise)
+  target_compile_options(${program} PRIVATE -g)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+endforeach()
+
+foreach(name stream profile checked)
+  reprise_add_test(explain_${name}_test SOURCES ${name}_test.cpp LIBRARIES runtime_test_harness reprise_explain LABEL sanitize)
+endforeach()
+reprise_add_test(explain_command_test SOURCES command_test.cpp PROCESSORS 2
+                 DEPENDS reprise_cli coastal reprise-bench overrun_in_c overrun_in_fortran unusual_names)
+reprise_add_test(detector_test SOURCES detector_test.cpp LIBRARIES bench_detectors DEPENDS reprise_cli reprise-bench)
