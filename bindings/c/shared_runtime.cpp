@@ -1,9 +1,10 @@
 // The start and the end of a run that C or Fortran code takes part in.
 #include <fmt/format.h>
+#include <fnmatch.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
-#include <regex>
 
 #include "c/api_call.hpp"
 
@@ -18,6 +19,11 @@ SharedRuntime* owned_runtime = nullptr;  ///< Set if reprise_initialize() create
 
 std::string format_site(CallSite site) {
   return site.line == 0 ? site.file : fmt::format("{}:{}", site.file, site.line);
+}
+
+bool mentions_index(const std::string& message) {
+  return std::ranges::any_of(std::array{"*access [0-9]*", "*index [0-9]*", "*point [0-9]*"},
+                             [&](const char* pattern) { return fnmatch(pattern, message.c_str(), 0) == 0; });
 }
 
 void print_error(std::string_view message) {
@@ -81,8 +87,7 @@ void report_current_error(std::string_view operation) {
   } catch (const std::exception& error) {
     message = error.what();
     // The runtime numbers these from 0, which would mislead a Fortran programmer.
-    if (active_task.type == nullptr && std::regex_search(message, std::regex("(access|index|point|tile) [0-9]")))
-      message += " (counting from 0)";
+    if (active_task.type == nullptr && mentions_index(message)) message += " (counting from 0)";
   }
   if (active_task.type != nullptr) throw Error(message);
   print_error(message);
