@@ -46,7 +46,7 @@ void Election::handle_presence(NodeId peer, const Presence& presence) {
   if (presences_.insert_or_assign(peer, presence).second) progress_time_ = node_.get_time();
   answer_ticks_[peer] = tick_count_;
   expected_nodes_.erase(peer);
-  if (presence.failure && presence.failure->kind == Failure::Kind::node_lost) {
+  if (presence.failure && presence.failure->kind <= Failure::Kind::node_silent) {
     expected_nodes_.erase(presence.failure->suspect);
   }
 }

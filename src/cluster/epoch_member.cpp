@@ -149,7 +149,7 @@ void EpochMember::fail(Failure::Kind kind, NodeId suspect, std::string message, 
 }
 
 void EpochMember::handle_lost_child(NodeId child, const std::string& cause, Duration detection_time) {
-  fail(Failure::Kind::node_lost, child, node_.describe(child) + cause, detection_time);
+  fail(detection_time.count() != 0 ? Failure::Kind::node_silent : Failure::Kind::node_lost, child, node_.describe(child) + cause, detection_time);
 }
 
 void EpochMember::handle_lost_peer(NodeId peer) {
@@ -175,7 +175,7 @@ void EpochMember::handle_tick() {
   const Duration timeout = node_.config.failure_timeout;
   const std::string cause = fmt::format(" has been silent for {:g} s", std::chrono::duration<double>(timeout).count());
   if (parent_ && ++parent_silent_tick_count_ > heartbeats_per_timeout) {
-    fail(Failure::Kind::node_lost, *parent_, node_.describe(*parent_) + cause, timeout);
+    fail(Failure::Kind::node_silent, *parent_, node_.describe(*parent_) + cause, timeout);
   }
   for (const NodeId child : get_child_ids()) {
     if (++children_[child].silent_tick_count > heartbeats_per_timeout) handle_lost_child(child, cause, timeout);

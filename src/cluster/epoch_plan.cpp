@@ -39,10 +39,13 @@ std::optional<Failure> find_failure(const Presences& presences, std::uint64_t ep
 }
 
 /// Returns the message that ends the run if `failure` has recurred too often.
-std::optional<std::string> count_failure(const Failure& failure, RunHistory& history) {
+std::optional<std::string> count_failure(const Failure& failure, const Presences& promises, RunHistory& history) {
   using Kind = Failure::Kind;
   if (failure.kind == Kind::rejoin) history.excluded_nodes.clear();
-  if (failure.kind == Kind::link_lost && ++history.link_failure_count >= link_failures_before_exclusion) {
+  // A silent node that answers the candidate may be cut off from its neighbour in the tree alone.
+  const auto suspect = promises.find(failure.suspect);
+  const bool is_link_failure = (failure.kind == Kind::link_lost || failure.kind == Kind::node_silent) && suspect != promises.end() && suspect->second.is_current;
+  if (is_link_failure && ++history.link_failure_count >= link_failures_before_exclusion) {
     history.excluded_nodes.push_back(failure.suspect);
   }
   if (failure.kind == Kind::program_crashed && ++history.crash_count >= max_crash_count) {
@@ -155,7 +158,7 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
       history.crash_count = history.kill_count = history.link_failure_count = 0;
     }
     if (const auto failure = find_failure(promises, last_state.last_epoch)) {
-      if (const auto message = count_failure(*failure, history)) {
+      if (const auto message = count_failure(*failure, promises, history)) {
         return create_failure_outcome(proposal.epoch, *message, history.recoveries);
       }
       recovery.cause = failure->message.substr(0, failure->message.find(';'));  // Without the standard error text.

@@ -87,7 +87,8 @@ struct Member {
 
 /// Ends an epoch. It is forwarded along the tree.
 struct Failure {
-  enum class Kind { node_lost, link_lost, program_crashed, program_killed, rejoin };
+  /// If the nodes give different accounts, the later kind counts.
+  enum class Kind { node_lost, node_silent, link_lost, program_crashed, program_killed, rejoin };
   std::uint64_t epoch = 0;
   Kind kind = Kind::node_lost;
   NodeId suspect = 0;

@@ -82,6 +82,18 @@ TEST(EpochPlan, NewAgentsContinueAnEarlierRunOnlyWithResume) {
   EXPECT_TRUE(std::holds_alternative<EpochStart>(plan_epoch(config, proposal, promises)));
 }
 
+TEST(EpochPlan, ANodeThatIsRepeatedlySilentButPresentBecomesASpare) {
+  const AgentConfig config = create_config(4, 0);
+  Presences promises = create_members(config, {0, 1, 2, 3});
+  promises[1].failure = Failure{4, Failure::Kind::node_silent, 2, "silent"};
+  const auto first = std::get<EpochStart>(plan_epoch(config, proposal, promises));
+  EXPECT_THAT(get_node_ids(first.workers), ElementsAre(0, 1, 2, 3));
+  promises[0].state.history = first.state.history;
+  const auto second = std::get<EpochStart>(plan_epoch(config, proposal, promises));
+  EXPECT_THAT(get_node_ids(second.workers), ElementsAre(0, 1, 3));
+  EXPECT_THAT(get_node_ids(second.state.spares), ElementsAre(2));
+}
+
 TEST(EpochPlan, CheckpointProgressResetsTheCrashCount) {
   const AgentConfig config = create_config(1, 0);
   Presences promises = create_members(config, {0});

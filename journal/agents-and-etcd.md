@@ -1,0 +1,35 @@
+# Elections, and what etcd is needed for
+
+**Problem.** Any node may fail, etcd's hosts included, and no disk is trusted after a restart. The design gives election,
+epochs and commit records to etcd, and adds a fallback: every node fsyncs the commit record, and after the loss of etcd's
+quorum a majority of the nodes founds a new cluster.
+
+**Observation.** The fallback is safe only if every epoch contains a majority of the nodes and every acknowledged record
+reached one. Otherwise three nodes that kept etcd alive could acknowledge checkpoints while the other five founded a
+second cluster from an older record. Once that holds, the promises of a majority fence old epochs without etcd. So there
+is one election path, in which the etcd claim is skipped when etcd has no quorum, and not a second, rarely run one.
+
+| Option | Result |
+| --- | --- |
+| Start 3 or 5 members, wait for their election, then start the program | Not built. Every run, and so every test, would pay for etcd's start |
+| Form epoch 1 from the promises, and start etcd after 1 s or for the first commit | Chosen. `reprise run --nodes 3 -- echo hi` takes 0.065 s, and a 60,800-task stencil on 4 nodes 0.134 s (busy machine) |
+| Bootstrap all members together | Not built. Learners are needed anyway for replacements, so it would be a second way to add members |
+| One founder, then learners | Chosen. In one local run the founder served after 0.44 s, and the third member had connected after 0.81 s |
+| Restart the programs when etcd is refounded | Unnecessary: the coordinator still holds its promises |
+
+Costs of the choice: a run cannot shrink below a quorum of its nodes. Counting exactly half with node 0 as a quorum lets a
+two-node run lose node 1 and a four-node run lose two. For local runs the launcher also replaces suspended agents when
+the quorum depends on them.
+
+**Rolled-back disks.** A restarted agent may have forgotten a record and cannot know it. Options: count it anyway (it can
+outvote the only node that has the record); never count it (a total outage with one destroyed machine could never be
+resumed); count it after a timeout. The last is chosen, with no wait at all when every node is present.
+
+**Mistakes found on the way.**
+
+- The state file was replaced through a temporary file, so one full disk would have blocked every acknowledgement. It is
+  now two files with reserved space, overwritten in turn.
+- A new etcd cluster was always founded on the first host, which loops forever if etcd cannot start there. Hosts are now
+  ordered by their failures.
+- The simulator showed that a directory that exists need not be durable, because its creator may have been killed before
+  the fsync.

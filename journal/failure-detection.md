@@ -1,0 +1,28 @@
+# Failure detection
+
+**Problem.** Detect a crash, pause or partition within seconds at 1,000 nodes, when a message costs 0.2 ms of CPU on a
+one-core machine and a step takes 4.7 ms. A busy core or a long task must not count as a failure.
+
+The figures in this table are calculated for 800 nodes and one heartbeat per 1.25 s, not measured.
+
+| Option | Cost | Verdict |
+| --- | --- | --- |
+| Heartbeats or etcd leases to one node | 160 ms per interval on that node | The whole run waits for it |
+| Gossip with random peers | Even, but keeps opening connections, and cannot aggregate | Commits would need a tree anyway |
+| A tree of fan-out 8 | 1.8 ms per interval on 100 inner nodes | Chosen. It also carries commits, progress and the exit |
+| Heartbeats from the program's threads | Would notice a suspended program | A starved thread looks dead. The agent asks the kernel (`waitid`) instead |
+
+With independent timers, those 100 bursts would fall into different steps of a tightly coupled run: up to 180 ms per
+interval, or 14%. Children therefore tick when their parent's heartbeat arrives, which puts all bursts into a few steps.
+The gain has not been measured on separate machines.
+
+**No false failures.** Silence is counted in the observer's own ticks, so when the machine stalls, the observer does not
+wake up to find all its peers overdue. The agent's thread never waits for an fsync, for etcd or for the reader of standard
+output; each has a thread of its own.
+
+R4_RESULT
+
+**What the tree cannot see.** A cut between two workers that are not neighbours in the tree stops the data and no
+heartbeat. The transport therefore reports unreachable peers. The first such failure restarts the epoch, in case only a
+connection broke; the second makes the suspect a spare. The report is delayed by half a timeout, because a crash also
+breaks connections and must be counted as a crash, or a task that always crashes would never end the run.

@@ -1,0 +1,24 @@
+# Standard output exactly once
+
+**Problem.** Every node runs the program, and a restart runs it again from its start. Its output must appear once.
+
+| Option | Why not |
+| --- | --- |
+| Skip as many bytes as were printed | A repeated line that shows a timing has another length, and shifts everything after it |
+| Skip as many lines as were printed | With registered loop state the resumed program does not print the skipped iterations again |
+| Hold output until the next checkpoint | Exact, but a progress line would be up to 60 s late |
+| Number the lines, and store the number in the commit record | Chosen |
+
+Rank 0 flushes and writes a mark into its output pipe where a checkpoint begins, and again where a resume ends. The agent
+discards everything before the second mark and continues with the number of the first. A mark in the pipe needs no round
+trip on the issuing thread. It is written through a second descriptor, so a program that redirects its output to a file
+gets no marks there. The unfinished line at a mark is stored in the record too.
+
+A launcher sees all lines and drops repeated numbers. Without one, a paused coordinator could wake up and print what its
+successor has printed already, so it waits until its children have answered a heartbeat that is newer than the line. That
+delays output by about one heartbeat interval.
+
+**Wrong guess.** A run that has ended resets the printed count, since a longer run resumed from its checkpoint prints
+other lines in the place of the final summary. At first a failed run did so too. A test that stopped a run, resumed it
+with a changed program (refused), and then resumed it correctly got about 90 lines twice. Now only a run that printed
+something resets the count.
