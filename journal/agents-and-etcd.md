@@ -31,5 +31,10 @@ resumed); count it after a timeout. The last is chosen, with no wait at all when
   now two files with reserved space, overwritten in turn.
 - A new etcd cluster was always founded on the first host, which loops forever if etcd cannot start there. Hosts are now
   ordered by their failures.
+- To ignore a disk left over from another run, elections trusted the run id of the first agent that had not restarted.
+  The simulator lost an acknowledged checkpoint that way: a candidate paused while forming epoch 1, the others ran under
+  an id of their own, and it woke up as the first such agent. An id now counts only if a quorum of such agents has it.
+- A lasting cut between a parent and its child in the tree restarted the same epoch layout forever (found by the
+  simulator). A node that is silent but answers the candidate now counts as a link failure.
 - The simulator showed that a directory that exists need not be durable, because its creator may have been killed before
   the fsync.

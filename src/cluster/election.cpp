@@ -109,7 +109,7 @@ bool Election::is_probing_complete() const {
 }
 
 void Election::start_claim() {
-  const Presence& best = get_best_informed(presences_);
+  const Presence& best = get_best_informed(node_.config, presences_);
   proposal_.claim_token = fmt::format("{:016x}", node_.generate_random_number());
   proposal_.run_id = best.state.history.run_id.empty() ? proposal_.claim_token : best.state.history.run_id;
   proposal_.epoch = node_.highest_claimed_epoch + 1;

@@ -149,7 +149,8 @@ void EpochMember::fail(Failure::Kind kind, NodeId suspect, std::string message, 
 }
 
 void EpochMember::handle_lost_child(NodeId child, const std::string& cause, Duration detection_time) {
-  fail(detection_time.count() != 0 ? Failure::Kind::node_silent : Failure::Kind::node_lost, child, node_.describe(child) + cause, detection_time);
+  fail(detection_time.count() != 0 ? Failure::Kind::node_silent : Failure::Kind::node_lost, child,
+       node_.describe(child) + cause, detection_time);
 }
 
 void EpochMember::handle_lost_peer(NodeId peer) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "cluster/state_file.hpp"
 
@@ -28,6 +29,20 @@ bool has_quorum(const AgentConfig& config, const Presences& presences, const Pre
 
 bool has_state(const Presence& presence) { return presence.state.last_epoch != 0; }
 
+/// The run id of a quorum of current nodes. Only that proves a disk with another id to be left over from another run:
+/// two attempts to form the first epoch also choose different ids.
+std::optional<std::string> find_certain_run_id(const AgentConfig& config, const Presences& presences) {
+  std::set<std::string> run_ids;
+  for (const auto& entry : presences) run_ids.insert(entry.second.state.history.run_id);
+  for (const std::string& run_id : run_ids) {
+    const auto is_witness = [&](const Presence& presence) {
+      return presence.is_current && presence.state.history.run_id == run_id;
+    };
+    if (has_quorum(config, presences, is_witness)) return run_id;
+  }
+  return std::nullopt;
+}
+
 /// The most specific account of what ended `epoch`.
 std::optional<Failure> find_failure(const Presences& presences, std::uint64_t epoch) {
   std::optional<Failure> result;
@@ -44,7 +59,8 @@ std::optional<std::string> count_failure(const Failure& failure, const Presences
   if (failure.kind == Kind::rejoin) history.excluded_nodes.clear();
   // A silent node that answers the candidate may be cut off from its neighbour in the tree alone.
   const auto suspect = promises.find(failure.suspect);
-  const bool is_link_failure = (failure.kind == Kind::link_lost || failure.kind == Kind::node_silent) && suspect != promises.end() && suspect->second.is_current;
+  const bool is_link_failure = (failure.kind == Kind::link_lost || failure.kind == Kind::node_silent) &&
+                               suspect != promises.end() && suspect->second.is_current;
   if (is_link_failure && ++history.link_failure_count >= link_failures_before_exclusion) {
     history.excluded_nodes.push_back(failure.suspect);
   }
@@ -100,20 +116,19 @@ bool can_form_epoch(const AgentConfig& config, const Presences& presences, bool 
          config.is_quorum(presences.size(), presences.contains(0));
 }
 
-const Presence& get_best_informed(const Presences& presences) {
-  // A restarted node may know a later epoch than the current nodes, but not a later one of another run.
-  const auto current = std::ranges::find_if(presences, [](const auto& entry) { return entry.second.is_current; });
+const Presence& get_best_informed(const AgentConfig& config, const Presences& presences) {
+  const auto run_id = find_certain_run_id(config, presences);
   const auto get_key = [&](const auto& entry) {
     const NodeState& state = entry.second.state;
-    const bool is_same_run = current == presences.end() || state.history.run_id == current->second.state.history.run_id;
-    return std::tuple(is_same_run, state.last_epoch, entry.second.is_current, state.rank == 0);
+    return std::tuple(state.history.run_id == run_id, state.last_epoch, entry.second.is_current, state.rank == 0);
   };
   return std::ranges::max_element(presences, {}, get_key)->second;
 }
 
 std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const EpochProposal& proposal,
                                              const Presences& promises) {
-  const NodeState& last_state = get_best_informed(promises).state;
+  const NodeState& last_state = get_best_informed(config, promises).state;
+  const auto certain_run_id = find_certain_run_id(config, promises);
   EpochStart start;
   start.claim_token = proposal.claim_token;
   EpochState& state = start.state;
@@ -124,7 +139,7 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
   history.run_id = proposal.run_id;
   std::uint64_t task_position = 0;
   for (const auto& [node, promise] : promises) {
-    if (promise.state.history.run_id != history.run_id) continue;
+    if (certain_run_id && promise.state.history.run_id != certain_run_id) continue;
     keep_newer(state.checkpoint, promise.state.checkpoint);
     history.acknowledged_task_count =
         std::max(history.acknowledged_task_count, promise.state.history.acknowledged_task_count);

@@ -15,7 +15,7 @@ using Presences = std::map<NodeId, Presence>;
 bool can_form_epoch(const AgentConfig& config, const Presences& presences, bool is_startup_timed_out);
 
 /// The node that knows most about the last epoch. `presences` must not be empty.
-const Presence& get_best_informed(const Presences& presences);
+const Presence& get_best_informed(const AgentConfig& config, const Presences& presences);
 
 struct EpochProposal {
   std::uint64_t epoch = 0;

@@ -73,6 +73,19 @@ TEST(EpochPlan, ResumesFromTheNewestRecordOfThisRun) {
   EXPECT_EQ(start.state.history.recoveries.at(0).resumed_position, 200);
 }
 
+TEST(EpochPlan, AnAbandonedFirstEpochDoesNotHideTheCheckpoint) {
+  const AgentConfig config = create_config(3, 0);
+  Presences promises = create_members(config, {0, 1, 2});
+  promises[0].state = {};
+  promises[0].state.last_epoch = 1;
+  promises[0].state.history.run_id = "abandoned";
+  for (const bool is_current : {true, false}) {
+    promises[1].is_current = promises[2].is_current = is_current;
+    const auto start = std::get<EpochStart>(plan_epoch(config, proposal, promises));
+    EXPECT_EQ(start.state.history.recoveries.at(0).resumed_position, 100);
+  }
+}
+
 TEST(EpochPlan, NewAgentsContinueAnEarlierRunOnlyWithResume) {
   const AgentConfig config = create_config(2, 0);
   Presences promises = create_members(config, {0, 1});

@@ -14,7 +14,7 @@ using cluster::MetadataStore;
 class Etcd : public ::testing::Test {
  protected:
   void SetUp() override {
- std::signal(SIGPIPE, SIG_IGN);
+    std::signal(SIGPIPE, SIG_IGN);
     const std::string host = get_private_loopback_prefix() + "1";
     config.nodes = {{host, 7400}};
     config.listen_host = host;

@@ -99,7 +99,7 @@ TEST(LocalRun, CheckpointsContinueAfterEtcdLosesAMemberAndThenItsQuorum) {
   for (const auto& [member_count, signal_number] : {std::pair(1, SIGKILL), {2, SIGKILL}, {3, SIGSTOP}}) {
     const Json status = run.wait_for(has_three_etcd_members);
     std::vector<pid_t> pids(member_count);
- for (int index = 0; index < member_count; ++index) pids[index] = run.find_etcd(status["etcd_nodes"][index]);
+    for (int index = 0; index < member_count; ++index) pids[index] = run.find_etcd(status["etcd_nodes"][index]);
     for (const pid_t pid : pids) send_signal(pid, signal_number);
     run.wait_for([&](const Json& current) {
       return std::ranges::none_of(pids, is_alive) &&

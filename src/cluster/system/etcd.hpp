@@ -9,7 +9,8 @@ namespace reprise::cluster {
 
 std::string get_etcd_url(const AgentConfig& config, NodeId node, Service service);
 
-/// A client of the JSON gateway at `urls`. Its keys are under a prefix that contains `run_id`. The process must ignore SIGPIPE.
+/// A client of the JSON gateway at `urls`. Its keys are under a prefix that contains `run_id`. The process must ignore
+/// SIGPIPE.
 std::unique_ptr<MetadataStore> connect_etcd(const AgentConfig& config, const std::string& run_id,
                                             const std::vector<std::string>& urls, const TlsFiles& tls);
 
