@@ -44,7 +44,8 @@ void Election::send_probe(NodeId peer) {
 void Election::handle_presence(NodeId peer, const Presence& presence) {
   if (!is_probing()) return;
   if (presences_.insert_or_assign(peer, presence).second) progress_time_ = node_.get_time();
-  answer_ticks_[peer] = tick_count_;
+  // The start-up timeout does not run out while further nodes keep arriving.
+  if (std::exchange(answer_ticks_[peer], tick_count_) == 0 && majority_time_) majority_time_ = node_.get_time();
   expected_nodes_.erase(peer);
   if (presence.failure && presence.failure->kind <= Failure::Kind::node_silent) {
     expected_nodes_.erase(presence.failure->suspect);

@@ -49,7 +49,7 @@ class Election {
   Duration start_time_;
   Duration progress_time_;  ///< When the stage began or the last new answer arrived.
   Duration report_time_;
-  std::optional<Duration> majority_time_;  ///< Since when a quorum has been present.
+  std::optional<Duration> majority_time_;  ///< Since when a quorum has been present without a newcomer.
   std::uint32_t tick_count_ = 0;
   Stage stage_ = Stage::probing;
   Presences presences_;

@@ -13,7 +13,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worke
                                    token_path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, tasks_analyzed, tasks_replayed, mismatch_count,
                                    boundary_digest, is_fast_forwarding, is_final)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Address, host, port)
+
+// A launcher encodes every node's address for every agent, and a string costs far less than an object.
+inline void to_json(nlohmann::json& document, const Address& address) { document = format_address(address); }
+inline void from_json(const nlohmann::json& document, Address& address) {
+  address = parse_address(document.get_ref<const std::string&>());
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch, listen_address, addresses,
                                    storage_peers, is_shared_memory_enabled, is_directory_shared, staging_directory,
