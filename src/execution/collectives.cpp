@@ -46,7 +46,7 @@ void Collectives::complete_input(Table::iterator collective) {
   for (const auto& [key, future] : state.request.futures) future->append_entries(state.total, key);
   if (tree_.parent) {
     messenger_.send(*tree_.parent, get_key(collective, MessageKind::gather),
-                    state.total.insert(0, view_bytes(state.digest)));
+                    state.total.insert(0, view_bytes(state.digest)), get_urgency(state.request));
   } else {
     broadcast(collective, state.request.finish ? state.request.finish(std::move(state.total)) : std::move(state.total));
   }
@@ -54,7 +54,8 @@ void Collectives::complete_input(Table::iterator collective) {
 
 void Collectives::broadcast(Table::iterator collective, std::string result) {
   for (const std::uint32_t child : tree_.children)
-    messenger_.send(child, get_key(collective, MessageKind::broadcast), result);
+    messenger_.send(child, get_key(collective, MessageKind::broadcast), result,
+                    get_urgency(collective->second.request));
   const auto on_result = std::move(collective->second.request.on_result);
   open_.erase(collective);
   if (on_result) on_result(std::move(result));

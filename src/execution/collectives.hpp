@@ -25,6 +25,7 @@ class Collectives {
     std::function<void(std::string& total, std::string_view part)> merge{};  ///< The default concatenates.
     std::function<std::string(std::string total)> finish{};  ///< On the root. The default returns `total`.
     std::function<void(std::string result)> on_result{};
+    const FutureState* result = nullptr;  ///< The future that `on_result` sets and keeps alive, if any.
   };
 
   Collectives(NodeLayout layout, Messenger& messenger, Executor& executor)
@@ -50,6 +51,10 @@ class Collectives {
 
   static MessageKey get_key(Table::iterator collective, MessageKind kind) {
     return {collective->first.first, make_tag(kind, static_cast<std::uint64_t>(collective->first.second))};
+  }
+  /// A result for which no task waits can travel with other messages.
+  static Urgency get_urgency(const Request& request) {
+    return request.result != nullptr && request.result->waiters.empty() ? Urgency::none : Urgency::urgent;
   }
   static void merge_part(Collective& collective, std::string_view part);
   void complete_input(Table::iterator collective);

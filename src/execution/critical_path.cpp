@@ -9,8 +9,8 @@ namespace {
 
 /// A reduced future travels up and down the tree.
 constexpr std::int32_t reduction_length = 3 * CriticalPath::message_length;
-/// Nothing more can be issued until the awaited future is ready.
-constexpr std::int32_t awaited_rank = 1 << 24;
+/// Issuing resumes when the awaited future is ready. That is critical only if little is in flight.
+constexpr std::int32_t awaited_rank = 8 * CriticalPath::message_length;
 
 template <class Map, class Key>
 std::int32_t find_rank(const Map& ranks, Key key, std::int32_t added_length) {

@@ -14,6 +14,8 @@ constexpr Duration batch_duration = 4us;
 /// Shorter tasks run in program order: ranking them would cost more than it gains.
 constexpr Duration min_ranked_task_duration = 10us;
 constexpr Duration max_hold_duration = 10ms;
+/// With at least this path in flight, a result that only the program waits for is not critical.
+constexpr std::int32_t min_slack_rank = 16 * CriticalPath::message_length;
 /// A sleep cannot be shorter than about this.
 constexpr Duration min_idle_hold_duration = 500us;
 constexpr Duration max_spin_duration = 1ms;
@@ -231,28 +233,53 @@ void Executor::poll_if_due() {
   }
 }
 
+void Executor::flush(Urgency min_urgency) {
+  const Duration start = clock_.get_time();
+  messenger_.flush(min_urgency);
+  flush_.record(start, now_ = clock_.get_time());
+  hold_start_time_.reset();
+}
+
 Duration Executor::flush_if_due(bool is_idle) {
-  if (is_ranked_ && messenger_.has_unflushed_messages()) messenger_.flush_urgent();
   if (!messenger_.has_unflushed_messages()) {
     hold_start_time_.reset();
+    full_flush_time_ = now_;
+  } else if (is_ranked_) {
+    return flush_by_rank(is_idle);
+  } else if (is_idle || flush_.is_due(now_)) {
+    flush(Urgency::none);
+  }
+  return max_sleep_duration;
+}
+
+Duration Executor::flush_by_rank(bool is_idle) {
+  const std::int32_t highest_send_rank = critical_path_.get_highest_send_rank();
+  const bool has_slack = highest_send_rank >= min_slack_rank && now_ - full_flush_time_ < max_sleep_duration;
+  const Urgency min_urgency = has_slack ? Urgency::ranked : Urgency::none;
+  const std::int32_t rank = messenger_.get_unflushed_rank();
+  if (rank < 0) {
+    messenger_.flush(min_urgency);
+    return max_sleep_duration;
+  }
+  // Hold messages for a more critical one that will carry them, and for ready tasks that are just as critical.
+  constexpr std::int32_t tolerance = CriticalPath::message_length / 2;
+  const bool should_hold = highest_send_rank > rank + tolerance ||
+                           (!is_idle && scheduler_.get_highest_ready_rank() > std::max(rank - tolerance, 0));
+  if (!should_hold) {
+    if (hold_start_time_) hold_factor_ = std::min(hold_factor_ * 1.1, max_hold_factor);
+    flush(min_urgency);
     return max_sleep_duration;
   }
   if (!hold_start_time_) hold_start_time_ = now_;
-  const Duration remaining =
-      (is_ranked_ ? *hold_start_time_ : flush_.end_time) + std::min(flush_.get_interval(), max_hold_duration) - now_;
-  bool should_hold = !is_idle;
-  if (is_ranked_) {
-    // Hold messages for a more critical one that will carry them, and for ready tasks that are just as critical.
-    constexpr std::int32_t tolerance = CriticalPath::message_length / 2;
-    const std::int32_t rank = messenger_.get_unflushed_rank();
-    should_hold = critical_path_.get_highest_send_rank() > rank + tolerance ||
-                  (!is_idle && scheduler_.get_highest_ready_rank() > std::max(rank - tolerance, 0));
+  const auto limit = std::chrono::duration_cast<Duration>(flush_.cost * hold_factor_);
+  const Duration remaining = *hold_start_time_ + std::min(limit, max_hold_duration) - now_;
+  if (remaining > (is_idle ? min_idle_hold_duration : Duration::zero())) {
+    messenger_.flush(has_slack || !is_idle ? Urgency::urgent : Urgency::none);
+    return remaining;
   }
-  if (should_hold && remaining > (is_idle ? min_idle_hold_duration : Duration::zero())) return remaining;
-  const Duration start = clock_.get_time();
-  messenger_.flush();
-  flush_.record(start, now_ = clock_.get_time());
-  hold_start_time_.reset();
+  // The carrier did not come. It may depend on the held messages, so hold for less time from now on.
+  hold_factor_ = std::max(hold_factor_ / 2, 16.0);
+  flush(min_urgency);
   return max_sleep_duration;
 }
 

@@ -80,7 +80,8 @@ class Executor {
       end_time = end;
     }
   };
-  static constexpr int poll_cost_factor = 16, flush_cost_factor = 16, ranking_cost_factor = 100;
+  static constexpr int poll_cost_factor = 16, flush_cost_factor = 16, ranking_cost_factor = 200;
+  static constexpr double max_hold_factor = 256;
 
   struct Retention {
     std::uint64_t operation_limit;
@@ -102,6 +103,8 @@ class Executor {
   void poll_if_due();
   /// Flushes unless waiting is likely to save messages at no cost. Returns how much longer messages may be held.
   Duration flush_if_due(bool is_idle);
+  Duration flush_by_rank(bool is_idle);
+  void flush(Urgency min_urgency);
   void service_from_issue();
   void tick(Duration now);
 
@@ -129,8 +132,10 @@ class Executor {
   PacedAction poll_{poll_cost_factor};
   PacedAction flush_{flush_cost_factor};
   PacedAction ranking_{ranking_cost_factor};
-  std::optional<Duration> hold_start_time_;  ///< Since when messages have been waiting for a flush.
-  Duration task_duration_{};                 ///< A moving average.
+  std::optional<Duration> hold_start_time_;  ///< Since when ranked messages have been waiting for a flush.
+  double hold_factor_ = max_hold_factor;     ///< How long they may wait, in units of the cost of a flush.
+  Duration full_flush_time_{};
+  Duration task_duration_{};  ///< A moving average.
   bool is_ranked_ = false;
   bool has_stale_ranks_ = false;
   std::optional<std::uint64_t> awaited_position_;

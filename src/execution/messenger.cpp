@@ -51,15 +51,15 @@ Messenger::Peer& Messenger::get_peer(std::uint32_t node) {
   return *peer;
 }
 
-std::string& Messenger::get_outgoing(std::uint32_t node, bool is_urgent) {
+std::string& Messenger::get_outgoing(std::uint32_t node, Urgency urgency) {
   Peer& peer = get_peer(node);
-  peer.is_urgent = peer.is_urgent || is_urgent;
+  peer.urgency = std::max(peer.urgency, urgency);
   if (peer.outgoing.empty()) unflushed_peers_.push_back(node);
   return peer.outgoing;
 }
 
-void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view payload,
-                     std::optional<std::int32_t> rank) {
+void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view payload, Urgency urgency,
+                     std::int32_t rank) {
   if (destination == layout_.node_index) {
     deliver(destination, key, payload);
     return;
@@ -68,8 +68,8 @@ void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view
     profiler_->record_message(EventKind::message_sent, destination, key.position, key.tag, payload.size());
   Peer& peer = get_peer(destination);
   if (take_credit(peer, key.position, sizeof(MessageHeader) + payload.size())) {
-    append_message(get_outgoing(destination, !rank), key, payload);
-    unflushed_rank_ = std::max(unflushed_rank_, rank.value_or(-1));
+    append_message(get_outgoing(destination, urgency), key, payload);
+    unflushed_rank_ = std::max(unflushed_rank_, rank);
   } else {
     append_message(peer.deferred.emplace(key.position, "")->second, key, payload);
     deferred_bytes_ += deferred_overhead_bytes + sizeof(MessageHeader) + payload.size();
@@ -145,21 +145,17 @@ void Messenger::flush_peer(std::uint32_t node) {
   }
   if (profiler_ != nullptr) profiler_->record_flush(start_time, node, peer.outgoing.size());
   reset_buffer(peer.outgoing);
-  peer.is_early_group_open = peer.is_urgent = false;
+  peer.is_early_group_open = false;
+  peer.urgency = Urgency::none;
 }
 
-void Messenger::flush() {
-  for (const std::uint32_t node : unflushed_peers_) flush_peer(node);
-  unflushed_peers_.clear();
-  unflushed_rank_ = -1;
-}
-
-void Messenger::flush_urgent() {
-  std::erase_if(unflushed_peers_, [this](std::uint32_t node) {
-    if (peers_[node]->is_urgent) flush_peer(node);
-    return peers_[node]->outgoing.empty();
+void Messenger::flush(Urgency min_urgency) {
+  std::erase_if(unflushed_peers_, [&](std::uint32_t node) {
+    if (peers_[node]->urgency < min_urgency) return false;
+    flush_peer(node);
+    return true;
   });
-  if (unflushed_peers_.empty()) unflushed_rank_ = -1;
+  if (min_urgency <= Urgency::ranked || unflushed_peers_.empty()) unflushed_rank_ = -1;
 }
 
 bool Messenger::poll(Duration timeout) {

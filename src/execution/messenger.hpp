@@ -44,6 +44,13 @@ enum class Control : std::uint8_t {
   count
 };
 
+/// Which flush a message needs. It also leaves with any earlier frame to its peer.
+enum class Urgency : std::uint8_t {
+  none,    ///< Nothing waits for it soon.
+  ranked,  ///< The data of an operation, which leaves according to its rank.
+  urgent,
+};
+
 /// Matches messages with their consumers in any order of arrival, coalesces them for each peer, and limits how many
 /// bytes a peer receives before it has released their consumers. Only the issuing thread uses it.
 class Messenger {
@@ -54,9 +61,9 @@ class Messenger {
   Messenger(Transport& transport, NodeLayout layout, std::size_t credit_bytes, Profiler* profiler = nullptr);
 
   /// `destination` may be this node. The message leaves at the next flush at which the peer has credit for it.
-  /// One without a rank is urgent.
-  void send(std::uint32_t destination, MessageKey key, std::string_view payload,
-            std::optional<std::int32_t> rank = std::nullopt);
+
+  void send(std::uint32_t destination, MessageKey key, std::string_view payload, Urgency urgency = Urgency::urgent,
+            std::int32_t rank = -1);
   /// Calls `handler` with the message: now, if it has arrived.
   void expect(std::uint32_t source, MessageKey key, Handler handler);
   void send_control(std::uint32_t destination, Control type, std::string_view payload);
@@ -71,11 +78,10 @@ class Messenger {
   }
 
   [[nodiscard]] bool has_unflushed_messages() const { return !unflushed_peers_.empty(); }
-  /// The highest rank of an unflushed message, or -1.
+  /// The highest rank of an unflushed message of Urgency::ranked, or -1.
   [[nodiscard]] std::int32_t get_unflushed_rank() const { return unflushed_rank_; }
-  void flush();
-  /// Flushes only the peers for which an urgent message waits.
-  void flush_urgent();
+  /// Sends a frame to each peer for which a message of at least `min_urgency` waits.
+  void flush(Urgency min_urgency = Urgency::none);
   /// Returns whether a frame arrived.
   bool poll(Duration timeout);
 
@@ -91,8 +97,8 @@ class Messenger {
 
   struct Peer {
     std::string outgoing;
-    bool is_urgent = false;
-    std::string incoming;  ///< The start of a message that spans frames.
+    Urgency urgency = Urgency::none;  ///< The highest in `outgoing`.
+    std::string incoming;             ///< The start of a message that spans frames.
     std::uint64_t released_position = 0;
     /// Bytes sent ahead of released_position, grouped by frame: (last position, bytes).
     std::deque<std::pair<std::uint64_t, std::size_t>> early_groups;
@@ -110,7 +116,7 @@ class Messenger {
   using SlotKey = std::pair<std::uint64_t, std::uint64_t>;
 
   Peer& get_peer(std::uint32_t node);
-  std::string& get_outgoing(std::uint32_t node, bool is_urgent = true);
+  std::string& get_outgoing(std::uint32_t node, Urgency urgency = Urgency::urgent);
   void flush_peer(std::uint32_t node);
   bool take_credit(Peer& peer, std::uint64_t position, std::size_t bytes) const;
   void request_credit(std::uint32_t node);

@@ -164,7 +164,7 @@ void OperationRunner::deliver_result(const Result& result, std::string_view byte
   if (result.future != nullptr) {
     get_state(result.future).add_result(result.key.position, bytes);
   } else {
-    messenger_.send(result.destination, result.key, bytes, result.rank);
+    messenger_.send(result.destination, result.key, bytes, Urgency::ranked, result.rank);
   }
 }
 

@@ -103,6 +103,7 @@ class ParallelBackend final : public Backend {
     DynamicFuture result = stream_.create_call_result(result_type);
     if (!is_fast_forwarding()) {
       for (const auto& [ordinal, future] : request.futures) future->combined_position = result.get_header()->position;
+      request.result = &get_state(result.get_header());
       request.finish = [=](const std::string& entries) { return combine_entries(reduction, result_type, entries); };
       request.on_result = create_setter(get_state(result.get_header()));
       pipeline_.collectives.start(pipeline_.mark, std::move(request));
@@ -213,7 +214,7 @@ class ParallelBackend final : public Backend {
   template <class Predicate>
   void block_until(const Predicate& is_done) {
     pipeline_.executor.run_until(is_done);
-    pipeline_.messenger.flush_urgent();
+    pipeline_.messenger.flush(Urgency::urgent);
   }
 
   /// Blocks for the result, which is empty while fast-forwarding.
