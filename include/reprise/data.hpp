@@ -22,12 +22,13 @@ struct ElementType {
 };
 
 template <class T>
-inline constexpr ScalarType scalar_type_of =
-    std::is_same_v<T, float>                  ? ScalarType::float32
-    : std::is_same_v<T, double>               ? ScalarType::float64
-    : std::is_integral_v<T> && sizeof(T) == 4 ? (std::is_signed_v<T> ? ScalarType::int32 : ScalarType::uint32)
-    : std::is_integral_v<T> && sizeof(T) == 8 ? (std::is_signed_v<T> ? ScalarType::int64 : ScalarType::uint64)
-                                              : ScalarType::none;
+inline constexpr ScalarType scalar_type_of = std::is_same_v<T, float>    ? ScalarType::float32
+                                             : std::is_same_v<T, double> ? ScalarType::float64
+                                             : std::is_integral_v<T> && sizeof(T) == 4
+                                                 ? (std::is_signed_v<T> ? ScalarType::int32 : ScalarType::uint32)
+                                             : std::is_integral_v<T> && sizeof(T) == 8
+                                                 ? (std::is_signed_v<T> ? ScalarType::int64 : ScalarType::uint64)
+                                                 : ScalarType::none;
 template <class T, std::size_t N>
 inline constexpr ScalarType scalar_type_of<std::array<T, N>> = scalar_type_of<T>;
 template <class T>

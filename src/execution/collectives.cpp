@@ -7,12 +7,12 @@ constexpr std::size_t max_open_count = 256;
 
 void Collectives::start(StreamMark mark, Request request) {
   executor_.run_until([this] { return open_.size() < max_open_count; });
-  const auto collective =
-      open_.try_emplace({mark.position - 1, request.purpose}, Collective{std::move(request), mark.digest}).first;
+  const Table::key_type key{mark.position - 1, request.purpose};
+  const auto collective = open_.try_emplace(key, Collective{std::move(request), mark.digest}).first;
   const Request& stored = collective->second.request;
   collective->second.pending_count = 1 + tree_.children.size() + stored.futures.size() + (stored.is_fence ? 1 : 0);
   const auto on_input = [this, collective] { complete_input(collective); };
-  for (const auto& [key, future] : stored.futures) future->call_when_ready(on_input);
+  for (const auto& [entry_key, future] : stored.futures) future->call_when_ready(on_input);
   if (stored.is_fence) executor_.call_when_retired(on_input);
   for (const std::uint32_t child : tree_.children) {
     messenger_.expect(child, get_key(collective, MessageKind::gather),

@@ -213,7 +213,7 @@ bool Executor::run_batch() {
 }
 
 void Executor::update_ranks() {
-  is_ranked_ = task_duration_ >= min_ranked_task_duration && !getenv("NO_RANK");
+  is_ranked_ = task_duration_ >= min_ranked_task_duration;
   if (!is_ranked_ || !ranking_.is_due(now_)) return;
   const Duration start = clock_.get_time();
   critical_path_.rank_operations(awaited_position_);
@@ -285,7 +285,7 @@ Duration Executor::flush_by_rank(bool is_idle) {
 
 void Executor::wait_for_event() {
   const Duration timeout = flush_if_due(true);
-  if (options_.may_spin && now_ - last_run_time_ < max_spin_duration) {
+  if (scheduler_.get_spin_policy().should_spin() && now_ - last_run_time_ < max_spin_duration) {
     if (options_.layout.node_count > 1) messenger_.poll(Duration::zero());
     return;
   }
@@ -316,6 +316,7 @@ void Executor::service_from_issue() {
 
 void Executor::tick(Duration now) {
   next_tick_time_ = now + tick_interval;
+  scheduler_.get_spin_policy().update(now);
   on_tick_(now, now - last_run_time_);
 }
 

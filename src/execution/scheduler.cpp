@@ -50,14 +50,15 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, s
       window_size_(options.window_size),
       ring_mask_(2 * window_size_ - 1),
       is_concurrent_(options.worker_count > 1),
-      may_spin_(options.may_spin),
+
       is_instrumented_(options.is_checked || options.profiler != nullptr),
       profiler_(options.profiler),
       ring_(2 * window_size_),
       messages_(window_size_),
       workers_(options.worker_count),
       issued_count_(options.initial_position),
-      first_pending_(options.initial_position) {
+      first_pending_(options.initial_position),
+      spin_policy_(options.may_spin, options.worker_count) {
   workers_[0].scratch.is_issuer = true;
   for (Worker& worker : workers_) worker.queue = std::vector<std::atomic<std::uint32_t>>(window_size_);
   for (std::size_t index = 1; index < workers_.size(); ++index) {
@@ -278,7 +279,7 @@ bool Scheduler::announce_sleep() {
 }
 
 void Scheduler::wait_for_work(Worker& worker) {
-  if (may_spin_) {
+  if (spin_policy_.should_spin()) {
     const auto deadline = std::chrono::steady_clock::now() + max_spin_duration;
     do {
       for (int count = 0; count < 16; ++count) pause_processor();

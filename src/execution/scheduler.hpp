@@ -12,6 +12,7 @@
 
 #include "analysis/recording.hpp"
 #include "execution/operation_runner.hpp"
+#include "execution/spin_policy.hpp"
 
 namespace reprise {
 
@@ -84,6 +85,7 @@ class Scheduler {
     first_pending_ = index;
   }
 
+  SpinPolicy& get_spin_policy() { return spin_policy_; }
   /// Returns false, and announces nothing, if there is already a reason to wake.
   bool announce_sleep();
   void announce_wakeup() { workers_[0].is_sleeping.store(false); }
@@ -147,7 +149,7 @@ class Scheduler {
   std::uint64_t window_size_;
   std::uint64_t ring_mask_;
   bool is_concurrent_;
-  bool may_spin_;
+
   bool is_instrumented_;
   Profiler* profiler_;
   /// Twice the window, so the slot of a predecessor within the window is never reused while its successor is pending.
@@ -161,6 +163,7 @@ class Scheduler {
   alignas(64) std::atomic<std::uint32_t> sleeping_worker_count_ = 0;
   std::atomic<std::uint64_t> awaited_operation_ = ~std::uint64_t{0};  ///< Finishing it wakes the issuing thread.
   std::atomic<bool> is_stopping_ = false;
+  SpinPolicy spin_policy_;
   mutable std::mutex failure_mutex_;
   std::exception_ptr failure_;
 };
