@@ -58,8 +58,7 @@ REPRISE_INLINE bool skip_remote_launch(const reprise_task_type* task_type, std::
           [&](reprise_type type, const void* data) { return add_number(type, data, hash, [](auto...) {}); }))
     return false;
   for (const reprise_access& access : accesses) {
-    if (access.privilege > 0xff || state.compare_access(std::bit_cast<DynamicAccess>(access), *expected++) != 0)
-        [[unlikely]]
+    if (state.compare_access(std::bit_cast<DynamicAccess>(access), *expected++) != 0) [[unlikely]]
       return false;
   }
   state.cursor = expected + 1;
