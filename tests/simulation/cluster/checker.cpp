@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "checkpoint/format.hpp"
 
@@ -118,6 +119,13 @@ void Checker::check_record_copies(const std::string& record, const Epoch& epoch)
                   acknowledged_position_, fmt::join(holders, " ")));
 }
 
+void Checker::observe_publication(std::uint64_t epoch, const Path& path) {
+  const std::uint64_t previous_epoch = std::exchange(publishing_epochs_[path], epoch);
+  if (epoch >= previous_epoch) return;
+  simulation_.report_failure(
+      fmt::format("fencing: epoch {} replaced {}, which epoch {} had published", epoch, path.string(), previous_epoch));
+}
+
 void Checker::observe_lines(const cluster::OutputLines& lines) {
   if (lines.first_index > printed_line_count_) {
     simulation_.report_failure(
@@ -153,6 +161,7 @@ void Checker::check_outputs(std::uint64_t epoch) {
 
 void Checker::observe_fresh_start() {
   epochs_.clear();
+  publishing_epochs_.clear();
   printed_line_count_ = 0;
   if (acknowledged_position_ == 0) return;
   simulation_.report_failure(

@@ -19,6 +19,8 @@ class Checker {
   void observe_program_start(const ProgramConfig& config);
   void observe_commit_request(const std::string& record);
   void observe_acknowledgement(std::uint64_t epoch, std::uint64_t position);
+  /// A program of `epoch` has replaced `path` on the shared file system.
+  void observe_publication(std::uint64_t epoch, const Path& path);
   void observe_lines(const cluster::OutputLines& lines);
   /// Requires that the run has reported success in `epoch`.
   void check_outputs(std::uint64_t epoch);
@@ -55,6 +57,7 @@ class Checker {
   const std::vector<Machine*>& machines_;
   WorkloadResult expected_;
   std::map<std::uint64_t, Epoch> epochs_;
+  std::map<Path, std::uint64_t> publishing_epochs_;
   std::uint64_t writing_epoch_ = 0;  ///< The last one that acknowledged a checkpoint of its own.
   std::uint64_t acknowledged_epoch_ = 0;
   std::uint64_t acknowledged_position_ = 0;

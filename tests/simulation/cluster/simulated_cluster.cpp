@@ -117,6 +117,7 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
         })) {
     process_.add_exit_handler([pipes = pipes_] { pipes->report_exit(); });
     cluster.nodes_[node].program = &process_;
+    cluster.program_epochs_[&process_] = config.epoch;
     ++cluster.stage_counts_[Stage::program_start];
     cluster.log(fmt::format("node {} starts rank {} of {} in epoch {} from position {}", node,
                             config.options.node_index, config.options.node_count, config.epoch,
@@ -226,6 +227,10 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig 
       etcd_(simulation),
       checker_(simulation, machines_, compute_sequential_result(workload)) {
   for (const Address& address : config_.nodes) machines_.push_back(&simulation.add_machine(address.host));
+  simulation.get_shared_disk().set_rename_observer([this](const Path& target) {
+    const auto program = program_epochs_.find(&simulation_.get_current_platform());
+    if (program != program_epochs_.end()) checker_.observe_publication(program->second, target);
+  });
   if (config_.is_store_external)
     etcd_.start_member(simulation.add_machine("etcd"), {external_store_node, 0, "site", true, true}, {});
 }

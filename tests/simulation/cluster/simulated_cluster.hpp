@@ -59,6 +59,7 @@ class SimulatedCluster {
   Checker checker_;
   std::optional<cluster::Outcome> outcome_;
   std::map<Stage, std::uint64_t> stage_counts_;
+  std::map<const Platform*, std::uint64_t> program_epochs_;
 };
 
 }  // namespace reprise::simulation

@@ -127,6 +127,7 @@ void SimulatedDisk::rename(const Path& source, const Path& target) {
     if (!replaced->entries.empty()) throw_error(std::errc::directory_not_empty, target);
   }
   apply_links({create_link(source, nullptr), create_link(target, inode)});
+  if (rename_observer_) rename_observer_(target);
 }
 
 void SimulatedDisk::remove(const Path& path) {

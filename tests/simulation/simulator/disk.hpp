@@ -36,6 +36,8 @@ class SimulatedDisk final : public Disk {
   void lose_unsynced_writes();
   /// While full, creating or extending a file fails with ENOSPC.
   void set_full(bool is_full) { is_full_ = is_full; }
+  /// `observer` runs in the renaming process, and must not block.
+  void set_rename_observer(std::function<void(const Path& target)> observer) { rename_observer_ = std::move(observer); }
 
  private:
   struct Inode;
@@ -64,6 +66,7 @@ class SimulatedDisk final : public Disk {
   std::vector<std::vector<Link>> unsynced_operations_;  ///< The links of one operation persist atomically.
   std::uint64_t last_sequence_ = 0;
   bool is_full_ = false;
+  std::function<void(const Path&)> rename_observer_;
 };
 
 }  // namespace reprise::simulation

@@ -88,11 +88,4 @@ void Simulation::report_failure(const std::string& message) {
   if (failure_.empty()) failure_ = message;
 }
 
-void Simulation::isolate_machine(const Machine& machine) {
-  for (const Machine& other : machines_) {
-    network_.block_link(machine.get_host(), other.get_host());
-    network_.block_link(other.get_host(), machine.get_host());
-  }
-}
-
 }  // namespace reprise::simulation

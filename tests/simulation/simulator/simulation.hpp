@@ -106,8 +106,6 @@ class Simulation {
   Platform& get_current_platform() { return *scheduler_.get_current_group().platform; }
   /// Keeps the first failure.
   void report_failure(const std::string& message);
-  /// Drops all packets from and to `machine`, until get_network().unblock_links().
-  void isolate_machine(const Machine& machine);
 
  private:
   Scheduler scheduler_;
