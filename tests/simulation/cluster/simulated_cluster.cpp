@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "cluster/agent.hpp"
+#include "simulation/cluster/epoch_checking_transport.hpp"
 
 namespace reprise::simulation {
 namespace {
@@ -76,6 +77,7 @@ class ProgramPipes final : public AgentLink {
   try {
     SupervisedNode node = create_supervised_node(platform, config, pipes);
     command_thread = platform.start_thread([pipes, handle = node.handle_command] { pipes->deliver_commands(handle); });
+    node.context.transport = std::make_shared<EpochCheckingTransport>(simulation, node.context.transport, config.epoch);
     Runtime runtime(std::move(node.context));
     run_workload(simulation, workload, runtime, [&](std::string line) {
       if (config.options.node_index == 0) pipes->push_event(cluster::OutputText{std::move(line)});
