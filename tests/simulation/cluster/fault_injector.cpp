@@ -123,7 +123,12 @@ void FaultInjector::signal_process(NodeId node) {
 void FaultInjector::pause_machine(NodeId node) {
   cluster_.log(fmt::format("FAULT: node {} pauses", node));
   cluster_.get_machine(node).set_paused(true);
-  schedule_healing(draw_fault_duration(), [this, node] {
+  const Duration duration = draw_fault_duration();
+  // The program may run for a while before its agent learns that the epoch has ended.
+  if (Process* program = cluster_.get_node(node).program; program != nullptr && random_.draw_chance(0.5)) {
+    schedule_healing(duration - std::min(duration, random_.draw_duration(1ms, 3s)), [program] { program->resume(); });
+  }
+  schedule_healing(duration, [this, node] {
     cluster_.log(fmt::format("node {} resumes", node));
     cluster_.get_machine(node).set_paused(false);
   });
