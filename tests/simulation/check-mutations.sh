@@ -21,7 +21,7 @@ cp -r "$scratch_directory"/build/{lib,test-bin} "$scratch_directory/original"
 
 status=0
 for patch_file in "$@"; do
-  patch --quiet --no-backup-if-mismatch -d "$scratch_directory" -p1 <"$patch_file"
+  patch --quiet --forward --backup -d "$scratch_directory" -p1 <"$patch_file"
   build_simulator
   output=$("$scratch_directory/build/test-bin/simulate_cluster" --count "${SEED_COUNT:-3000}" --jobs "$jobs" --fail-fast || true)
   if failure=$(grep -E -m1 "^seed [0-9]+: ($(sed -n 's/^Expected: //p' "$patch_file"))" <<<"$output") &&
@@ -31,6 +31,8 @@ for patch_file in "$@"; do
     echo "MISSED $(basename "$patch_file"): $output"
     status=1
   fi
-  patch --quiet --no-backup-if-mismatch -d "$scratch_directory" -p1 --reverse <"$patch_file"
+  while read -r path; do
+    cp "$scratch_directory/$path.orig" "$scratch_directory/$path"
+  done < <(sed -n 's|^+++ b/||p' "$patch_file")
 done
 exit "$status"
