@@ -3,7 +3,6 @@
 
 import argparse
 import statistics
-import subprocess
 import sys
 import tempfile
 from collections.abc import Callable
@@ -19,10 +18,14 @@ WORKLOADS = {
     "rotation": "rotation", "wetting": "wetting", "hot-tiles": "hot-tiles", "temporaries": "temporaries",
     "scatter": "scatter", "convergence": "convergence", "period 7": "period --period 7",
     "period 30,000": "period --period 30000", "random": "random"}
+TUNED = "suffix-array --window 131072 --block 65536 --visits 1"
 DETECTORS = {
     **{f"chunking {length}": f"chunking --mean-length {length}" for length in (8, 16, 32, 64, 128, 256, 512)},
     "Apophenia, Legion's defaults": "suffix-array",
-    "Apophenia, the paper's example": "suffix-array --window 2500 --block 500 --min-length 25 --max-length 200"}
+    "Apophenia, the paper's example": "suffix-array --window 2500 --block 500 --min-length 25 --max-length 200",
+    **{f"Apophenia, tuned, at most {maximum}": f"{TUNED} --min-length {minimum} --max-length {maximum}"
+       for minimum, maximum in ((2, 8), (5, 32), (5, 200))},
+    "Apophenia, tuned, at most 32, earliest match": f"{TUNED} --min-length 5 --max-length 32 --earliest"}
 CHANGE_COUNT = 10
 
 

@@ -23,11 +23,14 @@ struct NodeEvents {
   std::map<std::uint32_t, EventList> flushes;  ///< By peer.
   EventList causes;                            ///< Operations and arrivals.
 
+  EventList checkpoints;
+
   explicit NodeEvents(const ProfileDocument& profile) {
     EventList events;
     for (const ProfileEvent& event : profile.events) events.push_back(&event);
     std::ranges::stable_sort(events, {}, &ProfileEvent::end_time);
     for (const ProfileEvent* event : events) {
+      if (event->kind == EventKind::checkpoint) checkpoints.push_back(event);
       if (event->kind == EventKind::flush) flushes[event->peer].push_back(event);
       if (event->is_operation() || event->kind == EventKind::message_arrived) causes.push_back(event);
       if (!event->is_operation()) continue;
@@ -93,6 +96,11 @@ class PathFinder {
       return continue_at(cause, Activity::scheduling, task_activity);
     cause = find_last_ended(events.causes, ready_time);
     if (cause == nullptr) return nullptr;
+    if (const ProfileEvent* checkpoint = find_last_ended(events.checkpoints, ready_time);
+        checkpoint != nullptr && checkpoint->end_time > cause->end_time) {
+      add_segment(Activity::issuing, checkpoint->end_time);
+      add_segment(Activity::checkpoint, std::max(checkpoint->start_time, cause->end_time));
+    }
     // What was there at the launch has opened the gate at once.
     return continue_at(cause, cause->end_time > operation.issue_time ? Activity::scheduling : Activity::issuing,
                        Activity::needed_task);

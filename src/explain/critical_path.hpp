@@ -7,14 +7,21 @@
 
 namespace reprise::explain {
 
-enum class Activity : std::uint8_t { needed_task, competing_task, transfer, unflushed, in_flight, issuing, scheduling };
-inline constexpr std::array activity_names{"tasks that the next operation depended on",
-                                           "tasks that occupied the next operation's worker",
-                                           "copying data for messages and checkpoints",
-                                           "messages waiting to be flushed",
-                                           "messages in flight, until the receiver polled",
-                                           "the program's own code, issuing and analysis",
-                                           "scheduling, polling and waking up"};
+enum class Activity : std::uint8_t {
+  needed_task,
+  competing_task,
+  transfer,
+  unflushed,
+  in_flight,
+  issuing,
+  checkpoint,
+  scheduling
+};
+inline constexpr std::array activity_names{
+    "tasks that the next operation depended on",     "tasks that occupied the next operation's worker",
+    "copying data for messages and checkpoints",     "messages waiting to be flushed",
+    "messages in flight, until the receiver polled", "the program's own code, issuing and analysis",
+    "idle until a checkpoint was acknowledged",      "scheduling, polling and waking up"};
 
 struct PathSegment {
   Activity activity = Activity::scheduling;

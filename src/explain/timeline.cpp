@@ -12,6 +12,7 @@ namespace reprise::explain {
 namespace {
 
 // Perfetto gives process and thread 0 a special meaning, and expects thread ids to be unique among all processes.
+// It shows the id after a name.
 constexpr std::uint32_t path_process = 1;
 constexpr std::uint32_t first_node_process = 2;
 enum Track : std::uint32_t { wait_track, checkpoint_track, network_track, first_worker_track };
@@ -58,11 +59,11 @@ class TimelineWriter {
   }
 
   void add_process(std::uint32_t process, const std::string& name) {
-    add_record(R"({{"ph":"M","name":"process_name","pid":{},"args":{{"name":"{}"}}}})", process, name);
+    add_record(R"({{"ph":"M","name":"process_name","pid":{},"args":{{"name":"{}, id"}}}})", process, name);
   }
 
   std::uint32_t add_thread(std::uint32_t process, const std::string& name) {
-    add_record(R"({{"ph":"M","name":"thread_name","pid":{},"tid":{},"args":{{"name":"{}"}}}})", process, next_thread_,
+    add_record(R"({{"ph":"M","name":"thread_name","pid":{},"tid":{},"args":{{"name":"{}, id"}}}})", process, next_thread_,
                name);
     return next_thread_++;
   }

@@ -16,7 +16,7 @@ Word read_element(Read<Word> /*other*/, Read<Word> view, std::ptrdiff_t index) {
 void write_element(Write<Word> view, std::ptrdiff_t index) { view.data()[index] = 1; }
 /// Stores the value that is already there, which no comparison afterwards could notice.
 void write_read_view(Read<Word> view) { const_cast<volatile Word&>(view[2]) = view[2]; }
-void accumulate_element(Sum<double> view, std::size_t index) { view.accumulate(index, 1); }
+void accumulate_element(const TaskContext& context) { static_cast<Word*>(context.views[0].data)[11] += 1; }
 
 struct Violation {
   const char* name;
@@ -75,8 +75,7 @@ INSTANTIATE_TEST_SUITE_P(
                   },
                   "wrote the 3rd element of its 1st access, which has 10 elements and the privilege read"},
         Violation{"AccumulatePastEnd",
-                  [](Runtime& runtime, const Partition& tiles, Field<Word>) {
-                    runtime.launch_index<accumulate_element>(3, runtime.create_field<double>("sums", tiles)[tiles], 11);
+                  [](Runtime& runtime, const Partition& tiles, Field<Word> field) { const DynamicAccess access{field.handle, tiles.get_tiles().handle, Privilege::sum}; runtime.launch_dynamic(runtime.define_task("accumulate_element", accumulate_element), {.accesses = {&access, 1}, .point_count = 3});
                   },
                   "the 2nd element past the end of its 1st access, which has 10 elements and the privilege sum"}),
     [](const auto& test) { return test.param.name; });

@@ -132,6 +132,19 @@ TEST(CriticalPath, FollowsDependencesWorkersAndMessagesWhateverTheClockOffset) {
   }
 }
 
+TEST(CriticalPath, SeparatesAWaitForACheckpointFromIssuing) {
+  Profiles profiles;
+  profiles[0] = {{{}},
+                 {{.start_time = 0, .end_time = 10},
+                  {.start_time = 5, .end_time = 900, .kind = EventKind::checkpoint},
+                  {.start_time = 950, .end_time = 1000, .operation_index = 1, .issue_time = 940}}};
+  const std::vector<explain::PathSegment> path = explain::find_critical_path(profiles);
+  ASSERT_EQ(path.size(), 4);
+  EXPECT_EQ(path[1].activity, Activity::issuing);
+  EXPECT_EQ(std::tuple(path[2].activity, path[2].start_time, path[2].end_time),
+            std::tuple(Activity::checkpoint, 10, 900));
+}
+
 TEST(CriticalPath, StaysOnAReceiverThatWasBusyUntilItPolled) {
   Profiles profiles = create_two_node_profiles(0);
   profiles[1].events[0].end_time = 800;

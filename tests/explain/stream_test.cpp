@@ -98,7 +98,7 @@ TEST(Stream, FragmentGroupsGiveThePeriodAndTheOccurrences) {
   });
   const StreamDocument& stream = run.documents.get_first_stream();
   const FragmentGroup& group = stream.fragment_groups.at(0);
-  EXPECT_NEAR(group.period, tile_count, tile_count / 20);
+  EXPECT_NEAR(group.period, tile_count, 0.05 * tile_count);
   EXPECT_EQ(group.task_count, tile_count);
   EXPECT_NEAR(static_cast<double>(group.occurrence_count) / group.fragment_count, 60, 3);
   EXPECT_EQ(stream.sites[group.sites.at(0)].line, sweep_line);
