@@ -55,9 +55,8 @@ def compare_detectors(harness: Harness, arguments: argparse.Namespace) -> None:
 
     def capture_tokens(name: str) -> Path:
         path = harness.scratch_directory / f"{list(workloads).index(name)}.tokens"
-        step_count = arguments.steps * (1000 if name == "period 7" else 1)
         harness.run_unverified(Reprise(options=f"--sequential --option token_path={path}"),
-                               f"{workloads[name]} --tiles {arguments.tiles} --steps {step_count}")
+                               f"{workloads[name]} --tiles {arguments.tiles} --steps {arguments.steps}")
         return path
 
     def evaluate_detector(options: str, path: Path) -> Summary:

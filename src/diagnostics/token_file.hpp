@@ -27,6 +27,8 @@ class TokenWriter {
 
   /// A gap between the stream positions of two launches is a call.
   void write_launch(LaunchView launch, std::uint64_t token, std::uint64_t position) {
+    if (++record_count_ > max_record_count)
+      throw Error("the token file has reached its limit of 2^26 launches (1 GiB)");
     TokenRecord record{.token = token,
                        .weight = static_cast<std::uint32_t>(launch.get_position_count()),
                        .is_internal = launch.get_task().is_internal};
@@ -40,7 +42,10 @@ class TokenWriter {
   void flush() { file_.flush(); }
 
  private:
+  static constexpr std::uint64_t max_record_count = std::uint64_t{1} << 26;
+
   std::ofstream file_;
+  std::uint64_t record_count_ = 0;
   std::uint64_t next_position_ = 0;
   bool has_waited_ = false;
 };

@@ -63,8 +63,8 @@ class TimelineWriter {
   }
 
   std::uint32_t add_thread(std::uint32_t process, const std::string& name) {
-    add_record(R"({{"ph":"M","name":"thread_name","pid":{},"tid":{},"args":{{"name":"{}, id"}}}})", process, next_thread_,
-               name);
+    add_record(R"({{"ph":"M","name":"thread_name","pid":{},"tid":{},"args":{{"name":"{}, id"}}}})", process,
+               next_thread_, name);
     return next_thread_++;
   }
 

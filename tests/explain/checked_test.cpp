@@ -75,7 +75,10 @@ INSTANTIATE_TEST_SUITE_P(
                   },
                   "wrote the 3rd element of its 1st access, which has 10 elements and the privilege read"},
         Violation{"AccumulatePastEnd",
-                  [](Runtime& runtime, const Partition& tiles, Field<Word> field) { const DynamicAccess access{field.handle, tiles.get_tiles().handle, Privilege::sum}; runtime.launch_dynamic(runtime.define_task("accumulate_element", accumulate_element), {.accesses = {&access, 1}, .point_count = 3});
+                  [](Runtime& runtime, const Partition& tiles, Field<Word> field) {
+                    const DynamicAccess access{field.handle, tiles.get_tiles().handle, Privilege::sum};
+                    runtime.launch_dynamic(runtime.define_task("accumulate_element", accumulate_element),
+                                           {.accesses = {&access, 1}, .point_count = 3});
                   },
                   "the 2nd element past the end of its 1st access, which has 10 elements and the privilege sum"}),
     [](const auto& test) { return test.param.name; });
