@@ -1,0 +1,183 @@
+#!/usr/bin/env python3
+"""Checks the record of one finished run against each promise. Exits with status 1 if any is violated."""
+
+import argparse
+import itertools
+import sys
+from collections import Counter
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from model import SequentialModel
+from record import Log, Record, get_events, hash_content, read_record
+
+EXIT_STATUS_AFTER_SIGTERM = 143
+
+
+class Checker:
+    """Each check yields one message for each violation."""
+
+    def __init__(self, record: Record, clock_skew_seconds: float) -> None:
+        self.record = record
+        self.clock_skew_seconds = clock_skew_seconds
+        self.program: list[Any] = next((event for _, event in get_events(record.programs, "program")), [0, 0, []])
+        self.step_calls = {step: calls for _, (step, calls, _) in get_events(record.programs, "step")}
+        self.model = SequentialModel(*self.program[1:])
+        while len(self.model.step_values) in self.step_calls:
+            self.model.run_step(self.step_calls[len(self.model.step_values)])
+
+    def check_stream(self) -> Iterator[str]:
+        if not self.step_calls or len(self.model.step_values) != self.program[0]:
+            yield f"no process recorded step {len(self.model.step_values)}"
+        for log, program in get_events(self.record.programs, "program"):
+            if program != self.program:
+                yield f"{log.path}: the options or the launch table differ from those of another process"
+        for log, (step, calls, _) in get_events(self.record.programs, "step"):
+            if calls != self.step_calls[step]:
+                yield f"{log.path}: the calls of step {step} differ from those of another process"
+
+    def check_task_inputs(self) -> Iterator[str]:
+        for log, (position, digest) in get_events(self.record.programs, "task"):
+            expected = self.model.task_digests[position:position + 1]
+            if [digest] != expected:
+                yield f"{log.path}: the inputs of task {position} have digest {digest}, expected {expected}"
+
+    def check_program_values(self) -> Iterator[str]:
+        for log, (step, _, values) in get_events(self.record.programs, "step"):
+            expected = self.model.step_values[step:step + 1]
+            if [values] != expected:
+                yield f"{log.path}: step {step} received {values[:8]}, which differs from sequential execution"
+
+    def check_task_counts(self) -> Iterator[str]:
+        positions: set[int] = set()
+        for log in self.record.programs:
+            counts = Counter(position for position, _ in log.events["task"])
+            positions.update(counts)
+            yield from (f"{log.path}: task {position} ran {count} times"
+                        for position, count in counts.items() if count > 1)
+        if self.record.is_complete:
+            yield from (f"task {position} never ran"
+                        for position in range(len(self.model.task_digests)) if position not in positions)
+
+    def check_acknowledgements(self) -> Iterator[str]:
+        """No process that starts after an acknowledgement, on any node, runs a task that precedes the checkpoint."""
+        acknowledgements = [(log, event[0], event[1])
+                            for log, event in get_events(self.record.programs, "acknowledgement")]
+        acknowledgements += [(log, event[0], event[2]) for log, event in get_events(self.record.commands, "status")]
+        for log, (start_time,) in get_events(self.record.programs, "start"):
+            if not log.has_progressed:
+                continue
+            first_position = min(position for position, _ in log.events["task"])
+            for witness, time, position in acknowledgements:
+                skew = 0 if witness.path.parent == log.path.parent else self.clock_skew_seconds
+                if position > first_position and time + skew < start_time:
+                    yield (f"{log.path}: task {first_position} ran again, although {witness.path} saw the "
+                           f"acknowledgement of position {position} {start_time - time:.3f} s before the start")
+                    break
+
+    def check_resumed_positions(self) -> Iterator[str]:
+        """The same promise by epoch numbers instead of clocks, with the positions that the runtime reports."""
+        statuses = {(epoch, position) for _, (_, epoch, position) in get_events(self.record.commands, "status")}
+        for log, (epoch, resumed_position) in get_events(self.record.commands, "recovery"):
+            acknowledged = max((position for earlier, position in statuses if 0 < earlier < epoch), default=0)
+            if resumed_position < acknowledged:
+                yield f"{log.path}: epoch {epoch} resumed at {resumed_position}, after {acknowledged} was acknowledged"
+
+    def check_output_files(self) -> Iterator[str]:
+        versions = {path: [hash_content(content.encode()) for content in contents]
+                    for path, contents in self.model.output_versions.items()}
+        observations = [(log.path, path, content_hash)
+                        for log, (path, content_hash) in get_events(self.record.commands, "file")]
+        observations += [(directory, path, content_hash) for directory, files in self.record.final_outputs.items()
+                         for path, content_hash in files.items()]
+        for source, path, content_hash in observations:
+            if content_hash not in versions.get(path, []):
+                yield f"{source}: {path} held content that no task of the sequential execution writes"
+        if {path: hashes[-1] for path, hashes in versions.items()} not in self.record.final_outputs.values():
+            yield f"no directory holds the last version of all {len(versions)} output files"
+
+    def check_standard_output(self) -> Iterator[str]:
+        line_indices = {line: index for index, line in enumerate(self.model.printed_lines)}
+        printers: dict[int, list[tuple[float, Log]]] = {index: [] for index in line_indices.values()}
+        for log in self.record.commands:
+            previous_index = -1
+            for time, line in log.events["line"]:
+                if line not in line_indices:
+                    yield f"{log.path}: unexpected line {line!r}"
+                    continue
+                if line_indices[line] <= previous_index:
+                    yield f"{log.path}: line {line!r} is repeated or out of order"
+                previous_index = line_indices[line]
+                printers[previous_index].append((time, log))
+        for index, appearances in printers.items():
+            line = self.model.printed_lines[index]
+            if not appearances and self.record.is_complete:
+                yield f"line {line!r} never appeared"
+            # Only the death of the printing process may repeat a line.
+            survivors = [log for _, log in appearances if any(status >= 0 for _, status in log.events["exit"])]
+            if len(survivors) > 1:
+                yield f"line {line!r} appeared in {survivors[0].path} and {survivors[1].path}, and neither was killed"
+
+    def check_exit_statuses(self) -> Iterator[str]:
+        exits = [(log, status) for log, (_, status) in get_events(self.record.commands, "exit")]
+        # A negative status is a signal: SIGKILL is an injected fault, and any other is a crash.
+        yield from (f"{log.path}: exit status {status}"
+                    for log, status in exits if status not in (0, -9, EXIT_STATUS_AFTER_SIGTERM))
+        if all(status != 0 for _, status in exits):
+            yield "no command exited with status 0"
+        if not any(get_events(self.record.programs, "finish")):
+            yield "no program finished"
+
+    def check_replay(self) -> Iterator[str]:
+        if not any(replayed and mismatches for _, (replayed, mismatches) in get_events(self.record.programs,
+                                                                                       "statistics")):
+            yield "no process reported both replayed tasks and mismatches, so the record says nothing about tracing"
+
+    def find_violations(self) -> dict[str, list[str]]:
+        """Returns the first violations of each check."""
+        checks: list[Callable[[], Iterator[str]]] = [
+            self.check_stream, self.check_task_inputs, self.check_program_values, self.check_task_counts,
+            self.check_acknowledgements, self.check_resumed_positions, self.check_output_files,
+            self.check_standard_output, self.check_exit_statuses, self.check_replay]
+        return {check.__name__: list(itertools.islice(check(), 5)) for check in checks}
+
+    def format_summary(self) -> str:
+        programs, commands = self.record.programs, self.record.commands
+        counts = {
+            "steps": len(self.model.step_values),
+            "tasks": len(self.model.task_digests),
+            "task executions": sum(len(log.events["task"]) for log in programs),
+            "program processes": len(programs),
+            "epochs": max((event[1] for _, event in get_events(commands, "status")), default=0),
+            "acknowledged positions": len({event[2] for _, event in get_events(commands, "status")} - {0}
+                                          | {event[1] for _, event in get_events(programs, "acknowledgement")}),
+            "output files": len(self.model.output_versions),
+            "lines expected": len(self.model.printed_lines),
+            "lines seen": sum(len(log.events["line"]) for log in commands),
+        }
+        return ", ".join(f"{count} {name}" for name, count in counts.items())
+
+
+def check_directories(directories: list[Path], has_lost_records: bool = False, clock_skew_seconds: float = 0) -> bool:
+    checker = Checker(read_record(directories, has_lost_records), clock_skew_seconds)
+    violations = checker.find_violations()
+    for name, messages in violations.items():
+        print(f"{'FAILED' if messages else 'ok':6} {name}", *messages, sep="\n         ")
+    print(checker.format_summary() + ("" if checker.record.is_complete else "; some records are lost"))
+    return not any(violations.values())
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directories", nargs="+", type=Path, help="the record directory of each node")
+    parser.add_argument("--lost-records", action="store_true",
+                        help="a machine was destroyed or lost power; implied if a directory does not exist")
+    parser.add_argument("--clock-skew", type=float, default=0.25,
+                        help="the largest difference between two machines' clocks, in seconds (default: 0.25)")
+    options = parser.parse_args()
+    return 0 if check_directories(options.directories, options.lost_records, options.clock_skew) else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

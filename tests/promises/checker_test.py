@@ -1,0 +1,163 @@
+"""The checker accepts a real record, and the responsible check rejects each corruption. Takes the build directory."""
+
+import json
+import shutil
+import signal
+import sys
+import tempfile
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from check_record import Checker
+from deployment import STALL_TIMEOUT_SECONDS, Deployment, send_signal
+from record import read_record
+
+Event = list[Any]
+
+
+class CheckerTest(unittest.TestCase):
+    build_directory: Path
+    original: Path
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
+        deployment = Deployment(directory, cls.build_directory, 2, None, ["--workers", "1"],
+                                ["--tiles", "8", "--steps", "200", "--task-us", "500"])
+        deployment.start_all_commands()
+        cls.addClassCleanup(deployment.kill_commands, [0])
+        deployment.wait_for_step(70)
+        send_signal(deployment.list_programs(1), signal.SIGKILL)
+        deployment.observers[0].wait(STALL_TIMEOUT_SECONDS)
+        cls.original = deployment.record_directories[0]
+
+    def setUp(self) -> None:
+        self.record = Path(self.enterContext(tempfile.TemporaryDirectory())) / "record"
+        shutil.copytree(self.original, self.record)
+        self.last_program = max(self.record.glob("program-*.jsonl"))
+        self.command = max(self.record.glob("command-*.jsonl"))
+
+    def list_failed_checks(self, *extra_directories: Path) -> set[str]:
+        checker = Checker(read_record([self.record, *extra_directories], has_lost_records=False), 0)
+        return {name for name, violations in checker.find_violations().items() if violations}
+
+    def replace_events(self, pattern: str, replace: Callable[[Event], list[Event]]) -> None:
+        for path in self.record.glob(pattern):
+            events = [result for line in path.read_text().splitlines() for result in replace(json.loads(line))]
+            path.write_text("".join(json.dumps(event) + "\n" for event in events))
+
+    def replace_last_event(self, path: Path, name: str, replace: Callable[[Event], list[Event]]) -> None:
+        target = [event for event in map(json.loads, path.read_text().splitlines()) if event[0] == name][-1]
+        self.replace_events(path.name, lambda event: replace(event) if event == target else [event])
+
+    def append_events(self, path: Path, *events: Event) -> None:
+        with path.open("a") as file:
+            file.writelines(json.dumps(event) + "\n" for event in events)
+
+    def test_accepts_the_original(self) -> None:
+        self.assertEqual(self.list_failed_checks(), set())
+        self.assertGreater(len(list(self.record.glob("program-*.jsonl"))), 2)
+
+    def test_accepts_a_missing_directory_and_a_truncated_line(self) -> None:
+        self.last_program.write_bytes(self.last_program.read_bytes()[:-3000] + bytes(100))
+        self.assertEqual(self.list_failed_checks(self.record / "missing"), set())
+
+    def test_rejects_an_empty_record(self) -> None:
+        shutil.rmtree(self.record)
+        self.assertLessEqual({"check_stream", "check_exit_statuses"}, self.list_failed_checks())
+
+    def test_rejects_a_stale_read_in_a_task(self) -> None:
+        self.replace_last_event(self.last_program, "task", lambda event: [[*event[:2], event[2] ^ 1]])
+        self.assertEqual(self.list_failed_checks(), {"check_task_inputs"})
+
+    def test_rejects_a_wrong_last_bit_in_the_program(self) -> None:
+        self.replace_last_event(self.last_program, "step",
+                                lambda event: [[*event[:3], [*event[3][:-1], event[3][-1] ^ 1]]])
+        self.assertEqual(self.list_failed_checks(), {"check_program_values"})
+
+    def test_rejects_results_of_another_stream(self) -> None:
+        """The recorded stream has a changed launch, and the values are those of the unchanged one."""
+        def change_launch(event: Event) -> list[Event]:
+            if event[:2] == ["step", 190]:
+                event[2][0][1] += 1
+            return [event]
+
+        self.replace_events("program-*.jsonl", change_launch)
+        self.assertLessEqual({"check_task_inputs", "check_program_values"}, self.list_failed_checks())
+
+    def test_rejects_nodes_that_issue_different_calls(self) -> None:
+        self.replace_last_event(self.last_program, "step", lambda event: [[*event[:2], event[2][1:], event[3]]])
+        self.assertIn("check_stream", self.list_failed_checks())
+
+    def test_rejects_a_dropped_task(self) -> None:
+        self.replace_events("program-*.jsonl", lambda event: [] if event[:2] == ["task", 1000] else [event])
+        self.assertEqual(self.list_failed_checks(), {"check_task_counts"})
+
+    def test_rejects_a_repeated_task(self) -> None:
+        self.replace_last_event(self.last_program, "task", lambda event: [event, event])
+        self.assertEqual(self.list_failed_checks(), {"check_task_counts"})
+
+    def test_rejects_a_restart_from_zero_with_the_right_result(self) -> None:
+        first_tasks = [event for path in self.record.glob("program-*.jsonl")
+                       for event in map(json.loads, path.read_text().splitlines()) if event[:2] == ["task", 0]]
+        self.append_events(self.last_program, first_tasks[0])
+        self.assertEqual(self.list_failed_checks(), {"check_acknowledgements"})
+
+    def test_rejects_a_reported_position_before_the_acknowledgement(self) -> None:
+        self.append_events(self.command, ["status", 2e9, 100, 5000], ["recovery", 101, 4999])
+        self.assertEqual(self.list_failed_checks(), {"check_resumed_positions"})
+
+    def test_rejects_a_missing_output_file(self) -> None:
+        (self.record / "outputs/step-37").unlink()
+        self.assertEqual(self.list_failed_checks(), {"check_output_files"})
+
+    def test_rejects_a_truncated_output_file(self) -> None:
+        path = self.record / "outputs/latest"
+        path.write_text(path.read_text()[:-1])
+        self.assertEqual(self.list_failed_checks(), {"check_output_files"})
+
+    def test_rejects_an_older_version_of_an_output_file(self) -> None:
+        versions = Checker(read_record([self.record], False), 0).model.output_versions["outputs/latest"]
+        (self.record / "outputs/latest").write_text(versions[-2])
+        self.assertEqual(self.list_failed_checks(), {"check_output_files"})
+
+    def test_rejects_a_file_that_was_visible_while_incomplete(self) -> None:
+        self.append_events(self.command, ["file", "outputs/latest", "0" * 16])
+        self.assertEqual(self.list_failed_checks(), {"check_output_files"})
+
+    def test_rejects_a_missing_line(self) -> None:
+        self.replace_last_event(self.command, "line", lambda event: [])
+        self.assertEqual(self.list_failed_checks(), {"check_standard_output"})
+
+    def test_rejects_a_repeated_line(self) -> None:
+        self.replace_last_event(self.command, "line", lambda event: [event, event])
+        self.assertEqual(self.list_failed_checks(), {"check_standard_output"})
+
+    def test_rejects_a_changed_line(self) -> None:
+        self.append_events(self.command, ["line", 0, "step 199 total 0\n"])
+        self.assertEqual(self.list_failed_checks(), {"check_standard_output"})
+
+    def test_rejects_a_line_from_two_live_coordinators(self) -> None:
+        shutil.copy(self.command, self.record / "command-copy.jsonl")
+        self.assertEqual(self.list_failed_checks(), {"check_standard_output"})
+
+    def test_rejects_a_failure_status_and_a_crash(self) -> None:
+        for status in (1, -signal.SIGSEGV):
+            (self.record / "command-other.jsonl").write_text(json.dumps(["exit", 0, status]) + "\n")
+            self.assertEqual(self.list_failed_checks(), {"check_exit_statuses"})
+
+    def test_rejects_success_without_a_finished_program(self) -> None:
+        self.replace_events("program-*.jsonl", lambda event: [] if event[0] == "finish" else [event])
+        self.assertEqual(self.list_failed_checks(), {"check_exit_statuses"})
+
+    def test_rejects_a_run_without_replay(self) -> None:
+        self.replace_events("program-*.jsonl",
+                            lambda event: [["statistics", 0, 0] if event[0] == "statistics" else event])
+        self.assertEqual(self.list_failed_checks(), {"check_replay"})
+
+
+if __name__ == "__main__":
+    CheckerTest.build_directory = Path(sys.argv.pop(1)).resolve()
+    unittest.main()

@@ -1,0 +1,167 @@
+"""Starts the recorder under `reprise run` or `reprise node`, and controls the processes and links of its nodes."""
+
+import contextlib
+import json
+import os
+import secrets
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+STALL_TIMEOUT_SECONDS = 180
+
+
+def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.02)
+    return True
+
+
+def list_descendants(root_pid: int) -> dict[int, str]:
+    """Returns the command line of each descendant, parents first."""
+    listing = subprocess.check_output(["ps", "-e", "-ww", "-o", "pid=,ppid=,args="], text=True, errors="replace")
+    rows = [(int(pid), int(parent), command) for pid, parent, command in
+            (line.split(None, 2) for line in listing.splitlines())]
+    descendants: dict[int, str] = {}
+    parents = {root_pid}
+    while children := {pid: command for pid, parent, command in rows if parent in parents}:
+        descendants |= children
+        parents = set(children)
+    return descendants
+
+
+def send_signal(pids: list[int], signal_number: int) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+class BridgedNetwork:
+    """One network namespace for each machine, and one for two bridges. A namespace ends with its last process."""
+
+    def __init__(self, machine_count: int) -> None:
+        # Each holder exits when this process closes its standard input.
+        self.holders = [subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE,
+                                         stdout=subprocess.PIPE) for _ in range(machine_count + 1)]
+        for holder in self.holders:
+            if not holder.stdout or not holder.stdout.readline():
+                raise PermissionError("cannot create a network namespace")
+        self.hosts = [f"192.0.2.{machine + 1}" for machine in range(machine_count)]
+        self.run_script(-1, "ip link add main up type bridge && ip link add other up type bridge")
+        for machine, host in enumerate(self.hosts):
+            self.run_script(-1, f"ip link add port{machine} up master main type veth peer name eth0 "
+                                f"netns {self.holders[machine].pid}")
+            self.run_script(machine, f"ip link set lo up && ip link set eth0 up && ip address add dev eth0 {host}/24")
+
+    def get_wrapper(self, machine: int) -> list[str]:
+        return ["nsenter", "--net", "--target", str(self.holders[machine].pid)]
+
+    def run_script(self, machine: int, script: str) -> None:
+        subprocess.run([*self.get_wrapper(machine), "sh", "-c", script], check=True)
+
+    def set_partition(self, machines: list[int]) -> None:
+        """`machines` reach only each other."""
+        self.run_script(-1, " && ".join(f"ip link set master {'other' if machine in machines else 'main'} "
+                                        f"dev port{machine}" for machine in range(len(self.hosts))))
+
+
+class Deployment:
+    """With a network, each node has an observed `reprise node`. Without, one observed `reprise run` has all nodes."""
+
+    def __init__(self, directory: Path, build_directory: Path, node_count: int, network: BridgedNetwork | None,
+                 run_options: list[str], recorder_options: list[str]) -> None:
+        self.directory = directory
+        self.node_count = node_count
+        self.network = network
+        self.reprise = str(build_directory / "bin/reprise")
+        self.recorder = str(build_directory / "test-bin/promise_recorder")
+        self.run_options = [*run_options, "--run-directory", str(directory / "run")]
+        self.recorder_options = recorder_options
+        self.record_directories = [directory / f"record-{index}" for index in range(node_count if network else 1)]
+        self.observers: dict[int, subprocess.Popen[bytes]] = {}
+        self.secret_path = directory / "secret"
+        self.secret_path.touch(0o600)
+        self.secret_path.write_text(secrets.token_hex())
+
+    def start_command(self, index: int, *options: str) -> None:
+        wrapper, command = [], ["run", "--nodes", str(self.node_count)]
+        if self.network:
+            wrapper = self.network.get_wrapper(index)
+            command = ["node", "--hosts", ",".join(self.network.hosts), "--index", str(index),
+                       "--secret-file", str(self.secret_path)]
+        record_directory = str(self.record_directories[index])
+        self.observers[index] = subprocess.Popen(
+            [*wrapper, sys.executable, "-B", str(Path(__file__).with_name("observe_command.py")), record_directory,
+             self.reprise, *command, *self.run_options, *options,
+             "--", self.recorder, "--record-directory", record_directory, *self.recorder_options])
+
+    def start_all_commands(self, *options: str) -> None:
+        for index in range(len(self.record_directories)):
+            self.start_command(index, *options)
+
+    def list_processes(self, index: int) -> dict[int, str]:
+        """The processes of command `index`, without the observer's own."""
+        observer = self.observers[index]
+        descendants = list_descendants(observer.pid) if observer.poll() is None else {}
+        return {pid: command for pid, command in descendants.items()
+                if " status --json" not in command and "observe_command.py" not in command}
+
+    def list_node_processes(self, node: int) -> dict[int, str]:
+        """The agent comes first."""
+        if self.network:
+            return self.list_processes(node)
+        for pid, command in self.list_processes(0).items():
+            if command.endswith(f"agent {node}"):
+                return {pid: command} | list_descendants(pid)
+        return {}
+
+    def list_programs(self, node: int) -> list[int]:
+        return [pid for pid, command in self.list_node_processes(node).items() if command.startswith(self.recorder)]
+
+    def kill_commands(self, indices: list[int]) -> None:
+        pids = [pid for index in indices for pid in self.list_processes(index)]
+        send_signal(pids, signal.SIGSTOP)
+        send_signal(pids, signal.SIGKILL)
+        for index in indices:
+            # A command that was still starting is not among `pids`.
+            while not wait_until(lambda: self.observers[index].poll() is not None, 1):
+                send_signal(list(self.list_processes(index)), signal.SIGKILL)
+
+    def get_node_directory(self, node: int) -> Path:
+        return self.directory / f"run/node-{node}"
+
+    def find_coordinator(self) -> int:
+        status = subprocess.run([self.reprise, "status", "--json", *self.run_options[-2:]], capture_output=True)
+        nodes = json.loads(status.stdout)["nodes"] if status.returncode == 0 else []
+        return int(next((node["index"] for node in nodes if node["rank"] == 0), 0))
+
+    def get_step(self) -> int:
+        """The highest step that the newest program of any directory has recorded."""
+        steps = [0]
+        for directory in self.record_directories:
+            for path in sorted(directory.glob("program-*.jsonl"))[-1:]:
+                tail = path.read_bytes().rpartition(b'["step",')[2]
+                steps += [int(number) for number in tail[:20].split(b",")[:1] if number.isdigit() and b"\n" in tail]
+        return max(steps)
+
+    def has_finished(self) -> bool:
+        return any(observer.poll() == 0 for observer in self.observers.values())
+
+    def wait_for_step(self, step: int) -> None:
+        def has_reached_step() -> bool:
+            if all(observer.poll() is not None for observer in self.observers.values()):
+                raise RuntimeError(f"the run ended before step {step}")
+            return self.get_step() >= step
+
+        while True:
+            previous_step = self.get_step()
+            if wait_until(has_reached_step, STALL_TIMEOUT_SECONDS):
+                return
+            if self.get_step() == previous_step:
+                raise TimeoutError(f"the run stayed at step {previous_step} for {STALL_TIMEOUT_SECONDS} s")

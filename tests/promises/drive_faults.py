@@ -1,0 +1,182 @@
+#!/usr/bin/env python3
+"""Runs the recorder on this machine, injects each kind of fault once in every round, and checks the record."""
+
+import argparse
+import random
+import shutil
+import signal
+import sys
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from check_record import check_directories
+from deployment import STALL_TIMEOUT_SECONDS, BridgedNetwork, Deployment, send_signal, wait_until
+
+EXIT_STATUS_SKIPPED = 77
+FAILURE_TIMEOUT_SECONDS = 1
+# The recorder waits for an acknowledgement every 40 steps, so at least one follows each recovery.
+STEPS_BETWEEN_FAULTS = 50
+
+
+class FaultInjector:
+    """Each fault ends with all nodes running."""
+
+    def __init__(self, deployment: Deployment, seed: int) -> None:
+        self.deployment = deployment
+        self.random = random.Random(seed)
+
+    def list_faults(self) -> list[Callable[[], None]]:
+        faults = [self.kill_program, self.pause_program, self.kill_agent, self.pause_node, self.kill_during_recovery,
+                  self.kill_all_nodes, self.terminate_all_nodes]
+        if self.deployment.network:
+            faults += [self.cut_off_nodes, self.replace_disk, self.roll_back_disk]
+        return self.random.sample(faults, len(faults))
+
+    def choose_node(self) -> int:
+        coordinator = self.deployment.find_coordinator()
+        return self.random.choice([coordinator, self.random.randrange(self.deployment.node_count)])
+
+    def choose_minority(self) -> list[int]:
+        first, node_count = self.choose_node(), self.deployment.node_count
+        return [(first + offset) % node_count for offset in range(self.random.randint(1, (node_count - 1) // 2))]
+
+    def wait_for_survivors(self) -> None:
+        """Returns before the fault is detected, during the recovery, or once the others have moved on."""
+        step = self.deployment.get_step() + STEPS_BETWEEN_FAULTS // 2
+        wait_until(lambda: self.deployment.get_step() >= step,
+                   self.random.choice([0.5, 1.2, 10, 10]) * FAILURE_TIMEOUT_SECONDS)
+
+    def pause_processes(self, pids: list[int]) -> None:
+        send_signal(pids, signal.SIGSTOP)
+        self.wait_for_survivors()
+        send_signal(pids, signal.SIGCONT)
+
+    def kill_program(self) -> None:
+        send_signal(self.deployment.list_programs(self.choose_node()), signal.SIGKILL)
+
+    def pause_program(self) -> None:
+        self.pause_processes(self.deployment.list_programs(self.choose_node()))
+
+    def pause_node(self) -> None:
+        self.pause_processes([pid for node in self.choose_minority()
+                              for pid in self.deployment.list_node_processes(node)])
+
+    def kill_agent(self) -> None:
+        node = self.choose_node()
+        send_signal(list(self.deployment.list_node_processes(node))[:1], signal.SIGKILL)
+        if self.deployment.network:
+            self.deployment.kill_commands([node])
+            self.wait_for_survivors()
+            self.deployment.start_command(node)
+
+    def kill_during_recovery(self) -> None:
+        self.kill_program()
+        time.sleep(self.random.uniform(0, 0.2))
+        self.kill_agent()
+
+    def cut_off_nodes(self) -> None:
+        assert self.deployment.network
+        self.deployment.network.set_partition(self.choose_minority())
+        self.wait_for_survivors()
+        self.deployment.network.set_partition([])
+
+    def replace_disk(self) -> None:
+        nodes = self.choose_minority()[:2]
+        self.deployment.kill_commands(nodes)
+        self.remove_disks(nodes)
+        self.wait_for_survivors()
+        for node in nodes:
+            self.deployment.start_command(node)
+
+    def roll_back_disk(self) -> None:
+        node = self.choose_node()
+        disk, backup = self.deployment.get_node_directory(node), self.deployment.directory / "old-disk"
+        self.deployment.kill_commands([node])
+        shutil.copytree(disk, backup, ignore=shutil.ignore_patterns("etcd"))
+        self.deployment.start_command(node)
+        self.deployment.wait_for_step(self.deployment.get_step() + STEPS_BETWEEN_FAULTS)
+        self.deployment.kill_commands([node])
+        shutil.rmtree(disk)
+        backup.rename(disk)
+        self.deployment.start_command(node)
+
+    def remove_disks(self, nodes: list[int]) -> None:
+        for node in nodes:
+            shutil.rmtree(self.deployment.get_node_directory(node), ignore_errors=True)
+            if self.deployment.network:
+                shutil.rmtree(self.deployment.record_directories[node] / "outputs", ignore_errors=True)
+
+    def kill_all_nodes(self) -> None:
+        nodes = self.choose_minority()[:2]
+        self.deployment.kill_commands(list(self.deployment.observers))
+        self.remove_disks(nodes)
+        self.deployment.start_all_commands("--resume")
+
+    def terminate_all_nodes(self) -> None:
+        observers = list(self.deployment.observers.values())
+        send_signal([observer.pid for observer in observers], signal.SIGTERM)
+        for observer in observers:
+            observer.wait(STALL_TIMEOUT_SECONDS)
+        self.deployment.start_all_commands("--resume")
+
+
+def run_with_faults(deployment: Deployment, options: argparse.Namespace) -> None:
+    injector = FaultInjector(deployment, options.seed)
+    faults = [fault for _ in range(options.rounds) for fault in injector.list_faults()]
+    # The run also advances while a fault lasts.
+    step_count = (len(faults) + 1) * 5 * STEPS_BETWEEN_FAULTS // 2
+    deployment.recorder_options += ["--steps", str(step_count)]
+    deployment.start_all_commands()
+    for fault in faults:
+        deployment.wait_for_step(deployment.get_step() + STEPS_BETWEEN_FAULTS + injector.random.randrange(10))
+        print(f"{time.strftime('%T')} step {deployment.get_step()}: {fault.__name__}", flush=True)
+        fault()
+    deployment.wait_for_step(step_count - 20)
+    if not wait_until(deployment.has_finished, STALL_TIMEOUT_SECONDS):
+        raise TimeoutError(f"no command exited with status 0 within {STALL_TIMEOUT_SECONDS} s of the last steps")
+    for observer in deployment.observers.values():
+        observer.wait(STALL_TIMEOUT_SECONDS)
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--build-directory", type=Path, default="build", help="holds bin/ and test-bin/")
+    parser.add_argument("--mode", choices=["launcher", "machines"], default="launcher",
+                        help="reprise run, or reprise node in network namespaces, which needs root")
+    parser.add_argument("--nodes", type=int, default=5, help="at least 3; with --mode machines, spares included")
+    parser.add_argument("--spares", type=int, default=0, help="as for reprise")
+    parser.add_argument("--workers", type=int, default=1, help="as for reprise")
+    parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault is injected")
+    parser.add_argument("--seed", type=int, default=1, help="selects the stream and the faults")
+    parser.add_argument("--loop-state", action="store_true", help="the recorder registers its loop state")
+    return parser.parse_args()
+
+
+def main() -> int:
+    options = parse_options()
+    try:
+        network = BridgedNetwork(options.nodes) if options.mode == "machines" else None
+    except PermissionError as error:
+        print(f"skipped: {error}")
+        return EXIT_STATUS_SKIPPED
+    directory = Path(tempfile.mkdtemp(prefix="reprise-promises-"))
+    print(f"{directory} is kept if the check fails", flush=True)
+    run_options = ["--workers", str(options.workers), "--spares", str(options.spares), "--option", "may_spin=false",
+                   "--failure-timeout", str(FAILURE_TIMEOUT_SECONDS), "--checkpoint-interval", "0.3"]
+    recorder_options = ["--tiles", str(4 * options.nodes), "--seed", str(options.seed), "--task-us", "400"]
+    deployment = Deployment(directory, options.build_directory.resolve(), options.nodes, network, run_options,
+                            recorder_options + (["--loop-state"] if options.loop_state else []))
+    try:
+        run_with_faults(deployment, options)
+    finally:
+        deployment.kill_commands(list(deployment.observers))
+    if not check_directories(deployment.record_directories):
+        return 1
+    shutil.rmtree(directory)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,82 @@
+#!/usr/bin/env python3
+"""Runs `reprise run` or `reprise node` in a record directory, and records what a user sees of it.
+
+That is standard output, `reprise status`, output files, the report and the exit status. The command must have a
+--run-directory option; this script adds --report. Paths in the command must be absolute.
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+from typing import IO
+
+from record import hash_outputs
+
+POLL_INTERVAL_SECONDS = 0.25
+
+
+class Observer:
+    def __init__(self, directory: Path, command: list[str]) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        self.directory = directory
+        self.command = command
+        self.name = directory / f"command-{time.time_ns()}-{os.getpid()}"
+        self.log = self.name.with_suffix(".jsonl").open("ab", buffering=0)
+        self.file_hashes: dict[str, str] = {}
+
+    def append_event(self, *event: object) -> None:
+        self.log.write(json.dumps(event).encode() + b"\n")
+
+    def record_lines(self, stream: IO[str]) -> None:
+        for line in stream:
+            self.append_event("line", time.time(), line)
+
+    def record_status(self) -> None:
+        run_directory = self.command[self.command.index("--run-directory") + 1]
+        result = subprocess.run([self.command[0], "status", "--json", "--run-directory", run_directory],
+                                capture_output=True, check=False)
+        if result.returncode == 0:
+            status = json.loads(result.stdout)
+            self.append_event("status", time.time(), status["epoch"], status["last_acknowledged_position"])
+
+    def record_files(self) -> None:
+        for path, content_hash in hash_outputs(self.directory).items() - self.file_hashes.items():
+            self.file_hashes[path] = content_hash
+            self.append_event("file", path, content_hash)
+
+    def run_command(self) -> int:
+        report_path = self.name.with_suffix(".report")
+        with self.name.with_suffix(".stderr").open("w") as error_file:
+            process = subprocess.Popen([*self.command[:2], "--report", str(report_path), *self.command[2:]],
+                                       cwd=self.directory, stdout=subprocess.PIPE, stderr=error_file, text=True)
+        signal.signal(signal.SIGTERM, lambda *_: process.terminate())
+        reader = threading.Thread(target=self.record_lines, args=(process.stdout,))
+        reader.start()
+        while process.poll() is None:
+            self.record_status()
+            self.record_files()
+            time.sleep(POLL_INTERVAL_SECONDS)
+        reader.join()
+        if process.returncode >= 0 and report_path.exists():
+            for recovery in json.loads(report_path.read_text())["recoveries"]:
+                self.append_event("recovery", recovery["epoch"], recovery["resumed_position"])
+        self.append_event("exit", time.time(), process.returncode)
+        return process.returncode if process.returncode >= 0 else 128 - process.returncode
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("record_directory", type=Path)
+    parser.add_argument("command", nargs=argparse.REMAINDER)
+    options = parser.parse_args()
+    return Observer(options.record_directory.resolve(), options.command).run_command()
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,295 @@
+// Issues a seeded stream through the public API, and records every call and every value that it or a task receives.
+#include <CLI/CLI.hpp>
+#include <bit>
+#include <cmath>
+#include <cstring>
+#include <fstream>
+#include <iostream>
+#include <thread>
+
+#include "event_log.hpp"
+#include "launch_table.hpp"
+
+namespace promises {
+namespace {
+
+using Json = nlohmann::json;
+using reprise::Privilege;
+
+struct Options {
+  std::string record_directory;
+  std::size_t tile_count = 16;
+  std::uint64_t step_count = 1000;
+  std::uint64_t seed = 1;
+  std::uint64_t task_microseconds = 500;
+  bool has_loop_state = false;
+};
+
+struct TaskEnvironment {
+  EventLog log;
+  std::chrono::microseconds duration;
+};
+
+std::uint64_t mix_word(std::uint64_t digest, std::uint64_t word) {
+  const std::uint64_t product = (digest + word + 1) * 0x9e3779b97f4a7c15;
+  return product ^ (product >> 29);
+}
+
+/// The magnitudes differ by up to 2^63, so a sum depends on its order.
+double derive_value(std::uint64_t digest) {
+  return std::ldexp(static_cast<double>(digest >> 32) - 2147483648.5, static_cast<int>(digest % 64) - 32);
+}
+
+template <class T>
+T load_value(std::span<const std::byte> bytes) {
+  T value;
+  std::memcpy(&value, bytes.data(), sizeof(value));
+  return value;
+}
+
+std::span<double> get_elements(const reprise::TaskContext& task, std::size_t access) {
+  return {static_cast<double*>(task.views[access].data), task.views[access].size};
+}
+
+/// Records a digest of all inputs, and derives all outputs from it. The argument is the position of the first point.
+template <std::uint64_t Function>
+void run_task(const reprise::TaskContext& task) {
+  const auto& environment = *static_cast<const TaskEnvironment*>(task.user_data);
+  const std::uint64_t position = load_value<std::uint64_t>(task.get_arguments()) + task.point;
+  std::uint64_t digest = mix_word(Function, position);
+  if (task.get_future_count() != 0) digest = mix_word(digest, load_value<std::uint64_t>(task.get_future_value(0)));
+  for (std::size_t access = 0; access < task.views.size(); ++access) {
+    const Privilege privilege = task.access_types[access].privilege;
+    if (privilege != Privilege::read && privilege != Privilege::read_write) continue;
+    for (const double value : get_elements(task, access))
+      digest = mix_word(digest, std::bit_cast<std::uint64_t>(value));
+  }
+  environment.log.append_event({"task", position, digest});
+  // Uneven durations vary the completion order.
+  std::this_thread::sleep_for(environment.duration * (digest % 3));
+  if (task.staging_path != nullptr) {
+    std::ofstream file(task.staging_path);
+    for (int line = 0; line < 1000; ++line) file << position << ' ' << digest << '\n';
+    if (!file.flush()) throw std::runtime_error(std::string("cannot write ") + task.staging_path);
+  }
+  for (std::size_t access = 0; access < task.views.size(); ++access) {
+    const Privilege privilege = task.access_types[access].privilege;
+    if (privilege == Privilege::read) continue;
+    for (double& element : get_elements(task, access)) {
+      digest = mix_word(digest, 0);
+      // A quarter of the elements keep their value, or the identity of the reduction.
+      if ((digest >> 8) % 4 != 0) element = derive_value(digest);
+    }
+  }
+  const double result = derive_value(digest);
+  task.set_result(std::as_bytes(std::span(&result, 1)));
+}
+
+class Recorder {
+ public:
+  explicit Recorder(const Options& options)
+      : options_(options),
+        table_(create_launch_table(options.tile_count, options.seed)),
+        environment_{EventLog(options.record_directory), std::chrono::microseconds(options.task_microseconds)} {
+    const std::size_t element_count = options.tile_count * tile_size;
+    environment_.log.append_event({"start", get_unix_time()});
+    environment_.log.append_event({"program", options.step_count, element_count, describe_launches(table_)});
+    tiles_ = runtime_.create_partition(element_count, options.tile_count);
+    const reprise::Partition unaligned_tiles = runtime_.create_partition(element_count, options.tile_count - 1);
+    for (std::size_t field = 0; field < temporary_field; ++field) {
+      fields_.at(field) = runtime_.create_field<double>(std::to_string(field), field == 2 ? unaligned_tiles : tiles_);
+    }
+    functions_ = {&runtime_.define_task("first", run_task<0>, &environment_, reprise::element_type_of<double>),
+                  &runtime_.define_task("second", run_task<1>, &environment_, reprise::element_type_of<double>)};
+    for (const LaunchDescription& launch : table_.launches) subsets_.push_back(create_subsets(launch));
+  }
+
+  void run_steps() {
+    for (std::uint64_t step = 0; step < options_.step_count; ++step) {
+      if (options_.has_loop_state) runtime_.register_loop_state(step, position_, total_, acknowledgement_);
+      calls_ = values_ = Json::array();
+      issue_step(step);
+      environment_.log.append_event({"step", step, calls_, values_});
+      if (step % 50 == 49) {
+        const reprise::Statistics statistics = runtime_.collect_statistics();
+        environment_.log.append_event({"statistics", statistics.tasks_replayed, statistics.mismatch_count});
+      }
+    }
+    runtime_.finish();
+    environment_.log.append_event({"finish", get_unix_time()});
+  }
+
+ private:
+  std::vector<reprise::Handle> create_subsets(const LaunchDescription& launch) {
+    std::vector<reprise::Handle> handles;
+    for (const AccessDescription& access : launch.accesses) {
+      std::vector<reprise::Subset> subsets;
+      for (const Indices& indices : access.subsets) subsets.push_back(runtime_.create_subset(indices));
+      handles.push_back(launch.is_index_launch ? runtime_.create_subset_list(subsets).handle : subsets[0].handle);
+    }
+    return handles;
+  }
+
+  void issue_step(std::uint64_t step) {
+    const std::uint64_t choice = mix_word(mix_word(options_.seed, step), 0);
+    if (step == 0) launch_and_reduce(table_.update, reprise::Reduction::sum);
+    launch_with_mutation(table_.stencil.at(step % 2), choice);
+    launch_range(table_.unaligned);
+    if (step % 40 == 17) request_checkpoint();
+    launch_with_mutation(table_.scatter, choice);
+    if (step % 5 == 0) launch_with_temporary();
+    launch_with_mutation(table_.update, choice);
+    reduce_results(step % 3 == 0 ? reprise::Reduction::max : reprise::Reduction::sum);
+    if (step % 10 == 9) run_data_dependent_loop(step);
+    if (step % 23 == 22) exchange_tile(choice % temporary_field, (choice >> 8) % options_.tile_count);
+    if (step % 19 == 18) {
+      const LaunchRange writer{table_.output.first + choice % options_.tile_count, 1};
+      launch_range(writer, step % 2 == 0 ? "outputs/latest" : "outputs/step-" + std::to_string(step));
+    }
+    if (step % 40 == 17 + (step / 40) % 5) wait_for_acknowledgement();
+    if (step + 1 != options_.step_count) return;
+    for (std::size_t field = 0; field < temporary_field; ++field) read_range(field, 0, tiles_.get_element_count());
+  }
+
+  void launch_range(LaunchRange range, const std::string& output_path = "") {
+    calls_.push_back({"launch", range.first, range.count, output_path});
+    for (std::size_t index = range.first; index < range.first + range.count; ++index) {
+      const LaunchDescription& description = table_.launches[index];
+      std::vector<reprise::DynamicAccess> accesses;
+      for (const AccessDescription& access : description.accesses) {
+        accesses.push_back({fields_.at(access.field).handle, subsets_[index][accesses.size()], access.privilege});
+      }
+      const std::size_t point_count = description.accesses[0].subsets.size();
+      const reprise::DynamicFuture future = total_;
+      reprise::DynamicLaunch launch{.accesses = accesses,
+                                    .arguments = std::as_bytes(std::span(&position_, 1)),
+                                    .futures = std::span(&future, description.has_future ? 1 : 0),
+                                    .output_path = output_path};
+      if (description.is_index_launch) launch.point_count = point_count;
+      if (description.has_placement) launch.placement = tiles_.get_placement(index % options_.tile_count);
+      results_.emplace_back(runtime_.launch_dynamic(*functions_.at(description.function), launch));
+      position_ += point_count;
+    }
+  }
+
+  /// In about one step of five, one launch is replaced, omitted or followed by its variant.
+  void launch_with_mutation(LaunchRange range, std::uint64_t choice) {
+    results_.clear();
+    const Variant variant = table_.variants[(choice >> 16) % table_.variants.size()];
+    const std::size_t prefix_count = variant.original - range.first;
+    if (choice % 4 != 0 || prefix_count >= range.count) return launch_range(range);
+    const std::uint64_t mutation = (choice >> 40) % 4;
+    launch_range({range.first, prefix_count + (mutation == 0 ? 1 : 0)});
+    if (mutation != 1) launch_range({variant.replacement, 1});
+    launch_range({variant.original + 1, range.count - prefix_count - 1});
+  }
+
+  void launch_with_temporary() {
+    calls_.push_back({"create", temporary_field});
+    fields_[temporary_field] = runtime_.create_field<double>("temporary", tiles_);
+    launch_range(table_.temporary);
+    runtime_.destroy(fields_[temporary_field]);
+  }
+
+  void launch_and_reduce(LaunchRange range, reprise::Reduction reduction) {
+    results_.clear();
+    launch_range(range);
+    reduce_results(reduction);
+  }
+
+  void reduce_results(reprise::Reduction reduction) {
+    const bool is_list = results_[0].get_header()->is_list;
+    calls_.push_back({"reduce", reduction == reprise::Reduction::sum ? "sum" : "max",
+                      is_list ? options_.tile_count : results_.size()});
+    total_ = is_list ? runtime_.reduce(reduction, reprise::FutureList<double>(results_[0]))
+                     : runtime_.reduce(reduction, results_);
+    results_.clear();
+  }
+
+  std::uint64_t wait_for_total() {
+    const auto bits = std::bit_cast<std::uint64_t>(runtime_.wait(total_));
+    calls_.push_back({"wait"});
+    values_.push_back(bits);
+    return bits;
+  }
+
+  void run_data_dependent_loop(std::uint64_t step) {
+    for (int iteration = 0; iteration < 4 && mix_word(wait_for_total(), 0) % 2 == 0; ++iteration) {
+      launch_and_reduce(table_.unaligned, reprise::Reduction::sum);
+    }
+    const std::string line = "step " + std::to_string(step) + " total " + std::to_string(wait_for_total());
+    calls_.push_back({"print"});
+    std::cout << line << '\n';
+  }
+
+  std::vector<double> read_range(std::size_t field, std::size_t begin, std::size_t end) {
+    const reprise::Subset range = runtime_.create_range(begin, end);
+    std::vector<double> values = runtime_.read(fields_.at(field)[range]);
+    runtime_.destroy(range);
+    calls_.push_back({"read", field, begin, end});
+    for (const double value : values) values_.push_back(std::bit_cast<std::uint64_t>(value));
+    return values;
+  }
+
+  /// Reads a tile into the program, and writes it to the next field.
+  void exchange_tile(std::size_t field, std::size_t tile) {
+    const std::vector<double> values = read_range(field, tiles_.get_offset(tile), tiles_.get_offset(tile + 1));
+    const std::size_t target = (field + 1) % temporary_field;
+    calls_.push_back({"write", target, tiles_.get_offset(tile), values});
+    runtime_.write(fields_.at(target)[tiles_[tile]], values);
+  }
+
+  void request_checkpoint() {
+    calls_.push_back({"request_checkpoint"});
+    acknowledgement_ = runtime_.request_checkpoint();
+  }
+
+  void wait_for_acknowledgement() {
+    const std::uint64_t position = runtime_.wait(acknowledgement_);
+    environment_.log.append_event({"acknowledgement", get_unix_time(), position});
+    calls_.push_back({"wait_for_checkpoint"});
+    values_.push_back(position);
+  }
+
+  Options options_;
+  LaunchTable table_;
+  TaskEnvironment environment_;
+  reprise::Runtime runtime_;
+  reprise::Partition tiles_;
+  std::array<reprise::Field<double>, temporary_field + 1> fields_;
+  std::array<const reprise::TaskType*, 2> functions_{};
+  std::vector<std::vector<reprise::Handle>> subsets_;  ///< By launch and access.
+  std::uint64_t position_ = 0;                         ///< Tasks launched so far.
+  std::vector<reprise::Future<double>> results_;
+  reprise::Future<double> total_;
+  reprise::Future<std::uint64_t> acknowledgement_;
+  Json calls_;
+  Json values_;
+};
+
+int run_recorder(int argument_count, char** arguments) {
+  Options options;
+  CLI::App app("Records what a program issues and receives. Output files go to outputs/ in the working directory.");
+  app.add_option("--record-directory", options.record_directory, "A local directory; may differ between nodes")
+      ->required();
+  app.add_option("--tiles", options.tile_count)->check(CLI::Range(4, 100000))->capture_default_str();
+  app.add_option("--steps", options.step_count)->capture_default_str();
+  app.add_option("--seed", options.seed)->capture_default_str();
+  app.add_option("--task-us", options.task_microseconds, "Mean sleep of a task")->capture_default_str();
+  app.add_flag("--loop-state", options.has_loop_state, "Resume without fast-forward");
+  CLI11_PARSE(app, argument_count, arguments);
+  Recorder(options).run_steps();
+  return 0;
+}
+
+}  // namespace
+}  // namespace promises
+
+int main(int argument_count, char** arguments) {
+  try {
+    return promises::run_recorder(argument_count, arguments);
+  } catch (const std::exception& error) {
+    std::cerr << "promise_recorder: " << error.what() << '\n';
+    return 1;
+  }
+}
