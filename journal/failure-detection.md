@@ -20,7 +20,9 @@ The gain has not been measured on separate machines.
 wake up to find all its peers overdue. The agent's thread never waits for an fsync, for etcd or for the reader of standard
 output; each has a thread of its own.
 
-R4_RESULT
+Measured with default timeouts on a machine that other work had already overloaded: 60 computing nodes confined to 2 cores
+ran `dunmere` for 80 s with no recovery, and so did 3 nodes during one computing task of 140 s. 1,000 nodes with sleeping
+tasks on 32 cores ran for 48 s with none.
 
 **What the tree cannot see.** A cut between two workers that are not neighbours in the tree stops the data and no
 heartbeat. The transport therefore reports unreachable peers. The first such failure restarts the epoch, in case only a

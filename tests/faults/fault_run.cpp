@@ -218,11 +218,16 @@ void MachineRun::start_all_nodes(const Arguments& options) {
 
 void MachineRun::signal_node(int node, int signal_number) { signal_tree(nodes_[node]->get_pid(), signal_number); }
 
+int MachineRun::wait_for_node(int node) {
+  const CommandResult result = std::exchange(nodes_[node], nullptr)->wait();
+  earlier_output_ += result.standard_output;
+  return result.exit_status;
+}
+
 void MachineRun::kill_node(int node) {
   const std::vector<pid_t> children = list_children(nodes_[node]->get_pid());
   signal_node(node, SIGKILL);
-  earlier_output_ += nodes_[node]->wait().standard_output;
-  nodes_[node].reset();
+  wait_for_node(node);
   wait_until([&] { return std::ranges::none_of(children, is_alive); });
 }
 

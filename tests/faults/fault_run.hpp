@@ -62,7 +62,7 @@ class LocalRun : public CheckedRun {
   /// Kills every process of the run at once.
   void kill_all();
   void resume(const Arguments& options);
-  RunResult wait() { return run_->wait(); }
+  
   /// Waits for the end, checks the result and returns the recoveries.
   Json finish();
 
@@ -83,11 +83,13 @@ class MachineRun : public CheckedRun {
   void start_node(int node, const Arguments& options = {});
   void start_all_nodes(const Arguments& options = {});
   void kill_node(int node);
+  /// Returns the exit status.
+  int wait_for_node(int node);
   /// Signals the agent and its children.
   void signal_node(int node, int signal_number);
   /// Waits for all nodes that are started, checks the result and returns the recoveries.
   Json finish();
-  [[nodiscard]] std::string read_log(int node) const { return nodes_.at(node)->read_standard_error(); }
+  
 
  private:
   std::string host_list_;

@@ -128,6 +128,20 @@ TEST(MachineRun, SurvivesAHangupAndTheShutdownOfOneMachine) {
   run.finish();
 }
 
+TEST(MachineRun, SigtermOnAllMachinesStopsAtACheckpoint) {
+  MachineRun run(Workload::steps_with_loop_state, 3, 1);
+  run.start_all_nodes();
+  run.wait_for(has_checkpoint);
+  for (int node = 0; node < 3; ++node) run.signal_node(node, SIGTERM);  // etcd receives it too.
+  for (int node = 0; node < 3; ++node) EXPECT_EQ(run.wait_for_node(node), 143);
+  const Json status = run.observe_status();
+  EXPECT_EQ(status["state"], "stopped");
+  run.start_all_nodes();
+  for (int node = 0; node < 3; ++node) EXPECT_EQ(run.wait_for_node(node), 1) << "--resume is required";
+  run.start_all_nodes({"--resume"});
+  EXPECT_EQ(run.finish().at(0).at("resumed_position"), status["last_acknowledged_position"]);
+}
+
 TEST(MachineRun, ACutOffCoordinatorIsReplacedAndRejoins) {
   if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
   BridgedNetwork network(4);
