@@ -21,8 +21,8 @@ Costs of the choice: a run cannot shrink below a quorum of its nodes. Counting e
 two-node run lose node 1 and a four-node run lose two. For local runs the launcher also replaces suspended agents when
 the quorum depends on them.
 
-**Start-up at 1,000 local nodes.** A run of one stencil step took 18 to 32 s from start to exit at a load average of 90 to
-200 from other work; it was not measured on an idle machine. It used about 115 s of CPU time in all. The serial part is
+**Start-up at 1,000 local nodes.** A run of one stencil step took 5.8 and 6.4 s from start to exit while about 20
+other threads were runnable on the 32 cores, and 18 to 32 s at a load average of 90 to 200. It uses 85 s of CPU time. The serial part is
 the launcher's 2.7 s, of which 2.2 s are in the kernel for `fork`. I had guessed that encoding 1,000 addresses for each
 agent dominated; encoding them as strings changed the launcher's total only from about 2.9 s. An agent has 2.7 MB of
 private memory, and the coordinator 12 MB. Forking agents without `exec` would save the 16% spent in the dynamic linker.

@@ -17,7 +17,8 @@ std::string get_workload_name(Workload workload);
 /// The checks that every faulty run must pass.
 class CheckedRun {
  public:
-  /// The run takes about `length` times 3 s on four idle cores.
+  /// The run takes about `length` times 3 s on four idle cores. Tests with several stages use a workload
+  /// whose tasks sleep, so that it cannot end before the last stage on a fast machine.
   CheckedRun(Workload workload, int length);
 
   [[nodiscard]] std::filesystem::path get_run_directory() const { return directory_ / "run"; }
@@ -62,7 +63,7 @@ class LocalRun : public CheckedRun {
   /// Kills every process of the run at once.
   void kill_all();
   void resume(const Arguments& options);
-  
+
   /// Waits for the end, checks the result and returns the recoveries.
   Json finish();
 
@@ -89,7 +90,6 @@ class MachineRun : public CheckedRun {
   void signal_node(int node, int signal_number);
   /// Waits for all nodes that are started, checks the result and returns the recoveries.
   Json finish();
-  
 
  private:
   std::string host_list_;

@@ -83,8 +83,18 @@ TEST(LocalRun, ASpareReplacesAPausedNodeWhichReturnsAsASpare) {
   run.finish();
 }
 
+TEST(LocalRun, ADeposedCoordinatorLeavesTheOutputFilesIntact) {
+  LocalRun run(Workload::coastal, four_nodes);
+  const Json before = run.wait_for(has_checkpoint);
+  const pid_t agent = run.find_agent(0);
+  signal_tree(agent, SIGSTOP);
+  run.wait_for_recovery(before, 3);
+  signal_tree(agent, SIGCONT);
+  EXPECT_GT(run.finish().at(0).at("resumed_position"), 0);
+}
+
 TEST(LocalRun, APausedCoordinatorRejoinsAfterTheOthersHaveMovedOn) {
-  LocalRun run(Workload::coastal, four_nodes, 2);
+  LocalRun run(Workload::dunmere, four_nodes, 2);
   const Json before = run.wait_for(has_checkpoint);
   const pid_t agent = run.find_agent(0);
   signal_tree(agent, SIGSTOP);
@@ -95,7 +105,7 @@ TEST(LocalRun, APausedCoordinatorRejoinsAfterTheOthersHaveMovedOn) {
 }
 
 TEST(LocalRun, CheckpointsContinueAfterEtcdLosesAMemberAndThenItsQuorum) {
-  LocalRun run(Workload::steps, four_nodes, 4);
+  LocalRun run(Workload::steps, four_nodes, 6);
   for (const auto& [member_count, signal_number] : {std::pair(1, SIGKILL), {2, SIGKILL}, {3, SIGSTOP}}) {
     const Json status = run.wait_for(has_three_etcd_members);
     std::vector<pid_t> pids(member_count);

@@ -66,7 +66,7 @@ void corrupt_files(const fs::path& directory) {
 class ReturningDisk : public ::testing::TestWithParam<std::string> {};
 
 TEST_P(ReturningDisk, IsNotTrusted) {
-  MachineRun run(Workload::dunmere, 4, 2);
+  MachineRun run(Workload::dunmere, 4, 3);
   run.start_all_nodes();
   Json status = run.wait_for(has_checkpoint);
   const fs::path disk = run.get_node_directory(3);
@@ -145,7 +145,7 @@ TEST(MachineRun, SigtermOnAllMachinesStopsAtACheckpoint) {
 TEST(MachineRun, ACutOffCoordinatorIsReplacedAndRejoins) {
   if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
   BridgedNetwork network(4);
-  MachineRun run(Workload::coastal, 4, 2, network.hosts, network.wrappers);
+  MachineRun run(Workload::steps, 4, 4, network.hosts, network.wrappers);
   run.start_all_nodes();
   Json status = run.wait_for(has_checkpoint);
   network.disconnect(0);
