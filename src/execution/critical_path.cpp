@@ -22,8 +22,9 @@ void raise_rank(std::int32_t& rank, std::int32_t other) { rank = std::max(rank, 
 
 }  // namespace
 
-std::int32_t CriticalPath::rank_task(const Operation& operation, std::int32_t rank, const FieldShare* sent_field) {
-  if (sent_field != nullptr) raise_rank(rank, find_rank(receive_ranks_, sent_field, message_length));
+std::int32_t CriticalPath::rank_task(const Operation& operation, Scratch& scratch) {
+  scratch.send_rank = find_rank(receive_ranks_, scratch.sent_field, message_length);
+  std::int32_t rank = std::max(scratch.rank, scratch.send_rank);
   if (operation.plan->task->has_result) {
     const FutureState& result = get_state(operation.record->result);
     raise_rank(rank, find_rank(future_ranks_, result.position, message_length));
@@ -48,11 +49,13 @@ void CriticalPath::rank_operations(std::optional<std::uint64_t> awaited_position
     std::int32_t rank = scratch_[offset].rank;
     const FieldShare* sent_field = nullptr;
     if (operation.plan->kind == OperationKind::task) {
-      rank = rank_task(operation, rank, scratch_[offset].sent_field);
+      rank = rank_task(operation, scratch_[offset]);
     } else if (operation.plan->kind == OperationKind::send) {
       sent_field = operation.plan->piece->tile->field;
-      raise_rank(rank, find_rank(receive_ranks_, sent_field, message_length));
-      sends_.emplace_back(rank, operation.index);
+      // What overwrites the data waits only for the send to be packed, not for its delivery.
+      const std::int32_t send_rank = find_rank(receive_ranks_, sent_field, message_length);
+      sends_.emplace_back(send_rank, operation.index);
+      raise_rank(rank, send_rank);
     } else if (operation.plan->kind != OperationKind::snapshot) {
       raise_rank(receive_ranks_[operation.plan->piece->tile->field], rank);
     }
@@ -74,9 +77,8 @@ void CriticalPath::rank_sends() {
   for (auto& [rank, index] : sends_) {
     Operation& send = scheduler_.get_operation(index);
     for (const std::uint32_t distance : send.get_distances()) {
-      if (distance > index - scheduler_.get_first_pending()) continue;
-      const Operation& producer = scheduler_.get_operation(index - distance);
-      if (!producer.is_finished()) raise_rank(rank, producer.rank.load(std::memory_order_relaxed) - 1);
+      const std::uint64_t offset = index - scheduler_.get_first_pending();
+      if (distance <= offset) raise_rank(rank, scratch_[offset - distance].send_rank);
     }
     send.rank.store(rank, std::memory_order_relaxed);
   }

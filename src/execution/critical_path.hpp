@@ -28,13 +28,14 @@ class CriticalPath {
   std::int32_t get_highest_send_rank();
 
  private:
-  std::int32_t rank_task(const Operation& operation, std::int32_t rank, const FieldShare* sent_field);
-  void rank_sends();
-
   struct Scratch {
     std::int32_t rank = 0;
     const FieldShare* sent_field = nullptr;  ///< Set if a send of this field waits for the operation.
+    std::int32_t send_rank = 0;              ///< The rank of that send.
   };
+
+  std::int32_t rank_task(const Operation& operation, Scratch& scratch);
+  void rank_sends();
 
   Scheduler& scheduler_;
   std::vector<Scratch> scratch_;  ///< For each operation in flight.
