@@ -28,6 +28,12 @@ NodeLayout validate_context(const NodeContext& context) {
   return {options.node_index, options.node_count};
 }
 
+/// Issuing ahead hides waits for other nodes and workers. With neither, a small window keeps operations in the cache.
+std::uint32_t get_window_size(const RuntimeOptions& options) {
+  return options.node_count == 1 && options.worker_count == 1 ? std::min(options.window_size, 1024U)
+                                                              : options.window_size;
+}
+
 TracerOptions get_tracer_options(const RuntimeOptions& options) {
   return {options.is_tracing, options.is_hash_constant, options.mean_fragment_length, options.trace_cache_bytes};
 }
@@ -37,7 +43,7 @@ ExecutionOptions get_execution_options(Stream& stream) {
   const RuntimeOptions& options = context.options;
   return {.layout = {options.node_index, options.node_count},
           .worker_count = options.worker_count,
-          .window_size = options.window_size,
+          .window_size = get_window_size(options),
           .window_bytes = options.window_bytes,
           .may_spin = options.may_spin,
           .initial_position = options.initial_position,
@@ -53,7 +59,8 @@ Pipeline::Pipeline(Stream& stream, Executor::TickHandler on_tick)
     : stream(stream),
       layout(validate_context(stream.context)),
       share(stream.registry, layout),
-      analyzer(stream.registry, share, layout, stream.context.options.worker_count, stream.context.options.window_size),
+      analyzer(stream.registry, share, layout, stream.context.options.worker_count,
+               get_window_size(stream.context.options)),
       replayer(analyzer, share,
                {.is_enabled = !stream.context.options.is_replay_disabled,
                 // A launch that runs here takes about four times more memory recorded than as words.

@@ -10,7 +10,7 @@ class Chunker {
  public:
   struct Limits {
     std::uint64_t mean_weight;  ///< A token ends its chunk with probability weight / mean_weight, by its hash.
-    std::uint64_t min_length;
+    std::uint64_t min_weight;
     std::uint64_t min_loop_weight;  ///< A loop is unrolled to at least this weight.
     std::uint64_t max_length;
   };
@@ -20,8 +20,8 @@ class Chunker {
   /// Returns whether `token` is the last of its chunk. The caller then calls start_chunk.
   bool append(std::uint64_t token, std::uint64_t weight) {
     weight_ += weight;
-    if (++length_ < limits_.min_length) return false;
-    if (length_ >= limits_.max_length) return true;
+    if (++length_ >= limits_.max_length) return true;
+    if (weight_ < limits_.min_weight) return false;
     // A short loop may hold no token whose hash is a boundary. Cutting where the previous chunk ended keeps its chunks
     // in phase, where cuts at the maximum length would drift.
     if (token == previous_last_token_) return weight_ >= limits_.min_loop_weight;

@@ -6,14 +6,16 @@ namespace {
 constexpr std::uint64_t no_prediction = 0;
 constexpr std::size_t max_branch_count = 64;
 
-/// Counted in fragments. A trace must be long against the distance of most dependences for its links to pay.
-constexpr Chunker::Limits trace_limits{.mean_weight = 64, .min_length = 512, .min_loop_weight = 0, .max_length = 2048};
+/// A trace must be long against the distance of most dependences for its links to pay. A fragment weighs its stream
+/// positions, and at least 32.
+constexpr Chunker::Limits trace_limits{
+    .mean_weight = 2048, .min_weight = 24576, .min_loop_weight = 0, .max_length = 2048};
 
 }  // namespace
 
 Chunker::Limits Tracer::get_fragment_limits(const TracerOptions& options) {
   return {.mean_weight = options.mean_fragment_length,
-          .min_length = 1,
+          .min_weight = 1,
           .min_loop_weight = options.mean_fragment_length,
           .max_length = get_max_fragment_length(options)};
 }
@@ -145,7 +147,7 @@ void Tracer::compose(Occurrence& occurrence) {
   trace_draft_.fragments.emplace_back(fragment);
   trace_draft_.hash = detail::mix_hash(trace_draft_.hash, fragment.hash);
   occurrence.predicted_trace = follow_trace(fragment);
-  if (!trace_chunker_.append(fragment.hash, 1)) return;
+  if (!trace_chunker_.append(fragment.hash, std::max<std::uint64_t>(fragment.position_count, 32))) return;
 
   occurrence.ends_trace = true;
   trace_chunker_.start_chunk(fragment.hash);
