@@ -14,7 +14,7 @@ constexpr Duration batch_duration = 4us;
 /// Shorter tasks run in program order: ranking them would cost more than it gains.
 constexpr Duration min_ranked_task_duration = 10us;
 constexpr Duration max_hold_duration = 10ms;
-/// With at least this path in flight, a result that only the program waits for is not critical.
+
 constexpr std::int32_t min_slack_rank = 16 * CriticalPath::message_length;
 /// A sleep cannot be shorter than about this.
 constexpr Duration min_idle_hold_duration = 500us;
@@ -238,6 +238,7 @@ void Executor::flush(Urgency min_urgency) {
   messenger_.flush(min_urgency);
   flush_.record(start, now_ = clock_.get_time());
   hold_start_time_.reset();
+  if (min_urgency == Urgency::none) full_flush_time_ = now_;
 }
 
 Duration Executor::flush_if_due(bool is_idle) {
@@ -252,10 +253,12 @@ Duration Executor::flush_if_due(bool is_idle) {
   return max_sleep_duration;
 }
 
+bool Executor::has_slack() {
+  return critical_path_.get_highest_send_rank() >= min_slack_rank && now_ - full_flush_time_ < max_sleep_duration;
+}
+
 Duration Executor::flush_by_rank(bool is_idle) {
-  const std::int32_t highest_send_rank = critical_path_.get_highest_send_rank();
-  const bool has_slack = highest_send_rank >= min_slack_rank && now_ - full_flush_time_ < max_sleep_duration;
-  const Urgency min_urgency = has_slack ? Urgency::ranked : Urgency::none;
+  const Urgency min_urgency = has_slack() ? Urgency::ranked : Urgency::none;
   const std::int32_t rank = messenger_.get_unflushed_rank();
   if (rank < 0) {
     messenger_.flush(min_urgency);
@@ -263,7 +266,7 @@ Duration Executor::flush_by_rank(bool is_idle) {
   }
   // Hold messages for a more critical one that will carry them, and for ready tasks that are just as critical.
   constexpr std::int32_t tolerance = CriticalPath::message_length / 2;
-  const bool should_hold = highest_send_rank > rank + tolerance ||
+  const bool should_hold = critical_path_.get_highest_send_rank() > rank + tolerance ||
                            (!is_idle && scheduler_.get_highest_ready_rank() > std::max(rank - tolerance, 0));
   if (!should_hold) {
     if (hold_start_time_) hold_factor_ = std::min(hold_factor_ * 1.1, max_hold_factor);
@@ -274,7 +277,7 @@ Duration Executor::flush_by_rank(bool is_idle) {
   const auto limit = std::chrono::duration_cast<Duration>(flush_.cost * hold_factor_);
   const Duration remaining = *hold_start_time_ + std::min(limit, max_hold_duration) - now_;
   if (remaining > (is_idle ? min_idle_hold_duration : Duration::zero())) {
-    messenger_.flush(has_slack || !is_idle ? Urgency::urgent : Urgency::none);
+    messenger_.flush(has_slack() || !is_idle ? Urgency::urgent : Urgency::none);
     return remaining;
   }
   // The carrier did not come. It may depend on the held messages, so hold for less time from now on.

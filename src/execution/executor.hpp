@@ -53,6 +53,8 @@ class Executor {
     awaited_position_ = position;
     has_stale_ranks_ = has_stale_ranks_ || position;
   }
+  /// Sends what other nodes may be blocked on, since the program may not call the runtime again for a long time.
+  void flush_before_return() { messenger_.flush(is_ranked_ && has_slack() ? Urgency::urgent : Urgency::none); }
   /// Keeps messages and operations moving while the program issues without blocking. Cheap; call it often.
   void make_progress() {
     if (++progress_call_count_ % 16 == 0) service_from_issue();
@@ -104,6 +106,8 @@ class Executor {
   /// Flushes unless waiting is likely to save messages at no cost. Returns how much longer messages may be held.
   Duration flush_if_due(bool is_idle);
   Duration flush_by_rank(bool is_idle);
+  /// Whether so much is in flight that a result for which only the program waits is not critical.
+  bool has_slack();
   void flush(Urgency min_urgency);
   void service_from_issue();
   void tick(Duration now);

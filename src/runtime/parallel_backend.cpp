@@ -210,11 +210,10 @@ class ParallelBackend final : public Backend {
     predict();
   }
 
-  /// The program may not call the runtime again for a long time, so what other nodes are blocked on leaves now.
   template <class Predicate>
   void block_until(const Predicate& is_done) {
     pipeline_.executor.run_until(is_done);
-    pipeline_.messenger.flush(Urgency::urgent);
+    pipeline_.executor.flush_before_return();
   }
 
   /// Blocks for the result, which is empty while fast-forwarding.
