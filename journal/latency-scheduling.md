@@ -1,0 +1,65 @@
+# Hiding message latency
+
+## Problem
+
+With one tile for each node, `dunmere` has 4 halo rounds on its critical path. Running the oldest ready task first puts
+all 18 tracer tasks before the next step's solver, and then leaves the solver's waits empty. Each tracer also sends its own
+messages. On one machine with 16 nodes that gave 142-155 steps/s against a bound of 192.
+
+## What the machines do
+
+A plain-socket program with 6 peers on 16 one-core virtual machines (one-way latency 1.0 ms), 1,000 to 2,000 rounds:
+
+| Experiment | Mean round | Median | p99 |
+| --- | ---: | ---: | ---: |
+| 300 bytes, blocking | 2.0-2.5 ms | 1.5-2.1 | 8-17 |
+| 2,000 bytes | 2.0 | 1.4 | 19 |
+| A one-byte message to a late peer after 4 ms | 2.1-2.2 | 1.5 | 17-21 |
+| A busy loop at idle priority, to keep the virtual CPU awake | 7.9-8.2 | 6.3 | 30 |
+| A fixed computation after sending | 3.7-3.8 | 3.0-3.4 | 12-16 |
+| The same, with a sleep of 100 us before it | 3.6-3.8 | 2.6-2.8 | 22-23 |
+
+Two guesses were wrong. The slow rounds are not delayed acknowledgements, since extra traffic does not shorten them. Nor
+are they the wake-up of an idle CPU: a busy virtual CPU makes every round 4 times slower. Moving packets evidently needs
+the same physical core as the guest, so computing overlaps communication only in part, and what counts is the number of
+messages. A short sleep after a send helps the median but not the mean, so we left it out.
+
+## Design
+
+A node ranks the operations in its window by the path that follows them, with a message counting as 16 tasks. It cannot
+see remote edges, so it assumes symmetry: what it sends from a field is needed when it next needs a receive from that
+field. Ranking the window rather than a trace covers fresh analysis too, and needs no notion of a period. The pass is
+paced to 0.5% of the time.
+
+Messages with slack wait for a critical one to the same peer. If none comes in time, the hold is halved, so a wrong guess
+cannot keep costing.
+
+## Steps
+
+`dunmere`, 16 tiles on 16 virtual machines, steps/s. Single runs unless a range is given; the noise is about 2 steps/s.
+
+| Version | Steps/s | Frames to a neighbour for each step |
+| --- | ---: | ---: |
+| Baseline commit | 44.8 | |
+| Ranks | 45.8-46.6 (46.4-47.5 with ranks off) | 6.2 (6.7) |
+| Longer, adaptive holds; the diagnostic sum travels with other messages; the awaited future no longer outranks everything | 47.7-49.7 | |
+| A send is ranked by its receiver, not by its producer's other successors | 48.3-51.4 | |
+| Hand-tuned baseline | 55.0-60.3 | 4 |
+| Per-library baseline | 30.7-34.9 | 6 |
+
+Ranks alone gained nothing on these machines: holds were limited to 16 times the cost of the `send` call, which is only
+30 us of a message's real cost, so they expired. On one machine, where overlap is real, ranks took the same workload from
+142-155 to 176-179 steps/s, and the implicit solver from 94-102 to 121-127 (hand-tuned: 136-139).
+
+## What is left
+
+A timeline shows the intended order and 4 flushes to each neighbour. Two differences from the hand-tuned code remain. It
+double-buffers the fluxes; the task stream does not, so 10 tasks must run between two steps' solvers, all in the first
+wait. And it merges the two reductions into one. Renaming fields would remove the first, but a write must keep the
+elements that it does not assign, so every rename would be a copy; it is not built.
+
+Running a neighbour's tasks redundantly to remove a round was estimated and not built. One round needs 3 tasks for each of
+6 neighbours, 2.25 ms, plus their whole tiles instead of halos; the round itself costs about 2 ms.
+
+With the implicit solver on the virtual machines all versions are within noise (15.4, 14.6, hand-tuned 15.6, per-library
+13.5 steps/s): the blocking sum in each iteration takes nearly all of the time.
