@@ -31,7 +31,7 @@ std::string encode_commit_record(const CommitRecord& record) {
 
 std::optional<CommitRecord> decode_commit_record(std::string_view text) {
   try {
-    auto fields = nlohmann::json::parse(text);
+    auto fields = decode_json(text);
     const std::string checksum = fields.at("checksum");
     fields.erase("checksum");
     if (checksum != compute_record_checksum(fields)) return std::nullopt;

@@ -56,19 +56,11 @@ bool matches_blocks(std::string_view bytes, std::span<const Block> blocks) {
 
 ManifestLocation get_manifest_location(const CommitRecord& record) {
   try {
-    return nlohmann::json::parse(record.manifest_location).get<ManifestLocation>();
+    return decode_json(record.manifest_location).get<ManifestLocation>();
   } catch (const nlohmann::json::exception& error) {
     throw Error(fmt::format("the commit record at position {} has a malformed manifest_location: {}",
                             record.id.position, error.what()));
   }
 }
-
-std::string encode_message_pack(const nlohmann::json& json) {
-  std::string bytes;
-  nlohmann::json::to_msgpack(json, bytes);
-  return bytes;
-}
-
-nlohmann::json decode_message_pack(std::string_view bytes) { return nlohmann::json::from_msgpack(bytes); }
 
 }  // namespace reprise::storage

@@ -15,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "checkpoint/document.hpp"
 #include "checkpoint/storage.hpp"
 
 namespace reprise::storage {
@@ -135,9 +136,6 @@ void from_json(const nlohmann::json& json, T& value) {
   std::size_t index = 0;
   std::apply([&](auto&... fields) { (json.at(index++).get_to(fields), ...); }, T::get_fields(value));
 }
-
-std::string encode_message_pack(const nlohmann::json& json);
-nlohmann::json decode_message_pack(std::string_view bytes);
 
 template <class T>
 std::string encode(const T& value) {

@@ -7,6 +7,8 @@
 #include <span>
 #include <stdexcept>
 
+#include "checkpoint/document.hpp"
+
 namespace reprise {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SiteRecord, name, file, line, tasks_replayed, tasks_analyzed, wait_count, wait_time,
@@ -24,15 +26,13 @@ namespace {
 
 constexpr int format_version = 1;
 
-std::string encode_json(nlohmann::json document) {
+std::string encode_versioned_document(nlohmann::json document) {
   document["version"] = format_version;
-  std::string bytes;
-  nlohmann::json::to_msgpack(document, bytes);
-  return bytes;
+  return encode_message_pack(document);
 }
 
-nlohmann::json decode_json(std::string_view bytes) {
-  nlohmann::json document = nlohmann::json::from_msgpack(bytes);
+nlohmann::json decode_versioned_document(std::string_view bytes) {
+  nlohmann::json document = decode_message_pack(bytes);
   if (const int version = document.at("version"); version != format_version) {
     throw std::invalid_argument(fmt::format("its format version is {}, expected {}", version, format_version));
   }
@@ -45,16 +45,16 @@ void require(bool condition, std::string_view name) {
 
 }  // namespace
 
-std::string encode_document(const StreamDocument& document) { return encode_json(document); }
+std::string encode_document(const StreamDocument& document) { return encode_versioned_document(document); }
 
 std::string encode_document(const ProfileDocument& document) {
   const std::span bytes = std::as_bytes(std::span(document.events));
-  return encode_json(
+  return encode_versioned_document(
       {{"sites", document.sites}, {"events", std::string(reinterpret_cast<const char*>(bytes.data()), bytes.size())}});
 }
 
 StreamDocument decode_stream_document(std::string_view bytes) {
-  auto document = decode_json(bytes).get<StreamDocument>();
+  auto document = decode_versioned_document(bytes).get<StreamDocument>();
   require(document.node_index < document.node_count, "node index");
   require(document.state <= RunState::stopped, "state");
   for (const MismatchRecord& mismatch : document.mismatches) {
@@ -68,7 +68,7 @@ StreamDocument decode_stream_document(std::string_view bytes) {
 }
 
 ProfileDocument decode_profile_document(std::string_view bytes) {
-  const nlohmann::json json = decode_json(bytes);
+  const nlohmann::json json = decode_versioned_document(bytes);
   const auto& event_bytes = json.at("events").get_ref<const std::string&>();
   require(event_bytes.size() % sizeof(ProfileEvent) == 0, "size");
   ProfileDocument document{json.at("sites"), std::vector<ProfileEvent>(event_bytes.size() / sizeof(ProfileEvent))};

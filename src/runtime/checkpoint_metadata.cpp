@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "checkpoint/document.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise {
@@ -32,13 +33,11 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
                         {"futures", loop->futures},
                         {"replicated_positions", loop->replicated_positions}};
   }
-  std::string bytes;
-  nlohmann::json::to_cbor(document, bytes);
-  return bytes;
+  return encode_message_pack(document);
 }
 
 CheckpointMetadata decode_metadata(const std::string& bytes) {
-  const nlohmann::json document = nlohmann::json::from_cbor(bytes);
+  const nlohmann::json document = decode_message_pack(bytes);
   if (const int version = document.at("version"); version != format_version) {
     throw Error(fmt::format("the checkpoint has metadata version {}, and this runtime reads version {}", version,
                             format_version));

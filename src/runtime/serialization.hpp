@@ -10,6 +10,7 @@
 #include <string_view>
 #include <variant>
 
+#include "checkpoint/document.hpp"
 #include "platform/clock.hpp"
 
 namespace nlohmann {
@@ -49,15 +50,13 @@ namespace reprise {
 
 template <class T>
 std::string serialize(const T& value) {
-  std::string bytes;
-  nlohmann::json::to_msgpack(nlohmann::json(value), bytes);
-  return bytes;
+  return encode_message_pack(nlohmann::json(value));
 }
 
 /// Throws std::exception if `bytes` is malformed.
 template <class T>
 T deserialize(std::string_view bytes) {
-  return nlohmann::json::from_msgpack(bytes).get<T>();
+  return decode_message_pack(bytes).get<T>();
 }
 
 inline std::string encode_base64(std::string_view bytes) { return absl::Base64Escape({bytes.data(), bytes.size()}); }

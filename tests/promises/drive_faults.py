@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Runs the recorder on this machine, injects each kind of fault once in every round, and checks the record."""
+"""Runs the recorder on this machine, injects each kind of fault in turn until it ends, and checks the record."""
 
 import argparse
+import itertools
 import random
 import shutil
 import signal
@@ -124,12 +125,13 @@ class FaultInjector:
 
 def run_with_faults(deployment: Deployment, options: argparse.Namespace) -> None:
     injector = FaultInjector(deployment, options.seed)
-    faults = [fault for _ in range(options.rounds) for fault in injector.list_faults()]
     # The run also advances while a fault lasts.
-    step_count = (len(faults) + 1) * 5 * STEPS_BETWEEN_FAULTS // 2
+    step_count = (options.rounds * len(injector.list_faults()) + 2) * 2 * STEPS_BETWEEN_FAULTS
     deployment.recorder_options += ["--steps", str(step_count)]
     deployment.start_all_commands()
-    for fault in faults:
+    for fault in (fault for _ in itertools.count() for fault in injector.list_faults()):
+        if deployment.get_step() > step_count - 5 * STEPS_BETWEEN_FAULTS:
+            break
         deployment.wait_for_step(deployment.get_step() + STEPS_BETWEEN_FAULTS + injector.random.randrange(10))
         print(f"{time.strftime('%T')} step {deployment.get_step()}: {fault.__name__}", flush=True)
         fault()
@@ -148,7 +150,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=5, help="at least 3; with --mode machines, spares included")
     parser.add_argument("--spares", type=int, default=0, help="as for reprise")
     parser.add_argument("--workers", type=int, default=1, help="as for reprise")
-    parser.add_argument("--rounds", type=int, default=1, help="how often each kind of fault is injected")
+    parser.add_argument("--rounds", type=int, default=1, help="the length of the run, in rounds of all fault kinds")
     parser.add_argument("--seed", type=int, default=1, help="selects the stream and the faults")
     parser.add_argument("--loop-state", action="store_true", help="the recorder registers its loop state")
     return parser.parse_args()

@@ -1,0 +1,12 @@
+add_library(fuzz_targets STATIC endpoint_targets.cpp message_targets.cpp checkpoint_targets.cpp coastal_targets.cpp)
+target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(fuzz_targets PUBLIC reprise_cluster coastal_mesh coastal_io)
+
+reprise_add_test(fuzz_test SOURCES fuzz_test.cpp LIBRARIES fuzz_targets LABEL sanitize)
+
+# Needs Clang. run-fuzzers.sh builds it.
+if(CMAKE_CXX_FLAGS_SANITIZE MATCHES "fuzzer-no-link")
+  add_executable(fuzzer libfuzzer_main.cpp)
+  target_link_options(fuzzer PRIVATE -fsanitize=fuzzer)
+  target_link_libraries(fuzzer PRIVATE fuzz_targets)
+endif()

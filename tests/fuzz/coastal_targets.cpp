@@ -1,0 +1,70 @@
+// The input files of the coastal model. The only permitted error is InputError.
+#include "common/record_reader.hpp"
+#include "fuzz/targets.hpp"
+#include "io/forcing.hpp"
+#include "mesh/mesh.hpp"
+#include "runtime/node_context.hpp"
+
+namespace reprise::fuzzing {
+namespace {
+
+constexpr const char* cartesian_mesh = R"(two triangles and a quadrilateral
+3 6
+1 0 0 10
+2 1000 0 10
+3 2000 0 1.5D1
+4 0 1000 5
+5 1000 1000 -1
+6 2000 1000 2.5+001
+1 3 1 2 5
+2 3 1 5 4
+3 4 2 3 6 5
+1 ! open segments
+3
+3
+1
+2
+3
+2 = land segments
+5
+3 20
+3
+6
+5
+1 24
+4 1 2.0 1.0 1.0
+)";
+
+constexpr const char* geographic_mesh =
+    "\xEF\xBB\xBF"
+    "across the antimeridian\r\n3,7\r\n1,179.9,50.1,10\r\n2,-179.9,50.1,10\r\n3,179.9,50.2,10\r\n4,-179.9,50.2,10\r\n"
+    "5,179.5,51,1\r\n6,179.6,51,1\r\n7,179.5,51.1,1\r\n1,3,1,2,3\r\n2,3,2,3,4\r\n3,3,5,6,7\r\n";
+
+/// An accepted mesh is also refined, partitioned and turned into fields.
+void parse_mesh(std::string_view input) {
+  try_parse<coastal::InputError>([&] {
+    coastal::mesh::SourceMesh source = coastal::mesh::parse_mesh(input, "input");
+    coastal::mesh::check_mesh(source, 1);
+    source.coordinates =
+        input.size() % 4 < 2 ? coastal::mesh::Coordinates::cartesian : coastal::mesh::Coordinates::geographic;
+    NodeContext context;
+    context.options.is_sequential = true;
+    Runtime runtime(std::move(context));
+    coastal::mesh::create_mesh(runtime, source,
+                               {.refinement_level = input.size() % 2 == 0 ? 0U : 1U, .tile_count = input.size() % 5});
+    runtime.finish();
+  });
+}
+
+void parse_forcing(std::string_view input) {
+  try_parse<coastal::InputError>([&] { coastal::io::parse_forcing(input, "input"); });
+}
+
+}  // namespace
+
+std::vector<Target> list_coastal_targets() {
+  return {{"mesh", parse_mesh, {cartesian_mesh, geographic_mesh}},
+          {"forcing", parse_forcing, {"time,elevation\n0,0.1\n60,0.2\n", "# wind\n0 0 1 2\n1.5D2 -0.5 3 4\n"}}};
+}
+
+}  // namespace reprise::fuzzing

@@ -1,0 +1,106 @@
+// Messages between authenticated programs, between agents, and between a program and its agent.
+#include "cluster/codec.hpp"
+#include "cluster/events.hpp"
+#include "execution/messenger.hpp"
+#include "fuzz/targets.hpp"
+#include "runtime/serialization.hpp"
+
+namespace reprise::fuzzing {
+namespace {
+
+/// Delivers `incoming` from node 1 in frames of `frame_size` bytes, and keeps what is sent.
+class ScriptedTransport final : public Transport {
+ public:
+  void send(std::uint32_t /*destination*/, std::string_view frame) override { outgoing += frame; }
+  void poll(Duration /*timeout*/, const FrameHandler& handler) override {
+    for (std::size_t offset = 0; offset < incoming.size(); offset += frame_size) {
+      handler(1, incoming.substr(offset, frame_size));
+    }
+  }
+  void wake() override {}
+  [[nodiscard]] std::size_t get_queued_bytes() const override { return 0; }
+
+  std::string_view incoming;
+  std::size_t frame_size = 1;
+  std::string outgoing;
+};
+
+/// Some of the messages exceed the credit, and wait for the peer's mark.
+void send_messages(Messenger& messenger, std::uint32_t destination) {
+  for (std::uint64_t position = 0; position < 8; ++position) {
+    messenger.send(destination, {position, 0}, std::string(position * 5, 'x'));
+  }
+  messenger.send_control(destination, Control::probe, "probe");
+  messenger.set_mark({3, 99});
+  messenger.flush();
+}
+
+/// Returns everything that the handlers received, and the error.
+std::string receive_messages(std::string_view stream, std::size_t frame_size) {
+  ScriptedTransport transport;
+  transport.incoming = stream;
+  transport.frame_size = frame_size;
+  Messenger messenger(transport, {0, 2}, 100);
+  std::string received;
+  messenger.set_control_handler(Control::probe, [&](std::uint32_t, std::string_view payload) { received += payload; });
+  const auto expect_messages = [&](std::uint64_t first_position) {
+    for (std::uint64_t position = first_position; position < 8; position += 2) {
+      messenger.expect(1, {position, 0}, [&](const std::string& payload) { received += '/' + payload; });
+    }
+  };
+  expect_messages(0);
+  send_messages(messenger, 1);
+  if (!try_parse<Error>([&] { messenger.poll(Duration::zero()); })) return received + " refused";
+  expect_messages(1);
+  messenger.set_mark({1000, 0});
+  messenger.flush();
+  return received + transport.outgoing;
+}
+
+void parse_messenger_stream(std::string_view input) {
+  require_property(receive_messages(input, 1 + input.size() % 37) == receive_messages(input, input.size()),
+                   "the result does not depend on the division into frames");
+}
+
+std::string create_messenger_stream() {
+  ScriptedTransport transport;
+  Messenger messenger(transport, {1, 2}, 200);
+  send_messages(messenger, 0);
+  return transport.outgoing;
+}
+
+void parse_agent_message(std::string_view input) {
+  using cluster::decode;
+  using cluster::encode;
+  using cluster::Message;
+  std::string canonical;
+  if (try_parse([&] { canonical = encode(decode<Message>(input)); })) {
+    require_property(encode(decode<Message>(canonical)) == canonical, "an accepted message survives being forwarded");
+  }
+  const std::string line = encode_base64(input);
+  try_parse([&] { cluster::decode_line<ProgramMessage>(line); });
+  try_parse([&] { cluster::decode_line<cluster::Event>(line); });
+  try_parse([&] { cluster::decode_line<ProgramMessage>(input); });
+}
+
+template <std::size_t... Indices>
+std::vector<std::string> create_agent_messages(std::index_sequence<Indices...> /*indices*/) {
+  cluster::EpochStart start{"token", {{1, 2}, {3, 4}}, 5, {}};
+  start.state.checkpoint = {"record", {6, "partial line"}};
+  start.state.history.recoveries.emplace_back();
+  start.state.store.members.emplace_back();
+  return {cluster::encode(cluster::Message(std::in_place_index<Indices>))..., cluster::encode(cluster::Message(start)),
+          cluster::encode(cluster::Message(cluster::Promise{1, cluster::Presence{}})),
+          decode_base64(cluster::encode_line(cluster::Event(cluster::OutputLines{1, {"line"}}))),
+          serialize(nlohmann::json::array({4, {{"node_index", 1}, {"name", "stream"}, {"content", "text"}}}))};
+}
+
+}  // namespace
+
+std::vector<Target> list_message_targets() {
+  return {{"messenger", parse_messenger_stream, {create_messenger_stream()}},
+          {"agent_message", parse_agent_message,
+           create_agent_messages(std::make_index_sequence<std::variant_size_v<cluster::Message>>())}};
+}
+
+}  // namespace reprise::fuzzing
