@@ -78,7 +78,12 @@ class Checker:
 
     def check_resumed_positions(self) -> Iterator[str]:
         """The same promise by epoch numbers instead of clocks, with the positions that the runtime reports."""
-        statuses = {(epoch, position) for _, (_, epoch, position) in get_events(self.record.commands, "status")}
+        statuses: set[tuple[int, int]] = set()
+        highest_epochs: Counter[Path] = Counter()
+        for log, (_, epoch, position) in get_events(self.record.commands, "status"):
+            # A restarted node shows its last position before it has learned the current epoch.
+            highest_epochs[log.path.parent] = max(highest_epochs[log.path.parent], epoch)
+            statuses.add((highest_epochs[log.path.parent], position))
         for log, (epoch, resumed_position) in get_events(self.record.commands, "recovery"):
             acknowledged = max((position for earlier, position in statuses if 0 < earlier < epoch), default=0)
             if resumed_position < acknowledged:
@@ -115,9 +120,9 @@ class Checker:
             if not appearances and self.record.is_complete:
                 yield f"line {line!r} never appeared"
             # Only the death of the printing process may repeat a line.
-            survivors = [log for _, log in appearances if any(status >= 0 for _, status in log.events["exit"])]
-            if len(survivors) > 1:
-                yield f"line {line!r} appeared in {survivors[0].path} and {survivors[1].path}, and neither was killed"
+            for _, log in sorted(appearances, key=lambda appearance: appearance[0])[:-1]:
+                if any(status >= 0 for _, status in log.events["exit"]):
+                    yield f"line {line!r} appeared again after {log.path} printed it, although that was not killed"
 
     def check_exit_statuses(self) -> Iterator[str]:
         exits = [(log, status) for log, (_, status) in get_events(self.record.commands, "exit")]

@@ -81,7 +81,7 @@ class Deployment:
         self.network = network
         self.reprise = str(build_directory / "bin/reprise")
         self.recorder = str(build_directory / "test-bin/promise_recorder")
-        self.run_options = [*run_options, "--run-directory", str(directory / "run")]
+        self.run_options = run_options
         self.recorder_options = recorder_options
         self.record_directories = [directory / f"record-{index}" for index in range(node_count if network else 1)]
         self.observers: dict[int, subprocess.Popen[bytes]] = {}
@@ -98,7 +98,7 @@ class Deployment:
         record_directory = str(self.record_directories[index])
         self.observers[index] = subprocess.Popen(
             [*wrapper, sys.executable, "-B", str(Path(__file__).with_name("observe_command.py")), record_directory,
-             self.reprise, *command, *self.run_options, *options,
+             self.reprise, *command, *self.run_options, *options, "--run-directory", str(self.get_run_directory(index)),
              "--", self.recorder, "--record-directory", record_directory, *self.recorder_options])
 
     def start_all_commands(self, *options: str) -> None:
@@ -133,13 +133,18 @@ class Deployment:
             while not wait_until(lambda: self.observers[index].poll() is not None, 1):
                 send_signal(list(self.list_processes(index)), signal.SIGKILL)
 
+    def get_run_directory(self, node: int) -> Path:
+        return self.directory / f"run-{node if self.network else 0}"
+
     def get_node_directory(self, node: int) -> Path:
-        return self.directory / f"run/node-{node}"
+        return self.get_run_directory(node) / f"node-{node}"
 
     def find_coordinator(self) -> int:
-        status = subprocess.run([self.reprise, "status", "--json", *self.run_options[-2:]], capture_output=True)
-        nodes = json.loads(status.stdout)["nodes"] if status.returncode == 0 else []
-        return int(next((node["index"] for node in nodes if node["rank"] == 0), 0))
+        results = [subprocess.run([self.reprise, "status", "--json", "--run-directory", self.get_run_directory(index)],
+                                  capture_output=True, check=False) for index in self.observers]
+        statuses = [json.loads(result.stdout) for result in results if result.returncode == 0]
+        return int(max(((status["epoch"], node["index"]) for status in statuses for node in status["nodes"]
+                        if node["rank"] == 0), default=(0, 0))[1])
 
     def get_step(self) -> int:
         """The highest step that the newest program of any directory has recorded."""
