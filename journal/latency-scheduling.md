@@ -48,7 +48,7 @@ cannot keep costing.
 | Per-library baseline | 30.7-34.9 | 6 |
 
 Ranks alone gained nothing on these machines: holds were limited to 16 times the cost of the `send` call, which is only
-30 us of a message's real cost, so they expired. On one machine, where overlap is real, ranks took the same workload from
+30 us of a message's real cost, so they expired. On one machine, where overlap is real, ranks (together with the launch-path changes, which are negligible here) took the same workload from
 142-155 to 176-179 steps/s, and the implicit solver from 94-102 to 121-127 (hand-tuned: 136-139).
 
 ## What is left

@@ -11,11 +11,13 @@ namespace reprise {
 /// This node's neighbours in a tree rooted at node 0. Every subtree is a consecutive range of nodes, so most edges join
 /// nodes that exchange halos anyway.
 struct NodeTree {
-  static constexpr std::uint32_t fan_out = 6;
   std::optional<std::uint32_t> parent;
   std::vector<std::uint32_t> children;
 
   explicit NodeTree(NodeLayout layout) {
+    // Each level costs a message's latency twice, and each child costs its parent about a fifth of that.
+    std::uint32_t fan_out = 6;
+    while (fan_out < 16 && 1 + fan_out * (1 + fan_out * (1 + fan_out)) < layout.node_count) ++fan_out;
     std::uint32_t root = 0;
     std::uint32_t end = layout.node_count;
     while (true) {
