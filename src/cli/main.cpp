@@ -1,4 +1,5 @@
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <cstdio>
 
 #include "cli/commands.hpp"
@@ -131,6 +132,20 @@ void add_explain_command(CLI::App& app) {
   command->callback([=] { explain_run(*options); });
 }
 
+/// CLI11 reads "[a,b]" as two values. A null character, which no argument contains, hides the brackets while it parses.
+void parse_verbatim(CLI::App& app, std::vector<std::string> arguments) {
+  for (std::string& argument : arguments) {
+    if (argument.starts_with('[') && argument.ends_with(']')) argument += '\0';
+  }
+  for (CLI::App* command : app.get_subcommands({})) {
+    for (CLI::Option* option : command->get_options()) {
+      option->transform([](const std::string& value) { return value.substr(0, value.find('\0')); });
+    }
+  }
+  std::ranges::reverse(arguments);  // CLI11 takes them from the back.
+  app.parse(arguments);
+}
+
 int run_command_line(int argument_count, char** arguments) {
   // A launcher starts agents as `reprise agent NODE`. The argument only labels the process.
   if (argument_count > 1 && std::string_view(arguments[1]) == "agent") run_launched_agent();
@@ -143,7 +158,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_status_command(app, exit_status);
   add_explain_command(app);
   try {
-    app.parse(argument_count, arguments);
+    parse_verbatim(app, {arguments + 1, arguments + argument_count});
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }

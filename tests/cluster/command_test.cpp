@@ -46,6 +46,12 @@ TEST(RunCommand, ExitsWithTheStatusOfTheProgram) {
   EXPECT_EQ(count_occurrences(result.standard_error, "complaint"), 1) << result;
 }
 
+TEST(RunCommand, PassesArgumentsUnchanged) {
+  const Arguments program{"printf", "%s|", "--nodes", "",   "a b",    "--",   "[x,y]",
+                          "[]",     "++",  "%%",      "{}", "status", "$HOME"};
+  EXPECT_EQ(run_reprise(three_nodes, program).standard_output, run_command(program).standard_output);
+}
+
 TEST(RunCommand, PassesLongAndBinaryOutputUnchanged) {
   const Arguments program{"sh", "-c", "seq 300000; head -c 3000000 /dev/zero; printf '\\377 no newline'"};
   EXPECT_TRUE(run_reprise(three_nodes, program).standard_output == run_command(program).standard_output);
