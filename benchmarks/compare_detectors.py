@@ -9,7 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import BenchmarkError, Harness, Reprise, Summary, format_number, get_values, print_header, print_row
+from harness import BenchmarkError, Harness, Reprise, Summary, format_number
 
 DUNMERE = "dunmere --cells 32 --task-us 0:0"
 WORKLOADS = {
@@ -74,27 +74,11 @@ def compare_detectors(harness: Harness, arguments: argparse.Namespace) -> None:
             print(f"| {label} | {' | '.join(map(format_cell, row))} |")
 
 
-def measure_slow_analysis(harness: Harness, arguments: argparse.Namespace) -> None:
-    """The step rate of `dunmere` if analysis took 1 ms for each task. Tasks sleep, so nodes need no core each."""
-    cluster_size = arguments.nodes
-    workload = f"dunmere --tiles {cluster_size} --task-mode sleep --steps {arguments.steps} --dump-every 50"
-    labels = [f"--tracing {tracing} --option analysis_delay={delay}" for delay in (0, 1_000_000)
-              for tracing in ("on", "off")]
-    results = harness.compare([(Reprise(cluster_size, options=f"{label} --option may_spin=false"), workload)
-                               for label in labels])
-    print_header()
-    for label, runs in zip(labels, results):
-        print_row("", f"`{label}`: steps/s", get_values(runs, "steps_per_second"))
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    commands = {"detectors": compare_detectors, "slow-analysis": measure_slow_analysis}
-    parser.add_argument("command", choices=commands)
     parser.add_argument("--bin-directory", type=Path, default=Path("build/bin"), help="holds the built programs")
     parser.add_argument("--steps", type=int, default=160, help="steps of each workload")
     parser.add_argument("--tiles", type=int, default=800, help="tiles of each captured workload")
-    parser.add_argument("--nodes", type=int, default=16, help="nodes, with one tile each, of slow-analysis")
     parser.add_argument("--jobs", type=int, default=4, help="detectors that run at once")
     parser.add_argument("--workload", action="append", default=[], choices=WORKLOADS, help="only this; may repeat")
     parser.add_argument("--detector", action="append", default=[],
@@ -102,7 +86,7 @@ def main() -> int:
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         try:
-            commands[arguments.command](Harness(arguments.bin_directory, Path(directory), 3, 1800, ""), arguments)
+            compare_detectors(Harness(arguments.bin_directory, Path(directory), 1, 1800, ""), arguments)
         except BenchmarkError as error:
             print(error, file=sys.stderr)
             return 1

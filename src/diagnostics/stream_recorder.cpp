@@ -14,7 +14,8 @@ constexpr std::size_t max_group_count = 100;
 constexpr std::size_t max_sites_per_group = 8;
 
 void add_replayed_tasks(const FragmentUsage& usage, auto& sites) {
-  for (const SiteRun& run : usage.runs) sites[run.site].tasks_replayed += run.local_task_count * usage.replay_count;
+  for (const SiteRun& run : usage.runs)
+    sites[run.site].tasks_replayed += run.local_task_count * usage.fragment->replay_count;
 }
 
 }  // namespace
@@ -81,8 +82,8 @@ FragmentUsage& StreamRecorder::attach_usage(Fragment& fragment) {
     usage = fragment.usage = free_usages_.back();
     free_usages_.pop_back();
   }
-  usage->replay_count = usage->analysis_count = 0;
-  usage->task_count = fragment.task_count;
+  usage->fragment = &fragment;
+  usage->analysis_count = 0;
   usage->runs.resize(0);
   auto site = launch_sites_.begin();
   for_each_launch(fragment.get_launches(), [&](LaunchView launch) {
@@ -106,15 +107,15 @@ void StreamRecorder::record_irregular_fragment(Fragment& fragment, bool is_repla
   const std::uint64_t start_position = position_ - fragment.task_count;
   if (samples_.empty()) add_sample(start_position);
   FragmentUsage& usage = attach_usage(fragment);
-  if (usage.replay_count + usage.analysis_count == 0) usage.first_position = position_;
-  usage.last_position = position_;
+  if (fragment.replay_count + usage.analysis_count == 0) usage.first_position = position_;
+  fragment.last_position = position_;
   if (expectation_) {
     new_mismatch_ = &find_mismatch({wait_site_, expectation_->site, MismatchKind::early_end},
                                    [] { return "a wait or another call came instead of a launch"; });
   }
   if (new_mismatch_ != nullptr) count_mismatch(*new_mismatch_, start_position);
   if (is_replayed) {
-    ++usage.replay_count;
+    ++fragment.replay_count;
     open_mismatch_ = nullptr;
     has_replayed_ = true;
   } else {
@@ -157,7 +158,7 @@ void StreamRecorder::record_eviction(const Fragment& fragment) {
   if (fragment.usage == nullptr) return;
   add_replayed_tasks(*fragment.usage, sites_);
   fragment.usage->runs.clear();
-  fragment.usage->task_count = 0;
+  fragment.usage->fragment = nullptr;
   free_usages_.push_back(fragment.usage);
   ++evicted_count_;
 }
@@ -184,9 +185,11 @@ void StreamRecorder::add_sample(std::uint64_t position) {
 std::vector<FragmentGroup> StreamRecorder::group_fragments() const {
   std::map<std::pair<SiteId, std::uint64_t>, FragmentGroup> groups;  // By main site and shortest period.
   for (const FragmentUsage& usage : usages_) {
-    const std::uint64_t count = usage.replay_count + usage.analysis_count;
-    if (count < 2 || usage.task_count == 0) continue;
-    const std::uint64_t period = (usage.last_position - usage.first_position) / (count - 1);
+    if (usage.fragment == nullptr) continue;
+    const Fragment& fragment = *usage.fragment;
+    const std::uint64_t count = fragment.replay_count + usage.analysis_count;
+    if (count < 2 || fragment.task_count == 0) continue;
+    const std::uint64_t period = (fragment.last_position - usage.first_position) / (count - 1);
     const SiteId main_site = std::ranges::max(usage.runs, {}, &SiteRun::launch_count).site;
     auto entry = groups.lower_bound({main_site, period - period / 8});
     if (entry == groups.end() || entry->first > std::pair(main_site, period + period / 8)) {
@@ -195,9 +198,9 @@ std::vector<FragmentGroup> StreamRecorder::group_fragments() const {
     FragmentGroup& group = entry->second;
     group.period += period;
     ++group.fragment_count;
-    group.task_count += usage.task_count;
+    group.task_count += fragment.task_count;
     group.occurrence_count += count;
-    group.covered_task_count += count * usage.task_count;
+    group.covered_task_count += count * fragment.task_count;
     for (const SiteRun& run : usage.runs) {
       if (group.sites.size() == max_sites_per_group) break;
       if (std::ranges::count(group.sites, run.site) == 0) group.sites.push_back(run.site);

@@ -24,12 +24,10 @@ struct SiteRun {
 /// How one stored fragment has been used. A matched launch reports no call site, so it counts for the site that
 /// launched it when the fragment was stored.
 struct FragmentUsage {
-  std::uint64_t replay_count = 0;
-  std::uint64_t last_position = 0;
+  const Fragment* fragment = nullptr;  ///< Null if the entry is free.
   std::uint64_t analysis_count = 0;
   std::uint64_t first_position = 0;
-  std::uint64_t task_count = 0;
-  absl::InlinedVector<SiteRun, 2> runs;  ///< Empty if the entry is free.
+  absl::InlinedVector<SiteRun, 2> runs;
 };
 
 /// Records, in bounded memory, which fragments recur, which sites are replayed and why replay was interrupted. It is
@@ -47,8 +45,8 @@ class StreamRecorder {
   void record_fragment(Fragment& fragment, bool is_replayed, std::uint64_t position) {
     position_ = position;
     if (is_replayed && position < next_irregular_position_ && fragment.usage != nullptr) [[likely]] {
-      ++fragment.usage->replay_count;
-      fragment.usage->last_position = position;
+      ++fragment.replay_count;
+      fragment.last_position = position;
     } else {
       record_irregular_fragment(fragment, is_replayed);
     }

@@ -21,7 +21,11 @@ struct Fragment : DictionaryEntry, LaunchTotals {
   std::vector<std::uint64_t> words;  ///< The launches, then a zero word, which no launch matches.
   std::uint64_t last_token = 0;
   bool ends_with_output = false;
-  FragmentUsage* usage = nullptr;      ///< Belongs to the StreamRecorder.
+  // These three belong to the StreamRecorder. Its counters are here so that a replay touches no further cache line.
+  FragmentUsage* usage = nullptr;
+  std::uint64_t replay_count = 0;
+  std::uint64_t last_position = 0;
+
   EntryReference<Fragment> successor;  ///< What followed it last time.
   EntryReference<Trace> trace;         ///< The most frequent trace that starts with it.
 
