@@ -1,6 +1,7 @@
 find_package(CLI11 REQUIRED)
+pkg_check_modules(pmix REQUIRED IMPORTED_TARGET pmix)
 file(GLOB cli_sources CONFIGURE_DEPENDS *.cpp)
 add_executable(reprise_cli ${cli_sources})
 set_target_properties(reprise_cli PROPERTIES OUTPUT_NAME reprise)
 target_compile_definitions(reprise_cli PRIVATE REPRISE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(reprise_cli PRIVATE reprise_cluster_system reprise_explain CLI11::CLI11)
+target_link_libraries(reprise_cli PRIVATE reprise_cluster_system reprise_explain CLI11::CLI11 PkgConfig::pmix)

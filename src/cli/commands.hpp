@@ -11,8 +11,8 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count);
 struct NodeOptions {
   std::vector<std::string> hosts;
   std::string host_file;
-  NodeId index = 0;
-  std::uint16_t port = 7400;
+  std::optional<NodeId> index;
+  std::optional<std::uint16_t> port;
   std::string secret_file;
 };
 

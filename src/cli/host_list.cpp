@@ -48,9 +48,13 @@ std::vector<Address> parse_hosts(const std::vector<std::string>& entries, std::u
   return nodes;
 }
 
+bool is_loopback_host(const std::string& host) {
+  return host == "localhost" || host.starts_with("127.") || host == "::1";
+}
+
 std::string get_listen_host(const std::string& host) {
   if (host == "localhost") return "127.0.0.1";
-  if (host.starts_with("127.") || host == "::1") return host;
+  if (is_loopback_host(host)) return host;
   // A machine's own name often resolves to a loopback address there.
   return host.find(':') == std::string::npos ? "0.0.0.0" : "::";
 }

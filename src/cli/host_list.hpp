@@ -14,6 +14,8 @@ std::vector<std::string> read_host_file(const std::string& path);
 /// Throws std::invalid_argument.
 std::vector<Address> parse_hosts(const std::vector<std::string>& entries, std::uint16_t default_port);
 
+bool is_loopback_host(const std::string& host);
+
 /// The address on which a node named `host` listens: only `host` if that is a loopback address, and else all addresses.
 std::string get_listen_host(const std::string& host);
 

@@ -1,5 +1,6 @@
 #include "cli/launcher.hpp"
 
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
@@ -51,11 +52,7 @@ class Launcher {
  public:
   Launcher(const AgentStarter& starter, RunRecorder& recorder)
       : starter_(starter), recorder_(recorder), slots_(starter.agent_count) {
-    sigset_t signals;
-    sigemptyset(&signals);
-    for (const int signal_number : {SIGTERM, SIGINT, SIGCHLD}) sigaddset(&signals, signal_number);
-    sigprocmask(SIG_BLOCK, &signals, nullptr);
-    signals_ = Descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+    signals_ = block_signals({SIGTERM, SIGINT, SIGCHLD});
     std::signal(SIGPIPE, SIG_IGN);
     prctl(PR_SET_CHILD_SUBREAPER, 1);
   }
@@ -180,6 +177,16 @@ class Launcher {
 };
 
 }  // namespace
+
+Descriptor block_signals(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) sigaddset(&signals, signal_number);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return Descriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+}
+
+std::string generate_secret() { return absl::BytesToHexString(get_system_platform().generate_random_bytes(32)); }
 
 int supervise_agents(const AgentStarter& starter, RunRecorder& recorder) {
   cluster::raise_descriptor_limit();

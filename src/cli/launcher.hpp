@@ -19,6 +19,12 @@ struct AgentStarter {
 /// is left. SIGTERM is forwarded. SIGINT ends the run at once.
 int supervise_agents(const AgentStarter& starter, RunRecorder& recorder);
 
+/// Blocks the signals in this thread, and returns a non-blocking signalfd for them.
+Descriptor block_signals(std::initializer_list<int> signal_numbers);
+
+/// Returns 256 random bits as hexadecimal text.
+std::string generate_secret();
+
 /// The body of `reprise agent`: reads a ProcessConfig from standard input, and writes events to standard output.
 [[noreturn]] void run_launched_agent();
 

@@ -5,6 +5,8 @@
 #include "cli/commands.hpp"
 #include "cli/explain_command.hpp"
 #include "cli/launcher.hpp"
+#include "cli/remote_protocol.hpp"
+#include "cli/remote_run.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -81,14 +83,20 @@ void add_run_options(CLI::App& command, RunOptions& options) {
 void add_run_command(CLI::App& app, int& exit_status) {
   auto* command = app.add_subcommand("run", "Start all nodes of a run, and exit with the program's status");
   const auto options = std::make_shared<RunOptions>();
-  const auto node_count = std::make_shared<std::uint32_t>(1);
-  command->add_option("--nodes", *node_count, "Nodes that run the program")
-      ->check(CLI::Range(1U, max_node_count))
-      ->capture_default_str();
+  const auto launch = std::make_shared<LaunchOptions>();
+  command->add_option("--nodes", launch->node_count, "Nodes that run the program [default: one on each host]")
+      ->check(CLI::Range(1U, max_node_count));
+  auto* host_file = command->add_option("--hostfile", launch->host_file, "Start the nodes on these hosts, through ssh")
+                        ->check(CLI::ExistingFile);
+  command->add_option("--ssh-config", launch->ssh_config_file, "Use this file instead of ~/.ssh/config")
+      ->check(CLI::ExistingFile)
+      ->needs(host_file);
+  command->add_flag("--local", launch->is_local, "Start all nodes on this machine, even in a Slurm allocation")
+      ->excludes(host_file);
   command->add_option("--run-directory", options->run_directory,
                       "Holds checkpoints, status and logs [default: reprise-runs/DATE-TIME]");
   add_run_options(*command, *options);
-  command->callback([=, &exit_status] { exit_status = run_local_nodes(*options, *node_count); });
+  command->callback([=, &exit_status] { exit_status = launch_nodes(*options, *launch); });
 }
 
 void add_node_command(CLI::App& app) {
@@ -99,16 +107,14 @@ void add_node_command(CLI::App& app) {
                     ->delimiter(',')
                     ->allow_extra_args(false);
   command->add_option("--hostfile", node->host_file, "The same, with one node on each line")->excludes(hosts);
-  command->add_option("--index", node->index, "This node's position among the hosts, from 0")->required();
-  command->add_option("--port", node->port, "The first of the 5 ports of a node")->capture_default_str();
-  command->add_option("--secret-file", node->secret_file, "At least 16 random bytes, with mode 0600")->required();
+  command->add_option("--index", node->index,
+                      "This node's position among the hosts, from 0 [default: the rank under srun or mpirun]");
+  command->add_option("--port", node->port, "The first of the 5 ports of a node [default with --hosts: 7400]");
+  command->add_option("--secret-file", node->secret_file, "At least 16 random bytes, with mode 0600");
   command->add_option("--run-directory", options->run_directory, "This node keeps its data in node-INDEX/ there")
       ->required();
   add_run_options(*command, *options);
-  command->callback([=] {
-    if (node->hosts.empty() && node->host_file.empty()) throw CLI::RequiredError("--hosts or --hostfile");
-    run_node(*options, *node);
-  });
+  command->callback([=] { run_node(*options, *node); });
 }
 
 void add_status_command(CLI::App& app, int& exit_status) {
@@ -149,6 +155,7 @@ void parse_verbatim(CLI::App& app, std::vector<std::string> arguments) {
 int run_command_line(int argument_count, char** arguments) {
   // A launcher starts agents as `reprise agent NODE`. The argument only labels the process.
   if (argument_count > 1 && std::string_view(arguments[1]) == "agent") run_launched_agent();
+  if (argument_count > 1 && std::string_view(arguments[1]) == "remote-agent") run_remote_agent();
   CLI::App app("Runs a sequential program's tasks in parallel across a cluster.", "reprise");
   app.set_version_flag("--version", "reprise " REPRISE_VERSION);
   app.require_subcommand(1);

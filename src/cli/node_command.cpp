@@ -4,6 +4,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/host_list.hpp"
+#include "cli/node_discovery.hpp"
 #include "cli/run_directory.hpp"
 #include "cli/run_recorder.hpp"
 #include "cluster/system/agent_process.hpp"
@@ -15,6 +16,8 @@ constexpr std::size_t min_secret_bytes = 16;
 
 std::string read_secret(const std::string& path) {
   using std::filesystem::perms;
+  if (path.empty())
+    throw std::invalid_argument("--secret-file is required, except under mpirun or srun --mpi=pmix without --hosts");
   std::string secret = read_file(get_system_disk(), path);
   if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
     throw std::invalid_argument(fmt::format("other users can access the secret file {}; set its mode to 0600", path));
@@ -30,20 +33,17 @@ std::string read_secret(const std::string& path) {
 }  // namespace
 
 void run_node(const RunOptions& options, const NodeOptions& node_options) {
-  const NodeId id = node_options.index;
-  const std::vector<Address> nodes = parse_hosts(
-      node_options.host_file.empty() ? node_options.hosts : read_host_file(node_options.host_file), node_options.port);
+  const NodeLayout layout = discover_nodes(node_options);
+  const NodeId id = layout.index;
+  const std::vector<Address>& nodes = layout.nodes;
   if (id >= nodes.size()) {
     throw std::invalid_argument(fmt::format("--index {} is not below the number of hosts, {}", id, nodes.size()));
   }
-  if (options.spare_count >= nodes.size()) {
-    throw std::invalid_argument(
-        fmt::format("--spares {} leaves none of the {} hosts to run the program", options.spare_count, nodes.size()));
-  }
+  check_spare_count(options, nodes.size());
   check_environment(options);
   cluster::ProcessConfig config =
       create_process_config(options, nodes, id, std::ranges::count(nodes, nodes[id].host, &Address::host));
-  config.agent.secret = read_secret(node_options.secret_file);
+  config.agent.secret = layout.secret.empty() ? read_secret(node_options.secret_file) : layout.secret;
   config.agent.listen_host = get_listen_host(nodes[id].host);
 
   const Path directory = config.agent.directory;

@@ -42,7 +42,7 @@ void apply_runtime_option(const std::string& assignment, NodeId id, RuntimeOptio
 }  // namespace
 
 cluster::ProcessConfig create_process_config(const RunOptions& options, const std::vector<Address>& nodes, NodeId id,
-                                             std::size_t colocated_count) {
+                                             std::size_t colocated_count, std::size_t core_count) {
   cluster::ProcessConfig config{{}, options.command, options.store_endpoints, options.store_tls};
   cluster::AgentConfig& agent = config.agent;
   agent.id = id;
@@ -60,7 +60,6 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
                                                           : cluster::get_default_failure_timeout(nodes.size());
   agent.startup_timeout = to_duration(options.startup_timeout_seconds);
 
-  const std::size_t core_count = get_allowed_core_count();
   RuntimeOptions& runtime = agent.options;
   runtime.is_sequential = options.is_sequential;
   runtime.is_profiling = options.is_profiling;
@@ -82,6 +81,17 @@ void check_environment(const RunOptions& options) {
   if (options.store_endpoints.empty() && !cluster::find_executable("etcd")) {
     throw std::invalid_argument("etcd is not on PATH; install it (Debian: etcd-server) or pass --etcd-endpoints");
   }
+  check_report_path(options);
+}
+
+void check_spare_count(const RunOptions& options, std::size_t host_count) {
+  if (options.spare_count >= host_count) {
+    throw std::invalid_argument(
+        fmt::format("--spares {} leaves none of the {} hosts to run the program", options.spare_count, host_count));
+  }
+}
+
+void check_report_path(const RunOptions& options) {
   if (options.report_path.empty()) return;
   const Path report_path = std::filesystem::absolute(options.report_path);
   const Path report_directory = report_path.parent_path();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "cluster/process_config.hpp"
+#include "runtime/agent_link.hpp"
 
 namespace reprise::cli {
 
@@ -32,12 +33,16 @@ struct RunOptions {
   cluster::TlsFiles store_tls;
 };
 
-/// The configuration of node `id` of `nodes`, apart from its secret. The cores that this process may use are divided
+/// The configuration of node `id` of `nodes`, apart from its secret. `core_count` cores are divided
 /// among `colocated_count` nodes. Throws std::invalid_argument.
 cluster::ProcessConfig create_process_config(const RunOptions& options, const std::vector<Address>& nodes, NodeId id,
-                                             std::size_t colocated_count);
+                                             std::size_t colocated_count,
+                                             std::size_t core_count = get_allowed_core_count());
 
 /// Throws std::invalid_argument if the program or etcd is missing on this machine, or the report cannot be written.
 void check_environment(const RunOptions& options);
+void check_report_path(const RunOptions& options);
+/// Throws std::invalid_argument unless some of `host_count` nodes are workers.
+void check_spare_count(const RunOptions& options, std::size_t host_count);
 
 }  // namespace reprise::cli

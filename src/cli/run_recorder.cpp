@@ -64,11 +64,12 @@ void RunRecorder::print_lines(const cluster::OutputLines& output) {
   for (std::size_t index = 0; index < output.lines.size(); ++index) {
     if (output.first_index + index >= printed_line_count_) text += output.lines[index];
   }
-  // Without a launcher, the run outlives its terminal.
-  const bool is_saved = printed_lines_file_.get() < 0 &&
+  // A run on separate machines outlives its terminal.
+  const bool is_written = !has_output_failed_ && write_all(STDOUT_FILENO, text);
+  const bool is_saved = (printed_lines_file_.get() < 0 || (!is_written && has_terminal_)) &&
                         (std::ofstream(status_directory_ / "stdout", std::ios::app) << text << std::flush);
   if (has_output_failed_) return;
-  if (!write_all(STDOUT_FILENO, text) && !is_saved) {
+  if (!is_written && !is_saved) {
     has_output_failed_ = true;
     return handle(cluster::LogMessage{fmt::format("cannot write to standard output: {}", std::strerror(errno))});
   }

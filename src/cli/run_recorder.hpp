@@ -47,6 +47,7 @@ class RunRecorder {
   std::uint64_t printed_line_count_ = 0;
   bool has_received_output_ = false;
   bool has_output_failed_ = false;
+  bool has_terminal_ = isatty(STDOUT_FILENO) != 0;
   /// Lines of a new coordinator that overtook those of the previous one, by first index.
   std::map<std::uint64_t, cluster::OutputLines> early_output_;
   cluster::RunStatus status_;

@@ -260,13 +260,15 @@ void Coordinator::advance() {
     acknowledge_checkpoint();
   }
   const bool was_output_blocked = is_output_blocked();
-  print_output(was_output_blocked || !requested_record_.empty());
-  if (was_output_blocked && !is_output_blocked()) node_.peers.wake();
-  if (!requested_record_.empty() && state_.is_acknowledged) {
-    // No epoch prints output from before the checkpoint again, so it must be out before the commit.
-    const auto mark = output_.find_mark(decode_commit_record(requested_record_).value().id.position);
-    if (mark && is_printed(mark->line_count)) next_checkpoint_ = {std::exchange(requested_record_, {}), *mark};
-  }
+  // No epoch prints output from before the checkpoint again, so it must be out before the commit. Later lines wait, or
+  // a slow connection to the launcher would never drain.
+  const auto mark = !requested_record_.empty() && state_.is_acknowledged
+                        ? output_.find_mark(decode_commit_record(requested_record_).value().id.position)
+                        : std::nullopt;
+  const bool is_draining = mark && output_.get_taken_line_count() >= mark->line_count && node_.config.has_launcher;
+  if (!is_draining) print_output(was_output_blocked || !requested_record_.empty());
+  if (mark && is_printed(mark->line_count)) next_checkpoint_ = {std::exchange(requested_record_, {}), *mark};
+  if (is_draining ? requested_record_.empty() : was_output_blocked && !is_output_blocked()) node_.peers.wake();
   if (is_recovering_ && milestones.is_all_running) complete_recovery();
   // SIGTERM on a minority of the nodes, as at the shutdown of one machine, is a node failure.
   if (!state_.is_stopping && 2 * milestones.terminating_count > start_.workers.size()) {

@@ -24,6 +24,18 @@ namespace reprise::cluster {
 namespace {
 
 constexpr std::uintmax_t max_program_log_bytes = std::uintmax_t{16} << 20;
+constexpr std::size_t max_merged_line_count = 256;
+
+/// Merges consecutive output, since each event costs a round trip to a remote launcher. Returns whether it did.
+bool append_lines(Event& queued_event, Event& event) {
+  auto* queued = std::get_if<OutputLines>(&queued_event);
+  auto* output = std::get_if<OutputLines>(&event);
+  if (queued == nullptr || output == nullptr || queued->lines.size() >= max_merged_line_count ||
+      queued->first_index + queued->lines.size() != output->first_index)
+    return false;
+  std::ranges::move(output->lines, std::back_inserter(queued->lines));
+  return true;
+}
 
 class SystemHost final : public Host {
  public:
@@ -75,6 +87,7 @@ class SystemHost final : public Host {
   void emit_event(Event event) override {
     const std::scoped_lock lock(mutex_);
     if (std::holds_alternative<Progress>(event) && !events_.empty()) return;
+    if (events_.size() > 1 && append_lines(events_.back(), event)) return;
     events_.push_back(std::move(event));
     has_changed_.notify_all();
   }

@@ -1,0 +1,245 @@
+#include "cli/remote_launcher.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+
+#include "cli/host_list.hpp"
+#include "cli/launcher.hpp"
+#include "cluster/codec.hpp"
+#include "cluster/system/agent_process.hpp"
+#include "runtime/line_stream.hpp"
+
+namespace reprise::cli {
+namespace {
+
+constexpr Duration exit_timeout = std::chrono::seconds(2);
+constexpr Duration disconnect_timeout = std::chrono::seconds(10);
+constexpr Duration setup_notice_delay = std::chrono::seconds(10);
+constexpr Duration stable_lifetime = std::chrono::seconds(10);
+constexpr Duration first_retry_delay = std::chrono::milliseconds(125);
+constexpr std::uint32_t max_retry_delay_exponent = 8;
+/// A busy sshd refuses connections at random, so one failure means little.
+constexpr std::uint32_t max_failure_count = 5;
+constexpr int poll_timeout_ms = 100;
+
+Duration get_time() { return get_system_clock().get_time(); }
+
+/// One ssh or srun process.
+struct Connection {
+  Connection(std::vector<std::string> command, std::pair<Descriptor, Descriptor> sockets)
+      : channel(std::move(sockets.first)),
+        reader(channel.get()),
+        // If the launcher is killed, the end of standard input ends the agent and then this process.
+        process({std::move(command),
+                 {{sockets.second.get(), STDIN_FILENO}, {sockets.second.get(), STDOUT_FILENO}},
+                 {},
+                 "",
+                 SIGCONT,
+                 true}) {}
+
+  Descriptor channel;
+  LineReader reader;
+  cluster::ChildProcess process;
+  std::optional<SetupReply> reply;
+  std::optional<Duration> configuration_time;
+};
+
+struct RemoteNode {
+  std::unique_ptr<Connection> connection;
+  Duration retry_time{0};
+  std::uint32_t failure_count = 0;  ///< Consecutive connections that failed or were short-lived.
+  bool is_restart = false;
+};
+
+class RemoteLauncher {
+ public:
+  RemoteLauncher(RemotePlan plan, RunRecorder& recorder)
+      : plan_(std::move(plan)), recorder_(recorder), nodes_(plan_.nodes.size()) {}
+
+  void run() {
+    Duration notice_time = get_time() + setup_notice_delay;
+    std::optional<Duration> exit_time;
+    while (!is_aborted_) {
+      const bool is_ending = is_terminating_ || recorder_.get_outcome();
+      for (NodeId id = 0; id < nodes_.size() && !is_ending; ++id) {
+        if (!nodes_[id].connection && get_time() >= nodes_[id].retry_time) connect(id);
+      }
+      if (is_ending && !has_connections()) break;
+      const bool has_events = handle_events();
+      if (!has_started_) start_when_ready();
+      if (!has_started_ && get_time() >= notice_time) {
+        log("waiting for " + describe(std::ranges::find_if_not(nodes_, is_ready) - nodes_.begin()) + " to start");
+        notice_time = Duration::max();
+      }
+      if (recorder_.has_output_failed()) abort_run(1, "");
+      if (recorder_.get_outcome() && (!exit_time || has_events)) exit_time = get_time() + exit_timeout;
+      if (exit_time && get_time() >= *exit_time) break;
+    }
+    abort_run(cluster::stopped_exit_status, "stopped without a final checkpoint");
+    disconnect_all();
+  }
+
+ private:
+  static bool is_ready(const RemoteNode& node) { return node.connection && node.connection->reply; }
+
+  [[nodiscard]] bool has_connections() const {
+    return std::ranges::any_of(nodes_, [](const RemoteNode& node) { return node.connection != nullptr; });
+  }
+  [[nodiscard]] std::string describe(NodeId id) const { return fmt::format("node {} ({})", id, plan_.nodes[id].host); }
+  void log(const std::string& text) { recorder_.record(cluster::LogMessage{text}); }
+  void send(NodeId id, std::string_view line) { write_all(nodes_[id].connection->channel.get(), line); }
+
+  /// Does not replace an outcome that the agents have reported.
+  void abort_run(int exit_status, const std::string& message) {
+    is_aborted_ = true;
+    recorder_.record(cluster::Outcome{0, exit_status, exit_status != 1, message, {}, {}});
+  }
+
+  void connect(NodeId id) {
+    const Address& address = plan_.nodes[id];
+    // The node's index only labels the process.
+    nodes_[id].connection = std::make_unique<Connection>(
+        plan_.wrap_command(address.host, {executable_, "remote-agent", std::to_string(id)}),
+        cluster::create_socket_pair());
+    SetupRequest request = plan_.request;
+    request.host = address.host;
+    request.port = address.port;
+    request.is_restart = has_started_;
+    send(id, serialize_line(request));
+  }
+
+  /// Every node needs the ports of all others, so none is configured before all have replied.
+  void start_when_ready() {
+    if (is_aborted_ || !std::ranges::all_of(nodes_, is_ready)) return;
+    has_started_ = true;
+    for (NodeId id = 0; id < nodes_.size(); ++id) plan_.nodes[id].port = nodes_[id].connection->reply->port;
+    for (NodeId id = 0; id < nodes_.size(); ++id) configure(id);
+  }
+
+  void configure(NodeId id) {
+    Connection& connection = *nodes_[id].connection;
+    const std::string& host = plan_.nodes[id].host;
+    cluster::ProcessConfig config =
+        create_process_config(plan_.options, plan_.nodes, id, std::ranges::count(plan_.nodes, host, &Address::host),
+                              connection.reply->core_count);
+    config.agent.secret = secret_;
+    config.agent.listen_host = get_listen_host(host);
+    config.agent.extra_directories = connection.reply->extra_directories;
+    config.agent.has_launcher = true;
+    config.agent.is_restart = std::exchange(nodes_[id].is_restart, true);
+    connection.configuration_time = get_time();
+    send(id, cluster::encode_line(config));
+    if (is_terminating_) send(id, stop_command);
+  }
+
+  void handle_line(NodeId id, std::string_view line) {
+    const std::size_t prefix_offset = line.find(agent_line_prefix);
+    if (prefix_offset == std::string_view::npos) return;
+    line.remove_prefix(prefix_offset + agent_line_prefix.size());
+    Connection& connection = *nodes_[id].connection;
+    if (connection.reply) {
+      const auto event = cluster::decode_line<cluster::Event>(line);
+      recorder_.record(event);
+      if (std::holds_alternative<cluster::OutputLines>(event) && !recorder_.has_output_failed()) {
+        send(id, output_acknowledgement);
+      }
+    } else if (auto reply = deserialize_line<SetupReply>(line); reply.error.empty()) {
+      connection.reply = std::move(reply);
+      if (has_started_) configure(id);
+    } else {
+      const std::string message = describe(id) + ": " + reply.error;
+      has_started_ ? log(message) : abort_run(1, message);
+    }
+  }
+
+  void handle_disconnection(NodeId id) {
+    RemoteNode& node = nodes_[id];
+    const std::optional<Duration> configuration_time = node.connection->configuration_time;
+    node.connection.reset();
+    if (is_terminating_ || recorder_.get_outcome()) return;
+    const bool was_stable = configuration_time && get_time() - *configuration_time >= stable_lifetime;
+    node.failure_count = was_stable ? 1 : node.failure_count + 1;
+    node.retry_time =
+        get_time() + first_retry_delay * (1 << std::min(node.failure_count - 1, max_retry_delay_exponent));
+    if (configuration_time) log("lost the connection to " + describe(id) + "; reconnecting");
+    const auto has_failed = [](const RemoteNode& other) {
+      return other.failure_count >= max_failure_count && !is_ready(other);
+    };
+    if (!has_started_ && has_failed(node)) {
+      abort_run(1, fmt::format("cannot start {}: {} attempts to run {} there have failed", describe(id),
+                               max_failure_count, executable_));
+    } else if (std::ranges::all_of(nodes_, has_failed)) {
+      abort_run(1, fmt::format("every node has failed {} times in a row", max_failure_count));
+    }
+  }
+
+  void handle_signals() {
+    signalfd_siginfo received{};
+    while (read(signals_.get(), &received, sizeof(received)) > 0) {
+      if (received.ssi_signo == SIGINT) abort_run(128 + SIGINT, "interrupted");
+      if (received.ssi_signo != SIGTERM || std::exchange(is_terminating_, true)) continue;
+      if (!has_started_) abort_run(cluster::stopped_exit_status, "stopped before the start");
+      for (NodeId id = 0; id < nodes_.size() && has_started_; ++id) {
+        if (is_ready(nodes_[id])) send(id, stop_command);
+      }
+    }
+  }
+
+  /// Returns whether a connection had input.
+  bool handle_events() {
+    std::vector<pollfd> sources;
+    sources.reserve(nodes_.size() + 1);
+    for (const RemoteNode& node : nodes_) {
+      sources.push_back({node.connection ? node.connection->channel.get() : -1, POLLIN, 0});
+    }
+    sources.push_back({signals_.get(), POLLIN, 0});
+    poll(sources.data(), sources.size(), poll_timeout_ms);
+    handle_signals();
+    bool has_events = false;
+    for (NodeId id = 0; id < nodes_.size(); ++id) {
+      if (sources[id].revents == 0) continue;
+      has_events = true;
+      LineReader& reader = nodes_[id].connection->reader;
+      const bool is_open = reader.fill_buffer();
+      while (const auto line = reader.take_line()) handle_line(id, *line);
+      if (!is_open) handle_disconnection(id);
+    }
+    return has_events;
+  }
+
+  /// A connection closes after its agent has exited. Those to unreachable hosts are killed after the timeout.
+  void disconnect_all() {
+    for (RemoteNode& node : nodes_) {
+      if (is_ready(node)) shutdown(node.connection->channel.get(), SHUT_WR);
+      // Unlike SIGKILL, this lets srun cancel a step that it has created.
+      else if (node.connection)
+        node.connection->process.send_signal(SIGHUP);
+    }
+    const Duration deadline = get_time() + disconnect_timeout;
+    while (has_connections() && get_time() < deadline) handle_events();
+  }
+
+  RemotePlan plan_;
+  RunRecorder& recorder_;
+  std::vector<RemoteNode> nodes_;
+  const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
+  const std::string secret_ = generate_secret();
+  const Descriptor signals_ = block_signals({SIGTERM, SIGINT, SIGHUP, SIGPIPE});
+  bool has_started_ = false;
+  bool is_terminating_ = false;
+  bool is_aborted_ = false;
+};
+
+}  // namespace
+
+int supervise_remote_agents(RemotePlan plan, RunRecorder& recorder) {
+  cluster::raise_descriptor_limit();
+  RemoteLauncher(std::move(plan), recorder).run();
+  return recorder.finish();
+}
+
+}  // namespace reprise::cli

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+
+#include "cli/remote_protocol.hpp"
+#include "cli/run_recorder.hpp"
+
+namespace reprise::cli {
+
+struct RemotePlan {
+  RunOptions options;
+  std::vector<Address> nodes;  ///< A node with port 0 chooses its own.
+  SetupRequest request;        ///< The members that all nodes have in common.
+  /// Wraps `command` so that it runs on `host`, with its standard streams connected to the wrapper's.
+  std::function<std::vector<std::string>(const std::string& host, const std::vector<std::string>& command)>
+      wrap_command;
+};
+
+/// Starts an agent on every host, reconnects to lost ones for as long as the run lasts, records their events, and
+/// returns the run's exit status. SIGTERM is forwarded, SIGINT ends the run at once, and SIGHUP is ignored.
+int supervise_remote_agents(RemotePlan plan, RunRecorder& recorder);
+
+}  // namespace reprise::cli

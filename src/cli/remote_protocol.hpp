@@ -1,0 +1,50 @@
+// The lines that a launcher exchanges with `reprise remote-agent` over the standard streams of ssh or srun.
+//
+// The launcher sends a SetupRequest, then a ProcessConfig (which holds the secret), then commands. The agent sends a
+// SetupReply, then events. It exits at the end of its standard input.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "runtime/serialization.hpp"
+
+namespace reprise::cli {
+
+/// Precedes each line from the agent, because a login shell may write to the same stream.
+inline constexpr std::string_view agent_line_prefix = "reprise-agent-" REPRISE_VERSION ":";
+/// Has the effect of SIGTERM, which neither ssh nor srun forwards.
+inline constexpr std::string_view stop_command = "stop\n";
+/// Answers each OutputLines event. A checkpoint is not committed while earlier output could be lost in transit.
+inline constexpr std::string_view output_acknowledgement = "printed\n";
+
+struct SetupRequest {
+  std::string working_directory;
+  std::vector<std::string> environment;  ///< NAME=VALUE.
+  std::string host;
+  std::string run_directory;
+  std::string checkpoint_directory;
+  std::vector<std::string> command;
+  std::vector<std::string> store_endpoints;
+  std::uint32_t node_count = 0;  ///< Spares included.
+  std::uint16_t port = 0;        ///< 0 lets the agent choose.
+  bool is_resume = false;
+  bool is_overwrite = false;
+  bool is_restart = false;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupRequest, working_directory, environment, host, run_directory,
+                                   checkpoint_directory, command, store_endpoints, node_count, port, is_resume,
+                                   is_overwrite, is_restart)
+
+struct SetupReply {
+  std::string error;  ///< Empty on success.
+  std::uint16_t port = 0;
+  std::uint32_t core_count = 0;
+  std::vector<std::string> extra_directories;  ///< See AgentConfig.
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupReply, error, port, core_count, extra_directories)
+
+/// The body of `reprise remote-agent`.
+[[noreturn]] void run_remote_agent();
+
+}  // namespace reprise::cli

@@ -1,0 +1,131 @@
+#include "cli/remote_run.hpp"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <regex>
+
+#include "cli/commands.hpp"
+#include "cli/explain_command.hpp"
+#include "cli/host_list.hpp"
+#include "cli/remote_launcher.hpp"
+#include "cli/run_directory.hpp"
+#include "cli/slurm.hpp"
+
+namespace reprise::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> wrap_in_ssh(const std::string& config_file, const std::string& host,
+                                     const std::vector<std::string>& command) {
+  std::vector<std::string> arguments{
+      "ssh", "-T", "-oBatchMode=yes", "-oConnectTimeout=20", "-oServerAliveInterval=10", "-oServerAliveCountMax=6"};
+  if (!config_file.empty()) arguments.insert(arguments.end(), {"-F", config_file});
+  // The remote shell parses this line. The user's program and arguments are not part of it.
+  std::string line = "exec";
+  for (const std::string& word : command) line += " '" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
+  arguments.insert(arguments.end(), {"--", host, line});
+  return arguments;
+}
+
+/// The variables of this process, without those that describe this machine or this login.
+std::vector<std::string> list_exported_variables() {
+  static const std::regex local_name(R"(SSH_\w+|XDG_\w+|HOSTNAME|HOME|USER|LOGNAME|DISPLAY|TMPDIR|KRB5CCNAME)");
+  std::vector<std::string> variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string variable = *entry;
+    if (!std::regex_match(variable.substr(0, variable.find('=')), local_name)) variables.push_back(variable);
+  }
+  return variables;
+}
+
+/// Takes the first `node_count` of `entries`, and starts over if there are fewer.
+std::vector<Address> assign_hosts(const std::vector<std::string>& entries, std::size_t node_count) {
+  std::vector<Address> nodes;
+  std::vector<std::string> entries_with_port;
+  for (std::size_t id = 0; id < node_count; ++id) {
+    const std::string& entry = entries[id % entries.size()];
+    Address address = parse_hosts({entry}, 1).front();
+    const bool has_port = entry != address.host && !entry.ends_with(']');
+    has_port ? entries_with_port.push_back(entry) : void(address.port = 0);
+    nodes.push_back(std::move(address));
+  }
+  parse_hosts(entries_with_port, 1);  // Refuses overlapping ports.
+  const auto is_loopback = [](const Address& node) { return is_loopback_host(node.host); };
+  const auto loopback = std::ranges::find_if(nodes, is_loopback);
+  if (loopback != nodes.end() && !std::ranges::all_of(nodes, is_loopback)) {
+    throw std::invalid_argument(
+        fmt::format("the other hosts cannot reach \"{}\"; use this machine's name instead", loopback->host));
+  }
+  return nodes;
+}
+
+/// Gives each host the index that it had in the earlier run, because its disk may hold the only `node-INDEX` directory.
+void restore_node_indices(std::vector<Address>& nodes, const Path& run_directory) {
+  std::ifstream file(run_directory / "status.json");
+  const auto status = nlohmann::json::parse(file, nullptr, false);
+  if (!status.is_object()) return;
+  const auto previous_hosts = status.value("hosts", std::vector<std::string>());
+  const auto is_restored = [&](std::size_t id) {
+    return id < previous_hosts.size() && nodes[id].host == previous_hosts[id];
+  };
+  for (std::size_t id = 0; id < std::min(nodes.size(), previous_hosts.size()); ++id) {
+    for (std::size_t other = 0; other < nodes.size() && !is_restored(id); ++other) {
+      if (nodes[other].host == previous_hosts[id] && !is_restored(other)) std::swap(nodes[id], nodes[other]);
+    }
+  }
+}
+
+int run_remote_nodes(RemotePlan plan) {
+  RunOptions& options = plan.options;
+  check_report_path(options);
+  // Invalid options are refused before any directory is created.
+  RunOptions checked_options = options;
+  checked_options.run_directory = fs::current_path();
+  create_process_config(checked_options, plan.nodes, 0, 1);
+  const std::vector<Descriptor> locks = prepare_run_directory(options);
+  if (options.is_resume) restore_node_indices(plan.nodes, options.run_directory);
+
+  SetupRequest& request = plan.request;
+  request.working_directory = fs::current_path();
+  request.run_directory = fs::absolute(options.run_directory);
+  request.checkpoint_directory = options.checkpoint_directory;
+  request.command = options.command;
+  request.store_endpoints = options.store_endpoints;
+  request.node_count = plan.nodes.size();
+  request.is_resume = options.is_resume;
+  request.is_overwrite = options.is_overwrite;
+  RunRecorder recorder(options, plan.nodes, options.run_directory, true);
+  const int exit_status = supervise_remote_agents(plan, recorder);
+  if (options.is_profiling) write_default_timeline(options.run_directory);
+  return exit_status;
+}
+
+}  // namespace
+
+int launch_nodes(const RunOptions& options, const LaunchOptions& launch_options) {
+  RemotePlan plan{options, {}, {}, wrap_in_srun};
+  std::vector<std::string> hosts;
+  if (!launch_options.host_file.empty()) {
+    hosts = read_host_file(launch_options.host_file);
+    if (hosts.empty()) throw std::invalid_argument("--hostfile " + launch_options.host_file + " lists no host");
+    plan.wrap_command = std::bind_front(wrap_in_ssh, launch_options.ssh_config_file);
+    plan.request.environment = list_exported_variables();
+  } else if (!launch_options.is_local) {
+    hosts = list_allocated_hosts();
+  }
+  if (hosts.empty()) return run_local_nodes(options, launch_options.node_count.value_or(1));
+
+  if (options.is_sequential) plan.options.spare_count = 0;
+  const std::size_t spare_count = plan.options.spare_count;
+  if (!launch_options.node_count) check_spare_count(plan.options, hosts.size());
+  const std::size_t worker_count =
+      options.is_sequential ? 1 : launch_options.node_count.value_or(hosts.size() - spare_count);
+  plan.nodes = assign_hosts(hosts, worker_count + spare_count);
+  return run_remote_nodes(std::move(plan));
+}
+
+}  // namespace reprise::cli

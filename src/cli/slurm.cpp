@@ -1,0 +1,53 @@
+#include "cli/slurm.hpp"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+
+#include "cluster/system/child_process.hpp"
+#include "runtime/line_stream.hpp"
+
+namespace reprise::cli {
+
+std::string get_variable(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+std::optional<std::uint32_t> get_integer_variable(const char* name) {
+  const std::string text = get_variable(name);
+  if (text.empty()) return std::nullopt;
+  if (std::uint32_t value = 0; absl::SimpleAtoi(text, &value)) return value;
+  throw std::invalid_argument(fmt::format("{}={} is not a non-negative integer", name, text));
+}
+
+std::vector<std::string> expand_slurm_hosts(const std::string& host_list) {
+  auto [output, child_output] = cluster::create_pipe();
+  cluster::ChildProcess::Options options;
+  options.arguments = {"scontrol", "show", "hostnames", host_list};
+  options.descriptors = {{child_output.get(), STDOUT_FILENO}};
+  const cluster::ChildProcess process(std::move(options));
+  child_output = Descriptor();
+  std::vector<std::string> hosts;
+  LineReader reader(output.get());
+  while (const auto line = reader.read_line()) hosts.emplace_back(absl::StripAsciiWhitespace(*line));
+  if (hosts.empty()) throw std::invalid_argument("scontrol cannot expand the Slurm host list " + host_list);
+  return hosts;
+}
+
+std::vector<std::string> list_allocated_hosts() {
+  const std::string host_list = get_variable("SLURM_JOB_NODELIST");
+  if (host_list.empty() || host_list == get_variable("SLURMD_NODENAME")) return {};
+  return expand_slurm_hosts(host_list);
+}
+
+std::vector<std::string> wrap_in_srun(const std::string& host, const std::vector<std::string>& command) {
+  // The step gets all of the job's cores on the host, whatever task layout the job was submitted with.
+  std::vector<std::string> arguments{
+      "srun",    "--nodelist=" + host, "--nodes=1",  "--ntasks=1",   "--overlap",          "--ntasks-per-node=1",
+      "--whole", "--cpu-bind=none",    "--mpi=none", "--export=ALL", "--job-name=reprise", "--quiet"};
+  arguments.insert(arguments.end(), command.begin(), command.end());
+  return arguments;
+}
+
+}  // namespace reprise::cli

@@ -1,0 +1,24 @@
+// What Slurm tells a job through its environment.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace reprise::cli {
+
+/// Returns an empty string if the variable is not set.
+std::string get_variable(const char* name);
+/// Returns nothing if the variable is not set. Throws std::invalid_argument if it is not a non-negative integer.
+std::optional<std::uint32_t> get_integer_variable(const char* name);
+
+/// Expands a list such as "wave[01-04],tide7".
+std::vector<std::string> expand_slurm_hosts(const std::string& host_list);
+
+/// The hosts of the enclosing allocation. Empty outside one, and if it consists of this machine alone.
+std::vector<std::string> list_allocated_hosts();
+
+/// Runs `command` on `host` as a job step of its own, so that its loss affects no other step and it can be restarted.
+std::vector<std::string> wrap_in_srun(const std::string& host, const std::vector<std::string>& command);
+
+}  // namespace reprise::cli
