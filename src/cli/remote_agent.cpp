@@ -110,7 +110,7 @@ void run_remote_agent() {
   auto [agent_input, agent_input_writer] = cluster::create_pipe();
   dup2(agent_input.get(), STDIN_FILENO);
   // The agent receives these signals through a descriptor, so every thread must block them.
-  const Descriptor signals = block_signals({SIGTERM, SIGINT});
+  const Descriptor signals = block_signals({SIGTERM, SIGUSR1, SIGINT});
   auto [acknowledgements, acknowledgement_writer] = cluster::create_pipe();
   LineReader acknowledgement_reader(acknowledgements.get());
   std::thread(handle_commands, std::ref(reader), std::move(agent_input_writer), std::move(acknowledgement_writer))

@@ -43,7 +43,8 @@ class SystemHost final : public Host {
       : config_(config), deliver_event_(std::move(deliver_event)) {
     sigset_t signals;
     sigemptyset(&signals);
-    for (const int signal_number : {SIGTERM, SIGINT}) sigaddset(&signals, signal_number);
+    // SIGUSR1 acts like SIGTERM, because mpirun forwards it and does not follow it with SIGKILL.
+    for (const int signal_number : {SIGTERM, SIGUSR1, SIGINT}) sigaddset(&signals, signal_number);
     pthread_sigmask(SIG_BLOCK, &signals, nullptr);
     // Both threads end with the process.
     std::thread([this, descriptor = signalfd(-1, &signals, SFD_CLOEXEC)] { watch_signals(descriptor); }).detach();
@@ -126,7 +127,7 @@ class SystemHost final : public Host {
       if (poll(sources.data(), sources.size(), -1) < 0) continue;
       signalfd_siginfo received{};
       if (sources[1].revents != 0 || read(signal_descriptor, &received, sizeof(received)) < 0 ||
-          received.ssi_signo != SIGTERM) {
+          received.ssi_signo == SIGINT) {
         break;
       }
       is_termination_requested_ = true;
