@@ -16,6 +16,9 @@ add_executable(reprise-bench
   workloads/sweep_workloads.cpp)
 target_link_libraries(reprise-bench PRIVATE bench_common bench_grid reprise)
 
+add_executable(reprise-triad triad.cpp)
+target_link_libraries(reprise-triad PRIVATE bench_common)
+
 add_subdirectory(detectors)
 
 option(REPRISE_BUILD_PEERS "Build the stencil stream on OpenMP, StarPU and MPI" OFF)

@@ -33,6 +33,7 @@ class Reprise:
     node_count: int = 1
     worker_count: int = 1
     options: str = ""
+    program: str = "reprise-bench"
 
 
 @dataclass(frozen=True)
@@ -105,7 +106,7 @@ class Harness:
 
     def run_unverified(self, system: Reprise, workload: str, core_count: int | None = None,
                        run_directory: Path | None = None) -> Summary:
-        """Returns the summary of `reprise-bench WORKLOAD`, with the launcher's report as `report`."""
+        """Returns the summary of `system.program WORKLOAD`, with the launcher's report as `report`."""
         with tempfile.TemporaryDirectory(dir=self.scratch_directory) as directory:
             report_path = Path(directory, "report.json")
             options = system.options.split()
@@ -114,7 +115,7 @@ class Harness:
                             *shlex.split(self.launcher_options)]
             command = [str(self.bin_directory / "reprise"), "run", *options, "--report", str(report_path),
                        "--run-directory", str(run_directory or Path(directory, "run")),
-                       "--", str(self.bin_directory / "reprise-bench"), *workload.split()]
+                       "--", str(self.bin_directory / system.program), *workload.split()]
             return {**self.run_command(command, core_count, {}), "report": json.loads(report_path.read_text())}
 
     def run_peer(self, peer: Peer, workload: str, core_count: int | None) -> Summary:
@@ -138,6 +139,8 @@ class Harness:
         else:
             summary = self.run_unverified(system, workload, core_count, run_directory)
         reference = remove_timing_options(workload)
+        if isinstance(system, Reprise) and "--sequential" in system.options:
+            self.expected_checksums.setdefault(reference, summary["checksum"])
         if reference not in self.expected_checksums:
             self.record_checksum(Reprise(options="--sequential"), reference)
         if summary["checksum"] != self.expected_checksums[reference]:

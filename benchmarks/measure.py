@@ -7,7 +7,7 @@ import statistics
 import sys
 import tempfile
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from harness import (BenchmarkError, Harness, Peer, Reprise, Summary, add_options, divide_values, get_values,
@@ -15,6 +15,7 @@ from harness import (BenchmarkError, Harness, Peer, Reprise, Summary, add_option
 
 SOLVERS = ("explicit", "implicit")
 STENCIL_PHASE_COUNT = 38
+COASTAL_BYTES_PER_TRIANGLE = 820  # Memory traffic of an explicit step, if the triangle is wet.
 TRACING_OFF = Reprise(options="--tracing off")
 
 
@@ -26,6 +27,7 @@ class Measurements:
     node_count: int | None
     task_mode: str
     is_quick: bool
+    mesh_directory: Path | None
 
     def choose(self, full: int, quick: int) -> int:
         return quick if self.is_quick else full
@@ -227,11 +229,11 @@ class Measurements:
                                     ("Slowest checkpoint step", "event_step_ms.checkpoint.max", "<= 2"),
                                     ("Slowest step of any kind", "step_ms.max", "")):
             print_row("S7", f"{label} over the median step", divide_values(get_values(runs, member), medians), goal)
-        interval = self.choose(60, 1)
-        workload += f" --steps {round(2100 * interval / statistics.median(medians))}"  # Spans two checkpoints.
+        # The cost of one checkpoint in 60 s is far below the noise, so they are 60 times more frequent here.
+        workload += f" --steps {self.choose(2100, 210)}"
         with_checkpoints, without_checkpoints = (get_values(runs, "steps_per_second") for runs in self.harness.compare(
-            [(add_options(cluster, f"--checkpoint-interval {seconds}"), workload) for seconds in (interval, 0)]))
-        print_row("S7", f"Cost of a checkpoint every {interval} s, %",
+            [(add_options(cluster, f"--checkpoint-interval {seconds}"), workload) for seconds in (1, 0)]))
+        print_row("S7", "Cost of a checkpoint every second, %",
                   [100 * (1 - ratio) for ratio in divide_values(with_checkpoints, without_checkpoints)], "<= 2")
 
     def measure_s8(self) -> None:
@@ -239,9 +241,46 @@ class Measurements:
         runs = self.harness.measure(Reprise(node_count), f"dunmere --tiles {node_count} --steps 1 --task-us 0:0")
         print_row("S8", f"Start {node_count:,} nodes, run one step and exit, s", get_values(runs, "wall_seconds"),
                   "<= 15")
-        runs = self.harness.measure(Reprise(node_count), f"dunmere --tiles {node_count} --steps 40 --task-us 0:0")
+        runs = self.harness.measure(Reprise(node_count), f"dunmere --tiles {node_count} --steps 40 --task-mode sleep")
         print_row("S8", "Peak memory of the largest node after 40 steps, with its one tile of data, MB",
                   get_values(runs, "report.peak_rss_bytes", 1e-6), "<= 64")
+        print_row("S8", "Sleeping tasks: steps/s", get_values(runs, "steps_per_second"))
+        print_row("S8", "Timer overshoot per task, us", get_values(runs, "sleep_overshoot_us"))
+
+    def compare_coastal(self, label: str, workload: str, core_count: int, goal: str = "") -> list[list[float]]:
+        """Prints and returns the step rates: sequential first, which also gives the expected checksum."""
+        systems = {"sequential": Reprise(options="--sequential"),
+                   f"--workers {core_count}": Reprise(1, core_count)}
+        if core_count > 1:
+            systems[f"--nodes {core_count}"] = Reprise(core_count)
+        results = self.harness.compare([(replace(system, program="coastal"), workload) for system in systems.values()])
+        rates = [get_values(runs, "steps_per_second") for runs in results]
+        for name, runs, rate in zip(systems, results, rates):
+            print_row("S9", f"{label}, {name}: steps/s", rate)
+            if rate is not rates[0]:
+                print_row("S9", "  over sequential", divide_values(rate, rates[0]), goal)
+                print_row("S9", "  largest node, MB", get_values(runs, "report.peak_rss_bytes", 1e-6))
+        return rates
+
+    def measure_s9(self) -> None:
+        refinement_count = self.choose(4, 1)
+        triangle_count = 8192 * 4 ** refinement_count
+        self.compare_coastal(f"{triangle_count:,} triangles", f"--refine {refinement_count} --steps 90",
+                             self.core_count, f">= {0.75 * self.core_count:g}")
+        command = [str(self.harness.bin_directory / "reprise-triad")]
+        core_counts = (1, self.core_count)
+        results = self.harness.repeat(lambda count: self.harness.run_command(command, count, {}), core_counts)
+        for count, runs in zip(core_counts, results):
+            print_row("S9", f"Triad, {count} threads: GB/s", get_values(runs, "gigabytes_per_second"))
+        print_row("S9", "Bandwidth roofline, steps/s",
+                  get_values(results[-1], "gigabytes_per_second", 1e9 / (COASTAL_BYTES_PER_TRIANGLE * triangle_count)))
+
+    def measure_meshes(self) -> None:
+        if self.mesh_directory is None:
+            raise BenchmarkError("--mesh-directory is required")
+        self.compare_coastal("96 triangles", f"--mesh {self.mesh_directory}/quarter_annulus.14 --steps 20000", 1)
+        self.compare_coastal("Albemarle-Pamlico", f"--mesh {self.mesh_directory}/albemarle_pamlico.14 "
+                             f"--refine {self.choose(4, 0)} --steps 42", self.core_count)
 
     def resume_run(self, case: tuple[int, str]) -> Summary:
         """Saves a checkpoint after `step_count` steps, and returns the summary of the run that resumes from it."""
@@ -278,6 +317,8 @@ GROUPS: dict[str, dict[str, Callable[[Measurements], None]]] = {
     "baselines": {"S6": Measurements.measure_s6},
     "slow-steps": {"S7": Measurements.measure_s7},
     "startup": {"S8": Measurements.measure_s8},
+    "coastal": {"S9": Measurements.measure_s9},
+    "meshes": {"S9": Measurements.measure_meshes},
     "fast-forward": {"R2": Measurements.measure_r2},
 }
 
@@ -290,6 +331,7 @@ def parse_arguments() -> argparse.Namespace:
     common.add_argument("--nodes", type=int, help="nodes, where the target leaves it open (default: --cores)")
     common.add_argument("--task-mode", choices=("spin", "sleep"), default="spin", help="of the dunmere comparisons")
     common.add_argument("--launcher-options", default="", help="for `reprise run`, such as '--hostfile hosts'")
+    common.add_argument("--mesh-directory", type=Path, help="holds quarter_annulus.14 and albemarle_pamlico.14")
     common.add_argument("--timeout", type=float, default=3600, help="seconds for one command")
     common.add_argument("--quick", action="store_true", help="small sizes, to check that the commands work")
     parser = argparse.ArgumentParser(description=__doc__)
@@ -312,7 +354,8 @@ def main() -> int:
     with tempfile.TemporaryDirectory(prefix="measure-", dir=arguments.build_directory) as scratch_directory:
         harness = Harness(arguments.build_directory.resolve() / "bin", Path(scratch_directory).resolve(),
                           arguments.repeats, arguments.timeout, arguments.launcher_options)
-        measurements = Measurements(harness, arguments.cores, arguments.nodes, arguments.task_mode, arguments.quick)
+        measurements = Measurements(harness, arguments.cores, arguments.nodes, arguments.task_mode, arguments.quick,
+                                    arguments.mesh_directory)
         for target in arguments.only:
             try:
                 GROUPS[arguments.group][target](measurements)
