@@ -238,6 +238,7 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig 
 }
 
 void SimulatedCluster::start_agent(NodeId node, bool is_restart) {
+  if (outcome_ && outcome_->exit_status == 0) return;
   if (nodes_[node].is_destroyed || (nodes_[node].agent != nullptr && nodes_[node].agent->is_running())) return;
   cluster::AgentConfig config = config_;
   config.id = node;

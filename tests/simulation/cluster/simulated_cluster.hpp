@@ -30,7 +30,7 @@ class SimulatedCluster {
 
   SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, const Workload& workload, bool is_verbose);
 
-  /// Does nothing if the agent is running or the node is destroyed.
+  /// Does nothing if the agent is running, the node is destroyed or the run has succeeded.
   void start_agent(NodeId node, bool is_restart);
   /// The configuration of the agents that start from now on.
   cluster::AgentConfig& get_config() { return config_; }
