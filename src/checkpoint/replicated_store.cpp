@@ -219,8 +219,28 @@ void ReplicatedStore::check_epoch() {
     for (Reply& reply : channel_.call_all(witnesses, {.operation = Operation::check_epoch, .epoch = options_.epoch})) {
       if (!reply.is_success) return std::move(reply);
     }
-    return Reply{true, {}};
+    return witnesses.size() < epoch_witness_count ? check_epoch_with_spares() : Reply{true, {}};
   });
+}
+
+// A few members, or one, may all be cut off while the spares form a new epoch. A quorum cannot be.
+Reply ReplicatedStore::check_epoch_with_spares() {
+  std::set<NodeId> witnesses;
+  for (const StoragePeer& member : options_.members) witnesses.insert(member.id);
+  const auto has_enough_witnesses = [&] {
+    return witnesses.size() >= epoch_witness_count || 2 * witnesses.size() + witnesses.count(0) > options_.agent_count;
+  };
+  if (has_enough_witnesses()) return {true, {}};
+  Reply peers = channel_.call(get_self(), {.operation = Operation::list_peers});
+  if (!peers.is_success) return peers;
+  for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(peers.data)) {
+    if (witnesses.contains(peer.id)) continue;
+    if (channel_.call(peer, {.operation = Operation::check_epoch, .epoch = options_.epoch}).is_success)
+      witnesses.insert(peer.id);
+    if (has_enough_witnesses()) return {true, {}};
+  }
+  return {false,
+          fmt::format("only {} of {} nodes confirm epoch {}", witnesses.size(), options_.agent_count, options_.epoch)};
 }
 
 std::string ReplicatedStore::retry_until_success(std::string_view activity, const std::function<Reply()>& attempt) {

@@ -47,6 +47,7 @@ class ReplicatedStore {
   void cancel() { channel_.cancel(); }
 
  private:
+  Reply check_epoch_with_spares();
   [[nodiscard]] const StoragePeer& get_self() const { return options_.members[options_.node_index]; }
   /// Members in order of preference, then the other live agents.
   const std::vector<StoragePeer>& get_peers();

@@ -69,6 +69,7 @@ struct StorageClientOptions {
   std::uint64_t epoch = 1;  ///< At least 1, and higher at every start of the program, also after a total outage.
   std::uint32_t node_index = 0;
   std::vector<StoragePeer> members;  ///< The nodes of the epoch, by node index.
+  std::uint32_t agent_count = 0;     ///< All nodes of the run, spares and failed ones included.
   bool is_directory_shared = false;
   /// Private to this node, and emptied at start-up. Tasks write their output files here. Files that a recovery
   /// overwrites are kept in "replaced-outputs" beside it.

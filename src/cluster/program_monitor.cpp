@@ -24,6 +24,7 @@ ProgramConfig create_program_config(const Node& node, const EpochStart& start, s
     config.addresses.push_back(agent.get_address(worker.node, Service::transport));
     config.storage_peers.push_back(agent.get_storage_peer(worker.node));
   }
+  config.agent_count = agent.nodes.size();
   config.is_shared_memory_enabled = agent.is_shared_memory_enabled;
   config.is_directory_shared = !agent.shared_directory.empty();
   config.staging_directory = Path(agent.directory) / "staging";

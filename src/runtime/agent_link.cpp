@@ -97,6 +97,7 @@ SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& c
   options.epoch = config.epoch;
   options.node_index = node_index;
   options.members = config.storage_peers;
+  options.agent_count = config.agent_count;
   options.is_directory_shared = config.is_directory_shared;
   options.staging_directory = config.staging_directory;
   if (!config.resume_record.empty()) options.resume_record = decode_commit_record(config.resume_record);

@@ -27,6 +27,7 @@ struct ProgramConfig {
   Address listen_address;
   std::vector<Address> addresses;  ///< The transport listeners, by node index.
   std::vector<StoragePeer> storage_peers;
+  std::uint32_t agent_count = 0;
   bool is_shared_memory_enabled = false;
   bool is_directory_shared = false;
   std::string staging_directory;
