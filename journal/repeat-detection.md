@@ -21,7 +21,7 @@ Chunking with a mean length of 32 stays the default.
 | MB for `dunmere`, half way / at the end | 2.1 / 2.1 | 0.0 / 0.0 | 6.8 / 11.6 | 7.8 / 8.4 |
 
 Tuned Apophenia is close in coverage on streams that repeat exactly, and better on `dunmere --solver implicit` (99.988%
-against 99.981%) and `convergence`. Its mismatches are cheaper and more uniform, since its traces have a fixed length. It
+against 99.981%), `stencil` and `convergence`. Its mismatches are cheaper and more uniform, since its traces have a fixed length. It
 loses on cost by a factor of 100 (17 without the mining, which another core could do, but a one-core node has none), on
 warm-up, on streams that keep changing, and on memory, which grows with every new pattern. It would also need a protocol
 by which the nodes agree on when a mining result takes effect. No one setting suits all streams: the tuned one never
@@ -66,7 +66,7 @@ The window has to be about the period or more, which is the knowledge that nobod
 was never better. On the index-launch stream, the default window with traces of one token gives chunking's 99.66%, after
 4.4 periods instead of 1.
 
-- **Wrong guess:** that long traces would be its best setting, as they are what it was designed to find. Short ones won
+- **Wrong guess:** that a large minimum length would close the gaps between matches on `dunmere`. Short traces won
   nearly everywhere, because no prefix of a trace is replayed.
 - **A result that looked like a bug:** `wetting` stayed near 75% at most trace lengths. A changing stream fills the trie
   with every shift of the same sequence, and picking overlapping matches by score leaves gaps between them; placing equal

@@ -16,7 +16,8 @@ int main(int argument_count, char** arguments) {
   reprise_initialize();
   const reprise_partition* tiles = reprise_create_partition(30, 3);
   const reprise_field depth = reprise_create_field("depth", tiles, REPRISE_DOUBLE, 1);
-  const reprise_access accesses[] = {{depth, tiles->tiles[0], REPRISE_READ}, {depth, tiles->tiles[1], REPRISE_READ_WRITE}};
+  const reprise_access accesses[] = {{depth, tiles->tiles[0], REPRISE_READ},
+                                     {depth, tiles->tiles[1], REPRISE_READ_WRITE}};
   const reprise_task_type* task = reprise_define_task("increment_element", increment_element);
   REPRISE_LAUNCH(task, REPRISE_ACCESSES(accesses[0], accesses[1]), REPRISE_ARGUMENTS(REPRISE_ARRAY(target, 2)));
   return 0;
