@@ -23,10 +23,9 @@ std::int64_t measure_resident_bytes() {
 }
 
 /// Calls `issue_step(ring, step)` for `step_count` steps. Expects the sequential result, and that the last two thirds
-/// of the steps add less than `max_growth_bytes` of memory.
+/// of the steps add less than 4 MiB of memory.
 ClusterResult check_constant_memory(const ClusterConfig& config, std::size_t step_count,
-                                    void (*issue_step)(Node&, const Ring&, std::size_t step),
-                                    std::int64_t max_growth_bytes = 4 * mebibyte) {
+                                    void (*issue_step)(Node&, const Ring&, std::size_t step)) {
   return check_against_sequential(config, [&](Node& node) {
     const Ring ring(node, 16);
     std::int64_t baseline_bytes = 0;
@@ -36,7 +35,7 @@ ClusterResult check_constant_memory(const ClusterConfig& config, std::size_t ste
       if (step == step_count / 3 && node.index == 0) baseline_bytes = measure_resident_bytes();
     }
     if (node.index == 0) {
-      EXPECT_LT(measure_resident_bytes() - baseline_bytes, max_growth_bytes);
+      EXPECT_LT(measure_resident_bytes() - baseline_bytes, 4 * mebibyte);
     }
     node.observe_checksum();
   });
@@ -113,8 +112,8 @@ TEST(LongStream, NeverRepeatingShortLivedSubsets) {
                                    node.create_id());
     node.runtime.destroy(subset);
   };
-  // A subset and its plans take kilobytes. Its key takes a few bytes until 2^18 keys are recycled together.
-  check_constant_memory(create_small_cache_config(), 90'000, issue_step, 12 * mebibyte);
+  // A key takes a few bytes until 2^18 keys are recycled together, so memory is level only after that many steps.
+  check_constant_memory(create_small_cache_config(), 3 << 18, issue_step);
 }
 
 using LongPeriod = ::testing::TestWithParam<std::size_t>;
@@ -223,10 +222,7 @@ TEST_P(SlowConsumer, BlocksTheProducerWithBoundedMemory) {
     is_consumer_paused = false;
     is_consumer_paused.notify_all();
   });
-  ClusterConfig config = create_config(2, worker_count);
-  // The default would admit about half of the small tiles.
-  if (tile_size == 1) config.options.window_bytes = mebibyte;
-  EXPECT_LT(run_pipeline(config, tile_size, tile_count), tile_count / 2);
+  EXPECT_LT(run_pipeline(create_config(2, worker_count), tile_size, tile_count), tile_count / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(, SlowConsumer, ::testing::Combine(::testing::Values(1, 3), ::testing::Values(1, 8192)));
