@@ -7,14 +7,25 @@ using Json = nlohmann::json;
 
 constexpr std::size_t max_nesting_depth = 64;
 
-class DepthLimitedBuilder : public nlohmann::detail::json_sax_dom_parser<Json> {
+[[noreturn]] void throw_parse_error(const std::string& cause) {
+  throw Json::parse_error::create(101, 0, cause, nullptr);
+}
+
+class RestrictedBuilder : public nlohmann::detail::json_sax_dom_parser<Json> {
  public:
   using json_sax_dom_parser::json_sax_dom_parser;
 
-  bool start_object(std::size_t size) {
-    return ++depth_ <= max_nesting_depth && json_sax_dom_parser::start_object(size);
+  static bool number_float(double /*value*/, const std::string& /*text*/) {
+    throw_parse_error("a number is not a 64-bit integer");
   }
-  bool start_array(std::size_t size) { return ++depth_ <= max_nesting_depth && json_sax_dom_parser::start_array(size); }
+  bool start_object(std::size_t size) {
+    increase_depth();
+    return json_sax_dom_parser::start_object(size);
+  }
+  bool start_array(std::size_t size) {
+    increase_depth();
+    return json_sax_dom_parser::start_array(size);
+  }
   bool end_object() {
     --depth_;
     return json_sax_dom_parser::end_object();
@@ -25,15 +36,19 @@ class DepthLimitedBuilder : public nlohmann::detail::json_sax_dom_parser<Json> {
   }
 
  private:
+  void increase_depth() {
+    if (++depth_ > max_nesting_depth)
+      throw_parse_error("the nesting depth exceeds " + std::to_string(max_nesting_depth));
+  }
+
   std::size_t depth_ = 0;
 };
 
 Json decode_document(std::string_view bytes, Json::input_format_t format) {
   Json document;
-  DepthLimitedBuilder builder(document);
-  // The builder throws on every other error.
-  if (Json::sax_parse(bytes, &builder, format)) return document;
-  throw Json::parse_error::create(101, 0, "the nesting depth exceeds " + std::to_string(max_nesting_depth), nullptr);
+  RestrictedBuilder builder(document);
+  Json::sax_parse(bytes, &builder, format);  // The builder throws on every error.
+  return document;
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
-// Parsers for documents from a disk or a peer. Malformed input throws nlohmann::json::exception. So does deep nesting,
-// on which the library's own parsers and serializers would overflow the stack.
+// Parsers for documents from a disk or a peer. Malformed input throws nlohmann::json::exception. So do deep nesting, on
+// which the library would overflow the stack, and floating-point numbers, whose conversion to integers may be
+// undefined.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "checkpoint/document.hpp"
 #include "fuzz/targets.hpp"
 
 namespace reprise::fuzzing {
@@ -72,6 +73,16 @@ TEST(Fuzz, DeepNesting) {
     check_input(target, array);
     check_input(target, R"({"checksum":"","epoch":)" + array + '}');
   }
+}
+
+// GCC's UndefinedBehaviorSanitizer does not report the conversion of such a number to an integer.
+TEST(Fuzz, NumbersThatAreNotIntegersAreRefused) {
+  for (const char* text : {"[1e38]", "[1.5]", R"({"size":18446744073709551616})"}) {
+    EXPECT_THROW(decode_json(text), nlohmann::json::exception) << text;
+    EXPECT_THROW(decode_message_pack(encode_message_pack(nlohmann::json::parse(text))), nlohmann::json::exception)
+        << text;
+  }
+  EXPECT_EQ(decode_json("[18446744073709551615,-1]"), nlohmann::json({UINT64_MAX, -1}));
 }
 
 }  // namespace
