@@ -33,6 +33,9 @@ resumed); count it after a timeout. The last is chosen, with no wait at all when
 
 **Mistakes found on the way.**
 
+- With `--resume`, any majority could proceed after the start-up timeout, empty disks included. One wiped node, one node
+  that had left early and one that booted late then resumed before the last acknowledgement. Empty disks now count only
+  when every node is present.
 - The state file was replaced through a temporary file, so one full disk would have blocked every acknowledgement. It is
   now two files with reserved space, overwritten in turn.
 - A new etcd cluster was always founded on the first host, which loops forever if etcd cannot start there. Hosts are now

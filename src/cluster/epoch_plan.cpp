@@ -111,9 +111,10 @@ bool can_form_epoch(const AgentConfig& config, const Presences& presences, bool 
   if (presences.size() == config.nodes.size() || has_quorum(config, presences, &Presence::is_current)) return true;
   if (!is_startup_timed_out) return false;
   if (has_quorum(config, presences, has_state)) return true;
-  const bool is_first_start = !has_any(presences, has_state) && !has_any(presences, &Presence::is_restart);
-  return (is_first_start || has_any(presences, &Presence::is_resume)) &&
-         config.is_quorum(presences.size(), presences.contains(0));
+  // Empty disks count only if there are no others. The run then starts for the first time, or --resume is refused.
+  const bool is_first_start = !has_any(presences, has_state) &&
+                              (!has_any(presences, &Presence::is_restart) || has_any(presences, &Presence::is_resume));
+  return is_first_start && config.is_quorum(presences.size(), presences.contains(0));
 }
 
 const Presence& get_best_informed(const AgentConfig& config, const Presences& presences) {

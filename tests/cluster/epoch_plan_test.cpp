@@ -48,6 +48,7 @@ TEST(EpochPlan, NeedsAQuorumOfNodesWhoseStateCannotBeRolledBack) {
   EXPECT_FALSE(can_form_epoch(config, presences, false));
   EXPECT_TRUE(can_form_epoch(config, presences, true));
   presences[3] = {};  // An empty disk.
+  presences[3].is_resume = true;
   EXPECT_FALSE(can_form_epoch(config, presences, true));
   presences[0] = {};
   EXPECT_TRUE(can_form_epoch(config, presences, false));
