@@ -61,8 +61,13 @@ class Scenario {
     }
     for (int attempt = 0; !handle_outcome(); ++attempt) {
       if (attempt <= max_restart_count && wait_for_outcome(completion_timeout)) continue;
-      if (attempt > max_restart_count || !needs_explicit_resume()) {
+      if (attempt > max_restart_count || !needs_replacement()) {
         throw std::runtime_error("liveness: the run did not finish although a majority of its nodes was healthy");
+      }
+      for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+        if (!std::exchange(cluster_.get_node(node).is_destroyed, false)) continue;
+        cluster_.log(fmt::format("node {} is replaced by a machine with an empty disk", node));
+        cluster_.get_machine(node).get_disk().restore_snapshot({});
       }
       start_run(true);
     }
@@ -169,8 +174,8 @@ class Scenario {
   }
 
   /// Restarted agents with empty disks cannot know what a missing node has acknowledged. Unless a majority has its
-  /// state, they wait for that node or for the user's --resume.
-  bool needs_explicit_resume() {
+  /// state, they wait for that node or its replacement.
+  bool needs_replacement() {
     std::size_t destroyed_count = 0;
     std::size_t intact_count = 0;
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
@@ -180,7 +185,7 @@ class Scenario {
         ++intact_count;
       }
     }
-    return destroyed_count > 0 && 2 * intact_count <= cluster_.get_node_count() && !cluster_.get_config().is_resume;
+    return destroyed_count > 0 && 2 * intact_count <= cluster_.get_node_count();
   }
 
   Simulation simulation_;
