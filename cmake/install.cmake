@@ -13,6 +13,7 @@ install(TARGETS reprise EXPORT reprise_targets INCLUDES DESTINATION ${CMAKE_INST
 install(DIRECTORY include/reprise TYPE INCLUDE)
 install(FILES ${PROJECT_BINARY_DIR}/fortran/reprise.mod DESTINATION ${reprise_module_directory})
 install(DIRECTORY docs TYPE DOC)
+install(PROGRAMS examples/slurm/reprise.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/reprise)
 
 # A project that includes Reprise through FetchContent builds only the first of these.
 foreach(program reprise_cli coastal reprise-bench)

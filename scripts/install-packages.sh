@@ -21,20 +21,27 @@ run_as_root() {
   if ((EUID == 0)); then "$@"; else sudo "$@"; fi
 }
 
-# The etcd-server package enables and starts a system service. Reprise starts etcd members of its own instead.
-disable_etcd_service() {
-  [[ -x /etc/init.d/etcd ]] || return 0
-  run_as_root invoke-rc.d etcd stop
-  run_as_root update-rc.d etcd disable
+# These packages enable and start a system service. Reprise and its tests start daemons of their own instead.
+declare -A services=([etcd-server]=etcd [openssh-server]=ssh [munge]=munge [slurmd]=slurmd [slurmctld]=slurmctld)
+new_services=()
+
+disable_new_services() {
+  for service in "${new_services[@]}"; do
+    [[ -x /etc/init.d/$service ]] || continue
+    run_as_root invoke-rc.d "$service" stop || true
+    run_as_root update-rc.d "$service" disable
+  done
 }
 
 if ((EUID != 0)) && ! command -v sudo >/dev/null; then
   echo "sudo was not found; run '$0 $*' as root to install: ${missing[*]}" >&2
   exit 1
 fi
-if [[ " ${missing[*]} " == *" etcd-server "* ]] && ! systemctl --quiet is-enabled etcd 2>/dev/null; then
-  trap disable_etcd_service EXIT
-fi
+for package in "${missing[@]}"; do
+  service=${services[$package]:-}
+  if [[ -n $service ]] && ! systemctl --quiet is-enabled "$service" 2>/dev/null; then new_services+=("$service"); fi
+done
+trap disable_new_services EXIT
 echo "Installing ${missing[*]}"
 run_as_root apt-get update --quiet=2
 run_as_root env DEBIAN_FRONTEND=noninteractive apt-get install --yes --quiet=2 --no-install-recommends "${missing[@]}"

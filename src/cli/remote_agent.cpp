@@ -58,6 +58,9 @@ void prepare_node_directories(const SetupRequest& request) {
 }
 
 SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& reservations) {
+  if (request.version != REPRISE_VERSION) {
+    throw std::invalid_argument("that host has reprise " REPRISE_VERSION ", but the launcher is " + request.version);
+  }
   for (const std::string& variable : request.environment) {
     const std::size_t separator = variable.find('=');
     setenv(variable.substr(0, separator).c_str(), variable.substr(separator + 1).c_str(), 1);

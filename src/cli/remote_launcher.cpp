@@ -205,7 +205,11 @@ class RemoteLauncher {
       has_events = true;
       LineReader& reader = nodes_[id].connection->reader;
       const bool is_open = reader.fill_buffer();
-      while (const auto line = reader.take_line()) handle_line(id, *line);
+      try {
+        while (const auto line = reader.take_line()) handle_line(id, *line);
+      } catch (const std::exception& error) {
+        abort_run(1, fmt::format("cannot handle a message from {}: {}", describe(id), error.what()));
+      }
       if (!is_open) handle_disconnection(id);
     }
     return has_events;

@@ -12,13 +12,14 @@
 namespace reprise::cli {
 
 /// Precedes each line from the agent, because a login shell may write to the same stream.
-inline constexpr std::string_view agent_line_prefix = "reprise-agent-" REPRISE_VERSION ":";
+inline constexpr std::string_view agent_line_prefix = "reprise-agent:";
 /// Has the effect of SIGTERM, which neither ssh nor srun forwards.
 inline constexpr std::string_view stop_command = "stop\n";
 /// Answers each OutputLines event. A checkpoint is not committed while earlier output could be lost in transit.
 inline constexpr std::string_view output_acknowledgement = "printed\n";
 
 struct SetupRequest {
+  std::string version = REPRISE_VERSION;
   std::string working_directory;
   std::vector<std::string> environment;  ///< NAME=VALUE.
   std::string host;
@@ -32,7 +33,7 @@ struct SetupRequest {
   bool is_overwrite = false;
   bool is_restart = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupRequest, working_directory, environment, host, run_directory,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupRequest, version, working_directory, environment, host, run_directory,
                                    checkpoint_directory, command, store_endpoints, node_count, port, is_resume,
                                    is_overwrite, is_restart)
 

@@ -42,10 +42,13 @@ std::vector<std::string> list_allocated_hosts() {
 }
 
 std::vector<std::string> wrap_in_srun(const std::string& host, const std::vector<std::string>& command) {
+  // These variables would make srun alter or redirect the streams.
+  std::vector<std::string> arguments{"env", "-uSLURM_LABELIO", "-uSLURM_UNBUFFEREDIO", "-uSLURM_STDINMODE",
+                                     "-uSLURM_STDOUTMODE"};
   // The step gets all of the job's cores on the host, whatever task layout the job was submitted with.
-  std::vector<std::string> arguments{
-      "srun",    "--nodelist=" + host, "--nodes=1",  "--ntasks=1",   "--overlap",          "--ntasks-per-node=1",
-      "--whole", "--cpu-bind=none",    "--mpi=none", "--export=ALL", "--job-name=reprise", "--quiet"};
+  arguments.insert(arguments.end(),
+                   {"srun", "--nodelist=" + host, "--nodes=1", "--ntasks=1", "--ntasks-per-node=1", "--overlap",
+                    "--whole", "--cpu-bind=none", "--mpi=none", "--export=ALL", "--job-name=reprise", "--quiet"});
   arguments.insert(arguments.end(), command.begin(), command.end());
   return arguments;
 }

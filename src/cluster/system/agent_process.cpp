@@ -137,7 +137,8 @@ class SystemHost final : public Host {
     siginfo_t information{};
     const pid_t pid = program_pid_;
     if (pid != 0 && waitid(P_PID, pid, &information, WEXITED | WNOHANG | WNOWAIT) == 0) kill(-pid, SIGKILL);
-    std::_Exit(128 + SIGINT);
+    // The end of standard input is no error, and srun would report one for every node.
+    std::_Exit(sources[1].revents != 0 ? 0 : 128 + SIGINT);
   }
 
   void append_program_log(const std::string& text) const {

@@ -1,0 +1,159 @@
+#include <set>
+
+#include "launch/test_cluster.hpp"
+
+namespace reprise::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+
+class Slurm : public ClusterTest {
+ protected:
+  void SetUp() override {
+    ClusterTest::SetUp();
+    if (!IsSkipped()) start_slurm();
+  }
+
+  /// `wrapper` starts `reprise SUBCOMMAND`.
+  [[nodiscard]] Arguments create_command(const Arguments& wrapper, const std::string& subcommand,
+                                         const Arguments& options, const Arguments& program) const {
+    const Arguments common{reprise, subcommand, "--workers=1", "--option=may_spin=false"};
+    return concatenate(concatenate(concatenate(concatenate(wrapper, common), options), {"--"}), program);
+  }
+
+  /// Submits the example script as job 1.
+  void submit_job(const Arguments& options, const Arguments& program_arguments) const {
+    const Arguments command{"env",
+                            "PATH=" + get_program_path("") + ":/usr/bin:/bin",
+                            "sbatch",
+                            "--nodes=3",
+                            "--output=" + output_path,
+                            "--error=" + error_path,
+                            REPRISE_SOURCE_DIRECTORY "/examples/slurm/reprise.sbatch",
+                            run_directory,
+                            "--workers=1",
+                            "--option=may_spin=false",
+                            "--report=" + report_path};
+    const auto result =
+        run_command(concatenate(concatenate(command, options), concatenate({"--", step_program}, program_arguments)));
+    ASSERT_EQ(result.standard_output, "Submitted batch job 1\n") << result;
+    wait_until([&] { return fs::exists(output_path) && read_file(output_path).find("step 50 ") != std::string::npos; });
+  }
+
+  static std::string wait_for_job_state(const std::set<std::string>& states) {
+    std::string state;
+    wait_until([&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      std::istringstream(run_command({"squeue", "-h", "--states=all", "--job=1", "-o", "%T"}).standard_output) >> state;
+      return states.contains(state) || state == "FAILED";
+    });
+    return state;
+  }
+
+  /// Returns the position from which the job has resumed, or 0.
+  std::uint64_t finish_requeued_job() {
+    EXPECT_EQ(wait_for_job_state({"PENDING", "COMPLETED"}), "PENDING") << read_file(error_path);
+    expect_no_run_processes();
+    EXPECT_EQ(wait_for_job_state({"COMPLETED"}), "COMPLETED") << read_file(error_path);
+    const auto recoveries = nlohmann::json::parse(read_file(report_path)).at("recoveries");
+    return recoveries.empty() ? 0 : recoveries[0].at("resumed_position").get<std::uint64_t>();
+  }
+
+  const fs::path run_directory = shared_directory / "run";
+  const std::string output_path = shared_directory / "output";
+  const std::string error_path = shared_directory / "error";
+  const std::string report_path = shared_directory / "report.json";
+};
+
+TEST_F(Slurm, RunRestartsALostTask) {
+  BackgroundCommand run(create_command({"env", "SLURM_LABELIO=1", "salloc", "--nodes=4", "--ntasks-per-node=2"}, "run",
+                                       {"--run-directory", local_directory / "run", "--checkpoint-interval=0.2"},
+                                       {step_program, "2000"}));
+  EXPECT_EQ(wait_for_status(local_directory / "run", has_checkpoint)["nodes"][3]["host"], "wave4");
+  kill_agents("wave1");
+  wait_for_status(local_directory / "run",
+                  [](const auto& status) { return status["epoch"] > 1 && status["nodes"][0]["state"] == "running"; });
+  const auto result = run.wait();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, get_expected_output("2000"));
+  expect_no_run_processes();
+}
+
+TEST_F(Slurm, RunReturnsTheProgramsStatusAndEndsOnCtrlC) {
+  const Arguments allocation{"salloc", "--nodes=3"};
+  const auto result = run_command(create_command(allocation, "run", {"--run-directory", shared_directory / "a"},
+                                                 {step_program, "20", "exit-in-task"}));
+  EXPECT_EQ(result.exit_status, 7) << result;
+
+  BackgroundCommand run(
+      create_command(allocation, "run", {"--run-directory", run_directory}, {step_program, "100000"}));
+  wait_for_status(run_directory, is_running);
+  kill(list_children(run.get_pid()).at(0), SIGINT);
+  EXPECT_EQ(run.wait().exit_status, 130);
+  expect_no_run_processes();
+}
+
+TEST_F(Slurm, TheJobSurvivesAFailedHost) {
+  submit_job({"--checkpoint-interval=0.2"}, {"2000"});
+  wait_for_status(run_directory, has_checkpoint);
+  crash_host("wave3");
+  run_command({"scontrol", "update", "NodeName=wave3", "State=DOWN", "Reason=test"});
+  wait_until([&] { return read_status(run_directory)["state"] == "finished"; });
+  EXPECT_EQ(read_file(output_path), get_expected_output("2000")) << read_file(error_path);
+}
+
+TEST_F(Slurm, TheScriptSavesAndRequeuesBeforeTheTimeLimit) {
+  submit_job({"--overwrite"}, {"2000"});
+  run_command({"scancel", "--batch", "--signal=USR1", "1"});
+  EXPECT_GT(finish_requeued_job(), 0);
+  EXPECT_EQ(read_file(output_path), get_expected_output("2000"));
+}
+
+// Slurm signals the whole job, and the steps must outlast a slow task that delays the final checkpoint.
+TEST_F(Slurm, TheScriptSavesAndResumesAfterPreemption) {
+  submit_job({}, {"110", "slow-task"});
+  run_command({"scontrol", "requeue", "1"});
+  EXPECT_GT(finish_requeued_job(), 0) << read_file(error_path);
+  EXPECT_EQ(read_file(output_path), run_command({step_program, "110", "slow-task"}).standard_output);
+}
+
+TEST_F(Slurm, TheScriptStartsOverIfThereIsNoCheckpoint) {
+  submit_job({}, {"2000"});
+  kill_agents("wave1");  // The batch host: this includes the launcher.
+  run_command({"scontrol", "requeue", "1"});
+  wait_for_job_state({"PENDING"});
+  EXPECT_EQ(finish_requeued_job(), 0);
+  EXPECT_TRUE(read_file(output_path).ends_with(get_expected_output("2000")));
+}
+
+TEST_F(Slurm, NodeTakesItsLayoutFromTheStepAndSurvivesALostTask) {
+  const std::string secret_path = shared_directory / "secret";
+  const Arguments srun{"srun", "--nodes=3", "--ntasks=5", "--distribution=cyclic", "--kill-on-bad-exit=0", "--wait=0"};
+  const Arguments options{"--run-directory", run_directory, "--checkpoint-interval=0.2"};
+  EXPECT_THAT(run_command(create_command(srun, "node", options, {step_program, "3"})).standard_error,
+              HasSubstr("--secret-file is required"));
+
+  write_file(secret_path, "0123456789abcdef");
+  permissions(secret_path, fs::perms(0600));
+  BackgroundCommand run(
+      create_command(srun, "node", concatenate(options, {"--secret-file", secret_path}), {step_program, "1500"}));
+  EXPECT_EQ(wait_for_status(run_directory, has_checkpoint)["nodes"][4]["host"], "wave3");
+  kill_agents("wave3");
+  const auto result = run.wait();
+  EXPECT_EQ(result.standard_output, get_expected_output("1500")) << result;
+  EXPECT_EQ(read_status(run_directory)["state"], "finished");
+  expect_no_run_processes();
+}
+
+TEST_F(Slurm, NodeNeedsNoSharedFileWithPmixAndSurvivesALostTask) {
+  BackgroundCommand run(create_command({"srun", "--nodes=3", "--ntasks=4", "--mpi=pmix", "--kill-on-bad-exit=0"},
+                                       "node", {"--run-directory", local_directory / "run"}, {step_program, "1000"}));
+  wait_for_step(run);
+  kill_agents("wave3");
+  const auto result = run.wait();
+  EXPECT_EQ(result.standard_output, get_expected_output("1000")) << result;
+}
+
+}  // namespace
+}  // namespace reprise::testing
