@@ -30,7 +30,7 @@ class Slurm : public ClusterTest {
                             "--nodes=3",
                             "--output=" + output_path,
                             "--error=" + error_path,
-                            REPRISE_SOURCE_DIRECTORY "/examples/slurm/reprise.sbatch",
+                            fs::path(REPRISE_SOURCE_DIRECTORY) / "examples/slurm/reprise.sbatch",
                             run_directory,
                             "--workers=1",
                             "--option=may_spin=false",
