@@ -39,7 +39,7 @@ together, and only 2% of simulated starts are late.
 Failures that were the simulator's own: it restarted agents after a run had succeeded, and it delivered new segments on a
 connection whose acknowledgements were dropped, which TCP does not.
 
-Three waits are accepted as the price of safety, and are left out of the permanent faults or answered with `--resume`: a
+Three waits are accepted as the price of safety, and are left out of the permanent faults or answered with a replacement: a
 disk that stays full, a lasting cut between two of exactly three nodes, and a node that is lost for good while the
 others restart before a majority has any state.
 
