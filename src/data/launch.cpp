@@ -7,7 +7,8 @@
 namespace reprise {
 namespace {
 
-constexpr std::uint64_t max_point_count = std::uint64_t{1} << 30;
+/// A launch is analyzed as a whole, which takes memory for each local point.
+constexpr std::uint64_t max_point_count = max_tile_count;
 
 class Validator {
  public:

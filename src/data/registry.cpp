@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t retained_field_bytes = std::size_t{64} << 20;
 constexpr std::size_t retained_subset_bytes = std::size_t{8} << 20;
+/// Most elements of a subset are local or on other nodes, so a copy of all of them counts only in part.
+constexpr std::size_t copy_bytes_per_weight = 32;
 constexpr std::size_t max_quarantined_keys = std::size_t{1} << 18;
 
 std::uint64_t hash_handle(Handle handle) {
@@ -56,6 +58,7 @@ Handle Registry::create_field(std::string_view name, ElementType type, std::vect
   entry.hash = detail::mix_hash(entry.hash, entry.slot);
   entry.hash = detail::mix_hash(entry.hash, std::uint64_t{type.size} << 8 | static_cast<std::uint64_t>(type.scalar));
   const auto [key, is_new] = fields_.intern(std::move(entry));
+  max_element_size_ = std::max<std::size_t>(max_element_size_, type.size);
   fields_[key].name = name;
   fields_[key].creation_index = created_field_count_++;
   // Only a new key adds storage, so only then is the storage of destroyed fields given up.
@@ -65,7 +68,8 @@ Handle Registry::create_field(std::string_view name, ElementType type, std::vect
 
 Handle Registry::create_subset(IndexSet indices) {
   const std::uint64_t hash = detail::hash_bytes(std::as_bytes(indices.get_runs()));
-  const auto [key, is_new] = subsets_.intern({.indices = std::move(indices), .hash = hash});
+  const std::size_t weight = indices.get_size() * max_element_size_ / copy_bytes_per_weight;
+  const auto [key, is_new] = subsets_.intern({.indices = std::move(indices), .dependent_weight = weight, .hash = hash});
   if (is_new) trim_subsets();
   return subset_handles_.insert(key);
 }
@@ -78,7 +82,7 @@ Handle Registry::create_list(std::vector<std::uint32_t> member_keys) {
     weight += subsets_[member].get_weight();
   }
   const auto [key, is_new] =
-      subsets_.intern({.is_list = true, .members = std::move(member_keys), .member_weight = weight, .hash = hash});
+      subsets_.intern({.is_list = true, .members = std::move(member_keys), .dependent_weight = weight, .hash = hash});
   if (is_new) {
     for (const std::uint32_t member : subsets_[key].members) subsets_.pin(member);
     trim_subsets();

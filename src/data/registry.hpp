@@ -36,14 +36,13 @@ struct SubsetEntry {
   IndexSet indices{};
   bool is_list = false;
   std::vector<std::uint32_t> members{};
-  std::size_t member_weight = 0;  ///< A retained list keeps its members allocated.
+  /// For the members of a list, or for copies of the elements of a subset. Not part of the identity.
+  std::size_t dependent_weight = 0;
   std::uint64_t hash = 0;
   mutable std::uint32_t tile_hint = 0;  ///< The tile in which the first index was last found.
 
   /// Approximates the bytes that the entry and its plans and copies keep allocated.
-  [[nodiscard]] std::size_t get_weight() const {
-    return 1024 + indices.get_runs().size_bytes() + indices.get_size() / 4 + member_weight;
-  }
+  [[nodiscard]] std::size_t get_weight() const { return 1024 + indices.get_runs().size_bytes() + dependent_weight; }
   bool operator==(const SubsetEntry& other) const {
     return is_list == other.is_list && indices == other.indices && members == other.members;
   }
@@ -123,6 +122,7 @@ class Registry {
   InternTable<FieldEntry> fields_;
   InternTable<SubsetEntry> subsets_;
   std::uint64_t created_field_count_ = 0;
+  std::size_t max_element_size_ = 8;  ///< Of the fields so far.
 };
 
 }  // namespace reprise

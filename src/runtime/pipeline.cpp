@@ -105,9 +105,10 @@ void Pipeline::release_fragment() {
     if (recording.operations.empty()) {
       publish_mark();
     } else {
-      executor.wait_for_memory();
       executor.begin_release(position);
+      // The mark comes first: futures for this fragment may fill a peer's window until it has the mark's credit.
       publish_mark();
+      executor.wait_for_memory();
       executor.release(release, position);
     }
     replayer.end_fragment(occurrence, tracer);

@@ -15,6 +15,7 @@ namespace reprise::testing {
 namespace {
 
 std::array<Word, std::size_t{1} << 20> task_digests;
+Duration task_duration{0};
 
 class RecordingSupervisor : public Supervisor {
  public:
@@ -75,6 +76,9 @@ std::ptrdiff_t find_difference(const std::vector<Word>& expected, const std::vec
 
 void add_task_digest(TaskId id, Word digest) {
   std::atomic_ref(task_digests[id % task_digests.size()]).fetch_add(digest, std::memory_order_relaxed);
+  if (task_duration == Duration::zero()) return;
+  for (const auto end = std::chrono::steady_clock::now() + task_duration; std::chrono::steady_clock::now() < end;) {
+  }
 }
 
 std::vector<Word> take_task_digests(TaskId id_count) {
@@ -105,6 +109,7 @@ std::uint64_t ClusterResult::sum_counter(std::uint64_t NodeReport::*counter) con
 
 ClusterResult run_cluster(const ClusterConfig& config, const Program& program) {
   const auto transports = create_memory_transports(config.options.node_count, {config.max_message_delay, config.seed});
+  task_duration = config.task_duration;
   std::latch stop_latch(config.options.node_count);
   std::vector<std::future<NodeResult>> node_futures;
   for (std::uint32_t index = 0; index < config.options.node_count; ++index) {

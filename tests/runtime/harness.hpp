@@ -32,6 +32,7 @@ struct ClusterConfig {
   RuntimeOptions options;
   std::uint64_t seed = 1;  ///< Of the message delays.
   Duration max_message_delay{0};
+  Duration task_duration{0};  ///< Each task that records a digest computes for this long.
   std::function<void(NodeContext&)>
       configure_node;                 ///< Optional. Runs on the node's thread, before its Runtime exists.
   std::string description;            ///< Printed with a failure.

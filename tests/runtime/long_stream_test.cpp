@@ -116,6 +116,25 @@ TEST(LongStream, NeverRepeatingShortLivedSubsets) {
   check_constant_memory(create_small_cache_config(), 3 << 18, issue_step);
 }
 
+TEST(LongStream, NeverRepeatingRemoteRangesOfWideElements) {
+  using Column = std::array<Word, 512>;
+  constexpr auto read_columns = [](Read<Column> columns, ReadWrite<Word> count) { count[0] += columns.size(); };
+  const std::int64_t baseline_bytes = measure_resident_bytes();
+  check_against_sequential(create_config(2), [&](Node& node) {
+    Runtime& runtime = node.runtime;
+    const Ring ring(node, 2);
+    const auto columns = runtime.create_field<Column>("columns", runtime.create_partition(2048, 1));
+    for (std::size_t step = 0; step < 1000; ++step) {
+      const Subset range = runtime.create_range(step, step + 256);
+      runtime.launch<read_columns>(columns[range], ring.fields[0][ring.tiles[1]]);
+      runtime.destroy(range);
+    }
+    node.observe(runtime.read(ring.fields[0][ring.tiles[1]]));
+    // The copies of all ranges would take 1,000 MiB.
+    EXPECT_LT(measure_resident_bytes() - baseline_bytes, 512 * mebibyte);
+  });
+}
+
 using LongPeriod = ::testing::TestWithParam<std::size_t>;
 
 TEST_P(LongPeriod, IsReplayedAfterThreePeriods) {
@@ -201,6 +220,25 @@ TEST(Backpressure, SlowAnalysisBlocksIssuing) {
     // The bound allows for both windows, the credit, and launches that are buffered until their fragment ends.
     EXPECT_LT(run_pipeline(config, 64, 10'000), 2500U) << "node_count " << node_count;
   }
+}
+
+std::vector<double> create_samples(Read<Word> /*tile*/) { return std::vector<double>(5 * mebibyte, 1); }
+
+// Each value exceeds the window, and has no credit until its receiver reaches the fragment that consumes it.
+TEST(Backpressure, LargeFuturesThatCrossInOneFragmentDoNotDeadlock) {
+  ClusterConfig config = create_config(2);
+  config.options.mean_fragment_length = 4096;
+  config.timeout = std::chrono::seconds(30);
+  check_against_sequential(config, [](Node& node) {
+    Runtime& runtime = node.runtime;
+    const Ring ring(node, 2);
+    const auto first = runtime.launch<create_samples>(ring.fields[0][ring.tiles[0]]);
+    const auto second = runtime.launch<create_samples>(ring.fields[0][ring.tiles[1]]);
+    node.observe_checksum();
+    runtime.launch<absorb_samples>(ring.fields[0][ring.tiles[1]], first, node.create_id());
+    runtime.launch<absorb_samples>(ring.fields[0][ring.tiles[0]], second, node.create_id());
+    node.observe_checksum();
+  });
 }
 
 using SlowConsumer = ::testing::TestWithParam<std::tuple<std::uint32_t, std::size_t>>;

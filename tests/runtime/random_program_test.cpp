@@ -61,6 +61,8 @@ const std::array variants{
     Variant{"TinyCredits", [](ClusterConfig& config) { config.options.peer_credit_bytes = 64; }},
     Variant{"SomeNodesAnalyze", disable_replay_on_some_nodes},
     Variant{"UnequalNodes", vary_settings_between_nodes},
+    // Only tasks of 10 us or more are ranked, and only a node that ranks holds messages back.
+    Variant{"RankedTasks", [](ClusterConfig& config) { config.task_duration = std::chrono::microseconds(25); }},
 };
 
 class RandomProgram : public ::testing::TestWithParam<Variant> {
@@ -122,6 +124,17 @@ TEST(RandomProgramWithFrequentProbes, ReportsNoDivergence) {
     config.options.window_size = 16U << (seed % 5);
     config.max_message_delay = std::chrono::milliseconds(2);
     check_random_program(config, {.operation_count = 300, .max_body_length = 12});
+  });
+}
+
+TEST(RandomProgramWithExtremeSettings, EqualsSequential) {
+  check_seeds(8, [](std::uint64_t seed) {
+    ClusterConfig config = create_random_config(seed);
+    config.max_message_delay = {};
+    config.options.window_size = 1U << (seed % 3);
+    config.options.window_bytes = config.options.peer_credit_bytes = 0;
+    if (seed % 8 < 2) config.options.worker_count = 33;
+    check_random_program(config, {.operation_count = 500, .max_body_length = 12});
   });
 }
 
