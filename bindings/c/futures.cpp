@@ -28,6 +28,7 @@ void combine_futures(BindingState& state, std::optional<Reduction> reduction, st
 
 /// The variables of reprise_register_loop_state(), in types that Runtime::register_loop_state() takes.
 struct LoopVariables {
+  std::vector<std::byte> counter;  ///< A copy of the first variable that is not a future.
   std::vector<std::byte> bytes;
   std::vector<Future<std::byte>> futures;
   std::vector<ElementType> future_types;
@@ -42,6 +43,7 @@ LoopVariables save_variables(const FutureTable& table, std::span<const reprise_v
   for (const reprise_value& variable : variables) {
     if (variable.type != REPRISE_FUTURE) {
       std::ranges::copy(get_bytes(variable), std::back_inserter(saved.bytes));
+      if (saved.counter.empty()) saved.counter = saved.bytes;
       continue;
     }
     for (const reprise_future& handle : get_futures(variable)) {
@@ -135,7 +137,7 @@ void reprise_register_loop_state(const reprise_value* variables, size_t variable
     LoopVariables saved = save_variables(state.futures, {variables, variable_count});
     const std::size_t byte_count = saved.bytes.size();
     const std::size_t future_count = saved.futures.size();
-    state.runtime.register_loop_state({saved.bytes, site}, saved.futures, saved.future_types);
+    state.runtime.register_loop_state({saved.counter, site}, saved.bytes, saved.futures, saved.future_types);
     if (saved.bytes.size() != byte_count || saved.futures.size() != future_count)
       throw UsageError(fmt::format("the checkpoint holds {} bytes and {} futures, but the variables hold {} and {}",
                                    saved.bytes.size(), saved.futures.size(), byte_count, future_count));

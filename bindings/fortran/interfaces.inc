@@ -129,8 +129,9 @@ interface
     type(reprise_future), intent(inout), optional :: result
   end subroutine
 
-  ! Optional, for resuming in constant time. Call it at the top of every iteration of the main loop with every variable
-  ! that the loop changes: values, fields, subsets, futures, or arrays of them. On resume, the first call overwrites them.
+  ! Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the loop
+  ! counter and then every other variable that the loop changes: values, fields, subsets, futures, or arrays of them. On
+  ! resume, the first call overwrites them.
   subroutine reprise_register_loop_state(variable1, variable2, variable3, variable4, variable5, variable6, variable7, &
                                          variable8) bind(c, name='reprise_fortran_register_loop_state')
     type(*), dimension(..), intent(inout), optional :: variable1, variable2, variable3, variable4

@@ -160,13 +160,15 @@ class Runtime {
   /// Starts a checkpoint here, in addition to the automatic ones. The future is ready once the checkpoint is
   /// acknowledged, and holds the number of tasks issued before it. A run without a run directory saves nothing.
   Future<std::uint64_t> request_checkpoint(CallSite site = CallSite::get_current());
-  /// Optional, for resuming in constant time. Call it at the top of every iteration of the main loop with every
-  /// variable that the loop changes: trivially copyable values (field handles included), futures, and vectors or deques
-  /// of either. On resume, the first call overwrites them with their values of the checkpoint's iteration.
+  /// Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the
+  /// loop counter and then every other variable that the loop changes: trivially copyable values (field handles
+  /// included), futures, and sequences of either. On resume, the first call overwrites them with their values of the
+  /// checkpoint's iteration.
   template <class... Variables>
   void register_loop_state(detail::FirstLoopVariable first, Variables&... rest) {
     detail::LoopState state{first.site};
     first.save(state, first.address);
+    state.counter_size = state.bytes.size();
     (state.save(rest), ...);
     if (!exchange_loop_state(state)) return;
     first.load(state, first.address);

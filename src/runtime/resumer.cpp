@@ -121,8 +121,10 @@ std::string Resumer::read_wait_result() {
 
 bool Resumer::exchange_loop_state(detail::LoopState& state) {
   const std::uint64_t live_digest = stream_.registry.get_live_digest();
-  if (!loop_) {
-    loop_ = {state.site, live_digest, get_stream_state()};
+  const std::string_view counter = std::string_view(state.bytes).substr(0, state.counter_size);
+  const bool is_first_call = !loop_;
+  if (is_first_call) {
+    loop_ = {state.site, live_digest, get_stream_state(), std::string(counter)};
     if (target_ && target_->loop) {
       loop_mark_ = target_->loop;
       jump_to(*loop_mark_, state);
@@ -131,10 +133,9 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   }
   // A jump re-creates neither handles nor another loop's variables. Without a mark here, a resume jumps to the
   // previous one and fast-forwards from there.
-  if (stream_.layout.node_index != 0 || live_digest != loop_->live_digest || state.site.line != loop_->site.line ||
-      std::strcmp(state.site.file, loop_->site.file) != 0) {
-    return false;
-  }
+  if (state.site.line != loop_->site.line || std::strcmp(state.site.file, loop_->site.file) != 0) return false;
+  if (!is_first_call && counter == loop_->first_counter) loop_->is_reentered = true;
+  if (stream_.layout.node_index != 0 || live_digest != loop_->live_digest || loop_->is_reentered) return false;
   loop_mark_ = {loop_->first_call, get_stream_state(), state.bytes, {}, {}};
   for (const FutureState& future : stream_.live_futures) {
     if (future.is_replicated) loop_mark_->replicated_positions.push_back(future.position);

@@ -43,6 +43,8 @@ class Resumer {
     CallSite site;
     std::uint64_t live_digest;
     StreamState first_call;
+    std::string first_counter;
+    bool is_reentered = false;  ///< The counter has had its first value again, so it does not identify an iteration.
   };
 
   [[nodiscard]] StreamState get_stream_state() const;

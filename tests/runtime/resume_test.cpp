@@ -213,6 +213,63 @@ TEST_P(Resume, RandomProgramsEqualSequential) {
   EXPECT_GT(automatic_count, 0U);
 }
 
+TEST_P(Resume, WorksWithRankedTasksAndEvictedTemporaries) {
+  check_seeds(6, [&](std::uint64_t seed) {
+    const Script script = generate_script(
+        seed, {.operation_count = 600,
+               .injected_kinds = {Kind::checkpoint, Kind::evict_subsets, Kind::evict_subsets, Kind::evict_fields}});
+    const Program program = [&](Node& node) { run_script(script, node, GetParam() ? 7 : 0); };
+    ClusterConfig config = create_random_config(seed + 1);
+    config.task_duration = std::chrono::microseconds(25);
+    SCOPED_TRACE(config.description);
+    const ClusterResult expected = run_cluster(create_sequential_config(), program);
+    MemoryCheckpointStore seed_store;
+    seed_store.set_request(Request::checkpoint);
+    expect_equal_results(expected, seed_store.run(config, program));
+    ASSERT_GT(seed_store.count_acknowledged(), 0U);
+    check_resume(seed_store.get_checkpoint(seed_store.count_acknowledged() / 2), config, program, expected);
+  });
+}
+
+/// Expects that `program` resumes on two nodes from each of its checkpoints.
+void check_all_resumes(const Program& program) {
+  const ClusterResult expected = run_cluster(create_sequential_config(), program);
+  MemoryCheckpointStore store;
+  expect_equal_results(expected, store.run(create_config(3), program));
+  ASSERT_GT(store.count_acknowledged(), 1U);
+  for (std::size_t index = 0; index < store.count_acknowledged(); ++index) {
+    check_resume(store.get_checkpoint(index), create_config(2), program, expected);
+  }
+}
+
+TEST(LoopState, SecondEntryOfTheLoopIsNotTakenForTheFirst) {
+  check_all_resumes([](Node& node) {
+    const Ring ring(node, 4);
+    for (const int step_count : {4, 6}) {
+      for (int step = 0; step < step_count; ++step) {
+        node.runtime.register_loop_state(step, node.next_id);
+        ring.issue_steps(1);
+        if (step == 2) node.runtime.request_checkpoint();
+      }
+    }
+    node.observe_checksum();
+  });
+}
+
+TEST(LoopState, RestoresTheLengthOfAString) {
+  check_all_resumes([](Node& node) {
+    const Ring ring(node, 4);
+    std::string history;
+    for (int step = 0; step < 6; ++step) {
+      node.runtime.register_loop_state(step, history, node.next_id);
+      history += std::to_string(step);
+      ring.issue_steps(1);
+      if (step % 2 == 1) node.runtime.request_checkpoint();
+    }
+    node.observe(history);
+  });
+}
+
 TEST(Checkpoint, IsNotAcknowledgedAfterDivergence) {
   MemoryCheckpointStore store;
   const ClusterResult result = store.run(create_config(3), [](Node& node) {

@@ -4,7 +4,6 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <deque>
 #include <span>
 #include <string>
 #include <string_view>
@@ -22,9 +21,13 @@ inline constexpr bool is_vector = false;
 template <class T>
 inline constexpr bool is_vector<std::vector<T>> = true;
 template <class T>
-inline constexpr bool is_deque = false;
+concept ResizableSequence = requires(T sequence, typename T::value_type element) {
+  sequence.push_back(element);
+};
 template <class T>
-inline constexpr bool is_deque<std::deque<T>> = true;
+concept FixedSequence = std::is_array_v<T> || requires {
+  std::tuple_size<T>::value;
+};
 
 template <class T>
 concept PlainValue = std::is_trivially_copyable_v<T> && !std::is_pointer_v<T>;
@@ -95,6 +98,7 @@ struct LoopState {
   CallSite site;
   std::string bytes{};
   std::vector<DynamicFuture> futures{};
+  std::size_t counter_size = 0;  ///< The bytes of the first variable.
   std::size_t byte_offset = 0;
   std::size_t future_offset = 0;
 
@@ -102,13 +106,14 @@ struct LoopState {
   void save(const T& variable) {
     if constexpr (std::is_base_of_v<DynamicFuture, T>) {
       futures.push_back(variable);
-    } else if constexpr (is_vector<T> || is_deque<T>) {
+    } else if constexpr (ResizableSequence<T>) {
       save(variable.size());
       for (const typename T::value_type& element : variable) save(element);
     } else if constexpr (PlainValue<T>) {
       bytes.resize(bytes.size() + sizeof(T));
       store_value(&bytes[bytes.size() - sizeof(T)], variable);
     } else {
+      static_assert(FixedSequence<T>, "a loop variable must be a trivially copyable value, a future, or a sequence");
       for (const auto& element : variable) save(element);
     }
   }
@@ -117,7 +122,7 @@ struct LoopState {
   void load(T& variable) {
     if constexpr (std::is_base_of_v<DynamicFuture, T>) {
       static_cast<DynamicFuture&>(variable) = futures.at(future_offset++);
-    } else if constexpr (is_vector<T> || is_deque<T>) {
+    } else if constexpr (ResizableSequence<T>) {
       std::size_t size = 0;
       load(size);
       variable.clear();
