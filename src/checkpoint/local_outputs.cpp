@@ -1,17 +1,31 @@
 #include "checkpoint/local_outputs.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <array>
+#include <csignal>
+#include <cstdlib>
 #include <map>
 #include <mutex>
 #include <set>
 #include <system_error>
 
+#include "checkpoint/format.hpp"
 #include "checkpoint/temporary_files.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise {
 namespace {
+
+/// Names the machine and the PID namespace, within which the process id that follows it identifies a file's owner.
+std::string create_name_prefix() {
+  std::array<char, 256> host{};
+  gethostname(host.data(), host.size() - 1);
+  std::error_code ignored;
+  const std::string scope = host.data() + std::filesystem::read_symlink("/proc/self/ns/pid", ignored).string();
+  return fmt::format(".reprise-{:016x}-", storage::compute_checksum(scope)[0]);
+}
 
 class LocalOutputService final : public OutputService {
  public:
@@ -32,8 +46,9 @@ class LocalOutputService final : public OutputService {
       throw Error(fmt::format("cannot create the directory of output file '{}': {}", final_path, error.what()));
     }
     const std::scoped_lock lock(*monitor_);
-    const auto name =
-        fmt::format(".reprise-{}-{}{}", process_token_, file_count_++, Path(final_path).extension().string());
+    if (cleaned_directories_.insert(target.parent_path()).second) remove_abandoned_files(target.parent_path());
+    const auto name = fmt::format("{}{}-{}-{}{}", name_prefix_, getpid(), process_token_, file_count_++,
+                                  Path(final_path).extension().string());
     return *staging_paths_.insert((target.parent_path() / name).string()).first;
   }
 
@@ -70,9 +85,23 @@ class LocalOutputService final : public OutputService {
     Path final_path;
   };
 
+  /// Removes the staging files of programs that were killed.
+  void remove_abandoned_files(const Path& directory) {
+    try {
+      for (const std::string& name : disk_.list_directory(directory)) {
+        if (!name.starts_with(name_prefix_)) continue;
+        const auto owner = static_cast<pid_t>(std::strtol(&name[name_prefix_.size()], nullptr, 10));
+        if (owner > 0 && kill(owner, 0) != 0 && errno == ESRCH) storage::try_remove(disk_, directory / name);
+      }
+    } catch (const std::system_error&) {  // A directory may be writable but not readable.
+    }
+  }
+
   Disk& disk_;
   std::unique_ptr<Monitor> monitor_;
   std::string process_token_;
+  std::string name_prefix_ = create_name_prefix();
+  std::set<Path> cleaned_directories_;
   std::uint64_t file_count_ = 0;
   std::set<std::string> staging_paths_;
   std::multimap<std::uint64_t, StagedFile> staged_files_;

@@ -10,6 +10,8 @@
 namespace reprise {
 namespace {
 
+constexpr int max_link_count = 40;  ///< As in the kernel.
+
 class SystemFile final : public File {
  public:
   SystemFile(const Path& path, int flags, mode_t permissions)
@@ -74,6 +76,11 @@ class SystemDisk final : public Disk {
   std::uint64_t get_free_bytes(const Path& path) override { return std::filesystem::space(path).available; }
   Path resolve_file(const Path& path) override {
     Path target = std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+    // weakly_canonical() stops at a link whose target does not exist, and rename() would replace that link.
+    for (int link_count = 0; is_symlink(target); ++link_count) {
+      if (link_count == max_link_count) throw std::system_error(ELOOP, std::generic_category(), path.string());
+      target = weakly_canonical(target.parent_path() / read_symlink(target));
+    }
     if (std::filesystem::exists(target) && !std::filesystem::is_regular_file(target)) {
       throw std::system_error(std::make_error_code(std::errc::invalid_argument),
                               target.string() + " is not a regular file");

@@ -50,6 +50,25 @@ TEST_F(LocalOutputTest, FailedRunKeepsOldFilesAndLeavesNoStagingFile) {
   EXPECT_EQ(read_file(directory / "state.nc"), "old");
 }
 
+TEST_F(LocalOutputTest, RemovesTheStagingFilesOfKilledProgramsOnly) {
+  const auto live_service = create_local_output_service();
+  const Path live_path = live_service->create_staging_path(1, directory / "live.nc");
+  write_file(live_path, "in progress");
+  EXPECT_EXIT((write_output(1, "state.nc", "unconfirmed"), std::_Exit(1)), ::testing::ExitedWithCode(1), "");
+  ASSERT_EQ(list_names().size(), 2U);
+  write_output(1, "state.nc", "new");
+  service->confirm_outputs(2);
+  EXPECT_THAT(list_names(), ElementsAre(live_path.filename(), "state.nc"));
+}
+
+TEST_F(LocalOutputTest, FollowsALinkWhoseTargetDoesNotExistYet) {
+  std::filesystem::create_symlink("scratch/state.nc", directory / "link");
+  write_output(1, "link", "new");
+  service->confirm_outputs(2);
+  EXPECT_TRUE(std::filesystem::is_symlink(directory / "link"));
+  EXPECT_EQ(read_file(directory / "scratch/state.nc"), "new");
+}
+
 TEST_F(LocalOutputTest, ErrorsNameTheFinalPath) {
   const std::string path = directory / "missing.nc";
   EXPECT_THAT([&] { service->stage_output(1, service->create_staging_path(1, path), path); },
