@@ -95,6 +95,16 @@ TEST_F(ResumeCommandTest, LongerRunsResumeOnOtherNodeCounts) {
   expect_identical_resume(get_options(1), get_dunmere(150));
 }
 
+// The fixture was written by `reprise run --nodes 1 -- compatibility_program 4`. If this test fails, existing
+// checkpoints have become unreadable: never regenerate it. docs/checkpoint-format.md lists what must stay the same.
+TEST_F(ResumeCommandTest, RunDirectoryOfVersion1Resumes) {
+  fs::copy(REPRISE_SOURCE_DIRECTORY "/tests/checkpoint/run-version-1", directory / "run", fs::copy_options::recursive);
+  const Arguments program{REPRISE_BINARY_DIRECTORY "/test-bin/compatibility_program", "7"};
+  const RunResult result = run_reprise(get_options(3, {"--resume"}), program);
+  EXPECT_EQ(result.parse_summary(), run_reprise({"--sequential"}, program).parse_summary());
+  EXPECT_EQ(result.report.at("recoveries").at(0).at("resumed_position"), 67);
+}
+
 TEST_F(ResumeCommandTest, LoopStateAndBlockingWaitsResume) {
   const Arguments arguments{"--loop-state", "--solver", "implicit"};
   expect_success(get_options(3), get_dunmere(50, arguments));
