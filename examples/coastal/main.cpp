@@ -24,6 +24,7 @@ struct Arguments {
   mesh::Coordinates coordinates = mesh::Coordinates::automatic;
   std::uint64_t step_count = 1100;
   bool is_checking_mesh = false;
+  bool should_close_flux_boundaries = false;
 };
 
 /// Unlike CLI::Range, refuses NaN.
@@ -76,16 +77,14 @@ void define_options(CLI::App& app, Arguments& arguments) {
   app.add_option("--output-directory", model.output_directory,
                  "Directory for NetCDF and CSV files (default: no files)");
   add_number("--snapshot-interval", model.snapshot_interval, 1, 1e15, "Steps between NetCDF snapshots");
+  app.add_flag("--close-flux-boundaries", arguments.should_close_flux_boundaries,
+               "Treat river, weir and radiation boundaries as walls");
   app.add_flag("--check-mesh", arguments.is_checking_mesh, "Validate the mesh, print its size as JSON and exit");
 }
 
 void print_setup(const mesh::SourceMesh& source, const mesh::Mesh& mesh) {
   fmt::print("{}: {} triangles in {} tiles, {} coordinates\n", source.name, mesh.fields.cell_tiles.get_element_count(),
              mesh.fields.tile_count, mesh.fields.is_geographic ? "geographic" : "Cartesian");
-  if (source.flux_segment_count > 0) {
-    fmt::print("warning: {} river, weir or radiation boundary segments are treated as walls\n",
-               source.flux_segment_count);
-  }
   for (std::size_t index = 0; index < mesh.stations.size(); ++index) {
     const Location location = mesh.stations[index].location;
     fmt::print("station {}: {:.8g}, {:.8g}\n", index, location.x, location.y);
@@ -131,6 +130,12 @@ int run_program(int argument_count, char** argument_values) {
     fmt::print("{{\"node_count\":{},\"triangle_count\":{},\"maximum_depth\":{}}}\n", summary.node_count,
                summary.triangle_count, summary.maximum_depth);
     return 0;
+  }
+  if (source.flux_segment_count > 0 && !arguments.should_close_flux_boundaries) {
+    throw std::runtime_error(
+        fmt::format("{}: {} boundary segments are rivers, weirs or radiation boundaries, which this model does not "
+                    "simulate; pass --close-flux-boundaries to treat them as walls",
+                    source.name, source.flux_segment_count));
   }
   if (arguments.forcing_path) {
     arguments.model.forcing.records = io::read_forcing(*arguments.forcing_path);

@@ -72,6 +72,17 @@ TEST(CoastalProgram, BadInputFailsWithItsCause) {
   }
 }
 
+TEST(CoastalProgram, RiverIsRefusedUnlessItIsClosed) {
+  const TemporaryDirectory directory;
+  write_file(directory / "river.14", "title\n1 3\n1 0 0 5\n2 900 0 5\n3 0 900 5\n1 3 1 2 3\n0\n0\n1\n2\n2 22\n1\n2\n");
+  Arguments arguments{"--mesh", directory / "river.14", "--steps", "2"};
+  const CommandResult result = run_coastal(arguments);
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("river.14: 1 boundary segments are rivers"));
+  arguments.emplace_back("--close-flux-boundaries");
+  EXPECT_EQ(run_coastal(arguments).exit_status, 0);
+}
+
 TEST(CoastalProgram, WritesUgridSnapshotSeriesAndDump) {
   const TemporaryDirectory directory;
   const CommandResult result = run_coastal({"--steps", "530", "--output-directory", directory.get_path()});

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <mutex>
 #include <numeric>
 #include <stdexcept>
@@ -35,9 +36,13 @@ std::vector<idx_t> compute_parts(const std::vector<Triangle>& patches, idx_t par
   idx_t cut_size = 0;
   static std::mutex random_state_mutex;  // The random state of METIS is global.
   const std::scoped_lock lock(random_state_mutex);
+  // METIS traps SIGABRT and reinstalls the previous handler with signal(), which drops SA_SIGINFO and SA_ONSTACK.
+  struct sigaction abort_action {};
+  sigaction(SIGABRT, nullptr, &abort_action);
   const int status =
       METIS_PartGraphRecursive(&vertex_count, &constraint_count, row_offsets.data(), adjacency.data(), nullptr, nullptr,
                                nullptr, &part_count, nullptr, nullptr, options.data(), &cut_size, parts.data());
+  sigaction(SIGABRT, &abort_action, nullptr);
   if (status != METIS_OK) {
     throw std::runtime_error(
         fmt::format("METIS returned {} for {} triangles in {} parts", status, vertex_count, part_count));
