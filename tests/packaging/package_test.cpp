@@ -37,6 +37,30 @@ TEST_F(InstalledPackage, PkgConfigBuildsACProgram) {
   EXPECT_THAT(run_script("reprise run --nodes 3 -- ./program run 'point-{}'"), HasSubstr("sums 4509000 375750"));
 }
 
+// Without -frecursive, tasks on different threads would share their large local arrays.
+TEST_F(InstalledPackage, FortranModuleIsFoundOnlyTogetherWithItsOptions) {
+  const std::string compile = "printf 'use reprise\\nend\\n' > main.f90; gfortran -fsyntax-only main.f90 ";
+  run_script(compile + "$(pkg-config --cflags reprise-fortran)");
+  EXPECT_THAT(run_script("pkg-config --cflags reprise-fortran"), HasSubstr("-frecursive"));
+  EXPECT_THAT(run_script(compile + "$(pkg-config --cflags reprise) 2>&1 || true"), HasSubstr("reprise.mod"));
+}
+
+TEST_F(InstalledPackage, DebianPackageDisablesOnlyTheEtcdServiceThatItBroughtIn) {
+  const auto run_maintainer_scripts = [&](const std::string& etcd_status) {
+    return run_script("status=" + etcd_status + R"(
+      mkdir -p stubs root/run
+      echo "echo $status" > stubs/dpkg-query
+      echo 'echo "${0##*/} $*"' | tee stubs/invoke-rc.d > stubs/update-rc.d
+      chmod +x stubs/*
+      export PATH=$PWD/stubs:$PATH DPKG_ROOT=$PWD/root
+      "$source/cmake/debian/preinst" install
+      "$source/cmake/debian/postinst" configure)");
+  };
+  EXPECT_EQ(run_maintainer_scripts("unpacked"), "invoke-rc.d etcd stop\nupdate-rc.d etcd disable\n");
+  EXPECT_EQ(run_maintainer_scripts("installed"), "");
+  EXPECT_EQ(run_maintainer_scripts("unpacked3.4.23-4"), "");
+}
+
 TEST_F(InstalledPackage, FetchContentBuildsThreeLanguages) {
   run_script(R"(
     rm -r prefix
