@@ -6,12 +6,12 @@ CONFIGURE = cmake -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_FILES = $(call list_files,'*.cpp' '*.hpp' '*.c' '*.h')
-SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run)
+SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run 'cmake/debian/*')
 PYTHON_FILES = $(call list_files,'*.py')
 PYTHON_SOURCE_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 
 .PHONY: build demo demo-programs test test-release test-asan test-tsan
-.PHONY: lint lint-format lint-scripts lint-tidy lint-packages format clean
+.PHONY: lint lint-includes lint-format lint-scripts lint-tidy lint-packages format clean
 .NOTPARALLEL:
 
 build: TARGETS = all
@@ -43,7 +43,10 @@ test-asan test-tsan: test-%:
 	cmake --build build-$* --parallel $(JOBS) --target sanitize_tests
 	$(shell setarch -R echo setarch -R 2>/dev/null) $(CTEST) --test-dir build-$* --label-regex sanitize
 
-lint: lint-format lint-scripts lint-tidy
+lint: lint-includes lint-format lint-scripts lint-tidy
+
+lint-includes:
+	scripts/check-includes.sh
 
 lint-format: lint-packages
 	@clang-format --dry-run --Werror $(CXX_FILES)

@@ -66,7 +66,6 @@ class StepTimer {
   // The following are valid after finish(). They leave out the warm-up, unless the run ended within it.
 
   [[nodiscard]] const StepHistogram& get_histogram() const { return histogram_; }
-  [[nodiscard]] const reprise::Statistics& get_statistics() const { return statistics_; }
   [[nodiscard]] double get_replayed_fraction() const {
     const std::uint64_t task_count = statistics_.tasks_analyzed + statistics_.tasks_replayed;
     return task_count == 0 ? 0 : static_cast<double>(statistics_.tasks_replayed) / static_cast<double>(task_count);

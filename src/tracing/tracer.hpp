@@ -45,10 +45,6 @@ class Tracer {
   [[nodiscard]] bool has_unreleased_launches() const {
     return predicted_ != nullptr ? cursor_ != predicted_->words.data() : !draft_.words.empty();
   }
-  /// The launch that is predicted next, if any.
-  [[nodiscard]] std::optional<LaunchView> get_predicted_launch() const {
-    return *cursor_ != 0 ? std::optional(LaunchView(cursor_)) : std::nullopt;
-  }
   /// Ends the fragment, which must have a launch. Call predict() before the next launch.
   Occurrence end_fragment();
   /// Predicts the next fragment, unless that has more than `position_limit` positions.

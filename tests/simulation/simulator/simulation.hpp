@@ -1,7 +1,7 @@
 // A seeded, deterministic cluster of machines whose processes run code written against Platform.
 //
 //   Simulation simulation(seed);
-//   Machine& machine = simulation.add_machine("node0");
+//   Machine& machine = simulation.add_machine("server");
 //   Process& process = machine.start_process([](Process& platform) { run_server(platform); });
 //   simulation.run_for(2s);
 //   machine.lose_power();

@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# Checks that dependencies between the directories of src/ point one way: each includes only from those before it.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+layers=(platform network checkpoint data analysis tracing diagnostics execution runtime explain cluster cli)
+
+status=0
+allowed=reprise
+for layer in "${layers[@]}"; do
+  allowed+="|$layer"
+  if grep -rn '^#include "' "src/$layer" | grep -Ev "#include \"($allowed)/"; then status=1; fi
+done
+for directory in src/*/; do
+  [[ " ${layers[*]} " == *" $(basename "$directory") "* ]] || { echo "$directory is not in the list of layers"; status=1; }
+done
+if grep -rn '^#include "' include | grep -v '#include "reprise/'; then status=1; fi
+((status == 0)) || echo "The lines above break the order of layers: ${layers[*]}" >&2
+exit "$status"
