@@ -32,7 +32,7 @@ class FaultInjector:
         faults = [self.kill_program, self.pause_program, self.kill_agent, self.pause_node, self.kill_during_recovery,
                   self.kill_all_nodes, self.terminate_all_nodes]
         if self.deployment.network:
-            faults += [self.cut_off_nodes, self.replace_disk, self.roll_back_disk]
+            faults += [self.cut_off_nodes, self.replace_disk, self.roll_back_disk, self.resume_with_late_nodes]
         return self.random.sample(faults, len(faults))
 
     def choose_node(self) -> int:
@@ -114,6 +114,21 @@ class FaultInjector:
         self.deployment.kill_commands(list(self.deployment.observers))
         self.remove_disks(nodes)
         self.deployment.start_all_commands("--resume")
+
+    def resume_with_late_nodes(self) -> None:
+        """The first majority to return consists of one empty disk and nodes that missed the last checkpoint."""
+        nodes = self.random.sample(range(self.deployment.node_count), self.deployment.node_count)
+        stale_count = (len(nodes) - 1) // 2
+        self.deployment.kill_commands(nodes[:stale_count])
+        step = self.deployment.get_step() + STEPS_BETWEEN_FAULTS
+        wait_until(lambda: self.deployment.get_step() >= step, 10 * FAILURE_TIMEOUT_SECONDS)
+        self.deployment.kill_commands(nodes)
+        self.remove_disks([nodes[stale_count]])
+        for node in nodes[:stale_count + 1]:
+            self.deployment.start_command(node, "--resume", "--startup-timeout", "0.5")
+        time.sleep(3 * FAILURE_TIMEOUT_SECONDS)
+        for node in nodes[stale_count + 1:]:
+            self.deployment.start_command(node, "--resume")
 
     def terminate_all_nodes(self) -> None:
         observers = list(self.deployment.observers.values())
