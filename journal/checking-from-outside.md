@@ -1,0 +1,41 @@
+# Checking the promises from outside
+
+## Problem
+
+The other tests compare a run with the runtime's own sequential mode, and take resumed positions from its own report. A
+mistake that both share would pass, and a restart from zero gives the right checksum too.
+
+## Decision
+
+A recorder on the public API writes its calls as data, and a Python model executes them. The model knows nothing of the
+generator, so the record alone defines the expected values.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What a read saw | Every task execution appends a digest of its inputs, also in epochs that fail | A final checksum: later writes hide stale reads, and failed epochs leave no trace |
+| Where a run resumed | The first task that each process really ran, against acknowledgements seen before its start | The report alone. It is checked too, and missed the bug below |
+| The size of the record | One table of launches, and ranges of it in each step | Every launch from every process, which grows with nodes times restarts |
+| When to inject a fault | After the run has advanced 50 steps | Timers: on a busy machine all faults would hit the start-up |
+
+## Findings
+
+- **An empty disk voted under `--resume`.** Over 200 random faults did not find it; reading the documented limits did.
+  With one wiped node, one node that had missed the last checkpoints, and the third node late, the run resumed at task
+  3,086 after later checkpoints had been acknowledged, reused an epoch number and repeated 20 lines. Because of the reused
+  number, only the check by executed tasks saw it. `resume_with_late_nodes` is that scenario.
+- **Deep nesting overflowed the stack** in the document decoders. It came from reading nlohmann's recursive parser, and a
+  hand-written input confirmed it. libFuzzer found an undefined conversion of 8e38 to an integer within 20 s. Both need
+  the secret or a valid checksum. `src/checkpoint/document.cpp` now refuses both.
+- **A false alarm.** The first driver gave all machines one run directory, so `reprise status` merged one node's epoch
+  with another's position. Each machine now has its own, and a position counts for the highest epoch that machine showed.
+- Lines of standard output did repeat, 2 to 5 in three runs of 50 faults under `reprise node`. In the run that was
+  examined, each was printed about 0.2 s before its coordinator was killed, which is the documented exception.
+
+## The loosened memory tests
+
+| Change | Verdict |
+| --- | --- |
+| Short-lived subsets: 90,000 steps and 12 MiB instead of 300,000 and 4 MiB | Too weak. It allowed 210 bytes for each launch, and ended before keys are first recycled. Now 786,432 steps and 4 MiB. Two nodes stay at 83 MiB from 393,216 steps to 1.4 million |
+| Slow consumer: `window_bytes` of 1 MiB, with the same bound | Too weak: it no longer tested the defaults. Removed; the producer stops at about 245,000 of 1 million tiles |
+| New patterns: half the steps, an eighth of the cache | Accepted. With a cache that never evicts, it fails with 13 MB against 4 MiB |
+| Slow analysis: `window_bytes` of 4,096 | Accepted. The bound is unchanged, and the test already set the other limits |
