@@ -8,6 +8,13 @@
 
 namespace reprise {
 
+void FutureState::check_usable() const {
+  if (!is_missing) return;
+  throw Error(
+      "cannot continue the resumed run, because the program has changed: it uses the future of stream position " +
+      std::to_string(position) + ", which the checkpoint lacks");
+}
+
 void FutureState::set_ready() {
   is_ready = true;
   for (const auto& waiter : std::exchange(waiters, {})) waiter();

@@ -24,6 +24,7 @@ struct FutureState : detail::FutureHeader, FutureHook {
   bool is_ready = false;     ///< `value` is complete on this node.
   bool is_expected = false;  ///< This node has arranged to receive the value from its owner.
   bool is_restored = false;  ///< Every node has loaded the value from a checkpoint.
+  bool is_missing = false;   ///< The checkpoint lacks the value, because some node had destroyed its handle.
 
   std::uint32_t owner = 0;  ///< The node that contributes the value of a future that is not a list.
   std::uint32_t reference_count = 0;
@@ -34,6 +35,8 @@ struct FutureState : detail::FutureHeader, FutureHook {
   std::vector<std::function<void()>> waiters;
   absl::InlinedVector<std::uint32_t, 2> destinations;  ///< Nodes to which the owner sends the value.
 
+  /// Throws Error if `is_missing`.
+  void check_usable() const;
   /// Marks the value as complete, and calls the waiters.
   void set_ready();
   /// Accepts the result of the task at `task_position`.

@@ -101,11 +101,15 @@ void IssueState::prepare_future(FutureHeader* future, const TaskType& task, Call
   if (future->is_list)
     throw Error(describe_task(task, site) +
                 ": an argument is the future list of an index launch; reduce or gather it first");
+  get_state(future).check_usable();
   frontend->call_backend([future](Backend& backend) { backend.replicate_future(get_state(future)); });
 }
 
 void IssueState::route_future(FutureHeader* future, std::uint64_t action, std::size_t ordinal) const {
-  frontend->call_backend([=](Backend& backend) { backend.route_future(get_state(future), {action}, ordinal); });
+  frontend->call_backend([=](Backend& backend) {
+    get_state(future).check_usable();
+    backend.route_future(get_state(future), {action}, ordinal);
+  });
 }
 
 FutureHeader* IssueState::create_future(const TaskType& task, Form form, std::uint64_t form_value,

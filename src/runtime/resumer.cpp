@@ -53,24 +53,26 @@ bool Resumer::restore_if_reached() {
 
 void Resumer::restore_futures() {
   const std::vector<ValueEntry> entries = parse_entries(target_->future_values);
+  const auto find_entry = [&](std::uint64_t key) {
+    return std::ranges::lower_bound(entries, key, {}, &ValueEntry::key);
+  };
   for (FutureState& future : stream_.live_futures) {
-    auto entry = std::partition_point(entries.begin(), entries.end(),
-                                      [&](const ValueEntry& other) { return other.key < future.position; });
+    const std::span values(find_entry(future.position), find_entry(future.position + future.point_count));
+    future.is_missing = values.size() != future.point_count;
+    // A launch checks only the futures that are not replicated.
+    if (future.is_missing) future.is_replicated = false;
     future.value.clear();
-    for (std::uint64_t point = 0; point < future.point_count; ++point, ++entry) {
-      if (entry == entries.end() || entry->key != future.position + point) {
-        refuse_changed_program(
-            fmt::format("it holds the future of stream position {}, which the checkpoint lacks", future.position));
-      }
+    for (const ValueEntry& entry : values) {
       if (!future.is_list) {
-        future.value = entry->value;
+        future.value = entry.value;
       } else if (stream_.layout.node_index == 0) {
-        append_entry(future.value, entry->key, entry->value);
+        append_entry(future.value, entry.key, entry.value);
       }
     }
     future.owner = 0;
     future.is_ready = future.is_restored = true;
   }
+  stream_.live_futures.remove_if([](const FutureState& future) { return future.is_missing; });
 }
 
 void Resumer::for_each_local_tile(const std::function<void(TileKey, std::span<std::byte>)>& visit) const {

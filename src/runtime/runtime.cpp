@@ -17,6 +17,7 @@ FutureState& get_checked_state(detail::FutureHeader* future, std::string_view ca
     throw Error(fmt::format("{} at {}:{}: the argument is an empty future, which was destroyed or never assigned", call,
                             site.file, site.line));
   }
+  get_state(future).check_usable();
   return get_state(future);
 }
 

@@ -270,6 +270,48 @@ TEST(LoopState, RestoresTheLengthOfAString) {
   });
 }
 
+TEST(Checkpoint, ResumesWithFuturesThatOnlySomeNodesStillHold) {
+  check_all_resumes([](Node& node) {
+    const Ring ring(node, 6);
+    std::vector<DynamicFuture> futures{
+        ring.issue_sum(), node.runtime.launch<measure_tile>(ring.fields[0][ring.tiles[0]], node.create_id()),
+        node.runtime.launch_index<measure_tile>(6, ring.fields[0][ring.tiles], node.create_id())};
+    if (node.index == 0) futures.clear();
+    for (int step = 0; step < 2; ++step) {
+      ring.issue_steps(1);
+      node.runtime.request_checkpoint();
+    }
+    node.observe_checksum();
+  });
+}
+
+TEST(Checkpoint, RefusesEveryUseOfAFutureThatItLacks) {
+  using Use = std::function<void(Runtime&, Access<Word>, const Future<double>&)>;
+  const auto create_program = [](const Use& use) {
+    return [use](Node& node) {
+      const Ring ring(node, 4);
+      Future<double> sum = ring.issue_sum();
+      if (!use) sum.reset();
+      node.runtime.request_checkpoint();
+      if (use) use(node.runtime, ring.fields[0][ring.tiles[0]], sum);
+    };
+  };
+  MemoryCheckpointStore store;
+  store.run(create_config(2), create_program(nullptr));
+  const std::array<Use, 4> uses{
+      [](Runtime& runtime, auto, const auto& sum) { runtime.wait(sum); },
+      [](Runtime& runtime, auto, const auto& sum) { runtime.reduce(Reduction::max, std::vector{sum}); },
+      [](Runtime& runtime, auto tile, const auto& sum) { runtime.launch<scale_tile>(tile, sum, TaskId{0}); },
+      [](Runtime& runtime, auto tile, const auto& sum) { runtime.launch_index<scale_tile>(1, tile, sum, TaskId{0}); }};
+  for (const Use& use : uses) {
+    for (const ClusterConfig& config : {create_sequential_config(), create_config(2)}) {
+      for (const NodeResult& node :
+           MemoryCheckpointStore(&store.get_checkpoint(0)).run(config, create_program(use)).nodes)
+        EXPECT_THAT(node.error, HasSubstr("which the checkpoint lacks"));
+    }
+  }
+}
+
 TEST(Checkpoint, IsNotAcknowledgedAfterDivergence) {
   MemoryCheckpointStore store;
   const ClusterResult result = store.run(create_config(3), [](Node& node) {
