@@ -99,7 +99,10 @@ void Executor::release(const Release& release, std::uint64_t position) {
 
   for (std::size_t begin = 0; begin < plans.size();) {
     const std::size_t end = std::min<std::size_t>(plans.size(), begin + std::max(options_.window_size / 8, 1U));
-    run_until([&] { return scheduler_.get_free_count() >= end - begin; });
+    run_until([&] {
+      return scheduler_.get_free_count() >= end - begin &&
+             get_issued_count() - get_first_pending() < issue_limit_.get_limit();
+    });
     for (; begin < end; ++begin) {
       const OperationPlan& plan = plans[begin];
       std::span<const std::uint32_t> distances = release.links->get_distances(release.link_offset + begin);
@@ -320,6 +323,7 @@ void Executor::service_from_issue() {
 void Executor::tick(Duration now) {
   next_tick_time_ = now + tick_interval;
   scheduler_.get_spin_policy().update(now);
+  issue_limit_.update(now, get_first_pending());
   on_tick_(now, now - last_run_time_);
 }
 

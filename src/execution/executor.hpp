@@ -7,6 +7,7 @@
 
 #include "execution/critical_path.hpp"
 #include "execution/future_state.hpp"
+#include "execution/issue_limit.hpp"
 #include "execution/messenger.hpp"
 #include "execution/scheduler.hpp"
 
@@ -144,6 +145,8 @@ class Executor {
   bool has_stale_ranks_ = false;
   std::optional<std::uint64_t> awaited_position_;
   Duration next_tick_time_{};
+
+  IssueLimit issue_limit_{options_.worker_count, now_, options_.initial_position};
 
   OperationRunner runner_;
   Scheduler scheduler_;  ///< After the memory that its workers use, so that they stop before that is freed.
