@@ -8,6 +8,9 @@ namespace reprise::storage {
 namespace {
 
 constexpr std::size_t max_idle_connections = 32;
+constexpr Duration reachability_check_interval = std::chrono::milliseconds(500);
+/// A server whose machine ignores retransmissions at this many consecutive checks is not awaited any longer.
+constexpr std::size_t max_unresponsive_checks = 4;
 
 }  // namespace
 
@@ -32,10 +35,22 @@ std::vector<Reply> StorageChannel::call_all(std::span<const StoragePeer> servers
   std::vector<Reply> replies(servers.size(), Reply{false, "no reply within the request timeout"});
   const bool has_timeout = request.operation != Operation::receive_message;
   const Duration deadline = clock_.get_time() + (has_timeout ? request_timeout_ : no_timeout);
+  std::map<ConnectionId, std::size_t> unresponsive_check_counts;
+  const auto fail_if_unreachable = [&](const auto& entry) {
+    std::size_t& check_count = unresponsive_check_counts[entry.first];
+    check_count = endpoint_.is_unresponsive(entry.first) ? check_count + 1 : 0;
+    if (check_count < max_unresponsive_checks) return false;
+    replies[entry.second].data = "its machine does not answer";
+    close_connection(entry.first);
+    return true;
+  };
   while (!pending.empty()) {
-    const auto event = receive_until(deadline);
-    if (!event) break;
-    if (const auto entry = pending.extract(event->connection)) {
+    const auto event =
+        receive_until(has_timeout ? std::min(deadline, clock_.get_time() + reachability_check_interval) : deadline);
+    if (!event) {
+      if (is_interrupted_ || clock_.get_time() >= deadline || !has_timeout) break;
+      std::erase_if(pending, fail_if_unreachable);
+    } else if (const auto entry = pending.extract(event->connection)) {
       replies[entry.mapped()] = event->kind == ConnectionEvent::Kind::frame ? decode_reply(event->data)
                                                                             : Reply{false, std::string(event->data)};
     }

@@ -22,8 +22,8 @@ class StorageChannel {
 
   StorageChannel(Platform& platform, const Credentials& credentials, Duration request_timeout);
 
-  /// Sends one request to distinct `servers` concurrently. A timeout or a lost connection is a failed reply.
-  /// Operation::receive_message has no timeout.
+  /// Sends one request to distinct `servers` concurrently. A timeout, a lost connection or an unreachable machine is a
+  /// failed reply. Operation::receive_message has no timeout.
   std::vector<Reply> call_all(std::span<const StoragePeer> servers, const Request& request, std::string_view data = {});
   Reply call(const StoragePeer& server, const Request& request, std::string_view data = {});
   /// Sends a read of `request.pack` to one of `peers` after another, until a reply passes `is_valid`: first the node
