@@ -1,0 +1,82 @@
+# Faults on separate machines
+
+## Problem
+
+Tests on one machine cannot lose unsynced writes, and the simulator only models TCP. Recovery had to be shown under real
+power loss, partitions and destroyed machines, against R1: tasks run again within 10 s.
+
+## Method
+
+16 separate one-core virtual machines, and a 17th where there is a spare. Their traffic is tunnelled and uses the same
+core, and their speeds differ by up to 2x. Power loss drops unsynced writes. Two runs shared every machine, so each fault
+hit both under load, with default timeouts and `--checkpoint-interval 2`:
+
+    reprise-bench dunmere --tiles 16 --steps 2000
+    coastal --refine 2 --tiles 32 --steps 2000 --output-directory out --snapshot-interval 200
+
+The runs with destroyed machines had 3,500 steps. Each run took several faults in a row. Standard output of all machines,
+merged by time, and the SHA-256 of every output file were compared with `--sequential` on another machine. Each resumed
+position was compared with the highest acknowledged position that any machine's status had shown, polled every 50 ms.
+
+## Results
+
+In every run the checksum, the output files and standard output were equal, and no resumed position was before an
+acknowledgement. Times are single measurements in seconds, from the report. Those marked * run from the fault or the
+command to the start of the epoch, and omit fast-forward and restore.
+
+| Fault | `dunmere` | `coastal` | R1 |
+| --- | ---: | ---: | --- |
+| Power loss of one worker | 1.9 | 2.0 | Met |
+| Power loss of two etcd hosts at once, without TCP resets | 5.9 | 6.3 | Met |
+| Power loss of the coordinator | 2.7 | 2.5 | Met |
+| An inner node of the tree is paused, and returns | 5.8 | 6.2 | Met |
+| Power loss of all, `--resume`: intact, two disks wiped, on 14 nodes, on 16 again | 1.0* each | 1.0* each | Met |
+| The same with two machines absent; their empty replacements join later | 30.3 | 30.8 | Waits for `--startup-timeout` |
+| Coordinator cut off | 6.6 | 6.4 | Met |
+| One-way partition from a worker | 5.8 | 5.9 | Met |
+| One-way partition to a worker | 6.0 | 5.9 | Met |
+| One-way partition to the coordinator | 6.6* | 6.7* | Met |
+| Minority of 5 | 6.6* | 7.3* | Met |
+| Minority of 6 that holds all three copies of a file | 13.6 | 6.6, no checkpoint yet | **Missed**: waits for the heal |
+| Three sides without a quorum, from the heal | 1.7* | 1.1* | Met |
+| Cut between two workers that both reach all others | 22* | 22* | **Missed** |
+| Coordinator destroyed, with a spare | 6.4 | 6.7 | Met |
+| Worker destroyed, without a spare | 6.0 | 6.2 | Met |
+| The replacement becomes a worker | 1.7 | 1.7 | Met |
+| 15 random faults in 130 s: power loss, wiped disks, a pause, partitions | 1.1 to 7.5 | 1.4 to 7.7 | Met |
+
+The recorder of tests/promises passed all 10 checks in three runs of 573,767 tasks each: beside both programs under the
+random faults (14 epochs); beside them under the cut, two partitions and the outage with absent machines (9 epochs); and
+alone while the coordinator lost power four times and was paused once (1.9 to 6.1 s). All used `--loop-state` and
+`--lost-records`. Most rows ran on 8d90882. The last two recorder runs, and the rows for the cut, the minority of 5, the
+one-way partition to the coordinator and the absent machines, ran on df24a8f.
+
+## Findings
+
+**Storage waited 30 s for an unreachable spare (fixed).** After a cut between two workers, one of them becomes a spare,
+but it still holds copies. Every request to it across the cut took the whole request timeout. A cut of 30 s nearly hid
+this, so it was repeated for 100 s. A request now fails once the server's machine has ignored TCP retransmissions for
+2 s. A shorter request timeout was rejected without a trial, because it would also fail slow disks. Only this case was
+repeated on separate machines with the fix.
+
+| Seconds from the start of the epoch without that node | Before | After |
+| --- | ---: | ---: |
+| `coastal`: all nodes run tasks | 60.2 | 0.5 |
+| `coastal`: first acknowledgement | 80, after the heal | 6.3 |
+| `dunmere`: all nodes run tasks | 0.2 | 5.6 |
+| `dunmere`: first acknowledgement | 30.1 | 6.5 |
+
+The excluded node was not the same in all four runs, and which reads cross the cut depends on it. The channel does not
+remember an unreachable server, so each such request still costs 2 to 3 s.
+
+**A cut between two workers takes 22 s to exclude one (open).** The transport reports the peer after twice the failure
+timeout, the agent waits 2 s more, and only the second such failure excludes a node. The report counts only the 2 s as
+detection. One failure timeout and exclusion at the first failure should give about 7 s, but one reset connection would
+then cost a worker for 5 minutes. This was not tried.
+
+**Three copies do not survive every minority.** Copies are on consecutive machines, so a minority that contains three
+consecutive ones stops the majority until the heal. The run named the file and its holders, as documented.
+
+**The issue window bounds the checkpoint rate (open).** A checkpoint is placed after the last issued task. Here `coastal`
+issued about 60,000 tasks ahead, so its checkpoints were 5 to 10 s apart instead of 2. With a restart every 3 to 13 s it
+acknowledged nothing for 81 s, while `dunmere` advanced. A window that is also bounded in time would prevent this.
