@@ -135,6 +135,7 @@ void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::
 
 void Analyzer::fetch_pieces(const Point& point, std::size_t access_index, AccessPlan& plan) {
   const bool is_local = point.owner == layout_.node_index;
+  if (is_local && plan.is_local) return;
   for (Piece& piece : plan.pieces) {
     const std::uint32_t home = piece.tile->home;
     if (is_local == (home == layout_.node_index) || use_copy(share_.get_copy(piece, point.owner))) continue;

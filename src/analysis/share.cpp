@@ -88,7 +88,10 @@ std::unique_ptr<AccessPlan> Share::create_plan(FieldShare& field, const IndexSet
     piece.byte_count = piece.indices.get_size() * field.type.size;
     piece.is_whole_tile = !piece.indices.get_duplicate() &&
                           piece.indices.get_size() == field.get_tile_elements(piece.tile->index).get_size();
-    if (piece.tile->home != layout_.node_index) continue;
+    if (piece.tile->home != layout_.node_index) {
+      plan->is_local = false;
+      continue;
+    }
     for (const Run run : piece.indices.get_runs()) piece.segments.push_back(field.get_memory(run));
   }
   return plan;

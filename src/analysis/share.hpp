@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <cstdlib>
 #include <memory>
@@ -14,7 +15,7 @@
 namespace reprise {
 
 /// Memory in view order.
-using Segments = std::vector<std::span<std::byte>>;
+using Segments = absl::InlinedVector<std::span<std::byte>, 1>;
 
 struct Copy;
 struct FieldShare;
@@ -59,7 +60,8 @@ struct Copy : Resource {
 struct AccessPlan {
   FieldShare* field = nullptr;
   std::size_t element_count = 0;
-  std::vector<Piece> pieces;
+  absl::InlinedVector<Piece, 1> pieces;
+  bool is_local = true;    ///< This node is home to every piece.
   Segments view_segments;  ///< Built when a local task first reads or writes through the plan.
 };
 

@@ -13,6 +13,8 @@ constexpr std::size_t max_batch_size = 64;
 constexpr Duration batch_duration = 4us;
 /// Shorter tasks run in program order: ranking them would cost more than it gains.
 constexpr Duration min_ranked_task_duration = 10us;
+/// A node that never waits limits the run by its work alone, in whatever order it does that.
+constexpr Duration max_ranked_busy_duration = 200ms;
 constexpr Duration max_hold_duration = 10ms;
 
 constexpr std::int32_t min_slack_rank = 16 * CriticalPath::message_length;
@@ -216,7 +218,7 @@ bool Executor::run_batch() {
 }
 
 void Executor::update_ranks() {
-  is_ranked_ = task_duration_ >= min_ranked_task_duration;
+  is_ranked_ = task_duration_ >= min_ranked_task_duration && now_ - last_idle_time_ < max_ranked_busy_duration;
   if (!is_ranked_ || !ranking_.is_due(now_)) return;
   const Duration start = clock_.get_time();
   critical_path_.rank_operations(awaited_position_);
@@ -290,6 +292,7 @@ Duration Executor::flush_by_rank(bool is_idle) {
 }
 
 void Executor::wait_for_event() {
+  last_idle_time_ = now_;
   const Duration timeout = flush_if_due(true);
   if (scheduler_.get_spin_policy().should_spin() && now_ - last_run_time_ < max_spin_duration) {
     if (options_.layout.node_count > 1) messenger_.poll(Duration::zero());
