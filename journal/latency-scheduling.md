@@ -63,3 +63,12 @@ Running a neighbour's tasks redundantly to remove a round was estimated and not 
 
 With the implicit solver on the virtual machines all versions are within noise (15.4, 14.6, hand-tuned 15.6, per-library
 13.5 steps/s): the blocking sum in each iteration takes nearly all of the time.
+
+## Cache locality
+
+With many tiles on a node, both program order and rank order sweep all tiles for each phase, so a task finds its data
+cold; the hand-written code runs a tile's three tasks in a row. A task that another task has made ready now gets a bonus
+of 7 on its rank, newest first. Two alternating runs each on a busy machine: `coastal` at 2.1 million triangles went
+from 36.3-39.5 to 38.5-41.1 steps/s on 16 nodes and from 59.0-60.6 to 61.0-63.4 with 16 workers. `dunmere`, whose tasks
+touch little data, did not gain (3.80-3.87 to 3.76-3.84). Ranking only on nodes that sometimes wait, to save the 0.7% that
+the pass costs, showed no gain either and was taken out again.

@@ -11,10 +11,9 @@ constexpr std::size_t arena_block_bytes = std::size_t{32} << 10;
 constexpr std::size_t max_batch_size = 64;
 /// The clock is read once for each batch of operations, whose size adapts to take about this long.
 constexpr Duration batch_duration = 4us;
-/// Shorter tasks run in program order: ranking them would cost more than it gains.
+/// Shorter tasks run in program order: ordering them would cost more than it gains.
 constexpr Duration min_ranked_task_duration = 10us;
-/// A node that never waits limits the run by its work alone, in whatever order it does that.
-constexpr Duration max_ranked_busy_duration = 200ms;
+
 constexpr Duration max_hold_duration = 10ms;
 
 constexpr std::int32_t min_slack_rank = 16 * CriticalPath::message_length;
@@ -99,6 +98,8 @@ std::span<const std::uint32_t> Executor::link_entry_uses(std::span<const std::ui
 void Executor::release(const Release& release, std::uint64_t position) {
   const std::span<const OperationPlan> plans = release.recording->operations;
 
+  const bool is_depth_first = task_duration_ >= min_ranked_task_duration;
+  scheduler_.set_depth_first(is_depth_first);
   for (std::size_t begin = 0; begin < plans.size();) {
     const std::size_t end = std::min<std::size_t>(plans.size(), begin + std::max(options_.window_size / 8, 1U));
     run_until([&] {
@@ -116,7 +117,7 @@ void Executor::release(const Release& release, std::uint64_t position) {
       if (options_.profiler != nullptr) [[unlikely]] {
         options_.profiler->record_issue(operation.index, plan, record, operation.position, distances);
       }
-      if (plan.is_plain && record->future_count == 0) [[likely]] {
+      if (plan.is_plain && record->future_count == 0 && !is_depth_first) [[likely]] {
         scheduler_.enqueue(operation);
       } else {
         gate_operation(operation);
@@ -145,7 +146,7 @@ void Executor::gate_operation(Operation& operation) {
       ++operation.gate_count;
       get_state(future).call_when_ready([this, index] { open_gate(index); });
     }
-    if (operation.gate_count == 1) {
+    if (operation.gate_count == 1 && !scheduler_.is_depth_first()) {
       scheduler_.enqueue(operation);
       return;
     }
@@ -218,7 +219,7 @@ bool Executor::run_batch() {
 }
 
 void Executor::update_ranks() {
-  is_ranked_ = task_duration_ >= min_ranked_task_duration && now_ - last_idle_time_ < max_ranked_busy_duration;
+  is_ranked_ = task_duration_ >= min_ranked_task_duration;
   if (!is_ranked_ || !ranking_.is_due(now_)) return;
   const Duration start = clock_.get_time();
   critical_path_.rank_operations(awaited_position_);
@@ -292,7 +293,6 @@ Duration Executor::flush_by_rank(bool is_idle) {
 }
 
 void Executor::wait_for_event() {
-  last_idle_time_ = now_;
   const Duration timeout = flush_if_due(true);
   if (scheduler_.get_spin_policy().should_spin() && now_ - last_run_time_ < max_spin_duration) {
     if (options_.layout.node_count > 1) messenger_.poll(Duration::zero());

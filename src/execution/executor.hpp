@@ -134,7 +134,7 @@ class Executor {
   std::uint64_t progress_call_count_ = 0;
   Duration now_{};  ///< When the clock was last read.
   Duration last_run_time_{};
-  Duration last_idle_time_{};
+
   PacedAction poll_{poll_cost_factor};
   PacedAction flush_{flush_cost_factor};
   PacedAction ranking_{ranking_cost_factor};

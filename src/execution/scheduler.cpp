@@ -12,6 +12,9 @@ constexpr auto max_spin_duration = std::chrono::microseconds(200);
 /// Transfers are short and other work waits for them, so they precede every task.
 constexpr std::int32_t transfer_rank = std::numeric_limits<std::int32_t>::max();
 
+/// Less than half of what a message adds to a rank.
+constexpr std::int32_t continuation_bonus = 7;
+
 std::int32_t get_rank(const Operation& operation) {
   return operation.plan->kind == OperationKind::task ? operation.rank.load(std::memory_order_relaxed) : transfer_rank;
 }
@@ -100,12 +103,14 @@ inline bool Scheduler::check_predecessors(Operation& operation) {
 }
 
 template <bool IsConcurrent>
-void Scheduler::push_ready(Operation& operation) {
+void Scheduler::push_ready(Operation& operation, bool is_continuation) {
   const std::size_t worker_index = operation.plan->worker;
   Worker& worker = workers_[worker_index];
   {
     const SpinGuard<IsConcurrent> guard(worker.is_locked);
-    worker.ready.push_back({get_rank(operation), get_slot(operation), operation.index});
+    worker.ready.push_back(is_continuation ? ReadyEntry{get_rank(operation) + continuation_bonus, get_slot(operation),
+                                                        ~++worker.continuation_count}
+                                           : ReadyEntry{get_rank(operation), get_slot(operation), operation.index});
     std::push_heap(worker.ready.begin(), worker.ready.end());
     worker.ready_count.store(worker.ready.size(), IsConcurrent ? std::memory_order_seq_cst : std::memory_order_relaxed);
   }
@@ -169,7 +174,9 @@ inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
   while (waiter != 0) {
     Operation& successor = ring_[waiter - 1];
     waiter = successor.next_waiter;
-    if (check_predecessors<IsConcurrent>(successor)) push_ready<IsConcurrent>(successor);
+    if (check_predecessors<IsConcurrent>(successor)) {
+      push_ready<IsConcurrent>(successor, successor.plan->kind == OperationKind::task && is_depth_first());
+    }
   }
 }
 
@@ -235,7 +242,7 @@ std::int32_t Scheduler::get_highest_ready_rank() {
   std::int32_t rank = -1;
   for (Worker& worker : workers_) {
     const SpinGuard<true> guard(worker.is_locked);
-    if (!worker.ready.empty()) rank = std::max(rank, worker.ready.front().rank);
+    if (!worker.ready.empty()) rank = std::max(rank, get_rank(ring_[worker.ready.front().slot]));
   }
   return rank;
 }

@@ -71,6 +71,12 @@ class Scheduler {
   /// Makes the operation ready as soon as its predecessors have finished, ahead of enqueued ones.
   void activate(Operation& operation);
 
+  /// Makes a task run right after the one that made it ready, while their data is in the cache, unless another is
+  /// clearly more critical. It applies to activated operations.
+  void set_depth_first(bool is_enabled) {
+    if (is_enabled != is_depth_first()) is_depth_first_.store(is_enabled, std::memory_order_relaxed);
+  }
+  [[nodiscard]] bool is_depth_first() const { return is_depth_first_.load(std::memory_order_relaxed); }
   /// Orders all issued operations by their current ranks.
   void apply_ranks();
   /// The highest rank of a ready operation, or -1.
@@ -100,9 +106,9 @@ class Scheduler {
   struct ReadyEntry {
     std::int32_t rank;
     std::uint32_t slot;
-    std::uint64_t index;
+    std::uint64_t order;  ///< Among equal ranks, the lowest runs first.
     bool operator<(const ReadyEntry& other) const {
-      return rank != other.rank ? rank < other.rank : index > other.index;
+      return rank != other.rank ? rank < other.rank : order > other.order;
     }
   };
 
@@ -114,6 +120,7 @@ class Scheduler {
     alignas(64) std::atomic<std::uint64_t> head = 0;
     alignas(64) std::atomic<bool> is_locked = false;
     std::atomic<std::uint32_t> ready_count = 0;
+    std::uint64_t continuation_count = 0;
     std::vector<ReadyEntry> ready;  ///< A heap.
     alignas(64) std::atomic<bool> is_sleeping = false;
     alignas(64) WorkerScratch scratch;
@@ -126,7 +133,7 @@ class Scheduler {
   template <bool IsConcurrent>
   bool check_predecessors(Operation& operation);
   template <bool IsConcurrent>
-  void push_ready(Operation& operation);
+  void push_ready(Operation& operation, bool is_continuation = false);
   template <bool IsConcurrent>
   Operation* take_ready(Worker& worker, std::int32_t min_rank);
   template <bool IsConcurrent>
@@ -149,6 +156,7 @@ class Scheduler {
   std::uint64_t window_size_;
   std::uint64_t ring_mask_;
   bool is_concurrent_;
+  std::atomic<bool> is_depth_first_ = false;
 
   bool is_instrumented_;
   Profiler* profiler_;
