@@ -72,3 +72,7 @@ of 7 on its rank, newest first. Two alternating runs each on a busy machine: `co
 from 36.3-39.5 to 38.5-41.1 steps/s on 16 nodes and from 59.0-60.6 to 61.0-63.4 with 16 workers. `dunmere`, whose tasks
 touch little data, did not gain (3.80-3.87 to 3.76-3.84). Ranking only on nodes that sometimes wait, to save the 0.7% that
 the pass costs, showed no gain either and was taken out again.
+
+A window of 32,768 operations instead of 8,192 did not help either (3.85 against 3.80-3.82 steps/s). A timeline of
+`dunmere` at 800 tiles on 16 nodes shows why: the nodes do not wait. On the critical path, 95.2% is tasks, 4.0% is
+scheduling and polling between tasks, whose records have left the cache, and 0.2% is messages in flight.
