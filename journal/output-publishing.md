@@ -22,10 +22,23 @@ The price is that every file is stored three more times and passes through one n
 
 On a shared file system, a node 0 that was paused can wake after its successor has published a later version, and rename
 an old one over it. Checking the epoch before the rename leaves the window between the two. The fence is in the file
-system instead: the publisher creates its temporary file, then has up to four members confirm the epoch, then renames; a
+system instead: the publisher creates its temporary file, then has a quorum of all nodes confirm the epoch, then renames; a
 new publisher removes older epochs' temporary files before it first writes to a directory. A test pauses the publisher at
-each of its disk operations in turn, and fails if either half is removed. The remaining hole needs all four members to be
-stale together with access to the file system.
+each of its disk operations in turn, and fails if either half is removed.
+
+The first version asked only four members, so four nodes that paused and resumed together confirmed the old epoch to each
+other. Removing temporary files does not stop a publisher that creates its file afterwards.
+`PausedMinorityOfAnOldEpochChangesNothing` reproduces that on 9 nodes.
+
+| Option | Assessment |
+| --- | --- |
+| A marker file of the newest epoch in each output directory | Not built. It must outlive the run, in the user's directory |
+| A staging directory for each epoch, confirmed once and removed by the next epoch | Not built. One check for many files, but a run that fails leaves the directory behind |
+| A quorum confirms each rename, and also the new epoch's removal of temporary files | Chosen. A server that has seen the new epoch refuses the old one, so a temporary file that passes the check is in the new epoch's listing |
+
+Each file now costs n/2 + 1 parallel requests on the publishing thread. A channel keeps 32 idle connections, so above 63
+nodes most of them reconnect. That cost has not been measured. A server keeps its epoch in memory, so the fence assumes
+that some node common to both quorums has not just restarted without rejoining.
 
 ## What the first version got wrong
 

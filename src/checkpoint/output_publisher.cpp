@@ -167,6 +167,7 @@ void OutputPublisher::sync_directories() {
 void OutputPublisher::prepare_directory(const Path& directory) {
   if (!prepared_directories_.contains(directory) || !disk_.exists(directory)) create_directories(disk_, directory);
   if (prepared_directories_.contains(directory)) return;
+  store_.check_epoch();  // A temporary file that an older epoch creates after the listing is then never renamed.
   for (const std::string& name : disk_.list_directory(directory)) {
     const std::uint64_t epoch = std::strtoull(name.c_str() + (name.rfind('-') + 1), nullptr, 10);
     if (epoch < options_.epoch && name == format_temporary_name(epoch)) disk_.remove(directory / name);

@@ -13,7 +13,6 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t max_blocks_per_request = 4096;
 constexpr std::size_t max_reported_failures = 4;
-constexpr std::size_t epoch_witness_count = 4;
 constexpr Duration first_retry_pause = 10ms;
 constexpr Duration max_retry_pause = 2s;
 constexpr Duration status_delay = 1s;  // Shorter waits are normal while a failed node is being removed.
@@ -213,34 +212,30 @@ std::string ReplicatedStore::receive_message(const std::string& topic) {
 }
 
 void ReplicatedStore::check_epoch() {
-  auto witnesses = order_replica_candidates(options_.members, options_.node_index);
-  witnesses.resize(std::min(witnesses.size(), epoch_witness_count));
-  retry_until_success("publishing an output file", [&] {
-    for (Reply& reply : channel_.call_all(witnesses, {.operation = Operation::check_epoch, .epoch = options_.epoch})) {
-      if (!reply.is_success) return std::move(reply);
-    }
-    return witnesses.size() < epoch_witness_count ? check_epoch_with_spares() : Reply{true, {}};
-  });
+  retry_until_success("publishing an output file", [this] { return check_epoch_with_quorum(); });
 }
 
-// A few members, or one, may all be cut off while the spares form a new epoch. A quorum cannot be.
-Reply ReplicatedStore::check_epoch_with_spares() {
+// Any minority may be paused or cut off while the other nodes form a new epoch. Two quorums have a node in common.
+Reply ReplicatedStore::check_epoch_with_quorum() {
+  const Request request{.operation = Operation::check_epoch, .epoch = options_.epoch};
+  const std::size_t agent_count = std::max<std::size_t>(options_.agent_count, options_.members.size());
+  const auto members = std::span(options_.members).first(std::min(options_.members.size(), agent_count / 2 + 1));
   std::set<NodeId> witnesses;
-  for (const StoragePeer& member : options_.members) witnesses.insert(member.id);
-  const auto has_enough_witnesses = [&] {
-    return witnesses.size() >= epoch_witness_count || 2 * witnesses.size() + witnesses.count(0) > options_.agent_count;
-  };
-  if (has_enough_witnesses()) return {true, {}};
+  const auto has_quorum = [&] { return 2 * witnesses.size() + witnesses.count(0) > agent_count; };
+  const std::vector<Reply> replies = channel_.call_all(members, request);
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    if (replies[index].is_success) witnesses.insert(members[index].id);
+  }
+  if (has_quorum()) return {true, {}};
+
   Reply peers = channel_.call(get_self(), {.operation = Operation::list_peers});
   if (!peers.is_success) return peers;
   for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(peers.data)) {
-    if (witnesses.contains(peer.id)) continue;
-    if (channel_.call(peer, {.operation = Operation::check_epoch, .epoch = options_.epoch}).is_success)
-      witnesses.insert(peer.id);
-    if (has_enough_witnesses()) return {true, {}};
+    if (std::ranges::count(members, peer.id, &StoragePeer::id) != 0) continue;
+    if (channel_.call(peer, request).is_success) witnesses.insert(peer.id);
+    if (has_quorum()) return {true, {}};
   }
-  return {false,
-          fmt::format("only {} of {} nodes confirm epoch {}", witnesses.size(), options_.agent_count, options_.epoch)};
+  return {false, fmt::format("only {} of {} nodes confirm epoch {}", witnesses.size(), agent_count, options_.epoch)};
 }
 
 std::string ReplicatedStore::retry_until_success(std::string_view activity, const std::function<Reply()>& attempt) {

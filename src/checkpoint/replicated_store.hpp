@@ -38,7 +38,7 @@ class ReplicatedStore {
   /// Messages of one sender arrive in order and once. Only one thread of a node may post.
   void post_message(std::uint32_t node_index, const std::string& topic, std::string_view message);
   std::string receive_message(const std::string& topic);
-  /// Returns once several members have confirmed that no newer epoch has begun.
+  /// Returns once a quorum of all nodes has confirmed that no newer epoch has begun. Older epochs then fail this check.
   void check_epoch();
 
   /// Calls `attempt` with increasing pauses until it succeeds, and returns its data. Tells the observer that
@@ -47,7 +47,7 @@ class ReplicatedStore {
   void cancel() { channel_.cancel(); }
 
  private:
-  Reply check_epoch_with_spares();
+  Reply check_epoch_with_quorum();
   [[nodiscard]] const StoragePeer& get_self() const { return options_.members[options_.node_index]; }
   /// Members in order of preference, then the other live agents.
   const std::vector<StoragePeer>& get_peers();

@@ -365,5 +365,34 @@ TEST(FencingTest, PausedPublisherOfAnOldEpochChangesNothing) {
   EXPECT_GT(index, 40);
 }
 
+// The paused nodes confirm the old epoch to each other when they resume.
+TEST(FencingTest, PausedMinorityOfAnOldEpochChangesNothing) {
+  const Workload workload{.output_directory = "/shared/output"};
+  int index = 0;
+  for (;; ++index) {
+    SCOPED_TRACE(index);
+    SimulatedRun run({.node_count = 9, .workload = workload, .seed = static_cast<std::uint64_t>(index)});
+    const auto set_minority_paused = [&](bool is_paused) {
+      for (const NodeId id : {0, 1, 2, 3}) run.set_paused(id, is_paused);
+    };
+    run.start_epoch_on_first_nodes(9);
+    run.disk_hook = [&, remaining_count = index](NodeId id) mutable {
+      if (id != 0 || remaining_count-- != 0) return;
+      run.is_interrupted = true;
+      set_minority_paused(true);
+      run.simulation.get_scheduler().sleep_for(1ms);
+    };
+    if (run.run_to_step(1)) break;
+    run.start_epoch({4, 5, 6, 7, 8});
+    ASSERT_TRUE(run.run_to_step(3));
+    set_minority_paused(false);
+    run.simulation.run_for(1min);
+    EXPECT_THAT(run.errors, IsEmpty());
+    EXPECT_THAT(run.list_files(4, workload.output_directory),
+                ::testing::IsSupersetOf(get_expected_outputs(workload, 3)));
+  }
+  EXPECT_GT(index, 40);
+}
+
 }  // namespace
 }  // namespace reprise::testing
