@@ -27,7 +27,9 @@ generator, so the record alone defines the expected values.
   hand-written input confirmed it. libFuzzer found an undefined conversion of 8e38 to an integer within 20 s. Both need
   the secret or a valid checksum. `src/checkpoint/document.cpp` now refuses both.
 - **A false alarm.** The first driver gave all machines one run directory, so `reprise status` merged one node's epoch
-  with another's position. Each machine now has its own, and a position counts for the highest epoch that machine showed.
+  with another's position. Each machine now has its own, and a position counts for the first epoch with which that
+  machine showed it. The first correction used the highest epoch that the machine had shown. A review found it weaker than
+  the original check, because it accepted a lost checkpoint after epoch numbers were reused.
 - Lines of standard output did repeat, 2 to 5 in three runs of 50 faults under `reprise node`. In the run that was
   examined, each was printed about 0.2 s before its coordinator was killed, which is the documented exception.
 

@@ -78,12 +78,12 @@ class Checker:
 
     def check_resumed_positions(self) -> Iterator[str]:
         """The same promise by epoch numbers instead of clocks, with the positions that the runtime reports."""
-        statuses: set[tuple[int, int]] = set()
-        highest_epochs: Counter[Path] = Counter()
+        # A restarted node may show its last position with an older epoch, so a position counts for the first epoch.
+        first_epochs: dict[tuple[Path, int], int] = {}
         for log, (_, epoch, position) in get_events(self.record.commands, "status"):
-            # A restarted node shows its last position before it has learned the current epoch.
-            highest_epochs[log.path.parent] = max(highest_epochs[log.path.parent], epoch)
-            statuses.add((highest_epochs[log.path.parent], position))
+            if epoch != 0:
+                first_epochs.setdefault((log.path.parent, position), epoch)
+        statuses = {(epoch, position) for (_, position), epoch in first_epochs.items()}
         for log, (epoch, resumed_position) in get_events(self.record.commands, "recovery"):
             acknowledged = max((position for earlier, position in statuses if 0 < earlier < epoch), default=0)
             if resumed_position < acknowledged:

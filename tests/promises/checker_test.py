@@ -109,6 +109,16 @@ class CheckerTest(unittest.TestCase):
         self.append_events(self.command, ["status", 2e9, 100, 5000], ["recovery", 101, 4999])
         self.assertEqual(self.list_failed_checks(), {"check_resumed_positions"})
 
+    def test_rejects_an_earlier_position_after_epoch_numbers_are_reused(self) -> None:
+        self.append_events(self.command, ["status", 2e9, 200, 10**8], ["status", 2e9, 100, 10**9],
+                           ["recovery", 101, 10**9 - 1])
+        self.assertEqual(self.list_failed_checks(), {"check_resumed_positions"})
+
+    def test_accepts_a_known_position_with_an_older_epoch(self) -> None:
+        self.append_events(self.command, ["status", 2e9, 101, 10**9], ["status", 2e9, 100, 10**9],
+                           ["recovery", 101, 10**9 - 1])
+        self.assertEqual(self.list_failed_checks(), set())
+
     def test_rejects_a_missing_output_file(self) -> None:
         (self.record / "outputs/step-37").unlink()
         self.assertEqual(self.list_failed_checks(), {"check_output_files"})
