@@ -31,6 +31,12 @@ private memory, and the coordinator 12 MB. Forking agents without `exec` would s
 outvote the only node that has the record); never count it (a total outage with one destroyed machine could never be
 resumed); count it after a timeout. The last is chosen, with no wait at all when every node is present.
 
+A fourth option is to proceed only with a quorum that remains one without any single restarted node. It is safe against
+one rolled-back disk, but three nodes could then never resume after an outage that destroyed one, nor four without node
+0, although a majority must suffice. No rule can have both: two nodes with equal state files look the same whether the
+third was destroyed, or went on with one of them, whose disk was then rolled back. The condition therefore decides only
+whether the recovery carries a warning.
+
 **Mistakes found on the way.**
 
 - With `--resume`, any majority could proceed after the start-up timeout, empty disks included. One wiped node, one node

@@ -25,6 +25,9 @@ ran `dunmere` for 80 s with no recovery, and so did 3 nodes during one computing
 tasks on 32 cores ran for 48 s with none.
 
 **What the tree cannot see.** A cut between two workers that are not neighbours in the tree stops the data and no
-heartbeat. The transport therefore reports unreachable peers. The first such failure restarts the epoch, in case only a
-connection broke; the second makes the suspect a spare. The report is delayed by half a timeout, because a crash also
+heartbeat. The transport therefore reports unreachable peers. A closed connection restarts the epoch, and only a second one makes the
+suspect a spare. A machine that has not answered for a failure timeout becomes a spare at once. So does a silent node
+if it missed its neighbour's heartbeats too, which a paused node does not. The first version waited for two timeouts and
+for the second failure, and took 22 s. The price of the change is that a cut which heals during the election can cost a
+worker for 5 minutes. The report is delayed by half a timeout, because a crash also
 breaks connections and must be counted as a crash, or a task that always crashes would never end the run.

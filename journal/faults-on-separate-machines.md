@@ -69,10 +69,15 @@ repeated on separate machines with the fix.
 The excluded node was not the same in all four runs, and which reads cross the cut depends on it. The channel does not
 remember an unreachable server, so each such request still costs 2 to 3 s.
 
-**A cut between two workers takes 22 s to exclude one (open).** The transport reports the peer after twice the failure
-timeout, the agent waits 2 s more, and only the second such failure excludes a node. The report counts only the 2 s as
-detection. One failure timeout and exclusion at the first failure should give about 7 s, but one reset connection would
-then cost a worker for 5 minutes. This was not tried.
+**A cut between two workers took 22 s to exclude one (fixed).** The transport reported the peer after twice the failure
+timeout, the agent waited 2 s more, and only the second such failure excluded a node. It now takes one timeout and one
+failure, unless the connection was only closed ([failure-detection.md](failure-detection.md)). The fix was measured on 10
+network namespaces of one busy machine, with the recorder and default timeouts, once each, and not on separate machines.
+
+| Seconds from the cut to the epoch without one of the two, and to its first acknowledgement | Before | After |
+| --- | ---: | ---: |
+| Ranks 4 and 5, which are not neighbours in the tree | 22.1, 22.7 | 6.9, 7.7 |
+| Rank 1 and its child, rank 9 | 8.6, 11.6 | 4.1, 6.7 |
 
 **Three copies do not survive every minority.** Copies are on consecutive machines, so a minority that contains three
 consecutive ones stops the majority until the heal. The run named the file and its holders, as documented.

@@ -146,7 +146,8 @@ class Agent {
             node_.state,
             node_.get_store_config(),
             node_.is_store_member_running(),
-            last_failure_};
+            last_failure_,
+            silent_neighbours_};
   }
 
   void handle_probe(NodeId peer, const Probe& probe) {
@@ -229,6 +230,7 @@ class Agent {
     promise_version_.reset();
     promise_expiry_time_ = probe_expiry_time_ = {};
     last_failure_.reset();
+    silent_neighbours_.clear();
     termination_tick_count_ = 0;
     is_current_ = true;
     coordinator_ = start.workers[0].node;
@@ -258,6 +260,7 @@ class Agent {
       node_.host.emit_event(std::move(status));
     }
     last_failure_ = failure;
+    silent_neighbours_ = member_->get_silent_neighbours();
     idle_time_ = node_.get_time();
     member_.reset();
     election_time_ = node_.get_time() + get_election_delay(node_.state.rank.value_or(config_.nodes.size()));
@@ -335,6 +338,7 @@ class Agent {
   bool is_current_ = false;
   std::uint64_t initial_line_count_ = node_.state.printed_line_count;
   std::optional<Failure> last_failure_;
+  std::vector<NodeId> silent_neighbours_;
   std::string state_error_;
   std::uint32_t termination_tick_count_ = 0;
 

@@ -10,7 +10,6 @@ namespace reprise::cluster {
 namespace {
 
 constexpr Duration report_interval = std::chrono::seconds(20);
-constexpr std::size_t max_listed_nodes = 8;
 
 }  // namespace
 

@@ -66,6 +66,15 @@ std::vector<NodeId> EpochMember::get_child_ids() const {
   return ids;
 }
 
+std::vector<NodeId> EpochMember::get_silent_neighbours() const {
+  std::vector<NodeId> ids;
+  if (parent_ && parent_silent_tick_count_ > heartbeats_per_timeout / 2) ids.push_back(*parent_);
+  for (const auto& [id, child] : children_) {
+    if (child.silent_tick_count > heartbeats_per_timeout / 2) ids.push_back(id);
+  }
+  return ids;
+}
+
 void EpochMember::save_state() {
   keep_newer(node_.state.checkpoint, state_.checkpoint);
   node_.state.history = state_.history;

@@ -30,6 +30,8 @@ class EpochMember {
   [[nodiscard]] const std::optional<Failure>& get_failure() const { return failure_; }
   /// Set on the coordinator once the run has ended.
   [[nodiscard]] const std::optional<Outcome>& get_outcome() const { return outcome_; }
+  /// The parent and the children that have been silent for more than half of the failure timeout.
+  [[nodiscard]] std::vector<NodeId> get_silent_neighbours() const;
   [[nodiscard]] RunStatus create_status() const;
 
  protected:

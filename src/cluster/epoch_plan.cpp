@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 
 #include "cluster/state_file.hpp"
 
@@ -43,6 +44,29 @@ std::optional<std::string> find_certain_run_id(const AgentConfig& config, const 
   return std::nullopt;
 }
 
+/// The holders of an acknowledged record are a quorum, so any other quorum of intact disks includes one. Returns a
+/// warning if `promises` has no such quorum once the disk of one restarted node is assumed to be rolled back.
+std::optional<std::string> find_rollback_warning(const AgentConfig& config, const Presences& promises) {
+  std::vector<NodeId> unavailable_nodes;
+  std::optional<NodeId> restarted_node;  // The lowest id, because node 0 counts most.
+  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+    if (!promises.contains(node) || !has_state(promises.at(node))) {
+      unavailable_nodes.push_back(node);
+    } else if (!restarted_node && !promises.at(node).is_current) {
+      restarted_node = node;
+    }
+  }
+  const bool has_node_zero = restarted_node != 0 && std::ranges::count(unavailable_nodes, 0U) == 0;
+  const std::size_t intact_count = config.nodes.size() - unavailable_nodes.size() - (restarted_node ? 1 : 0);
+  if (unavailable_nodes.empty() || config.is_quorum(intact_count, has_node_zero)) return std::nullopt;
+  const std::size_t listed_count = std::min(unavailable_nodes.size(), max_listed_nodes);
+  return fmt::format(
+      "warning: the state of node{} {}{} is unavailable, and too few nodes remain to rule out that a lost or "
+      "rolled-back disk held a newer checkpoint",
+      listed_count > 1 ? "s" : "", fmt::join(std::span(unavailable_nodes).first(listed_count), ", "),
+      listed_count < unavailable_nodes.size() ? ", ..." : "");
+}
+
 /// The most specific account of what ended `epoch`.
 std::optional<Failure> find_failure(const Presences& presences, std::uint64_t epoch) {
   std::optional<Failure> result;
@@ -53,16 +77,27 @@ std::optional<Failure> find_failure(const Presences& presences, std::uint64_t ep
   return result;
 }
 
+/// Whether `node` and a neighbour each missed the other's heartbeats. A paused node misses none, as it has no ticks.
+bool is_silence_mutual(const Presences& promises, NodeId node) {
+  return std::ranges::any_of(promises.at(node).silent_neighbours, [&](NodeId neighbour) {
+    return promises.contains(neighbour) && std::ranges::count(promises.at(neighbour).silent_neighbours, node) != 0;
+  });
+}
+
 /// Returns the message that ends the run if `failure` has recurred too often.
 std::optional<std::string> count_failure(const Failure& failure, const Presences& promises, RunHistory& history) {
   using Kind = Failure::Kind;
   if (failure.kind == Kind::rejoin) history.excluded_nodes.clear();
   // A silent node that answers the candidate may be cut off from its neighbour in the tree alone.
   const auto suspect = promises.find(failure.suspect);
-  const bool is_link_failure = (failure.kind == Kind::link_lost || failure.kind == Kind::node_silent) &&
+  const bool is_link_failure = failure.kind >= Kind::node_silent && failure.kind <= Kind::link_silent &&
                                suspect != promises.end() && suspect->second.is_current;
-  if (is_link_failure && ++history.link_failure_count >= link_failures_before_exclusion) {
-    history.excluded_nodes.push_back(failure.suspect);
+  if (is_link_failure) {
+    // A closed connection or a pause may be a single event. A cut that has lasted for a timeout is likely to persist.
+    const bool is_cut = failure.kind == Kind::link_silent || is_silence_mutual(promises, failure.suspect);
+    if (++history.link_failure_count >= link_failures_before_exclusion || is_cut) {
+      history.excluded_nodes.push_back(failure.suspect);
+    }
   }
   if (failure.kind == Kind::program_crashed && ++history.crash_count >= max_crash_count) {
     return fmt::format("the program crashed {} times without reaching a new checkpoint: {}", history.crash_count,
@@ -179,6 +214,11 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
       }
       recovery.cause = failure->message.substr(0, failure->message.find(';'));  // Without the standard error text.
       recovery.detection_time = failure->detection_time;
+    }
+    // The site's etcd does not depend on the nodes' disks.
+    const bool is_record_certain = config.is_store_external && proposal.stored_checkpoint;
+    if (const auto warning = find_rollback_warning(config, promises); warning && !is_record_certain) {
+      recovery.cause += "; " + *warning;
     }
     history.recoveries.push_back(std::move(recovery));
   }

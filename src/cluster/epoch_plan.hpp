@@ -10,6 +10,9 @@ namespace reprise::cluster {
 
 using Presences = std::map<NodeId, Presence>;
 
+/// A message names at most this many missing nodes.
+inline constexpr std::size_t max_listed_nodes = 8;
+
 /// Whether `presences` is certain to include the last acknowledged checkpoint, or else, if `is_startup_timed_out`,
 /// whether it is a quorum of the nodes that can still be expected to hold it.
 bool can_form_epoch(const AgentConfig& config, const Presences& presences, bool is_startup_timed_out);

@@ -88,7 +88,7 @@ struct Member {
 /// Ends an epoch. It is forwarded along the tree.
 struct Failure {
   /// If the nodes give different accounts, the later kind counts.
-  enum class Kind { node_lost, node_silent, link_lost, program_crashed, program_killed, rejoin };
+  enum class Kind { node_lost, node_silent, link_lost, link_silent, program_crashed, program_killed, rejoin };
   std::uint64_t epoch = 0;
   Kind kind = Kind::node_lost;
   NodeId suspect = 0;
@@ -138,7 +138,8 @@ struct Presence {
   NodeState state;
   StoreConfig store;
   bool is_store_member_running = false;
-  std::optional<Failure> failure;  ///< What ended `state.last_epoch`.
+  std::optional<Failure> failure;         ///< What ended `state.last_epoch`.
+  std::vector<NodeId> silent_neighbours;  ///< Those in the tree whose heartbeats were overdue at that time.
 };
 struct Prepare {
   std::uint64_t epoch = 0;

@@ -30,7 +30,7 @@ ProgramConfig create_program_config(const Node& node, const EpochStart& start, s
   config.staging_directory = Path(agent.directory) / "staging";
   if (start.state.checkpoint) config.resume_record = start.state.checkpoint->record;
   config.checkpoint_interval = agent.checkpoint_interval;
-  config.peer_timeout = 2 * agent.failure_timeout;
+  config.peer_timeout = agent.failure_timeout;
   config.output_mark_prefix = fmt::format("reprise-mark-{:016x} ", node.generate_random_number());
   return config;
 }
@@ -71,7 +71,7 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     diagnostics_[diagnostics->name] = *diagnostics;
     node_.host.emit_event(*diagnostics);
   } else if (const auto* peer = std::get_if<UnreachablePeer>(&message)) {
-    unreachable_node_ = workers_.at(peer->node_index);
+    unreachable_peer_ = *peer;
   } else if (std::holds_alternative<ProgramStop>(message)) {
     is_stopped_ = true;
   }
@@ -124,12 +124,14 @@ void ProgramMonitor::handle_tick() {
   }
   if (reported_error_ && ++error_tick_count_ >= heartbeats_per_timeout) set_error(1, "failed");
   // A crash also breaks connections. The delay lets the report of the crash arrive first.
-  if (unreachable_node_ && !report_.is_final && !reported_error_ &&
+  if (unreachable_peer_ && !report_.is_final && !reported_error_ &&
       ++unreachable_tick_count_ >= heartbeats_per_timeout / 2) {
-    failure_ = Failure{epoch_, Failure::Kind::link_lost, *unreachable_node_,
-                       fmt::format("the program on {} cannot reach {}", node_.describe(node_.config.id),
-                                   node_.describe(*unreachable_node_)),
-                       unreachable_tick_count_ * interval};
+    const NodeId suspect = workers_.at(unreachable_peer_->node_index);
+    const bool is_timed_out = unreachable_peer_->is_timed_out;
+    failure_ = Failure{
+        epoch_, is_timed_out ? Failure::Kind::link_silent : Failure::Kind::link_lost, suspect,
+        fmt::format("the program on {} cannot reach {}", node_.describe(node_.config.id), node_.describe(suspect)),
+        unreachable_tick_count_ * interval + (is_timed_out ? node_.config.failure_timeout : Duration(0))};
   }
 }
 

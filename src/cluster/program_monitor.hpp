@@ -51,7 +51,7 @@ class ProgramMonitor {
   std::string error_text_;
   std::string storage_status_;
   std::optional<std::string> reported_error_;
-  std::optional<NodeId> unreachable_node_;
+  std::optional<UnreachablePeer> unreachable_peer_;
   std::uint32_t suspended_tick_count_ = 0;
   std::uint32_t error_tick_count_ = 0;
   std::uint32_t unreachable_tick_count_ = 0;

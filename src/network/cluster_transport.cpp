@@ -151,7 +151,7 @@ class ClusterTransport final : public Transport {
       const bool was_reported = peer.unreachable_time > options_.unreachable_timeout;
       peer.unreachable_time = is_unreachable ? peer.unreachable_time + reachability_check_interval : Duration::zero();
       if (!was_reported && peer.unreachable_time > options_.unreachable_timeout && options_.on_connection_lost) {
-        options_.on_connection_lost(index, "the peer's machine does not answer");
+        options_.on_connection_lost(index, unreachable_timeout_reason);
       }
     }
     return next_reachability_check_time_ = now + reachability_check_interval;

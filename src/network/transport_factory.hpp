@@ -11,6 +11,9 @@
 
 namespace reprise {
 
+/// The `reason` of on_connection_lost after `unreachable_timeout`.
+inline constexpr std::string_view unreachable_timeout_reason = "the peer's machine does not answer";
+
 struct TransportOptions {
   Credentials credentials;         ///< `node_index` is this node's index in `addresses`.
   std::vector<Address> addresses;  ///< The listener of every node of the epoch.

@@ -65,6 +65,7 @@ struct ProgramStop {
 /// A connection of the transport is lost, although both agents may be healthy.
 struct UnreachablePeer {
   std::uint32_t node_index = 0;
+  bool is_timed_out = false;  ///< Its machine has not answered for `peer_timeout`. Otherwise the connection was closed.
 };
 /// The time spent loading tiles.
 struct RestoreTime {

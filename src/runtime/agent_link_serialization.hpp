@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnostics, node_index, name, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramStop, is_stopped)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnreachablePeer, node_index)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnreachablePeer, node_index, is_timed_out)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreTime, duration)
 
 }  // namespace reprise

@@ -9,6 +9,7 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
+using ::testing::Not;
 
 AgentConfig create_config(std::uint32_t worker_count, std::uint32_t spare_count) {
   AgentConfig config;
@@ -106,6 +107,42 @@ TEST(EpochPlan, ANodeThatIsRepeatedlySilentButPresentBecomesASpare) {
   const auto second = std::get<EpochStart>(plan_epoch(config, proposal, promises));
   EXPECT_THAT(get_node_ids(second.workers), ElementsAre(0, 1, 3));
   EXPECT_THAT(get_node_ids(second.state.spares), ElementsAre(2));
+}
+
+TEST(EpochPlan, ALastingCutExcludesANodeAtOnceButAClosedConnectionOrAPauseDoesNot) {
+  const AgentConfig config = create_config(4, 0);
+  Presences promises = create_members(config, {0, 1, 2, 3});
+  const auto plan_workers = [&](Failure::Kind kind) {
+    promises[1].failure = Failure{4, kind, 2, "cause"};
+    return get_node_ids(std::get<EpochStart>(plan_epoch(config, proposal, promises)).workers);
+  };
+  EXPECT_THAT(plan_workers(Failure::Kind::link_lost), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(plan_workers(Failure::Kind::link_silent), ElementsAre(0, 1, 3));
+  promises[1].silent_neighbours = {2};
+  EXPECT_THAT(plan_workers(Failure::Kind::node_silent), ElementsAre(0, 1, 2, 3));
+  promises[2].silent_neighbours = {1};
+  EXPECT_THAT(plan_workers(Failure::Kind::node_silent), ElementsAre(0, 1, 3));
+}
+
+TEST(EpochPlan, WarnsIfOneRolledBackDiskCouldHideTheNewestRecord) {
+  const AgentConfig config = create_config(5, 0);
+  const auto plan_cause = [&](const std::vector<NodeId>& restarted, const std::vector<NodeId>& current = {},
+                              const std::vector<NodeId>& empty = {}) {
+    Presences promises = create_members(config, restarted);
+    for (const NodeId id : empty) promises[id] = {};
+    for (auto& [id, promise] : promises) {
+      promise.is_current = false;
+      promise.is_resume = true;
+    }
+    promises.merge(create_members(config, current));
+    return std::get<EpochStart>(plan_epoch(config, proposal, promises)).state.history.recoveries.at(0).cause;
+  };
+  EXPECT_THAT(plan_cause({0, 1, 3}), HasSubstr("warning: the state of nodes 2, 4 is unavailable"));
+  EXPECT_THAT(plan_cause({3}, {0, 1}), HasSubstr("warning"));
+  EXPECT_THAT(plan_cause({0}, {}, {1, 2, 3, 4}), HasSubstr("warning"));
+  EXPECT_THAT(plan_cause({0, 1, 2, 3}), Not(HasSubstr("warning")));
+  EXPECT_THAT(plan_cause({0, 1, 2, 3}, {}, {4}), Not(HasSubstr("warning")));
+  EXPECT_THAT(plan_cause({}, {0, 1, 2}), Not(HasSubstr("warning")));
 }
 
 TEST(EpochPlan, CheckpointProgressResetsTheCrashCount) {

@@ -63,6 +63,12 @@ void corrupt_files(const fs::path& directory) {
   }
 }
 
+std::ptrdiff_t count_causes(const Json& recoveries, std::string_view text) {
+  return std::count_if(recoveries.begin(), recoveries.end(), [&](const Json& recovery) {
+    return recovery.at("cause").get<std::string>().find(text) != std::string::npos;
+  });
+}
+
 class ReturningDisk : public ::testing::TestWithParam<std::string> {};
 
 TEST_P(ReturningDisk, IsNotTrusted) {
@@ -112,7 +118,9 @@ TEST(MachineRun, ResumesAfterATotalOutageWithOneMachineDestroyed) {
   run.observe_status();
   remove_all(run.get_node_directory(0));
   for (int node = 1; node < 4; ++node) run.start_node(node, {"--resume", "--startup-timeout", "1"});
-  EXPECT_GT(run.finish().at(0).at("resumed_position"), 0);
+  const Json recoveries = run.finish();
+  EXPECT_GT(recoveries.at(0).at("resumed_position"), 0);
+  EXPECT_EQ(count_causes(recoveries, "warning: the state of node 0 is unavailable"), 1) << recoveries;
 }
 
 TEST(MachineRun, SurvivesAHangupAndTheShutdownOfOneMachine) {
@@ -162,7 +170,20 @@ TEST(MachineRun, RunsAroundACutBetweenTwoWorkers) {
   run.start_all_nodes();
   run.wait_for(has_checkpoint);
   for (const int node : {1, 2}) network.isolate(node);
-  EXPECT_THAT(run.finish().at(0).at("cause").get<std::string>(), ::testing::HasSubstr("cannot reach"));
+  const Json recoveries = run.finish();
+  EXPECT_THAT(recoveries.at(0).at("cause").get<std::string>(), ::testing::HasSubstr("cannot reach"));
+  EXPECT_EQ(count_causes(recoveries, "cannot reach"), 1) << recoveries;
+}
+
+TEST(MachineRun, RunsAroundACutBetweenAnInnerNodeAndItsChild) {
+  if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
+  BridgedNetwork network(10);
+  MachineRun run(Workload::steps, 10, 2, network.hosts, network.wrappers);
+  run.start_all_nodes();
+  run.wait_for(has_checkpoint);
+  for (const int node : {1, 9}) network.isolate(node);
+  const Json recoveries = run.finish();
+  EXPECT_EQ(count_causes(recoveries, "has been silent") + count_causes(recoveries, "cannot reach"), 1) << recoveries;
 }
 
 TEST(MachineRun, CheckpointsContinueWhileOneDiskIsFull) {
