@@ -199,7 +199,7 @@ class Measurements:
         return results
 
     def measure_s5(self) -> None:
-        options = f"--tiles {self.get_tile_count()} --steps {self.choose(36, 20)}"
+        options = f"--tiles {self.get_tile_count()} --steps {self.choose(60, 20)}"
         runs = self.compare_dunmere("S5", Reprise(self.core_count), options)["Reprise"]
         print_row("S5", "Reprise: efficiency, %", get_values(runs, "efficiency", 100), ">= 95")
         runs = self.harness.measure(Reprise(1, self.core_count), f"dunmere {options}")
