@@ -24,3 +24,9 @@ Ranked scheduling and held messages had no test against the sequential mode in `
   would hide a divergence, while the present difference only refuses a resume after a change of compiler.
 - **Staging names that depend only on the final path,** so that a rerun replaces what a killed program left. Two
   concurrent programs would then write one file. The name holds the host and the process id instead.
+
+## A resume whose loop should already have ended
+
+A jump skips the loop's end condition, so resuming a checkpoint of step 40 with 30 steps gave the result of 41 steps. The
+first answer was a sentence in the manual. A jump now lands one iteration earlier, so the program must evaluate its end
+condition once before it reaches the checkpoint, and the shorter run is refused. It costs one more skipped iteration.

@@ -181,7 +181,7 @@ void reprise_destroy_future(reprise_future* future);
 void reprise_request_checkpoint(reprise_future* result);
 /// Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the loop
 /// counter and then every other variable that the loop changes. On resume, the first call overwrites them with their
-/// values of the checkpoint's iteration.
+/// values of the iteration before the checkpoint's.
 void reprise_register_loop_state(const reprise_value* variables, size_t variable_count);
 
 // Measurement. The values vary between runs, so they must not influence later launches.

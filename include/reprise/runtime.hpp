@@ -163,7 +163,7 @@ class Runtime {
   /// Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the
   /// loop counter and then every other variable that the loop changes: trivially copyable values (field handles
   /// included), futures, and sequences of either. On resume, the first call overwrites them with their values of the
-  /// checkpoint's iteration.
+  /// iteration before the checkpoint's.
   template <class... Variables>
   void register_loop_state(detail::FirstLoopVariable first, Variables&... rest) {
     detail::LoopState state{first.site};

@@ -28,7 +28,7 @@ struct LoopFuture {
   bool is_list = false;
 };
 
-/// The latest call of register_loop_state before a checkpoint.
+/// A call of register_loop_state to which a resume jumps.
 struct LoopMark {
   StreamState first_call;
   StreamState stream;

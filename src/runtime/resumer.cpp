@@ -128,7 +128,7 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   if (is_first_call) {
     loop_ = {state.site, live_digest, get_stream_state(), std::string(counter)};
     if (target_ && target_->loop) {
-      loop_mark_ = target_->loop;
+      previous_loop_mark_ = loop_mark_ = target_->loop;
       jump_to(*loop_mark_, state);
       return true;
     }
@@ -138,6 +138,7 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   if (state.site.line != loop_->site.line || std::strcmp(state.site.file, loop_->site.file) != 0) return false;
   if (!is_first_call && counter == loop_->first_counter) loop_->is_reentered = true;
   if (stream_.layout.node_index != 0 || live_digest != loop_->live_digest || loop_->is_reentered) return false;
+  previous_loop_mark_ = std::move(loop_mark_);
   loop_mark_ = {loop_->first_call, get_stream_state(), state.bytes, {}, {}};
   for (const FutureState& future : stream_.live_futures) {
     if (future.is_replicated) loop_mark_->replicated_positions.push_back(future.position);

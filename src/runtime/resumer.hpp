@@ -36,7 +36,7 @@ class Resumer {
   /// Visits the tiles that this node saves and loads: the non-empty local ones of the live fields.
   void for_each_local_tile(const std::function<void(TileKey, std::span<std::byte>)>& visit) const;
   /// The metadata of a checkpoint at the current position, apart from the futures' values.
-  [[nodiscard]] CheckpointMetadata create_metadata() const { return {get_stream_state(), {}, loop_mark_}; }
+  [[nodiscard]] CheckpointMetadata create_metadata() const { return {get_stream_state(), {}, previous_loop_mark_}; }
 
  private:
   struct Loop {
@@ -58,6 +58,9 @@ class Resumer {
   std::uint64_t log_size_ = 0;
   std::optional<Loop> loop_;
   std::optional<LoopMark> loop_mark_;
+  /// What a checkpoint saves. A jump skips the loop's end condition, so it lands one iteration early: a resumed loop
+  /// that should already have ended then misses the checkpoint's position and is refused.
+  std::optional<LoopMark> previous_loop_mark_;
 };
 
 }  // namespace reprise

@@ -144,7 +144,7 @@ TEST(FortranLoopState, ResumeEntersTheLoopAtTheCheckpoint) {
   ASSERT_EQ(resumed.exit_status, 0) << resumed;
   EXPECT_THAT(resumed.standard_output, HasSubstr("levels"));
   EXPECT_EQ(resumed.standard_output, run_reprise({"--sequential"}, {fortran_program, "loop"}).standard_output);
-  EXPECT_THAT(resumed.standard_error, HasSubstr("iterations 10\n"));
+  EXPECT_THAT(resumed.standard_error, HasSubstr("iterations 11\n"));
 }
 
 TEST(FortranRecovery, StandardOutputAppearsOnce) {

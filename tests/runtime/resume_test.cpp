@@ -157,7 +157,7 @@ TEST_P(Resume, RefusesAChangedProgramOrInput) {
   changed_models[2].tile_size = 5;
   // Registered loop state skips the earlier iterations, so it cannot detect changes in them.
   changed_models.emplace_back(model).extra_launch_step = model.has_loop_state ? 39 : 3;
-  changed_models.emplace_back(model).step_count = model.has_loop_state ? 0 : 30;
+  changed_models.emplace_back(model).step_count = 30;
   for (std::size_t index = 0; index < changed_models.size(); ++index) {
     SCOPED_TRACE(index);
     const auto result = MemoryCheckpointStore(&store.get_checkpoint(1)).run(create_config(3), changed_models[index]);
@@ -171,7 +171,7 @@ TEST_P(Resume, RunsTheLoopBodyOfSkippedStepsOnlyWithoutLoopState) {
   std::vector<std::size_t> steps;
   model.on_step = [&](const Node&, std::size_t step) { steps.push_back(step); };
   MemoryCheckpointStore(&store.get_checkpoint(1)).run(create_config(1), model);
-  ASSERT_EQ(steps.size(), model.has_loop_state ? 21U : 60U);
+  ASSERT_EQ(steps.size(), model.has_loop_state ? 22U : 60U);
   EXPECT_EQ(steps.back(), 59U);
 }
 
