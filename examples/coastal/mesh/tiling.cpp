@@ -17,22 +17,12 @@ namespace {
 /// With fewer patches in a part, METIS balances poorly and leaves parts empty.
 constexpr std::size_t minimum_patches_per_part = 16;
 
-/// Relative cost of a step. A tile that stays dry is only copied. See journal/coastal-speed.md.
-idx_t estimate_cost(const Triangle& patch) {
-  constexpr double flooded_height_m = 0.5;
-  const bool may_be_wet =
-      std::ranges::any_of(patch.corners, [](const Vertex& corner) { return corner.depth > -flooded_height_m; });
-  return may_be_wet ? 3 : 1;
-}
-
 std::vector<idx_t> compute_parts(const std::vector<Triangle>& patches, idx_t part_count) {
   std::vector<idx_t> parts(patches.size());
   if (part_count == 1) return parts;  // METIS divides by zero for one part.
   std::vector<idx_t> row_offsets{0};
   std::vector<idx_t> adjacency;
-  std::vector<idx_t> costs;
   for (const Triangle& patch : patches) {
-    costs.push_back(estimate_cost(patch));
     for (const Neighbor neighbor : patch.neighbors) {
       if (!neighbor.is_boundary()) adjacency.push_back(static_cast<idx_t>(neighbor.triangle));
     }
@@ -49,9 +39,9 @@ std::vector<idx_t> compute_parts(const std::vector<Triangle>& patches, idx_t par
   // METIS traps SIGABRT and reinstalls the previous handler with signal(), which drops SA_SIGINFO and SA_ONSTACK.
   struct sigaction abort_action {};
   sigaction(SIGABRT, nullptr, &abort_action);
-  const int status = METIS_PartGraphRecursive(&vertex_count, &constraint_count, row_offsets.data(), adjacency.data(),
-                                              costs.data(), nullptr, nullptr, &part_count, nullptr, nullptr,
-                                              options.data(), &cut_size, parts.data());
+  const int status =
+      METIS_PartGraphRecursive(&vertex_count, &constraint_count, row_offsets.data(), adjacency.data(), nullptr, nullptr,
+                               nullptr, &part_count, nullptr, nullptr, options.data(), &cut_size, parts.data());
   sigaction(SIGABRT, &abort_action, nullptr);
   if (status != METIS_OK) {
     throw std::runtime_error(
