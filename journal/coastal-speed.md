@@ -1,6 +1,6 @@
 # Coastal model: start-up, memory and kernels
 
-Every figure here comes from a 32-core VM with a load average of 60 to 360.
+Except in the last section, every figure comes from a 32-core VM with a load average of 60 to 360.
 
 ## Problem
 
@@ -50,5 +50,20 @@ That misses 12, but 16 cores were never free. The triad bandwidth available betw
 With other jobs on the cores, spinning nodes were 9 times slower than blocking ones (Shinnecock on 16 nodes: 38 against
 349 steps/s), so the tests turn spinning off.
 
-Not tried: a halo four cells deep, which would run all substeps in one task, in cache, with one round instead of four;
-and weighting the partition by the expected wet area.
+Not tried: a halo four cells deep, which would run all substeps in one task, in cache, with one round instead of four.
+
+## Weighting the partition: no gain
+
+On an idle machine 16 nodes reach only 7.9 times the sequential rate, and 16 workers 11.2. `reprise explain` showed two
+nodes with dry tiles at 35 to 55% of the others' busy time, so I guessed that imbalance was the cause. I gave METIS a
+weight of 3 for a patch with a corner below +0.5 m, and 1 otherwise. Steps/s, three alternating runs:
+
+| | Equal triangle counts | Weighted |
+| --- | --- | --- |
+| Lagoon, `--refine 4`, 16 nodes | 28.0, 34.9, 35.8 | 29.2, 31.6, 33.4 |
+| The same, 16 workers | 46.5, 46.1, 41.4 | 44.4, 43.3, 43.3 |
+| Albemarle-Pamlico, `--refine 3`, 16 nodes | 23.6, 23.0, 24.5 | 23.1, 24.6, 22.4 |
+| The same, 16 workers | 31.9, 31.4, 31.7 | 31.2, 31.6, 31.6 |
+
+The guess was wrong, or a saturated memory bus hands an idle node's bandwidth to the others. The change is commit 5cb708a,
+which the next commit reverts. Why 16 nodes are 1.4 times slower than 16 workers is still open.
