@@ -76,3 +76,23 @@ the pass costs, showed no gain either and was taken out again.
 A window of 32,768 operations instead of 8,192 did not help either (3.85 against 3.80-3.82 steps/s). A timeline of
 `dunmere` at 800 tiles on 16 nodes shows why: the nodes do not wait. On the critical path, 95.2% is tasks, 4.0% is
 scheduling and polling between tasks, whose records have left the cache, and 0.2% is messages in flight.
+
+## At 800 machines
+
+The figures are in [the manual](../docs/performance.md#separate-machines). Reprise has 0.89, 0.87 and 0.86 of the
+hand-tuned rate on 16, 64 and 200 workers, but the first runs on 800 gave 0.66, at 14.6 steps/s.
+
+The first guess was the checkpoints, every 5 s. It was wrong: a run without them gave 15.6 steps/s. A profile showed one
+machine with 3.05 times the mean busy time and 88% of the critical path, mostly in issuing. With that machine as a spare,
+Reprise ran 2.3 times as fast, the hand-tuned baseline 1.9 times and the per-library one 1.3 times. Why the machine was
+slow is not known; it had the same processor model as the coordinator. Nothing in the runtime replaces a slow worker.
+
+The remaining ratio of 0.77 is below that on 200 workers. The one cost that grows with the run and that the baselines
+lack is issuing: each node goes through 29,600 launches a step. Issuing and the program were 1% of the critical path on
+200 workers and 33% on 800, but the second profile covers only the last 70 ms of the run. `--launch index` would test
+this, and was not run. With `--tracing off` the rate is 25.6 steps/s, against 33.0.
+
+One run ended with about 350 agents that never received the outcome. The one that was inspected was in the state
+`recovering`, because a neighbour in the agent tree had exited. The coordinator did not wait for its 10 s timeout. It stops
+waiting for an agent's farewell as soon as it loses the connection, without sending the outcome again, which would
+explain this; the cause is not confirmed.
