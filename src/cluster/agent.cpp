@@ -249,7 +249,7 @@ class Agent {
   }
 
   void leave_epoch(const Failure& failure) {
-    member_->forward_failure(failure);
+    member_->forward_end(failure);
     const std::vector<NodeId> workers = get_node_ids(member_->get_workers());
     expected_nodes_ = {workers.begin(), workers.end()};
     if (node_.state.rank == 0 || !config_.has_launcher) {
@@ -297,7 +297,11 @@ class Agent {
   }
 
   void handle_outcome(NodeId peer, const Outcome& outcome) {
-    if (!outcome_ && (outcome.epoch >= node_.state.last_epoch || !is_current_)) finish(outcome);
+    if (!outcome_ && (outcome.epoch >= node_.state.last_epoch || !is_current_)) {
+      // The announcer's new connections may be slow or cut, and a neighbour would take this agent's exit for a failure.
+      if (member_) member_->forward_end(outcome);
+      finish(outcome);
+    }
     node_.peers.send(peer, Farewell{false});
   }
 

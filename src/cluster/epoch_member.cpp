@@ -168,11 +168,11 @@ void EpochMember::handle_lost_peer(NodeId peer) {
   if (children_.contains(peer)) handle_lost_child(peer, cause, {});
 }
 
-void EpochMember::forward_failure(const Failure& failure) {
+void EpochMember::forward_end(const Message& failure_or_outcome) {
   if (!rank_) return;  // The epoch does not depend on a spare.
   std::vector<NodeId> neighbours = get_child_ids();
   if (parent_) neighbours.push_back(*parent_);
-  node_.peers.send(neighbours, failure);
+  node_.peers.send(neighbours, failure_or_outcome);
 }
 
 void EpochMember::send_heartbeat(bool is_periodic, bool is_reply_requested) {

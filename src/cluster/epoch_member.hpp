@@ -22,7 +22,7 @@ class EpochMember {
   /// Call after every event.
   virtual void advance();
   /// Tells the neighbours that the epoch has ended.
-  void forward_failure(const Failure& failure);
+  void forward_end(const Message& failure_or_outcome);
 
   [[nodiscard]] const EpochState& get_state() const { return state_; }
   [[nodiscard]] const std::vector<Member>& get_workers() const { return start_.workers; }

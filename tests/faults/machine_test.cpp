@@ -1,4 +1,5 @@
 // Faults of separate machines under `reprise node`. Partitions and full disks need root, for namespaces.
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/mount.h>
@@ -184,6 +185,28 @@ TEST(MachineRun, RunsAroundACutBetweenAnInnerNodeAndItsChild) {
   for (const int node : {1, 9}) network.isolate(node);
   const Json recoveries = run.finish();
   EXPECT_EQ(count_causes(recoveries, "has been silent") + count_causes(recoveries, "cannot reach"), 1) << recoveries;
+}
+
+TEST(MachineRun, TheOutcomeReachesAWorkerThatTheCoordinatorCannotReach) {
+  if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
+  BridgedNetwork network(12);
+  const TemporaryDirectory directory;
+  write_file(directory / "secret", "the secret of this test");
+  fs::permissions(directory / "secret", fs::perms::owner_read | fs::perms::owner_write);
+  write_file(directory / "hosts", fmt::format("{}\n", fmt::join(network.hosts, "\n")));
+  std::vector<std::unique_ptr<BackgroundCommand>> nodes;
+  for (std::size_t index = 0; index < network.hosts.size(); ++index) {
+    // The program uses no network, so the cut causes no failure.
+    nodes.push_back(std::make_unique<BackgroundCommand>(concatenate(
+        network.wrappers[index],
+        {get_program_path("reprise"), "node", "--hostfile", directory / "hosts", "--index", std::to_string(index),
+         "--secret-file", directory / "secret", "--run-directory", directory / "run", "--", "sh", "-c",
+         R"(touch "$0/started"; until [ -e "$0/cut" ]; do sleep 0.05; done)", directory / "."})));
+  }
+  ASSERT_TRUE(wait_until([&] { return fs::exists(directory / "started"); }));
+  for (const int node : {0, 9}) network.isolate(node);
+  write_file(directory / "cut", "");
+  for (const auto& node : nodes) EXPECT_EQ(node->wait(std::chrono::seconds(30)).exit_status, 0);
 }
 
 TEST(MachineRun, CheckpointsContinueWhileOneDiskIsFull) {
