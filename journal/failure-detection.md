@@ -31,3 +31,11 @@ if it missed its neighbour's heartbeats too, which a paused node does not. The f
 for the second failure, and took 22 s. The price of the change is that a cut which heals during the election can cost a
 worker for 5 minutes. The report is delayed by half a timeout, because a crash also
 breaks connections and must be counted as a crash, or a task that always crashes would never end the run.
+
+## The outcome must follow the tree too
+
+In one of 10 runs on 800 machines, about 350 agents never learned that the run had finished. The coordinator sent the
+outcome to every agent directly, over new connections, and waited one failure timeout. An inner node of the tree got it
+and exited; its children had not, took the closed connection for a failure, and waited for a quorum that had gone. Every
+agent now also passes the outcome to its neighbours before it exits. A test with a cut between the coordinator and a
+grandchild hangs without that and passes with it. The fix has not run on 800 machines.

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Usage: measure_recovery.sh NODE_COUNT KILL|STOP program|node|coordinator [CHECKPOINT_INTERVAL]
+# Usage: measure_recovery.sh NODES KILL|STOP program|node|coordinator [CHECKPOINT_INTERVAL]
 # Runs dunmere with one tile for each node and default timeouts, injects one fault halfway between two checkpoints, and
 # prints the recoveries of the report with the time that this script observed. reprise and reprise-bench must be on PATH.
 set -euo pipefail

@@ -1,6 +1,6 @@
 // Compares the TCP and shared-memory paths between processes on this host. Prints one JSON line.
 //
-//   transport_benchmark tcp|shared-memory block|spin NODE_COUNT NEIGHBOUR_COUNT ROUND_COUNT FRAME_BYTES
+//   transport_benchmark tcp|shared-memory block|spin NODES NEIGHBOUR_COUNT ROUND_COUNT FRAME_BYTES
 //
 // In each round, every node sends one frame to each neighbour on a ring, and waits for theirs.
 #include <fmt/format.h>
@@ -106,7 +106,7 @@ int main(int argument_count, char** argument_values) {
   if (arguments.size() != 6 || std::stoul(arguments[3]) >= std::stoul(arguments[2]) || std::stoul(arguments[5]) == 0) {
     fmt::print(
         stderr,
-        "usage: transport_benchmark tcp|shared-memory block|spin NODE_COUNT NEIGHBOUR_COUNT ROUND_COUNT FRAME_BYTES\n");
+        "usage: transport_benchmark tcp|shared-memory block|spin NODES NEIGHBOUR_COUNT ROUND_COUNT FRAME_BYTES\n");
     return 2;
   }
   return reprise::run_benchmark(
