@@ -85,3 +85,10 @@ consecutive ones stops the majority until the heal. The run named the file and i
 **The issue window bounds the checkpoint rate (open).** A checkpoint is placed after the last issued task. Here `coastal`
 issued about 60,000 tasks ahead, so its checkpoints were 5 to 10 s apart instead of 2. With a restart every 3 to 13 s it
 acknowledged nothing for 81 s, while `dunmere` advanced. A window that is also bounded in time would prevent this.
+
+## After the last fixes
+
+On 2200965, the recorder ran on 16 machines through a power loss of the coordinator, a pause, a minority partition, a cut
+between two workers and a destroyed machine. All 10 checks passed: 717,931 tasks, 9 epochs, 66 output files, and each of
+250 lines once. An earlier run of the same plan passed 9; its output files could not be checked, because the record of the
+last coordinator was not collected.
