@@ -16,6 +16,7 @@ namespace {
 constexpr std::size_t false_sharing_bytes = 128;
 constexpr std::size_t slot_bytes = std::size_t{256} << 10;  // The header and each ring have one slot of the file.
 constexpr std::size_t ring_bytes = slot_bytes - 2 * false_sharing_bytes;
+constexpr std::size_t first_page_bytes = 4096 - 2 * false_sharing_bytes;  // Of a ring's `bytes`.
 
 /// Returns null on failure.
 template <typename Type>
@@ -55,6 +56,9 @@ struct InboxHeader {
 
 struct Ring {
   alignas(false_sharing_bytes) std::atomic<std::uint64_t> write_count;
+  /// The count of the byte at index 0, modulo ring_bytes. It changes only while the ring is empty, so it is constant
+  /// from when the reader sees unread bytes until it stores read_count.
+  std::atomic<std::uint64_t> origin_count;
   alignas(false_sharing_bytes) std::atomic<std::uint64_t> read_count;
   std::atomic<bool> is_space_requested;
   alignas(false_sharing_bytes) std::array<char, ring_bytes> bytes;
@@ -65,7 +69,8 @@ bool RingReader::has_bytes() const { return ring_->write_count != read_count_; }
 
 std::size_t RingReader::read(std::span<char> buffer) {
   const std::size_t count = std::min(buffer.size(), ring_->write_count - read_count_);
-  const std::size_t start = read_count_ % ring_bytes;
+  if (count == 0) return 0;
+  const std::size_t start = (read_count_ - ring_->origin_count.load(std::memory_order_relaxed)) % ring_bytes;
   const std::size_t first_count = std::min(count, ring_bytes - start);
   std::copy_n(ring_->bytes.data() + start, first_count, buffer.data());
   std::copy_n(ring_->bytes.data(), count - first_count, buffer.data() + first_count);
@@ -99,8 +104,9 @@ std::unique_ptr<RingWriter> RingWriter::attach(std::string_view offer, std::uint
 
 std::size_t RingWriter::write(std::string_view head, std::string_view tail) {
   const std::size_t size = head.size() + tail.size();
+  if (write_count_ - origin_count_ + size > first_page_bytes) rewind_if_empty();
   if (write_count_ + size > cached_read_count_ + ring_bytes) {
-    if (write_count_ + size > ring_->read_count + ring_bytes) ring_->is_space_requested = true;
+    ring_->is_space_requested = true;
     cached_read_count_ = ring_->read_count;
   }
   std::size_t count = append(head);
@@ -113,9 +119,16 @@ std::size_t RingWriter::write(std::string_view head, std::string_view tail) {
   return count;
 }
 
+void RingWriter::rewind_if_empty() {
+  cached_read_count_ = ring_->read_count;
+  if (cached_read_count_ != write_count_) return;
+  origin_count_ = write_count_;
+  ring_->origin_count.store(origin_count_, std::memory_order_relaxed);  // The next store of write_count publishes it.
+}
+
 std::size_t RingWriter::append(std::string_view bytes) {
   bytes = bytes.substr(0, cached_read_count_ + ring_bytes - write_count_);
-  const std::size_t start = write_count_ % ring_bytes;
+  const std::size_t start = (write_count_ - origin_count_) % ring_bytes;
   const std::size_t first_count = bytes.copy(ring_->bytes.data() + start, ring_bytes - start);
   bytes.copy(ring_->bytes.data(), ring_bytes, first_count);
   write_count_ += bytes.size();

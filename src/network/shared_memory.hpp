@@ -45,12 +45,15 @@ class RingWriter {
   std::size_t write(std::string_view head, std::string_view tail);
 
  private:
+  /// Restarts an empty ring at index 0, so that it touches only as many pages as its longest backlog needs.
+  void rewind_if_empty();
   std::size_t append(std::string_view bytes);
 
   std::shared_ptr<InboxHeader> header_;
   std::shared_ptr<Ring> ring_;
   Descriptor wake_pipe_;
   std::uint64_t write_count_ = 0;
+  std::uint64_t origin_count_ = 0;
   std::uint64_t cached_read_count_ = 0;
 };
 
