@@ -11,6 +11,13 @@ namespace {
 
 CommitRecord create_record() { return {3, {(std::uint64_t{1} << 63) + 1, 6'000'000'000}, "[[],[]]"}; }
 
+TEST(EncodeTest, EqualsMessagePackOfJsonDocumentForEachArrayHeaderSize) {
+  for (const std::size_t block_count : {0, 15, 16, 65'535, 65'536}) {
+    const storage::OutputEntry entry{"path", 300, storage::Blob(block_count, {{1, 2, 3}, 70'000, 5, {~0ULL, 7}})};
+    EXPECT_TRUE(storage::encode(entry) == encode_message_pack(entry)) << block_count;
+  }
+}
+
 TEST(CommitRecordTest, RoundTrips) {
   const CommitRecord record = create_record();
   const auto decoded = decode_commit_record(encode_commit_record(record));
