@@ -5,6 +5,9 @@
 namespace reprise {
 namespace {
 
+/// Small tiles share a snapshot operation, whose plan would otherwise be larger than their data.
+constexpr std::size_t max_snapshot_group_bytes = std::size_t{16} << 10;
+
 /// 1 + the index of the last write to `tile` in `writes`, or 0.
 std::uint32_t find_last_write(const std::vector<Coherence::Invalidation>& writes, const Tile& tile) {
   return tile.analyzer_index < writes.size() && writes[tile.analyzer_index].tile == &tile ? tile.analyzer_index + 1 : 0;
@@ -81,16 +84,22 @@ const Links& Analyzer::compose_links(std::span<const Recording* const> recording
   return links_.finish();
 }
 
-std::shared_ptr<Recording> Analyzer::plan_snapshot(std::span<const std::unique_ptr<AccessPlan>> plans) {
+std::shared_ptr<Recording> Analyzer::plan_snapshot(const AccessPlan& plan, std::deque<Piece>& groups) {
   reset();
-  for (const std::unique_ptr<AccessPlan>& plan : plans) {
-    for (const Piece& piece : plan->pieces) {
-      const Placement placement{piece.tile->index, static_cast<std::uint32_t>(plan->field->entry->get_tile_count())};
-      draft_.operations.push_back(
-          {.kind = OperationKind::snapshot, .worker = choose_worker(placement), .piece = &piece});
-      add_piece_use(piece, false);
-      links_.finish_operation();
-    }
+  const auto tile_count = static_cast<std::uint32_t>(plan.field->entry->get_tile_count());
+  for (auto piece = plan.pieces.begin(); piece != plan.pieces.end();) {
+    Piece& group = groups.emplace_back();
+    group.tile = piece->tile;
+    const std::uint16_t worker = choose_worker({piece->tile->index, tile_count});
+    do {
+      group.segments.push_back(piece->segments.front());
+      group.byte_count += piece->byte_count;
+      add_piece_use(*piece, false);
+    } while (++piece != plan.pieces.end() && group.byte_count + piece->byte_count <= max_snapshot_group_bytes &&
+             piece->tile->index == group.tile->index + group.segments.size() &&
+             choose_worker({piece->tile->index, tile_count}) == worker);
+    draft_.operations.push_back({.kind = OperationKind::snapshot, .worker = worker, .piece = &group});
+    links_.finish_operation();
   }
   return finish();
 }

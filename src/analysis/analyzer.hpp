@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <span>
 
@@ -22,8 +23,9 @@ class Analyzer {
   void refresh_invalidations(std::span<const std::uint64_t> words, Coherence& coherence);
   /// The links of `recordings` in sequence. The result is valid until the next call.
   const Links& compose_links(std::span<const Recording* const> recordings);
-  /// One snapshot operation for each piece of `plans`, which must be whole local tiles.
-  std::shared_ptr<Recording> plan_snapshot(std::span<const std::unique_ptr<AccessPlan>> plans);
+  /// Snapshot operations for the pieces of `plan`, which must be whole local tiles. They refer to elements that this
+  /// call appends to `groups`, and not to `plan`.
+  std::shared_ptr<Recording> plan_snapshot(const AccessPlan& plan, std::deque<Piece>& groups);
 
  private:
   struct Point {

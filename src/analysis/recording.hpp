@@ -22,7 +22,7 @@ enum class OperationKind : std::uint8_t {
   send,      ///< Sends `piece` to `peer`.
   receive,   ///< Overwrites `piece` with a message from `peer`.
   fold,      ///< Folds a message from `peer`, which may be this node, into `piece`.
-  snapshot,  ///< Copies `piece` to the checkpoint.
+  snapshot,  ///< Saves each segment of `piece` as one tile, numbered from `piece->tile`.
 };
 
 struct OperationPlan {

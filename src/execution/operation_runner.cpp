@@ -80,9 +80,11 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
       post_result({nullptr, plan.peer, {input.position, plan.tag}}, scratch);
       return;
     case OperationKind::snapshot: {
-      const std::span<std::byte> tile = plan.piece->segments.front();
-      options_.checkpoints->save_tile({plan.piece->tile->field->slot, plan.piece->tile->index},
-                                      std::string(reinterpret_cast<const char*>(tile.data()), tile.size()));
+      TileKey key{plan.piece->tile->field->slot, plan.piece->tile->index};
+      for (const std::span<std::byte> tile : plan.piece->segments) {
+        options_.checkpoints->save_tile(key, {reinterpret_cast<const char*>(tile.data()), tile.size()});
+        ++key.tile;
+      }
       return;
     }
     case OperationKind::receive:

@@ -94,7 +94,11 @@ void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
   unacknowledged_position_ = position;
   if (Profiler* profiler = pipeline_.stream.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
   service_->begin_checkpoint({position, pipeline_.stream.report.task_position});
-  release_snapshot();
+  pipeline_.replayer.leave_trace();
+  const Registry& registry = pipeline_.stream.registry;
+  for (const Handle handle : registry.list_live_fields()) {
+    release_snapshot(pipeline_.share.get_field(registry.find_field_key(handle)));
+  }
 
   Collectives::Request request{.purpose = Collectives::Purpose::checkpoint, .is_fence = true};
   auto metadata = std::make_shared<CheckpointMetadata>(resumer_.create_metadata());
@@ -116,27 +120,23 @@ void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
   pipeline_.collectives.start(pipeline_.mark, std::move(request));
 }
 
-void Checkpointer::release_snapshot() {
+void Checkpointer::release_snapshot(FieldShare& field) {
   struct Snapshot {
-    std::vector<std::unique_ptr<AccessPlan>> plans;
+    std::deque<Piece> groups;
     std::shared_ptr<Recording> recording;
   };
   auto snapshot = std::make_shared<Snapshot>();
-  const Registry& registry = pipeline_.stream.registry;
-  for (const Handle handle : registry.list_live_fields()) {
-    FieldShare& field = pipeline_.share.get_field(registry.find_field_key(handle));
-    std::vector<Run> runs;
-    append_run(runs, field.local_elements);
-    snapshot->plans.push_back(pipeline_.share.create_plan(field, IndexSet(std::move(runs))));
-  }
-  snapshot->recording = pipeline_.analyzer.plan_snapshot(snapshot->plans);
-  const Recording& recording = *snapshot->recording;
+  std::vector<Run> runs;
+  append_run(runs, field.local_elements);
+  snapshot->recording = pipeline_.analyzer.plan_snapshot(*pipeline_.share.create_plan(field, IndexSet(std::move(runs))),
+                                                         snapshot->groups);
+  // The operations do not depend on each other, so they keep no pointer into the links.
+  const Links links = std::move(snapshot->recording->links);
   Executor& executor = pipeline_.executor;
   const std::uint64_t first_operation = executor.get_issued_count();
-  pipeline_.replayer.leave_trace();
   executor.begin_release(pipeline_.stream.position - 1);
-  executor.release({&recording, &recording.links}, pipeline_.stream.position - 1);
-  recording.links.apply_exit(first_operation, executor.get_first_pending());
+  executor.release({snapshot->recording.get(), &links}, pipeline_.stream.position - 1);
+  links.apply_exit(first_operation, executor.get_first_pending());
   executor.retain(std::move(snapshot));
 }
 

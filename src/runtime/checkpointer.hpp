@@ -41,7 +41,7 @@ class Checkpointer {
   void decide(Choice choice);
   void stop_at_candidate();
   void start_checkpoint(const FutureState* acknowledgement);
-  void release_snapshot();
+  void release_snapshot(FieldShare& field);
 
   Pipeline& pipeline_;
   const Resumer& resumer_;
