@@ -19,6 +19,10 @@ namespace reprise::bindings {
 static_assert(sizeof(reprise_access) == sizeof(DynamicAccess) && std::endian::native == std::endian::little &&
               offsetof(reprise_access, privilege) == offsetof(DynamicAccess, privilege));
 
+REPRISE_INLINE detail::AccessSpan convert_accesses(std::span<const reprise_access> accesses) {
+  return {{reinterpret_cast<const DynamicAccess*>(accesses.data()), accesses.size()}};
+}
+
 /// Issues any launch. `output_path` and `site` replace the corresponding members of `options`.
 void issue_general_launch(BindingState& state, const reprise_launch_options& options,
                           std::optional<std::string_view> output_path, CallSite site);
@@ -57,11 +61,8 @@ REPRISE_INLINE bool skip_remote_launch(const reprise_task_type* task_type, std::
   if (!hash_arguments(
           [&](reprise_type type, const void* data) { return add_number(type, data, hash, [](auto...) {}); }))
     return false;
-  for (const reprise_access& access : accesses) {
-    if (state.compare_access(std::bit_cast<DynamicAccess>(access), *expected++) != 0) [[unlikely]]
-      return false;
-  }
-  state.cursor = expected + 1;
+  if (!convert_accesses(accesses).matches(state, expected)) return false;
+  state.cursor = expected + accesses.size() + 1;
   state.argument_digest = detail::mix_hash(state.argument_digest, hash);
   return true;
 }
@@ -118,12 +119,11 @@ REPRISE_INLINE bool is_scalar_launch_valid(const reprise_task_type* task, std::s
 }
 
 REPRISE_INLINE void issue_scalar_launch(BindingState& state, const reprise_task_type* task_type,
-                                        std::span<const reprise_access> c_accesses, const ScalarArguments& arguments,
+                                        std::span<const reprise_access> accesses, const ScalarArguments& arguments,
                                         reprise_future* result, CallSite site) {
   const auto& task = *reinterpret_cast<const TaskType*>(task_type);
-  const std::span accesses(reinterpret_cast<const DynamicAccess*>(c_accesses.data()), c_accesses.size());
   DynamicFuture future =
-      detail::issue_launch(state.issue_state, task, {.site = site}, accesses, arguments.get_futures(), arguments);
+      detail::issue_launch(state.issue_state, task, {.site = site}, convert_accesses(accesses), arguments.get_futures(), arguments);
   if (result != nullptr) state.futures.store_future({std::move(future), task.result_type}, *result);
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <type_traits>
@@ -101,7 +102,11 @@ struct Field {
   static_assert(alignof(T) <= 16, "a field element must not require more than 16-byte alignment");
   Handle handle;
 
-  Access<T> operator[](Subset subset) const { return {handle, subset.handle}; }
+  Access<T> operator[](Subset subset) const {
+    // Whole words, because the compiler would otherwise split each handle and join it again at every launch.
+    return std::bit_cast<Access<T>>(
+        std::array{std::bit_cast<std::uint64_t>(handle), std::bit_cast<std::uint64_t>(subset.handle)});
+  }
   /// In an index launch, point `i` receives subset `i` of `list`.
   Access<T> operator[](SubsetList list) const { return {handle, list.handle}; }
   /// In an index launch, point `i` receives tile `i` of `partition`.

@@ -12,6 +12,8 @@ constexpr std::size_t retained_subset_bytes = std::size_t{8} << 20;
 /// Most elements of a subset are local or on other nodes, so a copy of all of them counts only in part.
 constexpr std::size_t copy_bytes_per_weight = 32;
 constexpr std::size_t max_quarantined_keys = std::size_t{1} << 18;
+/// No handle has generation 0, and this slot differs from that of a default-constructed or all-ones one.
+constexpr std::uint64_t no_handle = 0x9e3779b9;
 
 std::uint64_t hash_handle(Handle handle) {
   return detail::mix_hash(handle.slot, std::uint64_t{handle.generation} << 32);
@@ -63,7 +65,11 @@ Handle Registry::create_field(std::string_view name, ElementType type, std::vect
   fields_[key].creation_index = created_field_count_++;
   // Only a new key adds storage, so only then is the storage of destroyed fields given up.
   if (is_new) fields_.trim(std::max(retained_field_bytes, fields_.get_pinned_weight()), [](const FieldEntry&) {});
-  return field_handles_.insert(key);
+  const Handle handle = field_handles_.insert(key);
+  if (key >= field_handles_by_key_.size()) field_handles_by_key_.resize(key + 1, no_handle);
+  field_handles_by_key_[key] = detail::pack_handle(handle);
+  state_.field_handles = field_handles_by_key_.data();
+  return handle;
 }
 
 Handle Registry::create_subset(IndexSet indices) {
@@ -97,7 +103,9 @@ void Registry::trim_subsets() {
 }
 
 void Registry::destroy_field(Handle handle) {
-  fields_.unpin(find_field_key(handle));
+  const std::uint32_t key = find_field_key(handle);
+  fields_.unpin(key);
+  field_handles_by_key_[key] = no_handle;
   field_handles_.erase(handle);
 }
 

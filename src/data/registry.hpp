@@ -80,7 +80,7 @@ struct RetiredKeys {
 
 class Registry {
  public:
-  explicit Registry(detail::IssueState& state) : field_handles_(state.fields), subset_handles_(state.subsets) {}
+  explicit Registry(detail::IssueState& state) : state_(state), field_handles_(state.fields), subset_handles_(state.subsets) {}
 
   Handle create_field(std::string_view name, ElementType type, std::vector<std::size_t> offsets);
   Handle create_subset(IndexSet indices);
@@ -117,6 +117,8 @@ class Registry {
  private:
   void trim_subsets();
 
+  detail::IssueState& state_;
+  std::vector<std::uint64_t> field_handles_by_key_;
   HandleTable field_handles_;
   HandleTable subset_handles_;
   InternTable<FieldEntry> fields_;

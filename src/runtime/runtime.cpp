@@ -70,7 +70,7 @@ DynamicFuture Runtime::launch_dynamic(const TaskType& task, const DynamicLaunch&
     options.form = detail::Form::index;
     options.form_value = *launch.point_count;
   }
-  return detail::issue_launch(state_, task, options, launch.accesses, futures, detail::ByteArguments{launch.arguments});
+  return detail::issue_launch(state_, task, options, detail::AccessSpan{launch.accesses}, futures, detail::ByteArguments{launch.arguments});
 }
 
 std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite site) {

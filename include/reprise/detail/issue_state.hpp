@@ -8,8 +8,10 @@
 #include <cstring>
 #include <span>
 #include <string_view>
+#include <type_traits>
 
 #include "reprise/data.hpp"
+#include "reprise/detail/values.hpp"
 #include "reprise/error.hpp"
 #include "reprise/future.hpp"
 #include "reprise/task.hpp"
@@ -21,7 +23,18 @@ namespace reprise::detail {
 class Frontend;
 
 constexpr std::uint64_t mix_hash(std::uint64_t hash, std::uint64_t value) {
-  const __uint128_t product = static_cast<__uint128_t>((hash + 0x9e3779b97f4a7c15) ^ value) * 0xe7037ed1a0b428db;
+  constexpr std::uint64_t factor = 0xe7037ed1a0b428db;
+  const std::uint64_t input = (hash + 0x9e3779b97f4a7c15) ^ value;
+#ifdef __x86_64__
+  // GCC may pass a 128-bit product through the stack, and this chain of multiplications bounds the launch rate.
+  if (!std::is_constant_evaluated()) {
+    std::uint64_t low = input;
+    std::uint64_t high = 0;
+    __asm__("mulq %2" : "+a"(low), "=d"(high) : "r"(factor) : "cc");
+    return low ^ high;
+  }
+#endif
+  const __uint128_t product = static_cast<__uint128_t>(input) * factor;
   return static_cast<std::uint64_t>(product) ^ static_cast<std::uint64_t>(product >> 64);
 }
 std::uint64_t hash_bytes(std::span<const std::byte> bytes);
@@ -34,6 +47,7 @@ constexpr std::size_t round_up_to_words(std::size_t size) { return (size + 7) & 
 enum class Form : std::uint8_t { single, placed, index };
 inline constexpr std::size_t max_access_count = 8191, max_parameter_count = 64;
 inline constexpr int form_shift = 48, output_shift = 50, access_count_shift = 51;
+static_assert(std::endian::native == std::endian::little);
 inline constexpr int field_key_shift = 32, privilege_shift = 28;
 inline constexpr std::uint64_t action_is_local = 1, action_is_last = 2;
 inline constexpr int owner_shift = 2, position_offset_shift = 24;
@@ -46,6 +60,18 @@ constexpr std::uint64_t encode_placement(Placement placement) {
   return std::uint64_t{placement.tile_count} << 32 | placement.tile;
 }
 
+REPRISE_INLINE std::uint64_t pack_handle(const Handle& handle) { return std::bit_cast<std::uint64_t>(handle); }
+
+/// A DynamicAccess with each handle as one integer, which the compiler keeps in one register.
+struct PackedAccess {
+  std::uint64_t field;
+  std::uint64_t subset;
+  Privilege privilege;
+};
+REPRISE_INLINE PackedAccess pack_access(const DynamicAccess& access) {
+  return {pack_handle(access.field), pack_handle(access.subset), access.privilege};
+}
+
 /// Maps handles to keys. Equal keys mean equal contents, and key 0 means that the handle is not live.
 struct KeyTable {
   /// For each slot, its latest handle XOR its key. So one XOR with a handle both checks the generation and gives the
@@ -54,12 +80,9 @@ struct KeyTable {
   std::uint64_t mask = 0;
 
   /// The key, with bits above the low 32 set if the generation differs.
-  [[nodiscard]] std::uint64_t decode(Handle handle) const {
-    const auto bits = std::bit_cast<std::uint64_t>(handle);
-    return entries[bits & mask] ^ bits;
-  }
+  [[nodiscard]] std::uint64_t decode(std::uint64_t handle) const { return entries[handle & mask] ^ handle; }
   [[nodiscard]] std::uint32_t find_key(Handle handle) const {
-    const std::uint64_t key = decode(handle);
+    const std::uint64_t key = decode(pack_handle(handle));
     return handle.slot <= mask && key >> 32 == 0 ? static_cast<std::uint32_t>(key) : 0;
   }
 };
@@ -86,24 +109,28 @@ struct LaunchRecord {
 
 struct IssueState {
   const std::uint64_t* cursor = nullptr;  ///< The predicted launch, or a zero word if there is none.
-  KeyTable fields;
+  /// For each field key, its live handle, or a value that is no handle. Several subset handles may share one key.
+  const std::uint64_t* field_handles = nullptr;
   KeyTable subsets;
   std::uint64_t argument_digest = 0;  ///< The part of the logical digest that tokens leave out.
   std::byte* arena_cursor = nullptr;
   std::byte* arena_end = nullptr;
   LaunchRecord** record_cursor = nullptr;  ///< End of the local records of the unreleased fragment.
   Frontend* frontend = nullptr;
+  KeyTable fields;
   std::array<DynamicAccess, max_parameter_count> unmatched_accesses;
 
   [[nodiscard]] std::uint64_t encode_access(const DynamicAccess& access) const {
     return std::uint64_t{fields.find_key(access.field)} << field_key_shift | subsets.find_key(access.subset) |
            static_cast<std::uint64_t>(access.privilege) << privilege_shift;
   }
-  /// Zero if both handles are live and the access encodes to `word`.
-  [[nodiscard]] REPRISE_INLINE std::uint64_t compare_access(const DynamicAccess& access, std::uint64_t word) const {
-    const std::uint64_t subset = subsets.decode(access.subset) | static_cast<std::uint64_t>(access.privilege)
-                                                                     << privilege_shift;
-    return (fields.decode(access.field) ^ word >> field_key_shift) | (subset ^ static_cast<std::uint32_t>(word));
+  /// Whether both handles are live and the access encodes to `*word`.
+  [[nodiscard]] REPRISE_INLINE bool is_same_access(const PackedAccess& access, const std::uint64_t* word) const {
+    // Two loads of 32 bits take fewer instructions than splitting one of 64.
+    const auto* halves = reinterpret_cast<const std::byte*>(word);
+    const std::uint32_t privilege = static_cast<std::uint32_t>(access.privilege) << privilege_shift;
+    return field_handles[load_value<std::uint32_t>(halves + field_key_shift / 8)] == access.field &&
+           subsets.decode(access.subset) == (load_value<std::uint32_t>(halves) ^ privilege);
   }
   REPRISE_INLINE std::byte* allocate(std::size_t size) {
     if (size > static_cast<std::size_t>(arena_end - arena_cursor)) [[unlikely]] {
@@ -113,12 +140,12 @@ struct IssueState {
   }
 
   // Out-of-line parts of a launch.
-  void grow_arena(std::size_t size) const;
+  [[gnu::cold]] void grow_arena(std::size_t size) const;
   /// Validates a launch that was not predicted, appends it to the stream and returns its action.
-  [[nodiscard]] std::uint64_t append_launch(std::uint64_t header, std::uint64_t form_value,
+  [[nodiscard, gnu::cold]] std::uint64_t append_launch(std::uint64_t header, std::uint64_t form_value,
                                             std::span<const DynamicAccess> accesses, CallSite site) const;
   /// Refuses an empty future or a list, and sends one that an index launch needs to every node.
-  void prepare_future(FutureHeader* future, const TaskType& task, CallSite site) const;
+  [[gnu::cold]] void prepare_future(FutureHeader* future, const TaskType& task, CallSite site) const;
   void route_future(FutureHeader* future, std::uint64_t action, std::size_t ordinal) const;
   [[nodiscard]] FutureHeader* create_future(const TaskType& task, Form form, std::uint64_t form_value,
                                             std::uint64_t action) const;
@@ -135,35 +162,35 @@ struct LaunchOptions {
   CallSite site;
 };
 
-/// Compares a launch with the prediction, and returns its action. `Accesses` is an array or a span of DynamicAccess.
+/// The accesses of a launch whose access count is known only at run time.
+struct AccessSpan {
+  std::span<const DynamicAccess> accesses;
+
+  [[nodiscard]] std::size_t get_count() const { return accesses.size(); }
+  [[nodiscard]] REPRISE_INLINE bool matches(const IssueState& state, const std::uint64_t* words) const {
+    for (const DynamicAccess& access : accesses) {
+      if (!state.is_same_access(pack_access(access), words++)) [[unlikely]]
+        return false;
+    }
+    return true;
+  }
+  [[nodiscard]] std::span<const DynamicAccess> get_span(IssueState& /*state*/) const { return accesses; }
+};
+
+/// Compares a launch with the prediction, and returns its action. `Accesses` has the functions of AccessSpan.
 template <class Accesses>
 REPRISE_INLINE std::uint64_t match_launch(IssueState& state, const TaskType& task, const LaunchOptions& options,
                                           const Accesses& accesses) {
-  const std::uint64_t header = encode_header(task, options.form, options.has_output, accesses.size());
+  const std::uint64_t header = encode_header(task, options.form, options.has_output, accesses.get_count());
   const std::uint64_t* expected = state.cursor;
-  if (*expected++ == header) [[likely]] {
-    std::uint64_t difference = options.form == Form::single ? 0 : *expected++ ^ options.form_value;
-#pragma GCC unroll 16
-    for (const DynamicAccess& access : accesses) difference |= state.compare_access(access, *expected++);
-    if (difference == 0) [[likely]] {
-      state.cursor = expected + 1;
-      return *expected;
-    }
+  if (*expected++ == header && (options.form == Form::single || *expected++ == options.form_value) &&
+      accesses.matches(state, expected)) [[likely]] {
+    expected += accesses.get_count();
+    state.cursor = expected + 1;
+    return *expected;
   }
-  if constexpr (std::is_convertible_v<std::span<DynamicAccess>, Accesses>) {
-    return state.append_launch(header, options.form_value, accesses, options.site);
-  } else {
-    // The address of the array never escapes, so the matching path keeps it in registers.
-    DynamicAccess* copy = state.unmatched_accesses.data();
-#pragma GCC unroll 16
-    for (const DynamicAccess& access : accesses) {
-      copy->field = access.field;
-      copy->subset = access.subset;
-      copy++->privilege = access.privilege;
-    }
-    return state.append_launch(header, options.form_value, {state.unmatched_accesses.data(), accesses.size()},
-                               options.site);
-  }
+  return state.append_launch(header, options.form_value, accesses.get_span(state),
+ {options.site.file, options.site.line});
 }
 
 /// Issues one launch. `Arguments` has get_size(), update_digest(std::uint64_t&) and copy_to(std::byte*).
@@ -188,6 +215,8 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
   }
   DynamicFuture result(task.has_result ? state.create_future(task, options.form, options.form_value, action) : nullptr);
 
+  if ((action & (action_is_local | action_is_last)) == 0) [[likely]]
+    return result;
   if ((action & action_is_local) != 0) {
     const std::size_t argument_size = arguments.get_size();
     const std::size_t path_size = options.has_output ? round_up_to_words(options.output_path.size() + 1) : 0;

@@ -43,6 +43,8 @@ struct ArgumentBase {
   FutureHeader* future = nullptr;
 
   [[nodiscard]] static std::size_t get_size() { return 0; }
+  static bool match_access(const IssueState& /*state*/, const std::uint64_t*& /*word*/) { return true; }
+  static void copy_access(DynamicAccess*& /*destination*/) {}
   static void update_digest(std::uint64_t& /*digest*/) {}
   static void copy_to(std::byte* /*destination*/) {}
 };
@@ -100,9 +102,19 @@ template <class View, class T, Privilege AccessPrivilege>
 struct AccessArgument : ArgumentBase {
   static constexpr bool is_access = true;
   static constexpr ElementType element_type = element_type_of<T>;
-  DynamicAccess access;
+  std::uint64_t field;
+  std::uint64_t subset;
 
-  REPRISE_INLINE explicit AccessArgument(const Access<T>& value) : access{value.field, value.subset, AccessPrivilege} {}
+  REPRISE_INLINE explicit AccessArgument(const Access<T>& value)
+      : field(pack_handle(value.field)), subset(pack_handle(value.subset)) {}
+  REPRISE_INLINE bool match_access(const IssueState& state, const std::uint64_t*& word) const {
+    return state.is_same_access({field, subset, AccessPrivilege}, word++);
+  }
+  REPRISE_INLINE void copy_access(DynamicAccess*& destination) const {
+    store_value(&destination->field, field);
+    store_value(&destination->subset, subset);
+    destination++->privilege = AccessPrivilege;
+  }
   static View read(ParameterReader& reader) {
     const DynamicView& view = reader.context.views[reader.view_index++];
     return {static_cast<T*>(view.data), view.size};
@@ -148,10 +160,20 @@ struct SelectArgument<PointIndex> : std::type_identity<PointArgument> {};
 template <>
 struct SelectArgument<OutputFile> : std::type_identity<OutputArgument> {};
 
+/// Serves issue_launch both as `Accesses` and as `Arguments`. No address escapes, so everything stays in registers.
 template <class... Arguments>
 struct ArgumentList {
   std::tuple<const Arguments&...> arguments;
 
+  static constexpr std::size_t get_count() { return (0 + ... + Arguments::is_access); }
+  [[nodiscard]] REPRISE_INLINE bool matches(const IssueState& state, const std::uint64_t* words) const {
+    return std::apply([&](const auto&... argument) { return (argument.match_access(state, words) && ...); }, arguments);
+  }
+  [[nodiscard]] REPRISE_INLINE std::span<const DynamicAccess> get_span(IssueState& state) const {
+    DynamicAccess* copy = state.unmatched_accesses.data();
+    std::apply([&](const auto&... argument) { (argument.copy_access(copy), ...); }, arguments);
+    return {state.unmatched_accesses.data(), get_count()};
+  }
   [[nodiscard]] REPRISE_INLINE std::size_t get_size() const {
     return std::apply([](const auto&... argument) { return (std::size_t{0} + ... + argument.get_size()); }, arguments);
   }
@@ -244,25 +266,21 @@ struct SignatureOf {
 
   template <class... Arguments>
   REPRISE_INLINE static DynamicFuture issue(IssueState& state, LaunchOptions options, const Arguments&... arguments) {
-    std::array<DynamicAccess, (0 + ... + Arguments::is_access)> accesses;
     std::array<FutureHeader*, (1 + ... + !Arguments::is_access)> futures{};
-    std::size_t access_count = 0;
     std::size_t future_count = 0;
     std::size_t value_index = 0;
     [[maybe_unused]] const auto classify = [&]<class Type>(const Type& argument) {
-      if constexpr (Type::is_access) {
-        accesses[access_count++] = argument.access;
-      } else if constexpr (Type::is_output) {
+      if constexpr (Type::is_output) {
         options.has_output = true;
         options.output_path = argument.path;
-      } else if constexpr (!std::is_same_v<Type, PointArgument>) {
+      } else if constexpr (!Type::is_access && !std::is_same_v<Type, PointArgument>) {
         if (argument.is_future) futures[future_count++] = argument.future;
         options.future_mask |= std::uint64_t{argument.is_future} << value_index++;
       }
     };
     (classify(arguments), ...);
-    return issue_launch(state, task, options, accesses, {futures.data(), future_count},
-                        ArgumentList<Arguments...>{{arguments...}});
+    const ArgumentList<Arguments...> list{{arguments...}};
+    return issue_launch(state, task, options, list, {futures.data(), future_count}, list);
   }
 };
 
