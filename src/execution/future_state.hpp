@@ -18,7 +18,7 @@ using FutureHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<
 
 /// One node's state of a future. It is freed when neither the program nor the runtime refers to it. Only the issuing
 /// thread changes it; a task reads `value` after it is ready.
-struct FutureState : detail::FutureHeader, FutureHook {
+struct FutureState final : detail::FutureHeader, FutureHook {
   ElementType type;
 
   bool is_ready = false;     ///< `value` is complete on this node.
@@ -35,8 +35,15 @@ struct FutureState : detail::FutureHeader, FutureHook {
   std::vector<std::function<void()>> waiters;
   absl::InlinedVector<std::uint32_t, 2> destinations;  ///< Nodes to which the owner sends the value.
 
+  /// Every node creates a state for each launch that has a result, so the memory comes from a per-thread pool.
+  static void* operator new(std::size_t size);
+  static void operator delete(void* memory);
+
   /// Throws Error if `is_missing`.
-  void check_usable() const;
+  void check_usable() const {
+    if (is_missing) throw_missing();
+  }
+  [[noreturn]] void throw_missing() const;
   /// Marks the value as complete, and calls the waiters.
   void set_ready();
   /// Accepts the result of the task at `task_position`.

@@ -12,11 +12,12 @@
 namespace reprise {
 namespace {
 
+[[noreturn]] void refuse_call(std::string_view call, CallSite site, std::string_view cause) {
+  throw Error(fmt::format("{} at {}:{}: {}", call, site.file, site.line, cause));
+}
+
 FutureState& get_checked_state(detail::FutureHeader* future, std::string_view call, CallSite site) {
-  if (future == nullptr) {
-    throw Error(fmt::format("{} at {}:{}: the argument is an empty future, which was destroyed or never assigned", call,
-                            site.file, site.line));
-  }
+  if (future == nullptr) refuse_call(call, site, "the argument is an empty future, which was destroyed or never assigned");
   get_state(future).check_usable();
   return get_state(future);
 }
@@ -75,11 +76,7 @@ DynamicFuture Runtime::launch_dynamic(const TaskType& task, const DynamicLaunch&
 
 std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite site) {
   FutureState& state = get_checked_state(future.get_header(), "wait", site);
-  if (state.is_list) {
-    throw Error(
-        fmt::format("wait at {}:{}: the argument is the future list of an index launch; reduce or gather it first",
-                    site.file, site.line));
-  }
+  if (state.is_list) refuse_call("wait", site, "the argument is the future list of an index launch; reduce or gather it first");
   frontend_->call_backend([&](Backend& backend) {
     std::optional<DiagnosticsCollector::WaitScope> scope;
     if (!frontend_->report.is_fast_forwarding) scope.emplace(frontend_->diagnostics, site);
@@ -91,9 +88,7 @@ std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite sit
 DynamicFuture Runtime::combine_futures(std::optional<Reduction> reduction,
                                        const std::vector<detail::FutureHeader*>& futures, CallSite site) {
   const std::string_view call = reduction ? "reduce" : "gather";
-  const auto refuse = [&](std::string_view cause) {
-    throw Error(fmt::format("{} at {}:{}: {}", call, site.file, site.line, cause));
-  };
+  const auto refuse = [&](std::string_view cause) { refuse_call(call, site, cause); };
   ElementType type;
   std::uint64_t value_count = 0;
   for (detail::FutureHeader* header : futures) {

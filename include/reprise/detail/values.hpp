@@ -87,9 +87,8 @@ using Gathered = std::conditional_t<is_vector<T>, T, std::vector<T>>;
 
 template <class T>
 std::vector<FutureHeader*> get_headers(const std::vector<T>& futures) {
-  std::vector<FutureHeader*> headers;
-  headers.reserve(futures.size());
-  for (const DynamicFuture& future : futures) headers.push_back(future.get_header());
+  std::vector<FutureHeader*> headers(futures.size());
+  for (std::size_t index = 0; index < futures.size(); ++index) headers[index] = futures[index].get_header();
   return headers;
 }
 
