@@ -85,45 +85,55 @@ Pipeline::Pipeline(Stream& stream, Executor::TickHandler on_tick)
 void Pipeline::release_fragment() {
   const Tracer::Occurrence occurrence = tracer.end_fragment();
   Fragment& fragment = *occurrence.fragment;
-  const std::uint64_t position = stream.position;
   NodeReport& report = stream.report;
   stream.add_launches(fragment);
   report.boundary_digest = tracer.get_boundary_digest();
-  if (!report.is_fast_forwarding) {
-    const Release release = replayer.begin_fragment(occurrence, executor.get_issued_count());
-    const Recording& recording = *release.recording;
-    stream.diagnostics.get_recorder().record_fragment(fragment, release.is_replayed, report.task_position);
-    if (release.is_replayed) {
-      report.tasks_replayed += recording.task_count;
-    } else {
-      report.tasks_analyzed += recording.task_count;
-      if (occurrence.is_mispredicted) ++report.mismatch_count;
-      if (const Duration delay = stream.context.options.analysis_delay; delay.count() != 0) {
-        stream.context.clock->sleep_for(delay * recording.task_count);
-      }
-    }
-    if (recording.operations.empty()) {
-      publish_mark();
-    } else {
-      executor.begin_release(position);
-      // The mark comes first: futures for this fragment may fill a peer's window until it has the mark's credit.
-      publish_mark();
-      executor.wait_for_memory();
-      executor.release(release, position);
-    }
-    replayer.end_fragment(occurrence, tracer);
-  } else {
+  if (report.is_fast_forwarding) {
     stream.diagnostics.get_recorder().record_skipped_fragment(fragment);
+  } else if (replayer.has_no_effect(occurrence)) {
+    stream.diagnostics.get_recorder().record_fragment(fragment, true, report.task_position);
+    publish_mark();
+  } else {
+    release_operations(occurrence);
   }
   const bool ends_with_output = fragment.ends_with_output;
   executor.retire_records();
   if (stream.registry.should_collect()) collect_retired_keys();
-  if (ends_with_output && !report.is_fast_forwarding) {
-    collectives.start(mark,
-                      {.purpose = Collectives::Purpose::output,
-                       .is_fence = true,
-                       .on_result = [this, end = mark.position](const std::string&) { stream.confirm_outputs(end); }});
+  if (ends_with_output && !report.is_fast_forwarding) start_output_confirmation();
+}
+
+void Pipeline::release_operations(const Tracer::Occurrence& occurrence) {
+  const std::uint64_t position = stream.position - occurrence.fragment->position_count;
+  NodeReport& report = stream.report;
+  const Release release = replayer.begin_fragment(occurrence, executor.get_issued_count());
+  const Recording& recording = *release.recording;
+  stream.diagnostics.get_recorder().record_fragment(*occurrence.fragment, release.is_replayed, report.task_position);
+  if (release.is_replayed) {
+    report.tasks_replayed += recording.task_count;
+  } else {
+    report.tasks_analyzed += recording.task_count;
+    if (occurrence.is_mispredicted) ++report.mismatch_count;
+    if (const Duration delay = stream.context.options.analysis_delay; delay.count() != 0) {
+      stream.context.clock->sleep_for(delay * recording.task_count);
+    }
   }
+  if (recording.operations.empty()) {
+    publish_mark();
+  } else {
+    executor.begin_release(position);
+    // The mark comes first: futures for this fragment may fill a peer's window until it has the mark's credit.
+    publish_mark();
+    executor.wait_for_memory();
+    executor.release(release, position);
+  }
+  replayer.end_fragment(occurrence, tracer);
+}
+
+void Pipeline::start_output_confirmation() {
+  collectives.start(mark,
+                    {.purpose = Collectives::Purpose::output,
+                     .is_fence = true,
+                     .on_result = [this, end = mark.position](const std::string&) { stream.confirm_outputs(end); }});
 }
 
 void Pipeline::publish_mark() {

@@ -32,6 +32,10 @@ struct Pipeline {
   void publish_mark();
   /// Frees retired fields and subsets. No launch may be unreleased.
   void collect_retired_keys();
+
+ private:
+  [[gnu::noinline]] void release_operations(const Tracer::Occurrence& occurrence);
+  [[gnu::noinline]] void start_output_confirmation();
 };
 
 }  // namespace reprise

@@ -1,5 +1,5 @@
-// The two units of repetition. Their `compiled` members are this node's own; the rest is equal on every node, apart
-// from addresses and the local bit of actions.
+// The two units of repetition. Their `compiled` and `no_effect_version` members are this node's own; the rest is equal on
+// every node, apart from addresses and the local bit of actions.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -29,6 +29,8 @@ struct Fragment : DictionaryEntry, LaunchTotals {
   EntryReference<Fragment> successor;  ///< What followed it last time.
   EntryReference<Trace> trace;         ///< The most frequent trace that starts with it.
 
+  /// While this equals the share's watch version, the fragment is known to do nothing on this node.
+  std::uint64_t no_effect_version = ~std::uint64_t{0};
   /// One recording for each state of the copies on entry, the most recently used first.
   absl::InlinedVector<std::shared_ptr<Recording>, 1> compiled;
 

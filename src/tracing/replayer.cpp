@@ -18,7 +18,11 @@ Recording* Replayer::find_recording(Fragment& fragment) {
     Coherence& coherence = fragment.compiled.front()->coherence;
     if (coherence.watch_version != share_.get_watch_version())
       analyzer_.refresh_invalidations(fragment.get_launches(), coherence);
-    return fragment.compiled.front().get();
+    Recording& found = *fragment.compiled.front();
+    if (found.operations.empty() && coherence.preconditions.empty() && coherence.invalidations.empty() &&
+        coherence.valid_copies.empty())
+      fragment.no_effect_version = coherence.watch_version;
+    return &found;
   }
   return nullptr;
 }
@@ -59,6 +63,7 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
   recording->coherence.apply_exit();
   release.recording = recording_ = recording;
   first_operation_ = first_operation;
+  if (recording->operations.empty()) return release;
 
   if (trace_links_ != nullptr && (members_.size() == trace_links_->recording_ids.size() ||
                                   trace_links_->recording_ids[members_.size()] != recording->id)) {

@@ -23,6 +23,11 @@ class Replayer {
   Replayer(Analyzer& analyzer, const Share& share, Options options)
       : analyzer_(analyzer), share_(share), options_(std::move(options)) {}
 
+  /// Whether `occurrence` needs neither begin_fragment nor end_fragment. On many nodes, nearly all need none.
+  [[nodiscard]] bool has_no_effect(const Tracer::Occurrence& occurrence) const {
+    return occurrence.fragment->no_effect_version == share_.get_watch_version() && !occurrence.starts_trace &&
+           !occurrence.ends_trace && occurrence.predicted_trace == nullptr;
+  }
   /// Returns what to release for `occurrence`, whose first operation will have the index `first_operation`.
   Release begin_fragment(const Tracer::Occurrence& occurrence, std::uint64_t first_operation);
   /// Call once the operations are released.
@@ -53,7 +58,7 @@ class Replayer {
   std::shared_ptr<Recording> unstored_recording_;
 
   // The current trace.
-  std::vector<const Recording*> members_;
+  std::vector<const Recording*> members_;  ///< The recordings that have operations.
   bool is_composable_ = false;  ///< `members_` is complete, and all of them are stored.
   /// While set, the histories stay as they were when the trace began, and these links stand in for them.
   const TraceLinks* trace_links_ = nullptr;
