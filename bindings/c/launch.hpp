@@ -122,8 +122,8 @@ REPRISE_INLINE void issue_scalar_launch(BindingState& state, const reprise_task_
                                         std::span<const reprise_access> accesses, const ScalarArguments& arguments,
                                         reprise_future* result, CallSite site) {
   const auto& task = *reinterpret_cast<const TaskType*>(task_type);
-  DynamicFuture future =
-      detail::issue_launch(state.issue_state, task, {.site = site}, convert_accesses(accesses), arguments.get_futures(), arguments);
+  DynamicFuture future = detail::issue_launch(state.issue_state, task, {.site = site}, convert_accesses(accesses),
+                                              arguments.get_futures(), arguments);
   if (result != nullptr) state.futures.store_future({std::move(future), task.result_type}, *result);
 }
 

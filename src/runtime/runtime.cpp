@@ -17,7 +17,8 @@ namespace {
 }
 
 FutureState& get_checked_state(detail::FutureHeader* future, std::string_view call, CallSite site) {
-  if (future == nullptr) refuse_call(call, site, "the argument is an empty future, which was destroyed or never assigned");
+  if (future == nullptr)
+    refuse_call(call, site, "the argument is an empty future, which was destroyed or never assigned");
   get_state(future).check_usable();
   return get_state(future);
 }
@@ -71,12 +72,14 @@ DynamicFuture Runtime::launch_dynamic(const TaskType& task, const DynamicLaunch&
     options.form = detail::Form::index;
     options.form_value = *launch.point_count;
   }
-  return detail::issue_launch(state_, task, options, detail::AccessSpan{launch.accesses}, futures, detail::ByteArguments{launch.arguments});
+  return detail::issue_launch(state_, task, options, detail::AccessSpan{launch.accesses}, futures,
+                              detail::ByteArguments{launch.arguments});
 }
 
 std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite site) {
   FutureState& state = get_checked_state(future.get_header(), "wait", site);
-  if (state.is_list) refuse_call("wait", site, "the argument is the future list of an index launch; reduce or gather it first");
+  if (state.is_list)
+    refuse_call("wait", site, "the argument is the future list of an index launch; reduce or gather it first");
   frontend_->call_backend([&](Backend& backend) {
     std::optional<DiagnosticsCollector::WaitScope> scope;
     if (!frontend_->report.is_fast_forwarding) scope.emplace(frontend_->diagnostics, site);

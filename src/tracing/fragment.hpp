@@ -1,5 +1,5 @@
-// The two units of repetition. Their `compiled` and `no_effect_version` members are this node's own; the rest is equal on
-// every node, apart from addresses and the local bit of actions.
+// The two units of repetition. Their `compiled` and `no_effect_version` members are this node's own; the rest is equal
+// on every node, apart from addresses and the local bit of actions.
 #pragma once
 
 #include <absl/container/inlined_vector.h>

@@ -143,7 +143,7 @@ struct IssueState {
   [[gnu::cold]] void grow_arena(std::size_t size) const;
   /// Validates a launch that was not predicted, appends it to the stream and returns its action.
   [[nodiscard, gnu::cold]] std::uint64_t append_launch(std::uint64_t header, std::uint64_t form_value,
-                                            std::span<const DynamicAccess> accesses, CallSite site) const;
+                                                       std::span<const DynamicAccess> accesses, CallSite site) const;
   /// Refuses an empty future or a list, and sends one that an index launch needs to every node.
   [[gnu::cold]] void prepare_future(FutureHeader* future, const TaskType& task, CallSite site) const;
   void route_future(FutureHeader* future, std::uint64_t action, std::size_t ordinal) const;
@@ -190,7 +190,7 @@ REPRISE_INLINE std::uint64_t match_launch(IssueState& state, const TaskType& tas
     return *expected;
   }
   return state.append_launch(header, options.form_value, accesses.get_span(state),
- {options.site.file, options.site.line});
+                             {options.site.file, options.site.line});
 }
 
 /// Issues one launch. `Arguments` has get_size(), update_digest(std::uint64_t&) and copy_to(std::byte*).
