@@ -192,6 +192,7 @@ bool Executor::retire() {
 void Executor::begin_loop() {
   if (options_.worker_count > 1) retire();
   is_loop_start_ = true;
+  counted_time_ = clock_.get_time();
 }
 
 bool Executor::run_batch() {
@@ -201,6 +202,7 @@ bool Executor::run_batch() {
   const bool has_results = retire();
   const Duration previous = std::exchange(now_, clock_.get_time());
   const bool has_progress = count != 0 || has_results || get_first_pending() != first_pending;
+  (has_progress ? run_time_ : idle_time_) += now_ - std::exchange(counted_time_, now_);
   if (count != 0 && !is_loop_start_)
     task_duration_ += (std::min<Duration>(now_ - previous, 1ms) / static_cast<int>(count) - task_duration_) / 32;
   if (std::exchange(is_loop_start_, false) || has_progress) last_run_time_ = now_;
@@ -302,6 +304,7 @@ void Executor::wait_for_event() {
   const bool has_frames = messenger_.poll(runner_.has_posted_results() ? Duration::zero() : timeout);
   scheduler_.announce_wakeup();
   now_ = clock_.get_time();
+  idle_time_ += now_ - std::exchange(counted_time_, now_);
   // The checkpoint service also ends a poll.
   if (!has_frames) tick(now_);
 }

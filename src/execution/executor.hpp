@@ -66,6 +66,12 @@ class Executor {
   [[nodiscard]] bool is_drained() const { return get_first_pending() == get_issued_count(); }
   /// The position of the oldest operation that is unfinished or still being released, or the largest value.
   std::uint64_t get_oldest_position();
+  /// Since construction: the time for which a worker had nothing to run, as the mean over the workers.
+  [[nodiscard]] Duration get_idle_time() const {
+    return (idle_time_ + scheduler_.get_total_idle_time()) / options_.worker_count;
+  }
+  /// Since construction: the time that the issuing thread has spent in the loop, and so not issuing.
+  [[nodiscard]] Duration get_loop_time() const { return idle_time_ + run_time_; }
   void stop() { scheduler_.stop(); }
 
  private:
@@ -134,6 +140,9 @@ class Executor {
   std::uint64_t progress_call_count_ = 0;
   Duration now_{};  ///< When the clock was last read.
   Duration last_run_time_{};
+  Duration counted_time_{};  ///< The loop's time until then is in `run_time_` or `idle_time_`.
+  Duration run_time_{};
+  Duration idle_time_{};
 
   PacedAction poll_{poll_cost_factor};
   PacedAction flush_{flush_cost_factor};

@@ -19,6 +19,8 @@ std::int32_t get_rank(const Operation& operation) {
   return operation.plan->kind == OperationKind::task ? operation.rank.load(std::memory_order_relaxed) : transfer_rank;
 }
 
+std::chrono::nanoseconds get_steady_time() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
 void pause_processor() {
 #if defined(__x86_64__)
   __builtin_ia32_pause();
@@ -307,7 +309,10 @@ void Scheduler::run_worker(std::size_t worker_index) {
       if (Operation* operation = find_operation(worker_index)) {
         run_operation<true>(*operation, worker);
       } else {
+        const auto offset = worker.idle_time.load(std::memory_order_relaxed) - get_steady_time();
+        worker.idle_time.store(offset, std::memory_order_relaxed);
         wait_for_work(worker);
+        worker.idle_time.store(offset + get_steady_time(), std::memory_order_relaxed);
       }
     }
   } catch (const std::exception&) {
@@ -316,6 +321,15 @@ void Scheduler::run_worker(std::size_t worker_index) {
     is_stopping_.store(true);
     notify_issuer();
   }
+}
+
+std::chrono::nanoseconds Scheduler::get_total_idle_time() const {
+  std::chrono::nanoseconds total{};
+  for (const Worker& worker : workers_) {
+    const auto idle_time = worker.idle_time.load(std::memory_order_relaxed);
+    total += idle_time.count() < 0 ? idle_time + get_steady_time() : idle_time;
+  }
+  return total;
 }
 
 void Scheduler::rethrow_failure() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -91,6 +92,8 @@ class Scheduler {
     first_pending_ = index;
   }
 
+  /// The time for which the workers other than the issuing thread have waited for work, summed over them.
+  [[nodiscard]] std::chrono::nanoseconds get_total_idle_time() const;
   SpinPolicy& get_spin_policy() { return spin_policy_; }
   /// Returns false, and announces nothing, if there is already a reason to wake.
   bool announce_sleep();
@@ -123,7 +126,9 @@ class Scheduler {
     std::uint64_t continuation_count = 0;
     std::vector<ReadyEntry> ready;  ///< A heap.
     alignas(64) std::atomic<bool> is_sleeping = false;
-    alignas(64) WorkerScratch scratch;
+    /// During a wait, the time at which it began is subtracted, which makes the value negative.
+    alignas(64) std::atomic<std::chrono::nanoseconds> idle_time{};
+    WorkerScratch scratch;
     std::thread thread;
   };
 

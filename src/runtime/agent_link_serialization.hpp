@@ -12,7 +12,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worke
                                    analysis_delay, initial_position, is_checked, is_profiling, profile_event_limit,
                                    token_path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, tasks_analyzed, tasks_replayed, mismatch_count,
-                                   boundary_digest, is_fast_forwarding, is_final)
+                                   boundary_digest, is_fast_forwarding, is_final, elapsed_time, idle_time, issue_time,
+                                   loop_task_count)
 
 // A launcher encodes every node's address for every agent, and a string costs far less than an object.
 inline void to_json(nlohmann::json& document, const Address& address) { document = format_address(address); }

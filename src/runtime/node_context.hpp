@@ -49,6 +49,12 @@ struct NodeReport {
   std::uint64_t boundary_digest = 0;
   bool is_fast_forwarding = false;
   bool is_final = false;  ///< Sent by finish(), after all nodes have agreed on the stream.
+
+  // As of the last periodic report after the fast-forward, and 0 before it.
+  Duration elapsed_time{0};           ///< Since the Runtime was created.
+  Duration idle_time{0};              ///< The part of it for which a worker had nothing to run: the workers' mean.
+  Duration issue_time{0};             ///< The part of it spent in the program and in issuing.
+  std::uint64_t loop_task_count = 0;  ///< Node 0 only: tasks that a resume skips by restoring registered loop state.
 };
 
 /// The runtime's view of whatever started the program. Calls come from the issuing thread.

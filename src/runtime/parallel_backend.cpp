@@ -264,10 +264,20 @@ class ParallelBackend final : public Backend {
   void on_tick(Duration now, Duration idle_duration) {
     checkpointer_.on_tick();
     pipeline_.agreement.on_tick(now, idle_duration);
+    if (stream_.is_report_due(now)) update_report_times(now);
     stream_.report_periodically(now);
   }
 
+  void update_report_times(Duration now) {
+    NodeReport& report = stream_.report;
+    report.elapsed_time = now - start_time_;
+    report.idle_time = pipeline_.executor.get_idle_time();
+    report.issue_time = report.elapsed_time - pipeline_.executor.get_loop_time();
+    report.loop_task_count = resumer_.get_loop_task_count();
+  }
+
   Stream& stream_;
+  Duration start_time_ = stream_.context.clock->get_time();
   Pipeline pipeline_;
   Resumer resumer_;
   Checkpointer checkpointer_;

@@ -79,11 +79,12 @@ struct Stream {
   void report_progress() const {
     if (context.supervisor) context.supervisor->report_progress(report);
   }
+  [[nodiscard]] bool is_report_due(Duration now) const { return now >= next_report_time_; }
   /// Reports if the last periodic report is old enough. A report interrupts a one-core node, and only the task position
   /// of node 0 must be recent; the other nodes' counts appear in a progress line every 10 s.
   void report_periodically(Duration now) {
     diagnostics.save_periodically(now);
-    if (now < next_report_time_) return;
+    if (!is_report_due(now)) return;
     next_report_time_ = now + std::chrono::milliseconds(context.options.node_index == 0 ? 250 : 5000);
     report_progress();
   }
