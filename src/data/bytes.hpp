@@ -18,4 +18,12 @@ T parse_payload(std::string_view payload) {
   return detail::load_value<T>(payload.data());
 }
 
+/// Starts to load every cache line of the range.
+[[gnu::always_inline]] inline void prefetch_memory(const void* address, std::size_t size) {
+  constexpr std::size_t line_size = 64;
+  const auto* bytes = static_cast<const char*>(address);
+  for (std::size_t offset = 0; offset < size; offset += line_size) __builtin_prefetch(bytes + offset);
+  __builtin_prefetch(bytes + size - 1);
+}
+
 }  // namespace reprise

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "data/bytes.hpp"
 #include "reprise/detail/issue_state.hpp"
 #include "reprise/detail/values.hpp"
 
@@ -44,6 +45,8 @@ class PoolStorage {
 }  // namespace
 
 void* FutureState::operator new(std::size_t size) {
+  constexpr std::size_t prefetch_distance = 16;
+  if (pool.count > prefetch_distance) prefetch_memory(pool.blocks[pool.count - prefetch_distance], sizeof(FutureState));
   return pool.count != 0 ? pool.blocks[--pool.count] : allocate_block(size);
 }
 

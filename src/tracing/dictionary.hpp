@@ -10,6 +10,8 @@
 #include <functional>
 #include <vector>
 
+#include "data/bytes.hpp"
+
 namespace reprise {
 
 struct DictionaryEntry {
@@ -32,6 +34,7 @@ class EntryReference {
   EntryReference() = default;
   explicit EntryReference(Entry& entry) : entry_(&entry), id_(entry.id) {}
   [[nodiscard]] Entry* get() const { return id_ != 0 && entry_->id == id_ ? entry_ : nullptr; }
+  [[gnu::always_inline]] void prefetch() const { prefetch_memory(entry_, sizeof(Entry)); }
   bool operator==(const EntryReference& other) const { return id_ == other.id_; }
 
  private:

@@ -11,6 +11,19 @@ constexpr std::size_t max_branch_count = 64;
 constexpr Chunker::Limits trace_limits{
     .mean_weight = 2048, .min_weight = 24576, .min_loop_weight = 0, .max_length = 2048};
 
+bool has_fragment_at(const Trace* trace, std::size_t index, EntryReference<Fragment> fragment) {
+  return trace != nullptr && index < trace->fragments.size() && trace->fragments[index] == fragment;
+}
+
+/// A step's launches exceed the second-level cache. `fragments` starts with the one that the program issues next.
+[[gnu::always_inline]] inline void prefetch_fragments(std::span<const EntryReference<Fragment>> fragments) {
+  constexpr std::size_t entry_distance = 4;
+  if (fragments.size() <= entry_distance) return;
+  fragments[entry_distance].prefetch();
+  if (const Fragment* fragment = fragments[1].get())
+    prefetch_memory(fragment->words.data(), std::span(fragment->words).size_bytes());
+}
+
 }  // namespace
 
 Chunker::Limits Tracer::get_fragment_limits(const TracerOptions& options) {
@@ -73,11 +86,7 @@ Action Tracer::append_launch(LaunchView launch, bool is_last) {
   return {action};
 }
 
-Fragment& Tracer::identify_fragment() {
-  if (predicted_ != nullptr && *cursor_ == 0) {
-    fragments_.record_hit(*predicted_);
-    return *predicted_;
-  }
+Fragment& Tracer::store_draft() {
   abandon_prediction();
   draft_.words.push_back(0);
   if (!options_.is_enabled) return draft_;
@@ -88,7 +97,9 @@ Fragment& Tracer::identify_fragment() {
 }
 
 Tracer::Occurrence Tracer::end_fragment() {
-  Fragment& fragment = identify_fragment();
+  const bool is_predicted = predicted_ != nullptr && *cursor_ == 0;
+  if (is_predicted) fragments_.record_hit(*predicted_);
+  Fragment& fragment = is_predicted ? *predicted_ : store_draft();
   Occurrence occurrence{.fragment = &fragment, .is_mispredicted = std::exchange(is_mispredicted_, false)};
   predicted_ = nullptr;
   cursor_ = &no_prediction;
@@ -103,23 +114,20 @@ Tracer::Occurrence Tracer::end_fragment() {
   return occurrence;
 }
 
-/// Updates the predicted trace for the fragment just appended to the draft, and returns it if it has changed.
-Trace* Tracer::follow_trace(const Fragment& fragment) {
+/// Returns the new predicted trace, given that the fragment just appended to the draft does not continue the old one.
+Trace* Tracer::choose_trace(const Fragment& fragment) {
   const std::size_t index = trace_draft_.fragments.size() - 1;
   if (index == 0) {
     left_trace_ = {};
     predicted_trace_ = fragment.trace;
     return predicted_trace_.get();
   }
-  const auto continues = [&](const Trace* trace) {
-    return trace != nullptr && index < trace->fragments.size() &&
-           trace->fragments[index] == trace_draft_.fragments.back();
-  };
   const Trace* trace = predicted_trace_.get();
-  if (trace == nullptr || continues(trace)) return nullptr;
+  if (trace == nullptr) return nullptr;
   left_trace_ = {index, std::exchange(predicted_trace_, {})};
   for (const Trace::Branch& branch : trace->branches) {
-    if (branch.index == index && continues(branch.trace.get())) predicted_trace_ = branch.trace;
+    if (branch.index == index && has_fragment_at(branch.trace.get(), index, trace_draft_.fragments.back()))
+      predicted_trace_ = branch.trace;
   }
   return predicted_trace_.get();
 }
@@ -141,16 +149,21 @@ void Tracer::store_trace(Trace& trace) {
   }
 }
 
-void Tracer::compose(Occurrence& occurrence) {
+inline void Tracer::compose(Occurrence& occurrence) {
   Fragment& fragment = *occurrence.fragment;
-  occurrence.starts_trace = trace_draft_.fragments.empty();
-  trace_draft_.fragments.emplace_back(fragment);
+  const EntryReference reference(fragment);
+  const std::size_t index = trace_draft_.fragments.size();
+  occurrence.starts_trace = index == 0;
+  trace_draft_.fragments.push_back(reference);
   trace_draft_.hash = detail::mix_hash(trace_draft_.hash, fragment.hash);
-  occurrence.predicted_trace = follow_trace(fragment);
-  if (!trace_chunker_.append(fragment.hash, std::max<std::uint64_t>(fragment.position_count, 32))) return;
+  if (index == 0 || !has_fragment_at(predicted_trace_.get(), index, reference))
+    occurrence.predicted_trace = choose_trace(fragment);
+  if (trace_chunker_.append(fragment.hash, std::max<std::uint64_t>(fragment.position_count, 32))) end_trace(occurrence);
+}
 
+void Tracer::end_trace(Occurrence& occurrence) {
   occurrence.ends_trace = true;
-  trace_chunker_.start_chunk(fragment.hash);
+  trace_chunker_.start_chunk(occurrence.fragment->hash);
   if (std::ranges::find(trace_draft_.fragments, EntryReference<Fragment>()) == trace_draft_.fragments.end()) {
     trace_draft_.bytes = sizeof(Trace) + trace_draft_.fragments.size() * sizeof(EntryReference<Fragment>);
     occurrence.finished_trace = traces_.find_or_admit(trace_draft_);
@@ -161,19 +174,22 @@ void Tracer::compose(Occurrence& occurrence) {
   predicted_trace_ = {};
 }
 
+void Tracer::reset_draft() {
+  auto words = std::move(draft_.words);
+  words.clear();
+  draft_ = Fragment();
+  draft_.words = std::move(words);
+}
+
 void Tracer::predict(std::uint64_t position_limit) {
-  if (!draft_.words.empty()) {
-    std::vector<std::uint64_t> words = std::move(draft_.words);
-    words.clear();
-    draft_ = Fragment();
-    draft_.words = std::move(words);
-  }
+  if (!draft_.words.empty()) reset_draft();
   predicted_ = nullptr;
   cursor_ = &no_prediction;
   Fragment* next = nullptr;
   const std::size_t index = trace_draft_.fragments.size();
   if (const Trace* trace = predicted_trace_.get(); trace != nullptr && index < trace->fragments.size()) {
     next = trace->fragments[index].get();
+    prefetch_fragments(std::span(trace->fragments).subspan(index));
   }
   if (const Fragment* previous = previous_.get(); next == nullptr && previous != nullptr)
     next = previous->successor.get();

@@ -70,9 +70,12 @@ class Tracer {
   void abandon_prediction();
   /// Adds the launch to the draft's totals, and returns whether the chunker ends the fragment after it.
   bool add_to_draft(LaunchView launch);
-  Fragment& identify_fragment();
+  // What does not happen at every fragment is out of line, so that the rest needs few registers.
+  [[gnu::noinline]] Fragment& store_draft();
+  [[gnu::noinline]] void reset_draft();
   void compose(Occurrence& occurrence);
-  Trace* follow_trace(const Fragment& fragment);
+  [[gnu::noinline]] Trace* choose_trace(const Fragment& fragment);
+  [[gnu::noinline]] void end_trace(Occurrence& occurrence);
   void store_trace(Trace& trace);
 
   const Registry& registry_;
