@@ -26,6 +26,13 @@ Reply BlockRelay::fetch_block(std::span<const StoragePeer> peers, const Pack& pa
   return reply;
 }
 
+Reply BlockRelay::forward_request(std::span<const StoragePeer> peers, NodeId server_id, std::string_view frame) {
+  const auto server = std::ranges::find(peers, server_id, &StoragePeer::id);
+  if (server == peers.end()) return {false, "not running"};
+  const Request request = decode_request(frame);
+  return channel_.call(*server, request, frame);
+}
+
 void BlockRelay::clear_cache() {
   cache_.clear();
   cached_bytes_ = 0;

@@ -17,6 +17,7 @@ enum class Operation : std::uint8_t {
   read_chunk,   ///< Returns the content of `pack` from offset `index`, for rebuilding a copy.
   relay_block,  ///< Like read_blocks for one block that all nodes need, from wherever it is stored.
   list_peers,   ///< Returns the live agents.
+  forward,      ///< Sends the data, which is an encoded request, to node `index`, and returns its reply.
   // Refused if `epoch` is stale.
   check_epoch,
   write_chunk,     ///< Appends the data at offset `index` of `pack`. The reply to the last chunk follows the fsync.

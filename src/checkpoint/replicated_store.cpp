@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "checkpoint/replica_placement.hpp"
 
@@ -65,6 +66,7 @@ std::set<std::string> ReplicatedStore::get_holder_machines(const Pack& pack) {
 Reply ReplicatedStore::add_copies(Pack& pack, std::string_view content) {
   if (are_spares_required_) are_peers_current_ = false;
   std::map<NodeId, std::string> failures;
+  bool is_forwarding = false;
   while (true) {
     auto machines = get_holder_machines(pack);
     if (machines.size() >= required_copy_count_) return {true, {}};
@@ -73,7 +75,14 @@ Reply ReplicatedStore::add_copies(Pack& pack, std::string_view content) {
       if (machines.size() == required_copy_count_) break;
       if (!failures.contains(peer.id) && machines.insert(peer.machine).second) servers.push_back(peer);
     }
-    if (servers.empty()) break;
+    if (servers.empty()) {
+      // Only the link from this node may be cut, so another holder tries the servers that have failed.
+      const auto forwarder = std::ranges::find_if(
+          peers_, [&](const StoragePeer& peer) { return peer.id != get_self().id && is_holder(pack, peer.id); });
+      if (forwarder == peers_.end() || std::exchange(is_forwarding, true)) break;
+      for (const auto& [id, cause] : std::exchange(failures, {})) channel_.set_forwarder(id, *forwarder);
+      continue;
+    }
     const auto replies = upload_pack(servers, pack, content);
     for (std::size_t index = 0; index < servers.size(); ++index) {
       if (replies[index].is_success) {
@@ -247,7 +256,8 @@ std::string ReplicatedStore::retry_until_success(std::string_view activity, cons
       if (is_reported) options_.observer->report_storage_status("");
       return std::move(reply.data);
     }
-    if (!is_reported && clock_.get_time() >= start_time + status_delay) {
+    // Repeated, because the success of another thread's activity clears the status.
+    if (clock_.get_time() >= start_time + status_delay) {
       is_reported = true;
       options_.observer->report_storage_status(fmt::format("{} is waiting: {}", activity, reply.data));
     }

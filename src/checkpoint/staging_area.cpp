@@ -40,9 +40,11 @@ std::string StagingArea::create_staging_path(const std::string& final_path) {
   try {
     directory = select_directory();
     if (directory.empty()) {
-      options_.observer->report_storage_status(fmt::format("output file '{}' is waiting for free space in {}",
-                                                           final_path, options_.staging_directory.string()));
-      while ((directory = select_directory()).empty()) platform_.get_clock().sleep_for(space_poll_interval);
+      while ((directory = select_directory()).empty()) {
+        options_.observer->report_storage_status(fmt::format("output file '{}' is waiting for free space in {}",
+                                                             final_path, options_.staging_directory.string()));
+        platform_.get_clock().sleep_for(space_poll_interval);
+      }
       options_.observer->report_storage_status("");
     }
   } catch (const std::system_error& error) {

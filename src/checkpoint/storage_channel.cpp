@@ -21,6 +21,27 @@ StorageChannel::StorageChannel(Platform& platform, const Credentials& credential
 
 std::vector<Reply> StorageChannel::call_all(std::span<const StoragePeer> servers, const Request& request,
                                             std::string_view data) {
+  const bool is_about_copies =
+      request.operation == Operation::write_chunk || request.operation == Operation::verify_pack;
+  const auto is_forwarded = [&](const StoragePeer& server) {
+    return is_about_copies && forwarders_.contains(server.id);
+  };
+  if (std::ranges::none_of(servers, is_forwarded)) return call_directly(servers, request, data);
+  std::vector<Reply> replies;
+  for (const StoragePeer& server : servers) {
+    if (!is_forwarded(server)) {
+      replies.push_back(call_directly({&server, 1}, request, data).front());
+      continue;
+    }
+    const Request envelope{.operation = Operation::forward, .index = server.id};
+    replies.push_back(call_directly({&forwarders_.at(server.id), 1}, envelope, encode_request(request, data)).front());
+    if (!replies.back().is_success) forwarders_.erase(server.id);
+  }
+  return replies;
+}
+
+std::vector<Reply> StorageChannel::call_directly(std::span<const StoragePeer> servers, const Request& request,
+                                                 std::string_view data) {
   sleep_for(Duration::zero());  // Forgets the connections that were closed while idle.
   while (connections_.size() > max_idle_connections) close_connection(connections_.begin()->second);
 

@@ -36,7 +36,11 @@ class StorageChannel {
   /// While set, the current call and later ones time out at once.
   void set_interrupted(bool is_interrupted);
 
+  /// Sends the uploads and verifications for node `server_id` through `forwarder`, until one of them fails.
+  void set_forwarder(NodeId server_id, const StoragePeer& forwarder) { forwarders_[server_id] = forwarder; }
+
  private:
+  std::vector<Reply> call_directly(std::span<const StoragePeer> servers, const Request& request, std::string_view data);
   /// Returns the next reply or loss of a connection, or nothing at `deadline`.
   std::optional<ConnectionEvent> receive_until(Duration deadline);
   ConnectionId get_connection(const StoragePeer& server);
@@ -45,6 +49,7 @@ class StorageChannel {
   Clock& clock_;
   Duration request_timeout_;
   Endpoint endpoint_;
+  std::map<NodeId, StoragePeer> forwarders_;
   std::map<std::pair<NodeId, Address>, ConnectionId> connections_;
   NodeId last_source_ = 0;  ///< The node at which search_copies() last succeeded.
   std::atomic<bool> is_cancelled_ = false;

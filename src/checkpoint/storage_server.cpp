@@ -91,7 +91,12 @@ class Server final : public StorageServer {
         });
       case Operation::relay_block:
         relay_jobs_.submit_job([this, connection, pack = request.pack, block = request.blocks.at(0)] {
-          relay_block(connection, pack, block);
+          queue_reply(connection, relay_.fetch_block(*begin_relay_job(), pack, block));
+        });
+        return std::nullopt;
+      case Operation::forward:
+        relay_jobs_.submit_job([this, connection, server_id = request.index, frame = std::string(data)] {
+          queue_reply(connection, relay_.forward_request(*begin_relay_job(), server_id, frame));
         });
         return std::nullopt;
       case Operation::list_peers: {
@@ -213,8 +218,7 @@ class Server final : public StorageServer {
     return peers_;
   }
 
-  void relay_block(ConnectionId connection, const Pack& pack, const Block& block) {
-    Reply reply = relay_.fetch_block(*begin_relay_job(), pack, block);
+  void queue_reply(ConnectionId connection, Reply reply) {
     const std::scoped_lock lock(*monitor_);
     relayed_replies_.emplace_back(connection, std::move(reply));
     endpoint_.wake();

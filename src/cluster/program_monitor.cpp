@@ -66,7 +66,12 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
   } else if (const auto* failure = std::get_if<ProgramFailure>(&message)) {
     if (!reported_error_) reported_error_ = failure->message;
   } else if (const auto* status = std::get_if<StorageStatus>(&message)) {
-    storage_status_ = status->message.empty() ? "" : node_.describe(node_.config.id) + ": " + status->message;
+    // Each waiting activity repeats its message. The first one is shown until an activity completes.
+    if (status->message.empty()) {
+      storage_status_.clear();
+    } else if (storage_status_.empty()) {
+      storage_status_ = node_.describe(node_.config.id) + ": " + status->message;
+    }
   } else if (const auto* diagnostics = std::get_if<Diagnostics>(&message)) {
     diagnostics_[diagnostics->name] = *diagnostics;
     node_.host.emit_event(*diagnostics);
