@@ -30,6 +30,8 @@ std::vector<std::string> create_arguments(const AgentConfig& config, const Store
       "--listen-client-urls=https://" + format_address(config.get_listen_address(Service::store_client)),
       fmt::format("--heartbeat-interval={}", heartbeat_ms), fmt::format("--election-timeout={}", 5 * heartbeat_ms),
       "--pre-vote",
+      // Only the write-ahead log makes requests durable. The default of 100 ms interrupts a one-core worker needlessly.
+      "--backend-batch-interval=5s",
       // The check refuses every change until all members have been connected for 5 s. A learner cannot cost the quorum.
       "--strict-reconfig-check=false",
       // A peer's source address need not be the one that its name resolves to. Its certificate is still verified.
@@ -55,7 +57,7 @@ class EtcdProcess final : public StoreProcess {
     options.removed_variable_prefix = "ETCD_";
     // NO_PROXY keeps peer traffic away from the user's HTTP proxy. etcd 3.4 refuses ARM64 without
     // ETCD_UNSUPPORTED_ARCH.
-    options.added_variables = {"GOMAXPROCS=2", "NO_PROXY=*", "ETCD_UNSUPPORTED_ARCH=arm64"};
+    options.added_variables = {"GOMAXPROCS=1", "NO_PROXY=*", "ETCD_UNSUPPORTED_ARCH=arm64"};
     process_.emplace(std::move(options));
   }
   ~EtcdProcess() override {
