@@ -34,8 +34,8 @@ resumed); count it after a timeout. The last is chosen, with no wait at all when
 A fourth option is to proceed only with a quorum that remains one without any single restarted node. It is safe against
 one rolled-back disk, but three nodes could then never resume after an outage that destroyed one, nor four without node
 0, although a majority must suffice. No rule can have both: two nodes with equal state files look the same whether the
-third was destroyed, or went on with one of them, whose disk was then rolled back. The condition therefore decides only
-whether the recovery carries a warning.
+third was destroyed, or went on with one of them, whose disk was then rolled back. At first the condition therefore
+decided only whether the recovery carried a warning. It is now the default: see [absent-nodes.md](absent-nodes.md).
 
 **Mistakes found on the way.**
 

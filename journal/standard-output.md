@@ -18,6 +18,12 @@ A launcher sees all lines and drops repeated numbers. Without one, a paused coor
 successor has printed already, so it waits until its children have answered a heartbeat that is newer than the line. That
 delays output by about one heartbeat interval.
 
+**Repeats.** Printing and recording are two steps, so a crash between them either repeats lines or, in the other order,
+loses them. Repeating is the lesser harm. But the window was larger than necessary: the coordinator saved the count one
+tick late, and the other nodes only with the next commit record. An outage that destroyed the coordinator's disk thus
+repeated all output since the last checkpoint, 83 lines in a test on 9 nodes. Ranks 0 to 2 and the spares now save the
+count as soon as it changes. That costs each of them one state file write for each heartbeat in which lines were printed.
+
 **Wrong guess.** A run that has ended resets the printed count, since a longer run resumed from its checkpoint prints
 other lines in the place of the final summary. At first a failed run did so too. A test that stopped a run, resumed it
 with a changed program (refused), and then resumed it correctly got about 90 lines twice. Now only a run that printed

@@ -59,9 +59,9 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       ->check(create_seconds_validator(0.2));
   command
       .add_option("--startup-timeout", options.startup_timeout_seconds,
-                  "Seconds for which a majority of newly started nodes waits for the others")
-      ->check(create_seconds_validator(0))
-      ->capture_default_str();
+                  "Seconds after which a majority of newly started nodes treats the others as lost [default: up to 30, "
+                  "and no limit if they may hold the only record of a checkpoint]")
+      ->check(create_seconds_validator(0));
   command.add_option("--transport", options.transport, "auto uses shared memory within a machine")
       ->check(CLI::IsMember({"auto", "tcp"}))
       ->capture_default_str();

@@ -58,7 +58,7 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   agent.checkpoint_interval = to_duration(options.checkpoint_interval_seconds);
   agent.failure_timeout = options.failure_timeout_seconds ? to_duration(*options.failure_timeout_seconds)
                                                           : cluster::get_default_failure_timeout(nodes.size());
-  agent.startup_timeout = to_duration(options.startup_timeout_seconds);
+  if (options.startup_timeout_seconds) agent.startup_timeout = to_duration(*options.startup_timeout_seconds);
 
   RuntimeOptions& runtime = agent.options;
   runtime.is_sequential = options.is_sequential;

@@ -26,7 +26,7 @@ struct RunOptions {
   bool is_overwrite = false;
   double checkpoint_interval_seconds = 60;
   std::optional<double> failure_timeout_seconds;
-  double startup_timeout_seconds = 30;
+  std::optional<double> startup_timeout_seconds;
   std::string report_path;
   bool is_quiet = false;
   std::vector<std::string> store_endpoints;

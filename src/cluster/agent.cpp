@@ -224,7 +224,8 @@ class Agent {
                                      node_.describe(config_.id) + " did not accept the epoch"});
       return;
     }
-    if (epoch < node_.state.promised_epoch) return;
+    const bool is_spare = std::ranges::count(start.state.spares, Member{config_.id, node_.incarnation}) != 0;
+    if (epoch < node_.state.promised_epoch || !(is_worker || is_spare)) return;
     election_.reset();
     member_.reset();
     promise_version_.reset();

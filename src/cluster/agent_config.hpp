@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -38,8 +39,8 @@ struct AgentConfig {
   bool is_shared_memory_enabled = false;
   Duration checkpoint_interval = std::chrono::seconds(60);
   Duration failure_timeout = get_default_failure_timeout(1);
-  /// How long a majority of newly started agents waits for the others.
-  Duration startup_timeout = std::chrono::seconds(30);
+  /// If set, a quorum of newly started agents treats the others as lost after this time. See can_form_epoch().
+  std::optional<Duration> startup_timeout;
 
   [[nodiscard]] Address get_address(NodeId node, Service service) const {
     return {nodes.at(node).host, static_cast<std::uint16_t>(nodes[node].port + static_cast<std::uint16_t>(service))};

@@ -28,11 +28,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Presence, incarnation, is_current, is_resume,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, presence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, store, spares,
-                                   is_stopping)
+                                   is_stopping, join_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, workers, printed_line_count, state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
                                    task_position)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Milestones, saved_sequence, is_all_running, is_all_exited, has_runtime,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Milestones, saved_sequence, join_count, is_all_running, is_all_exited, has_runtime,
                                    has_exit_without_runtime, has_stopped, terminating_count, failed_store_members,
                                    storage_status)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, milestones, report)

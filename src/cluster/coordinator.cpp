@@ -58,20 +58,40 @@ void Coordinator::handle_join(NodeId peer, const Join& join) {
   } else if (worker != start_.workers.end()) {
     if (worker->incarnation != join.incarnation)
       fail(Failure::Kind::node_lost, peer, node_.describe(peer) + " restarted");
-  } else {
-    EpochStart start = start_;
-    start.printed_line_count = printed_line_count_;
-    start.state = state_;
-    const Member spare{peer, join.incarnation};
-    if (std::ranges::count(state_.spares, spare) == 0) {
-      children_.erase(peer);
-      std::erase_if(start.state.spares, [&](const Member& member) { return member.node == peer; });
-      start.state.spares.push_back(spare);
-      node_.log(node_.describe(peer) + " has joined as a spare");
-      apply_state(start.state);
-      children_[peer].is_spare = true;
-    }
-    node_.peers.send(peer, start);
+  } else if (std::ranges::count(state_.spares, Member{peer, join.incarnation}) != 0) {
+    send_start({peer});
+  } else if (!applicants_.contains(peer) || applicants_[peer].incarnation != join.incarnation) {
+    EpochState state = state_;
+    applicants_[peer] = {join.incarnation, ++state.join_count};
+    children_.erase(peer);
+    std::erase_if(state.spares, [&](const Member& member) { return member.node == peer; });
+    apply_state(std::move(state));
+  }
+}
+
+void Coordinator::send_start(const std::vector<NodeId>& spares) {
+  node_.peers.send(spares, EpochStart{start_.claim_token, start_.workers, printed_line_count_, state_});
+}
+
+// A node with a rolled-back disk has forgotten its promises, and would take a deposed coordinator's state for current.
+// So it is admitted only after a quorum, without it, has confirmed this epoch since its request.
+void Coordinator::admit_spares(const Milestones& milestones) {
+  if (applicants_.empty()) return;
+  EpochState state = state_;
+  std::vector<NodeId> admitted_nodes;
+  for (const auto& [node, applicant] : applicants_) {
+    if (milestones.join_count < applicant.join_count || !has_quorum(&Milestones::join_count, applicant.join_count))
+      continue;
+    admitted_nodes.push_back(node);
+    state.spares.push_back({node, applicant.incarnation});
+  }
+  if (admitted_nodes.empty()) return;
+  apply_state(std::move(state));
+  send_start(admitted_nodes);
+  for (const NodeId node : admitted_nodes) {
+    node_.log(node_.describe(node) + " has joined as a spare");
+    applicants_.erase(node);
+    children_[node].is_spare = true;
   }
 }
 
@@ -112,6 +132,10 @@ bool Coordinator::is_printed(std::uint64_t line_count) const {
   return output_.get_taken_line_count() >= line_count && node_.host.get_pending_event_count() == 0;
 }
 
+void Coordinator::save_line_count() {
+  if (std::exchange(saved_line_count_, printed_line_count_) != printed_line_count_) node_.save_state();
+}
+
 void Coordinator::print_output(bool is_urgent) {
   // The program treats the checkpoint that it resumes from as acknowledged, so it must not be heard until that is true.
   if (state_.sequence == 1 && !state_.is_acknowledged) return;
@@ -131,6 +155,8 @@ void Coordinator::print_output(bool is_urgent) {
   if (node_.state.printed_line_count > printed_line_count_ && node_.host.get_pending_event_count() == 0) {
     printed_line_count_ = node_.state.printed_line_count;
     send_heartbeat(false, false);
+    // Without children, lines are not batched by heartbeats, and the next tick saves their count.
+    if (!children_.empty()) save_line_count();
   }
   if (is_urgent && output_.get_pending_bytes() != 0 && confirmed_time >= reply_request_time_) {
     reply_request_time_ = now;
@@ -138,11 +164,11 @@ void Coordinator::print_output(bool is_urgent) {
   }
 }
 
-bool Coordinator::has_quorum(std::uint64_t sequence) const {
+bool Coordinator::has_quorum(std::uint64_t Milestones::*counter, std::uint64_t minimum) const {
   std::size_t count = start_.workers.size();
   bool has_node_zero = std::ranges::count(start_.workers, 0U, &Member::node) != 0;
   for (const auto& [id, child] : children_) {
-    if (!child.is_spare || child.subtree.milestones.saved_sequence < sequence) continue;
+    if (!child.is_spare || child.subtree.milestones.*counter < minimum) continue;
     ++count;
     has_node_zero |= id == 0;
   }
@@ -152,8 +178,8 @@ bool Coordinator::has_quorum(std::uint64_t sequence) const {
 void Coordinator::handle_tick() {
   EpochMember::handle_tick();
   send_heartbeat(true, false);
-  if (std::exchange(saved_line_count_, printed_line_count_) != printed_line_count_) node_.save_state();
-  no_quorum_tick_count_ = has_quorum(0) ? 0 : no_quorum_tick_count_ + 1;
+  save_line_count();
+  no_quorum_tick_count_ = has_quorum(&Milestones::saved_sequence, 0) ? 0 : no_quorum_tick_count_ + 1;
   if (no_quorum_tick_count_ > heartbeats_per_timeout) {
     fail(Failure::Kind::node_lost, node_.config.id, "the workers and the remaining spares are no longer a majority");
   }
@@ -256,9 +282,11 @@ void Coordinator::advance() {
   if (get_failure()) return;
   const SubtreeState total = aggregate_subtree();
   const Milestones& milestones = total.milestones;
-  if (!state_.is_acknowledged && milestones.saved_sequence == state_.sequence && has_quorum(state_.sequence)) {
+  if (!state_.is_acknowledged && milestones.saved_sequence == state_.sequence &&
+      has_quorum(&Milestones::saved_sequence, state_.sequence)) {
     acknowledge_checkpoint();
   }
+  admit_spares(milestones);
   const bool was_output_blocked = is_output_blocked();
   // No epoch prints output from before the checkpoint again, so it must be out before the commit. Later lines wait, or
   // a slow connection to the launcher would never drain.

@@ -16,14 +16,23 @@ class Coordinator final : public EpochMember {
   void advance() override;
 
  private:
+  /// A node that has asked to join.
+  struct Applicant {
+    std::uint64_t incarnation = 0;
+    std::uint64_t join_count = 0;  ///< The first EpochState::join_count after its request.
+  };
+
   void handle_program_event(const ProgramEvent& event) override;
   void handle_relay(const Relay& relay) override;
   void handle_lost_child(NodeId child, const std::string& cause, Duration detection_time) override;
   [[nodiscard]] bool is_output_blocked() const override;
 
-  /// Whether the workers and the spares that have saved `sequence` are a quorum.
-  [[nodiscard]] bool has_quorum(std::uint64_t sequence) const;
+  /// Whether the workers and the spares whose `counter` has reached `minimum` are a quorum.
+  [[nodiscard]] bool has_quorum(std::uint64_t Milestones::*counter, std::uint64_t minimum) const;
+  void send_start(const std::vector<NodeId>& spares);
+  void admit_spares(const Milestones& milestones);
   [[nodiscard]] bool is_printed(std::uint64_t line_count) const;
+  void save_line_count();
   void print_output(bool is_urgent);
   void drive_store(const Milestones& milestones);
   void acknowledge_checkpoint();
@@ -31,6 +40,7 @@ class Coordinator final : public EpochMember {
   void check_end(const SubtreeState& total);
 
   Duration start_time_;
+  std::map<NodeId, Applicant> applicants_;
   OutputTracker output_;
   Duration reply_request_time_{0};
   std::uint64_t saved_line_count_ = 0;

@@ -27,7 +27,8 @@ Election::Election(Node& node, Probe probe, std::set<NodeId> expected_nodes, Dur
 Election::~Election() { node_.store_driver.clear_goal(); }
 
 bool Election::is_viable() const {
-  return node_.get_time() - start_time_ < node_.config.failure_timeout || majority_time_.has_value();
+  return node_.get_time() - start_time_ < node_.config.failure_timeout || !is_probing() ||
+         can_form_epoch(node_.config, presences_, no_timeout);
 }
 
 std::vector<NodeId> Election::get_present_nodes() const {
@@ -91,13 +92,17 @@ void Election::report_missing_nodes() {
   status.spares = get_present_nodes();
   status.message = fmt::format("waiting for nodes: {} of {} are available; no answer from {}", presences_.size(),
                                node_count, fmt::join(names, ", "));
+  if (majority_time_ && !can_form_epoch(node_.config, presences_, no_timeout)) {
+    status.message +=
+        "; they may hold the only record of the last checkpoint, because the disk of a restarted node is not trusted. "
+        "Start them, or empty replacements if they are lost";
+    if (!node_.config.startup_timeout) status.message += ", or restart with --startup-timeout to continue without them";
+  }
   node_.log(status.message);
   node_.host.emit_event(std::move(status));
 }
 
-bool Election::is_startup_timed_out() const {
-  return majority_time_ && node_.get_time() - *majority_time_ >= node_.config.startup_timeout;
-}
+Duration Election::get_wait_time() const { return majority_time_ ? node_.get_time() - *majority_time_ : Duration(0); }
 
 bool Election::is_probing_complete() const {
   if (presences_.size() == node_.config.nodes.size()) return true;
@@ -105,7 +110,7 @@ bool Election::is_probing_complete() const {
   const Duration now = node_.get_time();
   const Duration timeout = node_.config.failure_timeout;
   if (now - start_time_ < timeout / 4 || (!expected_nodes_.empty() && now - progress_time_ < timeout / 2)) return false;
-  return can_form_epoch(node_.config, presences_, is_startup_timed_out());
+  return can_form_epoch(node_.config, presences_, get_wait_time());
 }
 
 void Election::start_claim() {
@@ -181,7 +186,7 @@ std::optional<std::variant<EpochStart, Outcome>> Election::advance() {
   if (!awaited_promises_.empty() && node_.get_time() - progress_time_ < node_.config.failure_timeout) {
     return std::nullopt;
   }
-  if (!can_form_epoch(node_.config, presences_, is_startup_timed_out())) {
+  if (!can_form_epoch(node_.config, presences_, get_wait_time())) {
     stage_ = Stage::lost;
     return std::nullopt;
   }

@@ -36,7 +36,7 @@ class Election {
   enum class Stage { probing, claiming, preparing, lost };
 
   [[nodiscard]] bool is_probing_complete() const;
-  [[nodiscard]] bool is_startup_timed_out() const;
+  [[nodiscard]] Duration get_wait_time() const;
   void report_missing_nodes();
   void start_claim();
   void check_claim();

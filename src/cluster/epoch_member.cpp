@@ -9,11 +9,14 @@ namespace {
 
 constexpr std::uint32_t tree_fan_out = 8;
 constexpr std::size_t max_pending_event_count = 256;
+/// The spares and this many ranks save the number of printed lines, so that it survives the loss of two disks.
+constexpr std::uint32_t line_count_copy_count = 3;
 
 void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   Milestones& milestones = total.milestones;
   const Milestones& other = part.milestones;
   milestones.saved_sequence = std::min(milestones.saved_sequence, other.saved_sequence);
+  milestones.join_count = std::min(milestones.join_count, other.join_count);
   milestones.is_all_running &= other.is_all_running;
   milestones.is_all_exited &= other.is_all_exited;
   milestones.has_runtime |= other.has_runtime;
@@ -103,7 +106,10 @@ void EpochMember::apply_state(EpochState state) {
     node_.storage_server->collect_garbage(record);
   }
   // The status must not lag behind an acknowledgement that the program has seen.
-  if (rank_ == 0 || (!node_.config.has_launcher && state_.is_acknowledged)) node_.host.emit_event(create_status());
+  const bool has_new_status =
+      is_new || state_.spares != previous.spares || state_.store.version != previous.store.version;
+  if (rank_ == 0 || (!node_.config.has_launcher && state_.is_acknowledged && has_new_status))
+    node_.host.emit_event(create_status());
   if (program_) program_->send_command({acknowledged_position_, state_.is_stopping});
 }
 
@@ -132,8 +138,11 @@ void EpochMember::handle_message(NodeId peer, const Message& message) {
 
 void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {
   parent_heartbeat_time_ = heartbeat.time;
-  node_.state.printed_line_count = printed_line_count_ = heartbeat.printed_line_count;
+  node_.state.printed_line_count = heartbeat.printed_line_count;
   node_.state.task_position = heartbeat.task_position;
+  const bool has_printed =
+      std::exchange(printed_line_count_, heartbeat.printed_line_count) != heartbeat.printed_line_count;
+  if (has_printed && rank_.value_or(0) < line_count_copy_count) node_.save_state();
   if (heartbeat.is_reply_requested) report_to_parent(true);
 }
 
@@ -199,6 +208,7 @@ void EpochMember::handle_tick() {
 SubtreeState EpochMember::aggregate_subtree() const {
   SubtreeState total{state_.epoch, parent_heartbeat_time_, {}, {}};
   total.milestones.saved_sequence = saved_sequence_;
+  total.milestones.join_count = state_.join_count;
   total.milestones.terminating_count = node_.host.is_termination_requested() ? 1 : 0;
   if (const auto name = node_.get_failed_store_member()) total.milestones.failed_store_members = {*name};
   if (program_) {

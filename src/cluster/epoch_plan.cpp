@@ -16,6 +16,8 @@ constexpr std::uint32_t max_crash_count = 3;
 constexpr std::uint32_t max_kill_count = 25;
 constexpr std::uint32_t link_failures_before_exclusion = 2;
 
+constexpr Duration default_startup_timeout = std::chrono::seconds(30);
+
 template <class Predicate>
 bool has_any(const Presences& presences, const Predicate& predicate) {
   return std::ranges::any_of(presences, [&](const auto& entry) { return std::invoke(predicate, entry.second); });
@@ -44,21 +46,33 @@ std::optional<std::string> find_certain_run_id(const AgentConfig& config, const 
   return std::nullopt;
 }
 
-/// The holders of an acknowledged record are a quorum, so any other quorum of intact disks includes one. Returns a
-/// warning if `promises` has no such quorum once the disk of one restarted node is assumed to be rolled back.
-std::optional<std::string> find_rollback_warning(const AgentConfig& config, const Presences& promises) {
-  std::vector<NodeId> unavailable_nodes;
-  std::optional<NodeId> restarted_node;  // The lowest id, because node 0 counts most.
-  for (NodeId node = 0; node < config.nodes.size(); ++node) {
-    if (!promises.contains(node) || !has_state(promises.at(node))) {
-      unavailable_nodes.push_back(node);
-    } else if (!restarted_node && !promises.at(node).is_current) {
-      restarted_node = node;
+/// The holders of an acknowledged record are a quorum, so any other quorum of intact disks includes one. Returns
+/// whether the nodes that satisfy `is_witness` are still a quorum if the disks of `damaged_count` restarted ones are
+/// damaged.
+template <class Predicate>
+bool has_intact_quorum(const AgentConfig& config, const Presences& presences, const Predicate& is_witness,
+                       std::size_t damaged_count) {
+  std::size_t intact_count = 0;
+  bool has_node_zero = false;
+  for (const auto& [node, presence] : presences) {  // Node 0 is first, so its loss is the case that counts.
+    if (!is_witness(presence)) continue;
+    if (!presence.is_current && damaged_count > 0) {
+      --damaged_count;
+    } else {
+      ++intact_count;
+      has_node_zero |= node == 0;
     }
   }
-  const bool has_node_zero = restarted_node != 0 && std::ranges::count(unavailable_nodes, 0U) == 0;
-  const std::size_t intact_count = config.nodes.size() - unavailable_nodes.size() - (restarted_node ? 1 : 0);
-  if (unavailable_nodes.empty() || config.is_quorum(intact_count, has_node_zero)) return std::nullopt;
+  return config.is_quorum(intact_count, has_node_zero);
+}
+
+/// Returns a warning if a lost disk, or a node that the user has given up, may have held a newer record.
+std::optional<std::string> find_rollback_warning(const AgentConfig& config, const Presences& promises) {
+  std::vector<NodeId> unavailable_nodes;
+  for (NodeId node = 0; node < config.nodes.size(); ++node) {
+    if (!promises.contains(node) || !has_state(promises.at(node))) unavailable_nodes.push_back(node);
+  }
+  if (unavailable_nodes.empty() || has_intact_quorum(config, promises, has_state, 1)) return std::nullopt;
   const std::size_t listed_count = std::min(unavailable_nodes.size(), max_listed_nodes);
   return fmt::format(
       "warning: the state of node{} {}{} is unavailable, and too few nodes remain to rule out that a lost or "
@@ -142,14 +156,20 @@ Outcome create_failure_outcome(std::uint64_t epoch, std::string message, std::ve
 
 }  // namespace
 
-bool can_form_epoch(const AgentConfig& config, const Presences& presences, bool is_startup_timed_out) {
+bool can_form_epoch(const AgentConfig& config, const Presences& presences, Duration wait_time) {
   if (presences.size() == config.nodes.size() || has_quorum(config, presences, &Presence::is_current)) return true;
-  if (!is_startup_timed_out) return false;
-  if (has_quorum(config, presences, has_state)) return true;
   // Empty disks count only if there are no others. The run then starts for the first time, or --resume is refused.
   const bool is_first_start = !has_any(presences, has_state) &&
                               (!has_any(presences, &Presence::is_restart) || has_any(presences, &Presence::is_resume));
-  return is_first_start && config.is_quorum(presences.size(), presences.contains(0));
+  const auto tolerates_damage = [&](std::size_t damaged_count) {
+    const auto is_witness = [&](const Presence& presence) { return is_first_start || has_state(presence); };
+    return has_intact_quorum(config, presences, is_witness, damaged_count);
+  };
+  if (config.startup_timeout) return wait_time >= *config.startup_timeout && tolerates_damage(0);
+  if (!is_first_start && wait_time >= config.failure_timeout && tolerates_damage(2)) return true;
+  if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
+  // The site's etcd holds the newest record, under the run id of any earlier one.
+  return tolerates_damage(1) || (config.is_store_external && get_best_informed(config, presences).state.checkpoint);
 }
 
 const Presence& get_best_informed(const AgentConfig& config, const Presences& presences) {

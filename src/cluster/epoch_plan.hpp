@@ -13,9 +13,9 @@ using Presences = std::map<NodeId, Presence>;
 /// A message names at most this many missing nodes.
 inline constexpr std::size_t max_listed_nodes = 8;
 
-/// Whether `presences` is certain to include the last acknowledged checkpoint, or else, if `is_startup_timed_out`,
-/// whether it is a quorum of the nodes that can still be expected to hold it.
-bool can_form_epoch(const AgentConfig& config, const Presences& presences, bool is_startup_timed_out);
+/// Whether `presences` may form an epoch after waiting `wait_time` for the other nodes. Unless the user has set a
+/// start-up timeout, it must include the last acknowledged checkpoint even if one disk was rolled back or emptied.
+bool can_form_epoch(const AgentConfig& config, const Presences& presences, Duration wait_time);
 
 /// The node that knows most about the last epoch. `presences` must not be empty.
 const Presence& get_best_informed(const AgentConfig& config, const Presences& presences);

@@ -127,7 +127,7 @@ struct Redirect {
 /// Asks who is available for a new epoch. It changes no promise, so a returning node cannot disturb a healthy epoch.
 struct Probe {
   std::uint64_t failed_epoch = 0;  ///< The sender knows that this epoch and all lower ones have ended.
-  bool is_viable = true;           ///< False once the sender has failed to reach a quorum for a failure timeout.
+  bool is_viable = true;           ///< False once the sender has failed to reach enough nodes for a failure timeout.
 };
 /// The answer to a Probe.
 struct Presence {
@@ -163,6 +163,7 @@ struct EpochState {
   StoreConfig store;
   std::vector<Member> spares;
   bool is_stopping = false;
+  std::uint64_t join_count = 0;  ///< Requests to join. A member that reports this value was in the epoch after them.
 };
 struct EpochStart {
   std::string claim_token;      ///< Identifies the epoch's holder in the metadata store.
@@ -181,6 +182,7 @@ struct Heartbeat {
 /// The part of a SubtreeState whose changes are sent at once.
 struct Milestones {
   std::uint64_t saved_sequence = 0;  ///< All nodes have fsynced the checkpoint with this sequence number.
+  std::uint64_t join_count = 0;      ///< All nodes have received this EpochState::join_count.
   bool is_all_running = false;       ///< All programs have finished fast-forwarding.
   bool is_all_exited = false;
   bool has_runtime = false;  ///< Some program has created its Runtime.

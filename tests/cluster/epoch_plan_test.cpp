@@ -2,11 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include <bit>
+
 #include "cluster/node.hpp"
 
 namespace reprise::cluster {
 namespace {
 
+using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::Not;
@@ -39,20 +42,67 @@ Presences create_members(const AgentConfig& config, const std::vector<NodeId>& i
 const EpochProposal proposal{5, "token", "run", {}, {}, {}};
 
 TEST(EpochPlan, NeedsAQuorumOfNodesWhoseStateCannotBeRolledBack) {
-  const AgentConfig config = create_config(4, 0);
-  EXPECT_TRUE(can_form_epoch(config, create_members(config, {1, 2, 3}), false));
-  EXPECT_TRUE(can_form_epoch(config, create_members(config, {0, 3}), false));
-  EXPECT_FALSE(can_form_epoch(config, create_members(config, {1, 2}), true));
+  AgentConfig config = create_config(4, 0);
+  config.startup_timeout = 30s;
+  EXPECT_TRUE(can_form_epoch(config, create_members(config, {1, 2, 3}), 0s));
+  EXPECT_TRUE(can_form_epoch(config, create_members(config, {0, 3}), 0s));
+  EXPECT_FALSE(can_form_epoch(config, create_members(config, {1, 2}), 30s));
 
   Presences presences = create_members(config, {1, 2, 3});
   presences[3].is_current = false;
-  EXPECT_FALSE(can_form_epoch(config, presences, false));
-  EXPECT_TRUE(can_form_epoch(config, presences, true));
+  EXPECT_FALSE(can_form_epoch(config, presences, 0s));
+  EXPECT_TRUE(can_form_epoch(config, presences, 30s));
   presences[3] = {};  // An empty disk.
   presences[3].is_resume = true;
-  EXPECT_FALSE(can_form_epoch(config, presences, true));
+  EXPECT_FALSE(can_form_epoch(config, presences, 30s));
   presences[0] = {};
-  EXPECT_TRUE(can_form_epoch(config, presences, false));
+  EXPECT_TRUE(can_form_epoch(config, presences, 0s));
+}
+
+Presences create_restarted_members(const AgentConfig& config, const std::vector<NodeId>& ids) {
+  Presences presences = create_members(config, ids);
+  for (auto& [id, presence] : presences) presence.is_current = false;
+  return presences;
+}
+
+TEST(EpochPlan, ByDefaultRestartedNodesWaitForAQuorumThatSurvivesADamagedDisk) {
+  AgentConfig config = create_config(7, 0);
+  const Presences bare_quorum = create_restarted_members(config, {0, 1, 2, 3});
+  EXPECT_FALSE(can_form_epoch(config, bare_quorum, no_timeout));
+  EXPECT_FALSE(can_form_epoch(config, create_restarted_members(config, {0, 1, 2, 3, 4}), 29s));
+  EXPECT_TRUE(can_form_epoch(config, create_restarted_members(config, {0, 1, 2, 3, 4}), 30s));
+  EXPECT_FALSE(can_form_epoch(config, create_restarted_members(config, {0, 1, 2, 3, 4, 5}), 3s));
+  EXPECT_TRUE(can_form_epoch(config, create_restarted_members(config, {0, 1, 2, 3, 4, 5}), config.failure_timeout));
+
+  Presences empty_disks{{0, {}}, {1, {}}, {2, {}}, {3, {}}};
+  EXPECT_FALSE(can_form_epoch(config, empty_disks, no_timeout));
+  empty_disks.insert({{4, {}}, {5, {}}});
+  EXPECT_FALSE(can_form_epoch(config, empty_disks, 29s));
+  EXPECT_TRUE(can_form_epoch(config, empty_disks, 30s));
+
+  config.is_store_external = true;
+  EXPECT_TRUE(can_form_epoch(config, bare_quorum, 30s));
+}
+
+/// Enumerates every quorum that may have acknowledged a record, every set of returning nodes and every damaged disk.
+TEST(EpochPlan, ByDefaultNoSingleRolledBackDiskHidesAnAcknowledgedRecord) {
+  for (std::uint32_t node_count = 1; node_count <= 8; ++node_count) {
+    const AgentConfig config = create_config(node_count, 0);
+    const std::uint32_t all_nodes = (1U << node_count) - 1;
+    for (std::uint32_t present = 1; present < all_nodes; ++present) {
+      std::vector<NodeId> ids;
+      for (NodeId id = 0; id < node_count; ++id) {
+        if ((present >> id & 1) != 0) ids.push_back(id);
+      }
+      bool can_hide_record = false;
+      for (std::uint32_t holders = 1; holders <= all_nodes; ++holders) {
+        can_hide_record |=
+            config.is_quorum(std::popcount(holders), (holders & 1) != 0) && std::popcount(holders & present) <= 1;
+      }
+      EXPECT_EQ(can_form_epoch(config, create_restarted_members(config, ids), no_timeout), !can_hide_record)
+          << node_count << " nodes, of which the mask " << present << " is present";
+    }
+  }
 }
 
 TEST(EpochPlan, ASpareTakesTheVacantRank) {
