@@ -30,6 +30,10 @@ generator, so the record alone defines the expected values.
   with another's position. Each machine now has its own, and a position counts for the first epoch with which that
   machine showed it. The first correction used the highest epoch that the machine had shown. A review found it weaker than
   the original check, because it accepted a lost checkpoint after epoch numbers were reused.
+  A second review compared the two corrections. The first epoch is never above the highest one, so the present check
+  rejects every record that the earlier one did, except for a position that a machine first shows before it has an
+  epoch. The earlier check assigned that to the last epoch it had seen, which is a false alarm if a short epoch went
+  unobserved. `check_acknowledgements` covers that case by time, and a test now shows it.
 - Lines of standard output did repeat, 2 to 5 in three runs of 50 faults under `reprise node`. In the run that was
   examined, each was printed about 0.2 s before its coordinator was killed, which is the documented exception.
 

@@ -39,17 +39,31 @@ together, and only 2% of simulated starts are late.
 Failures that were the simulator's own: it restarted agents after a run had succeeded, and it delivered new segments on a
 connection whose acknowledgements were dropped, which TCP does not.
 
-Three waits are accepted as the price of safety, and are left out of the permanent faults or answered with a replacement: a
-disk that stays full, a lasting cut between two of exactly three nodes, and a node that is lost for good while the
-others restart before a majority has any state.
+## Two faults that had been made transient
+
+After the liveness check failed on them, a disk that stays full and a lasting cut between two of exactly three nodes
+were injected only as transient faults. An independent review restored both as permanent faults.
+
+- **The cut was a fault of the system.** A worker could not place the third copy, although the third node reached both
+  ends, so a cut link stopped a run that would have survived the death of either end. Dropping the unreachable node would
+  have been less code, but leaves two copies on three healthy machines. A holder now forwards the upload. Only 1 of 1,500
+  permanent faults showed this, so `CheckpointsContinueDuringACutBetweenTwoOfThreeNodes` tests it directly.
+- **The full disk is a correct wait**, but only if it is one of three disks with copies, or holds the output files. The
+  check now accepts exactly those cases, requires a status that names the node and the cause, and requires the run to
+  finish once there is space. In every other case the run must finish with the disk full, for which the machine gets a
+  `/dev/shm`.
+- That check found a bug in 2 of 1,500 seeds: the threads of a node shared one status, so the one that finished cleared the
+  message of the one that still waited, and the run waited with an empty status. Waiting activities now repeat it.
 
 ## Can it fail?
 
-`tests/simulation/check-mutations.sh` removes four fsyncs, three fences and two invalidations in turn. Each is caught
+`tests/simulation/check-mutations.sh` removes one fsync, fence or invalidation at a time. Each is caught
 within the first few hundred seeds, by a seed that passes without the mutation.
 
 Removing the epoch from the transport's credentials was missed in 4,000 seeds. When a paused machine resumed, its agent
 killed the old program within milliseconds. Once a program could resume up to 3 s before its agent, seed 100 caught it.
 
-Still missed in 3,000 seeds: removing both safeguards that stop an old publisher between its fsync and its rename. Those
-two safeguards are therefore not shown to be tested by the simulator.
+Removing the safeguards that stop an old publisher was missed in 3,000 seeds of random faults, which rarely pause the
+right process within the few hundred microseconds that matter. The schedule `publisher` pauses it just after one of its
+renames, and so during the next file. It catches the removal of each safeguard alone. The schedules `rollback` and
+`outage` exist for the same reason: 10,000 random seeds had passed while both faults were present.

@@ -124,6 +124,43 @@ TEST(MachineRun, ResumesAfterATotalOutageWithOneMachineDestroyed) {
   EXPECT_EQ(count_causes(recoveries, "warning: the state of node 0 is unavailable"), 1) << recoveries;
 }
 
+TEST(MachineRun, ResumesWithoutOptionsAfterATotalOutageWithTwoOfNineMachinesDestroyed) {
+  MachineRun run(Workload::dunmere, 9, 1);
+  run.start_all_nodes();
+  run.wait_for(has_checkpoint);
+  for (int node = 0; node < 9; ++node) run.signal_node(node, SIGSTOP);
+  for (int node = 0; node < 9; ++node) run.kill_node(node);
+  run.observe_status();
+  for (const int node : {0, 1}) remove_all(run.get_node_directory(node));
+  for (int node = 2; node < 9; ++node) run.start_node(node, {"--resume"});
+  const Json recoveries = run.finish();
+  EXPECT_GT(recoveries.at(0).at("resumed_position"), 0);
+  EXPECT_EQ(count_causes(recoveries, "warning"), 0) << recoveries;
+}
+
+TEST(MachineRun, ARolledBackDiskAndAStaleNodeWaitForTheNodeWithTheLastCheckpoint) {
+  MachineRun run(Workload::dunmere, 3, 3);
+  run.start_all_nodes();
+  const Json first_status = run.wait_for(has_checkpoint);
+  run.signal_node(1, SIGSTOP);
+  run.kill_node(2);
+  const fs::path disk = run.get_node_directory(1);
+  copy(disk, run.get_path("old"), fs::copy_options::recursive);
+  run.signal_node(1, SIGCONT);
+  run.wait_for_next_checkpoint(run.wait_for_recovery(first_status, 2));
+  for (const int node : {0, 1}) run.signal_node(node, SIGSTOP);
+  for (const int node : {0, 1}) run.kill_node(node);
+  const Json last_status = run.observe_status();
+  remove_all(disk);
+  rename(run.get_path("old"), disk);
+
+  for (const int node : {1, 2}) run.start_node(node, {"--resume"});
+  run.wait_for(
+      [](const Json& status) { return status["message"].get<std::string>().find("only record") != std::string::npos; });
+  run.start_node(0, {"--resume"});
+  EXPECT_GE(run.finish().back().at("resumed_position"), last_status["last_acknowledged_position"]);
+}
+
 TEST(MachineRun, SurvivesAHangupAndTheShutdownOfOneMachine) {
   MachineRun run(Workload::steps, 4, 2);
   run.start_all_nodes({"--spares", "1"});
@@ -174,6 +211,17 @@ TEST(MachineRun, RunsAroundACutBetweenTwoWorkers) {
   const Json recoveries = run.finish();
   EXPECT_THAT(recoveries.at(0).at("cause").get<std::string>(), ::testing::HasSubstr("cannot reach"));
   EXPECT_EQ(count_causes(recoveries, "cannot reach"), 1) << recoveries;
+}
+
+TEST(MachineRun, CheckpointsContinueDuringACutBetweenTwoOfThreeNodes) {
+  if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
+  BridgedNetwork network(3);
+  MachineRun run(Workload::steps, 3, 4, network.hosts, network.wrappers);
+  run.start_all_nodes({"--spares", "1"});
+  run.wait_for(has_checkpoint);
+  for (const int node : {1, 2}) network.isolate(node);
+  for (int count = 0; count < 3; ++count) run.wait_for_next_checkpoint(run.observe_status());
+  run.finish();
 }
 
 TEST(MachineRun, RunsAroundACutBetweenAnInnerNodeAndItsChild) {

@@ -119,6 +119,10 @@ class CheckerTest(unittest.TestCase):
                            ["recovery", 101, 10**9 - 1])
         self.assertEqual(self.list_failed_checks(), set())
 
+    def test_rejects_a_restart_before_a_position_that_was_shown_only_without_an_epoch(self) -> None:
+        self.append_events(self.command, ["status", 0, 0, 10**9])
+        self.assertEqual(self.list_failed_checks(), {"check_acknowledgements"})
+
     def test_rejects_a_missing_output_file(self) -> None:
         (self.record / "outputs/step-37").unlink()
         self.assertEqual(self.list_failed_checks(), {"check_output_files"})

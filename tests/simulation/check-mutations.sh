@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Shows that the simulator can fail. Applies each patch to a scratch copy of the sources, and expects a seed to fail with
-# a message that matches the patch's "Expected:" line. That seed must pass without the patch.
+# a message that matches the patch's "Expected:" line. That seed must pass without the patch. A "Schedule:" line
+# selects the kind of fault schedule.
 #
 # Usage: check-mutations.sh [PATCH...]    Environment: JOBS, SEED_COUNT
 set -euo pipefail
@@ -23,9 +24,12 @@ status=0
 for patch_file in "$@"; do
   patch --quiet --forward --backup -d "$scratch_directory" -p1 <"$patch_file"
   build_simulator
-  output=$("$scratch_directory/build/test-bin/simulate_cluster" --count "${SEED_COUNT:-3000}" --jobs "$jobs" --fail-fast || true)
+  schedule=$(sed -n 's/^Schedule: //p' "$patch_file")
+  options=(--schedule "${schedule:-mixed}" --jobs "$jobs" --fail-fast)
+  output=$("$scratch_directory/build/test-bin/simulate_cluster" "${options[@]}" --count "${SEED_COUNT:-3000}" || true)
   if failure=$(grep -E -m1 "^seed [0-9]+: ($(sed -n 's/^Expected: //p' "$patch_file"))" <<<"$output") &&
-    "$scratch_directory/original/test-bin/simulate_cluster" --seed "$(tr -dc 0-9 <<<"${failure%%:*}")" >/dev/null; then
+    "$scratch_directory/original/test-bin/simulate_cluster" "${options[@]}" \
+      --seed "$(tr -dc 0-9 <<<"${failure%%:*}")" >/dev/null; then
     echo "caught $(basename "$patch_file"): $failure"
   else
     echo "MISSED $(basename "$patch_file"): $output"

@@ -10,9 +10,9 @@ namespace {
 constexpr int seeds_per_test = 50;
 constexpr const char* simulator_path = REPRISE_BINARY_DIRECTORY "/test-bin/simulate_cluster";
 
-nlohmann::json simulate_seeds(int first_seed, int seed_count) {
-  const auto result = testing::run_command(
-      {simulator_path, "--jobs", "1", "--seed", std::to_string(first_seed), "--count", std::to_string(seed_count)});
+nlohmann::json simulate_seeds(int first_seed, int seed_count, const std::string& schedule = "mixed") {
+  const auto result = testing::run_command({simulator_path, "--jobs", "1", "--seed", std::to_string(first_seed),
+                                            "--count", std::to_string(seed_count), "--schedule", schedule});
   EXPECT_EQ(result.exit_status, 0) << result;
   return nlohmann::json::parse(result.standard_output.substr(result.standard_output.rfind('{')));
 }
@@ -28,6 +28,16 @@ TEST_P(ClusterSimulationTest, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(FirstSeed, ClusterSimulationTest, ::testing::Range(0, 400, seeds_per_test),
                          ::testing::PrintToStringParamName());
+
+class ClusterSimulationScheduleTest : public ::testing::TestWithParam<std::string> {};
+
+TEST_P(ClusterSimulationScheduleTest, KeepsEveryPromise) {
+  EXPECT_GT(simulate_seeds(0, seeds_per_test, GetParam())["faults"], seeds_per_test / 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationScheduleTest,
+                         ::testing::Values("permanent", "rollback", "outage", "publisher"),
+                         [](const auto& information) { return information.param; });
 
 TEST(ClusterSimulationDeterminismTest, DependsOnlyOnSeeds) { EXPECT_EQ(simulate_seeds(0, 15), simulate_seeds(0, 15)); }
 

@@ -43,9 +43,9 @@ bool FaultInjector::inject_fault() {
 }
 
 void FaultInjector::inject_permanent_fault() {
-  constexpr std::array faults{&FaultInjector::signal_process, &FaultInjector::pause_machine,
-                              &FaultInjector::destroy_node, &FaultInjector::partition_network,
-                              &FaultInjector::partition_network};
+  constexpr std::array faults{&FaultInjector::signal_process,    &FaultInjector::pause_machine,
+                              &FaultInjector::destroy_node,      &FaultInjector::partition_network,
+                              &FaultInjector::partition_network, &FaultInjector::fill_disk};
   are_faults_permanent_ = true;
   (this->*faults[random_.draw_integer(faults.size())])(draw_node());
   are_faults_permanent_ = false;
@@ -155,8 +155,7 @@ void FaultInjector::partition_network(NodeId node) {
   for (NodeId other = 0; other < cluster_.get_node_count(); ++other) {
     if (other != node) (is_split && random_.draw_chance(0.4) ? near_side : far_side).insert(other);
   }
-  // Among 3 nodes, a checkpoint waits for a cut between two of them to heal, because it needs a copy on each.
-  if (kind == 2 && (!are_faults_permanent_ || cluster_.get_node_count() > 3)) far_side = {draw_node()};
+  if (kind == 2) far_side = {draw_node()};
   const bool is_one_way = random_.draw_chance(0.4);
   if (random_.draw_chance(0.5)) std::swap(near_side, far_side);
   cluster_.log(fmt::format("FAULT: partition [{}] {} [{}]", fmt::join(near_side, " "), is_one_way ? "->" : "<->",
@@ -178,6 +177,10 @@ void FaultInjector::partition_network(NodeId node) {
 void FaultInjector::fill_disk(NodeId node) {
   cluster_.log(fmt::format("FAULT: the disk of node {} is full", node));
   cluster_.get_machine(node).get_disk().set_full(true);
+  if (are_faults_permanent_) {
+    full_node_ = node;
+    cluster_.get_machine(node).mount_memory_disk();  // Without it, as in a transient fault, staging waits for space.
+  }
   schedule_healing(draw_fault_duration(), [this, node] {
     cluster_.log(fmt::format("the disk of node {} has space", node));
     cluster_.get_machine(node).get_disk().set_full(false);

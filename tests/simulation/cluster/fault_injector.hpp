@@ -14,8 +14,10 @@ class FaultInjector {
   void start_agents();
   /// Returns true if the fault was a total outage, after which the user must start the run again.
   bool inject_fault();
-  /// Injects a fault that never heals and that a cluster of at least 3 nodes must survive.
+  /// Injects a fault that never heals into a cluster of at least 3 nodes.
   void inject_permanent_fault();
+  /// The node whose disk a permanent fault has filled.
+  [[nodiscard]] std::optional<NodeId> get_full_node() const { return full_node_; }
   void heal_all_faults();
   /// Disks no longer roll back to their contents before this call.
   void forget_old_disks() { old_disks_.assign(old_disks_.size(), {}); }
@@ -41,6 +43,7 @@ class FaultInjector {
   std::map<std::uint64_t, std::function<void()>> pending_healings_;
   std::uint64_t last_healing_id_ = 0;
   bool are_faults_permanent_ = false;
+  std::optional<NodeId> full_node_;
   std::vector<std::vector<DiskSnapshot>> old_disks_;  ///< By node.
 };
 

@@ -22,16 +22,17 @@ struct Options {
   std::uint64_t first_seed = 0;
   std::uint64_t seed_count = 1;
   std::size_t job_count = std::thread::hardware_concurrency();
+  Schedule schedule = Schedule::mixed;
   bool is_verbose = false;
   bool is_fail_fast = false;
 };
 
 /// Each seed has a process of its own, because killed simulated processes leak and a crash must name its seed.
-[[noreturn]] void run_child(std::uint64_t seed, bool is_verbose, ScenarioStatistics& statistics) {
+[[noreturn]] void run_child(std::uint64_t seed, const Options& options, ScenarioStatistics& statistics) {
   const rlimit cpu_limit{cpu_limit_seconds, cpu_limit_seconds + 1};
   ::setrlimit(RLIMIT_CPU, &cpu_limit);
   try {
-    statistics = run_scenario(seed, is_verbose);
+    statistics = run_scenario(seed, options.schedule, options.is_verbose);
   } catch (const std::exception& error) {
     fmt::print("seed {}: {}\n", seed, error.what());
     std::_Exit(1);
@@ -47,17 +48,18 @@ void print_summary(std::span<const ScenarioStatistics> results, std::uint64_t fa
     total.acknowledgement_count += result.acknowledgement_count;
     total.replayed_task_count += result.replayed_task_count;
     total.simulated_seconds += result.simulated_seconds;
+    total.intervention_count += result.intervention_count;
     total.digest += result.digest;
     total.repeated_line_count += result.repeated_line_count;
     total.recovery_milliseconds = std::max(total.recovery_milliseconds, result.recovery_milliseconds);
   }
   fmt::print(R"({{"seeds": {}, "failures": {}, "faults": {}, "epochs": {}, "acknowledgements": {}, )"
-             R"("repeated_lines": {}, "max_recovery_ms": {}, )"
+             R"("interventions": {}, "repeated_lines": {}, "max_recovery_ms": {}, )"
              R"("replayed_tasks": {}, "simulated_seconds": {}, "digest": "{:016x}"}})"
              "\n",
              results.size(), failure_count, total.fault_count, total.epoch_count, total.acknowledgement_count,
-             total.repeated_line_count, total.recovery_milliseconds, total.replayed_task_count, total.simulated_seconds,
-             total.digest);
+             total.intervention_count, total.repeated_line_count, total.recovery_milliseconds,
+             total.replayed_task_count, total.simulated_seconds, total.digest);
 }
 
 int run_seeds(const Options& options) {
@@ -74,7 +76,7 @@ int run_seeds(const Options& options) {
     if (has_more_seeds() && running_seeds.size() < options.job_count) {
       const std::uint64_t seed = options.first_seed + started_count;
       const pid_t pid = check_system_call(::fork(), "fork failed");
-      if (pid == 0) run_child(seed, options.is_verbose, results[started_count]);
+      if (pid == 0) run_child(seed, options, results[started_count]);
       running_seeds[pid] = seed;
       ++started_count;
       continue;
@@ -97,6 +99,14 @@ int main(int argument_count, char** arguments) {
   application.add_option("--seed", options.first_seed, "The first seed");
   application.add_option("--count", options.seed_count, "The number of seeds")->check(CLI::PositiveNumber);
   application.add_option("--jobs", options.job_count, "Seeds that run in parallel")->check(CLI::PositiveNumber);
+  using reprise::simulation::Schedule;
+  const std::map<std::string, Schedule> schedules{{"mixed", Schedule::mixed},
+                                                  {"permanent", Schedule::permanent},
+                                                  {"rollback", Schedule::rollback},
+                                                  {"outage", Schedule::outage},
+                                                  {"publisher", Schedule::publisher}};
+  application.add_option("--schedule", options.schedule, "The kind of fault schedule [default: mixed]")
+      ->transform(CLI::CheckedTransformer(schedules));
   application.add_flag("--verbose", options.is_verbose, "Print the faults and the agents' messages");
   application.add_flag("--fail-fast", options.is_fail_fast, "Start no further seed after a failure");
   CLI11_PARSE(application, argument_count, arguments);

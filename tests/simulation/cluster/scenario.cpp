@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <map>
 #include <stdexcept>
 
 #include "cluster/state_file.hpp"
 #include "simulation/cluster/fault_injector.hpp"
+#include "simulation/cluster/staged_faults.hpp"
 
 namespace reprise::simulation {
 namespace {
@@ -19,10 +21,11 @@ constexpr Duration fault_free_duration = 20s;
 /// After the last fault has healed. A run on one node takes up to 12 times fault_free_duration.
 constexpr Duration completion_timeout = 15min;
 
-cluster::AgentConfig generate_config(Random& random) {
+cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   constexpr std::array node_counts{1, 2, 3, 3, 4, 4, 5, 5, 5, 6, 7, 12};
   cluster::AgentConfig config;
-  const int node_count = node_counts[random.draw_integer(node_counts.size())];
+  const int node_count =
+      std::max(node_counts[random.draw_integer(node_counts.size())], schedule == Schedule::mixed ? 1 : 3);
   for (int node = 0; node < node_count; ++node) config.nodes.push_back({fmt::format("host{}", node), 7000});
   config.target_worker_count = node_count - random.draw_integer(std::min(3, (node_count + 1) / 2));
   config.secret = "secret";
@@ -36,16 +39,22 @@ cluster::AgentConfig generate_config(Random& random) {
   return config;
 }
 
+Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule) {
+  Workload workload = generate_workload(random, config.target_worker_count, fault_free_duration);
+  if (schedule == Schedule::publisher) workload.output_directory = "/shared/output";
+  return workload;
+}
+
 /// Plays the user: starts the run, lets faults strike, and resumes the run when it ends for a valid reason.
 class Scenario {
  public:
-  Scenario(std::uint64_t seed, bool is_verbose)
-      : simulation_(seed),
+  Scenario(std::uint64_t seed, Schedule schedule, bool is_verbose)
+      : schedule_(schedule),
+        simulation_(seed),
         scheduler_(simulation_.get_scheduler()),
         random_(~seed),
-        config_(generate_config(random_)),
-        cluster_(simulation_, config_, generate_workload(random_, config_.target_worker_count, fault_free_duration),
-                 is_verbose),
+        config_(generate_config(random_, schedule)),
+        cluster_(simulation_, config_, generate_workload(random_, config_, schedule), is_verbose),
         injector_(simulation_, random_, cluster_) {}
 
   ScenarioStatistics run() {
@@ -54,22 +63,13 @@ class Scenario {
                              config_.shared_directory.empty() ? "replicated" : "shared",
                              config_.is_store_external ? "external" : "own"));
     start_run(false);
-    if (config_.nodes.size() >= 3 && random_.draw_chance(0.2)) {
-      run_with_permanent_fault();
-    } else {
-      run_with_transient_faults();
-    }
+    inject_faults();
     for (int attempt = 0; !handle_outcome(); ++attempt) {
       if (attempt <= max_restart_count && wait_for_outcome(completion_timeout)) continue;
-      if (attempt > max_restart_count || !needs_replacement()) {
+      if (attempt > max_restart_count || !(free_required_disk() || resolve_destroyed_nodes())) {
         throw std::runtime_error("liveness: the run did not finish although a majority of its nodes was healthy");
       }
-      for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
-        if (!std::exchange(cluster_.get_node(node).is_destroyed, false)) continue;
-        cluster_.log(fmt::format("node {} is replaced by a machine with an empty disk", node));
-        cluster_.get_machine(node).get_disk().restore_snapshot({});
-      }
-      start_run(true);
+      ++statistics_.intervention_count;
     }
     // Nodes of older epochs that return now must not change the outputs.
     injector_.heal_all_faults();
@@ -87,6 +87,21 @@ class Scenario {
   }
 
  private:
+  void inject_faults() {
+    const std::map<Schedule, decltype(&inject_outage_after_output)> staged_faults{
+        {Schedule::rollback, &inject_rollback_after_partition},
+        {Schedule::outage, &inject_outage_after_output},
+        {Schedule::publisher, &inject_pause_during_publication}};
+    if (staged_faults.contains(schedule_)) {
+      injector_.heal_all_faults();
+      if (staged_faults.at(schedule_)(simulation_, random_, cluster_)) ++statistics_.fault_count;
+    } else if (schedule_ == Schedule::permanent || (config_.nodes.size() >= 3 && random_.draw_chance(0.2))) {
+      run_with_permanent_fault();
+    } else {
+      run_with_transient_faults();
+    }
+  }
+
   void run_with_transient_faults() {
     for (std::uint64_t remaining_count = 1 + random_.draw_integer(12); remaining_count > 0; --remaining_count) {
       wait_for_fault_time();
@@ -104,22 +119,16 @@ class Scenario {
 
   void run_with_permanent_fault() {
     injector_.heal_all_faults();
-    wait_for_stage(Stage::first_task, completion_timeout);
+    cluster_.wait_for_stage(Stage::first_task, completion_timeout);
     wait_for_fault_time();
     if (cluster_.get_outcome()) return;
     const Duration fault_time = scheduler_.get_time();
     ++statistics_.fault_count;
     injector_.inject_permanent_fault();
-    const bool has_recovered = wait_for_stage(Stage::first_task, completion_timeout);
+    const bool has_recovered = cluster_.wait_for_stage(Stage::first_task, completion_timeout);
     if (!has_recovered) return;
     statistics_.recovery_milliseconds = (scheduler_.get_time() - fault_time) / 1ms;
     cluster_.log(fmt::format("tasks run again after {} ms", statistics_.recovery_milliseconds));
-  }
-
-  bool wait_for_stage(Stage stage, Duration timeout) {
-    const std::uint64_t count = cluster_.get_stage_count(stage);
-    simulation_.run_until([&] { return cluster_.get_outcome() || cluster_.get_stage_count(stage) != count; }, timeout);
-    return cluster_.get_stage_count(stage) != count;
   }
 
   void start_run(bool is_resume) {
@@ -143,7 +152,7 @@ class Scenario {
       return;
     }
     const auto stage = static_cast<Stage>(random_.draw_integer(static_cast<int>(Stage::store_member_start) + 1));
-    wait_for_stage(stage, 20s);
+    cluster_.wait_for_stage(stage, 20s);
     wait_for_outcome(random_.draw_duration(10us, 500ms));
   }
 
@@ -173,9 +182,25 @@ class Scenario {
       cluster_.get_machine(node).get_disk().restore_snapshot({});
   }
 
+  /// The run may wait for a full disk only if it needs that disk for the third copy or for the output files. It must
+  /// then say so, and continue without a restart once there is space.
+  bool free_required_disk() {
+    const auto node = injector_.get_full_node();
+    if (!node) return false;
+    const bool needs_copy = config_.nodes.size() == 3 && config_.shared_directory.empty();
+    const bool holds_outputs = node == cluster_.get_checker().get_coordinator() &&
+                               !cluster_.get_workload().output_directory.starts_with("/shared");
+    if (!needs_copy && !holds_outputs) return false;
+    cluster_.expect_status({fmt::format("node {}", *node), "is waiting", "No space left on device"});
+    cluster_.log(fmt::format("the user frees space on node {}", *node));
+    cluster_.get_machine(*node).get_disk().set_full(false);
+    return true;
+  }
+
   /// Restarted agents with empty disks cannot know what a missing node has acknowledged. Unless a majority has its
-  /// state, they wait for that node or its replacement.
-  bool needs_replacement() {
+  /// state, they wait for that node or its replacement. If they are no quorum without one disk, which may have been
+  /// rolled back, they also wait, until the user sets a start-up timeout.
+  bool resolve_destroyed_nodes() {
     std::size_t destroyed_count = 0;
     std::size_t intact_count = 0;
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
@@ -185,9 +210,27 @@ class Scenario {
         ++intact_count;
       }
     }
-    return destroyed_count > 0 && 2 * intact_count <= cluster_.get_node_count();
+    if (destroyed_count == 0) return false;
+    if (2 * intact_count > cluster_.get_node_count()) {
+      auto& startup_timeout = cluster_.get_config().startup_timeout;
+      if (startup_timeout || 2 * (intact_count - 1) > cluster_.get_node_count()) return false;
+      cluster_.expect_status({"waiting for nodes", "--startup-timeout"});
+      cluster_.log("the user sets --startup-timeout");
+      startup_timeout = 30s;
+      start_run(true);
+      return true;
+    }
+    cluster_.expect_status({"waiting for nodes"});
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+      if (!std::exchange(cluster_.get_node(node).is_destroyed, false)) continue;
+      cluster_.log(fmt::format("node {} is replaced by a machine with an empty disk", node));
+      cluster_.get_machine(node).get_disk().restore_snapshot({});
+    }
+    start_run(true);
+    return true;
   }
 
+  const Schedule schedule_;
   Simulation simulation_;
   Scheduler& scheduler_;
   Random random_;  ///< Apart from the scheduler's, so that a seed keeps its faults when the simulated code changes.
@@ -199,6 +242,8 @@ class Scenario {
 
 }  // namespace
 
-ScenarioStatistics run_scenario(std::uint64_t seed, bool is_verbose) { return Scenario(seed, is_verbose).run(); }
+ScenarioStatistics run_scenario(std::uint64_t seed, Schedule schedule, bool is_verbose) {
+  return Scenario(seed, schedule, is_verbose).run();
+}
 
 }  // namespace reprise::simulation

@@ -4,6 +4,14 @@
 
 namespace reprise::simulation {
 
+enum class Schedule {
+  mixed,      ///< Random transient faults, or in one seed of five a permanent one.
+  permanent,  ///< One random fault that never heals.
+  rollback,   ///< See inject_rollback_after_partition().
+  outage,     ///< See inject_outage_after_output().
+  publisher   ///< See inject_pause_during_publication().
+};
+
 struct ScenarioStatistics {
   std::uint64_t fault_count = 0;
   std::uint64_t epoch_count = 0;
@@ -11,11 +19,12 @@ struct ScenarioStatistics {
   std::uint64_t replayed_task_count = 0;    ///< In the last epoch.
   std::uint64_t repeated_line_count = 0;    ///< Of standard output, in a run without a launcher to remove them.
   std::uint64_t recovery_milliseconds = 0;  ///< From a lone permanent fault until tasks run again.
+  std::uint64_t intervention_count = 0;     ///< Expected waits that the user had to end.
   std::uint64_t simulated_seconds = 0;
   std::uint64_t digest = 0;
 };
 
 /// Runs a seeded workload on a seeded cluster under a seeded fault schedule. Throws if a promise is broken.
-ScenarioStatistics run_scenario(std::uint64_t seed, bool is_verbose);
+ScenarioStatistics run_scenario(std::uint64_t seed, Schedule schedule, bool is_verbose);
 
 }  // namespace reprise::simulation

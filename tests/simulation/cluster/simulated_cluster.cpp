@@ -1,7 +1,9 @@
 #include "simulation/cluster/simulated_cluster.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
+#include <algorithm>
 #include <csignal>
 #include <deque>
 
@@ -196,6 +198,8 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
     if (const auto* message = std::get_if<cluster::LogMessage>(&event)) {
       cluster_.log(fmt::format("node {} logs: {}", node_, message->text));
     }
+    if (const auto* status = std::get_if<cluster::RunStatus>(&event))
+      cluster_.nodes_[node_].status_message = status->message;
     const auto* outcome = std::get_if<cluster::Outcome>(&event);
     if (outcome == nullptr || cluster_.outcome_) return;
     cluster_.log(fmt::format("node {} ends the run with status {}: {}", node_, outcome->exit_status, outcome->message));
@@ -231,7 +235,9 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig 
   for (const Address& address : config_.nodes) machines_.push_back(&simulation.add_machine(address.host));
   simulation.get_shared_disk().set_rename_observer([this](const Path& target) {
     const auto program = program_epochs_.find(&simulation_.get_current_platform());
-    if (program != program_epochs_.end()) checker_.observe_publication(program->second, target);
+    if (program == program_epochs_.end()) return;
+    ++stage_counts_[Stage::publication];
+    checker_.observe_publication(program->second, target);
   });
   if (config_.is_store_external)
     etcd_.start_member(simulation.add_machine("etcd"), {external_store_node, 0, "site", true, true}, {});
@@ -247,10 +253,27 @@ void SimulatedCluster::start_agent(NodeId node, bool is_restart) {
   log(fmt::format("node {} starts its agent{}{}", node, is_restart ? " again" : "",
                   config.is_resume ? " with --resume" : ""));
   nodes_[node].is_termination_requested = false;
+  nodes_[node].status_message.clear();
   nodes_[node].agent = &machines_[node]->start_process([this, config](Process& platform) {
     NodeHost host(*this, config.id, platform);
     cluster::run_agent(platform, config, host);
   });
+}
+
+bool SimulatedCluster::wait_for_stage(Stage stage, Duration timeout) {
+  const std::uint64_t count = get_stage_count(stage);
+  simulation_.run_until([&] { return outcome_ || get_stage_count(stage) != count; }, timeout);
+  return get_stage_count(stage) != count;
+}
+
+void SimulatedCluster::expect_status(const std::vector<std::string>& texts) const {
+  const bool is_found = std::ranges::any_of(nodes_, [&](const Node& node) {
+    const auto is_contained = [&](const std::string& text) {
+      return node.status_message.find(text) != std::string::npos;
+    };
+    return node.agent != nullptr && node.agent->is_running() && std::ranges::all_of(texts, is_contained);
+  });
+  if (!is_found) throw std::runtime_error(fmt::format("liveness: the run waits, but no status contains {}", texts));
 }
 
 void SimulatedCluster::log(std::string_view message) {

@@ -18,7 +18,8 @@ class SimulatedCluster {
     commit_request,
     acknowledgement,
     program_exit,
-    store_member_start
+    store_member_start,
+    publication  ///< On the shared file system.
   };
 
   struct Node {
@@ -26,6 +27,7 @@ class SimulatedCluster {
     Process* program = nullptr;
     bool is_termination_requested = false;
     bool is_destroyed = false;
+    std::string status_message;  ///< As `reprise status` would show it.
   };
 
   SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, const Workload& workload, bool is_verbose);
@@ -42,6 +44,11 @@ class SimulatedCluster {
   /// The first outcome that an agent has emitted since it was last reset.
   std::optional<cluster::Outcome>& get_outcome() { return outcome_; }
   [[nodiscard]] std::uint64_t get_stage_count(Stage stage) { return stage_counts_[stage]; }
+  /// Returns false if the run ends or `timeout` passes before `stage` occurs again.
+  bool wait_for_stage(Stage stage, Duration timeout);
+  /// Throws unless the status of some running agent contains all of `texts`.
+  void expect_status(const std::vector<std::string>& texts) const;
+  [[nodiscard]] const Workload& get_workload() const { return workload_; }
   /// Prints `message` with the simulated time, if verbose.
   void log(std::string_view message);
 

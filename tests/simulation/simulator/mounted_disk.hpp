@@ -4,10 +4,11 @@
 
 namespace reprise::simulation {
 
-/// A machine's view of its own disk, with another one, such as a shared file system, at /shared.
+/// A machine's view of its own disk, with a shared file system at /shared and one in memory at /dev/shm.
 class MountedDisk final : public Disk {
  public:
-  MountedDisk(Disk& local_disk, Disk& shared_disk) : local_disk_(local_disk), shared_disk_(shared_disk) {}
+  MountedDisk(Disk& local_disk, Disk& shared_disk, Disk& memory_disk)
+      : local_disk_(local_disk), shared_disk_(shared_disk), memory_disk_(memory_disk) {}
 
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override {
     return select_disk(path).open_file(path, mode);
@@ -21,10 +22,14 @@ class MountedDisk final : public Disk {
   std::uint64_t get_free_bytes(const Path& path) override { return select_disk(path).get_free_bytes(path); }
 
  private:
-  Disk& select_disk(const Path& path) { return path.native().starts_with("/shared") ? shared_disk_ : local_disk_; }
+  Disk& select_disk(const Path& path) {
+    if (path.native().starts_with("/dev/shm")) return memory_disk_;
+    return path.native().starts_with("/shared") ? shared_disk_ : local_disk_;
+  }
 
   Disk& local_disk_;
   Disk& shared_disk_;
+  Disk& memory_disk_;
 };
 
 }  // namespace reprise::simulation

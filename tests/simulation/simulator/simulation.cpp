@@ -45,7 +45,8 @@ Machine::Machine(Simulation& simulation, std::string host)
       host_(std::move(host)),
       clock_offset_(simulation.get_scheduler().draw_duration(1s, 1000h)),
       disk_(simulation.get_scheduler()),
-      mounted_disk_(disk_, simulation.get_shared_disk()) {}
+      memory_disk_(simulation.get_scheduler()),
+      mounted_disk_(disk_, simulation.get_shared_disk(), memory_disk_) {}
 
 Process& Machine::start_process(std::function<void(Process&)> body) {
   simulation_.get_network().set_host_up(host_, true);
@@ -56,6 +57,7 @@ void Machine::lose_power() {
   simulation_.get_network().set_host_up(host_, false);
   for (Process& process : processes_) process.kill();
   disk_.lose_unsynced_writes();
+  memory_disk_.restore_snapshot({});
 }
 
 void Machine::set_paused(bool is_paused) {

@@ -72,6 +72,8 @@ class Machine {
 
   [[nodiscard]] const std::string& get_host() const { return host_; }
   SimulatedDisk& get_disk() { return disk_; }
+  /// Creates /dev/shm, which lasts until a power loss.
+  void mount_memory_disk() { memory_disk_.restore_snapshot({{"/dev", std::nullopt}, {"/dev/shm", std::nullopt}}); }
   /// The clocks of different machines have different origins.
   [[nodiscard]] Duration get_clock_offset() const { return clock_offset_; }
 
@@ -83,6 +85,7 @@ class Machine {
   std::string host_;
   Duration clock_offset_;
   SimulatedDisk disk_;
+  SimulatedDisk memory_disk_;
   MountedDisk mounted_disk_;
   std::deque<Process> processes_;
 };
