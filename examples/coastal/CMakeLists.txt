@@ -14,7 +14,7 @@ foreach(library mesh solver tracers io diagnostics)
   # These let square roots and comparisons vectorize, and change no result.
   target_compile_options(coastal_${library} PRIVATE -fno-math-errno -fno-trapping-math)
 endforeach()
-target_link_libraries(coastal_mesh PRIVATE ${metis_library} absl::flat_hash_map)
+target_link_libraries(coastal_mesh PRIVATE ${metis_library} absl::flat_hash_map absl::flat_hash_set PkgConfig::xxhash)
 target_link_libraries(coastal_io PRIVATE PkgConfig::netcdf absl::flat_hash_map)
 
 add_library(coastal_model STATIC model.cpp)

@@ -82,8 +82,8 @@ void define_options(CLI::App& app, Arguments& arguments) {
   app.add_flag("--check-mesh", arguments.is_checking_mesh, "Validate the mesh, print its size as JSON and exit");
 }
 
-void print_setup(const mesh::SourceMesh& source, const mesh::Mesh& mesh) {
-  fmt::print("{}: {} triangles in {} tiles, {} coordinates\n", source.name, mesh.fields.cell_tiles.get_element_count(),
+void print_setup(const std::string& mesh_name, const mesh::Mesh& mesh) {
+  fmt::print("{}: {} triangles in {} tiles, {} coordinates\n", mesh_name, mesh.fields.cell_tiles.get_element_count(),
              mesh.fields.tile_count, mesh.fields.is_geographic ? "geographic" : "Cartesian");
   for (std::size_t index = 0; index < mesh.stations.size(); ++index) {
     const Location location = mesh.stations[index].location;
@@ -99,10 +99,10 @@ void print_progress(Model& model, std::uint64_t step) {
   std::fflush(stdout);
 }
 
-void run_model(const mesh::SourceMesh& source, const Arguments& arguments) {
+void run_model(const mesh::MeshInput& input, const Arguments& arguments) {
   reprise::Runtime runtime;
-  Model model(runtime, source, arguments.model);
-  print_setup(source, model.get_mesh());
+  Model model(runtime, input, arguments.model);
+  print_setup(input.name, model.get_mesh());
   examples::StepTimer timer(runtime, warmup_step_count);
   for (std::uint64_t step = 0; step < arguments.step_count; ++step) {
     model.advance_step();
@@ -117,30 +117,33 @@ void run_model(const mesh::SourceMesh& source, const Arguments& arguments) {
   fmt::print("{}\n", timer.format_json(checksum));
 }
 
+mesh::MeshInput open_mesh(const Arguments& arguments) {
+  if (arguments.mesh_path) {
+    return mesh::open_mesh_file(*arguments.mesh_path, arguments.coordinates,
+                                arguments.should_close_flux_boundaries || arguments.is_checking_mesh);
+  }
+  mesh::SourceMesh lagoon = mesh::generate_lagoon();
+  if (arguments.coordinates != mesh::Coordinates::automatic) lagoon.coordinates = arguments.coordinates;
+  return mesh::create_mesh_input(std::move(lagoon));
+}
+
 int run_program(int argument_count, char** argument_values) {
   CLI::App app("A depth-averaged shallow-water model on unstructured triangles", "coastal");
   Arguments arguments;
   define_options(app, arguments);
   CLI11_PARSE(app, argument_count, argument_values);
 
-  mesh::SourceMesh source = arguments.mesh_path ? mesh::read_mesh(*arguments.mesh_path) : mesh::generate_lagoon();
-  if (arguments.coordinates != mesh::Coordinates::automatic) source.coordinates = arguments.coordinates;
+  const mesh::MeshInput input = open_mesh(arguments);
   if (arguments.is_checking_mesh) {
-    const mesh::Summary summary = mesh::check_mesh(std::move(source), arguments.model.mesh.refinement_level);
+    const mesh::Summary summary = mesh::check_mesh(input.load(), arguments.model.mesh.refinement_level);
     fmt::print("{{\"node_count\":{},\"triangle_count\":{},\"maximum_depth\":{}}}\n", summary.node_count,
                summary.triangle_count, summary.maximum_depth);
     return 0;
   }
-  if (source.flux_segment_count > 0 && !arguments.should_close_flux_boundaries) {
-    throw std::runtime_error(
-        fmt::format("{}: {} boundary segments are rivers, weirs or radiation boundaries, which this model does not "
-                    "simulate; pass --close-flux-boundaries to treat them as walls",
-                    source.name, source.flux_segment_count));
-  }
   if (arguments.forcing_path) {
     arguments.model.forcing.records = io::read_forcing(*arguments.forcing_path);
   }
-  run_model(source, arguments);
+  run_model(input, arguments);
   return 0;
 }
 

@@ -2,10 +2,10 @@
 
 namespace coastal {
 
-Model::Model(reprise::Runtime& runtime, const mesh::SourceMesh& source, const ModelOptions& options)
+Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const ModelOptions& options)
     : runtime_(runtime),
       options_(options),
-      mesh_(mesh::create_mesh(runtime, source, options.mesh)),
+      mesh_(mesh::create_mesh(runtime, input, options.mesh)),
       solver_(runtime, mesh_.fields, options.solver),
       tracers_(runtime, mesh_.fields, get_flow()),
       forcing_(runtime, mesh_.fields, options.forcing),

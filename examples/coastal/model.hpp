@@ -23,7 +23,7 @@ struct ModelOptions {
 /// Composes the five libraries. It is the only code that knows more than one of them.
 class Model {
  public:
-  Model(reprise::Runtime& runtime, const mesh::SourceMesh& source, const ModelOptions& options);
+  Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const ModelOptions& options);
 
   void advance_step();
   /// Writes the outputs that the last step did not.

@@ -42,7 +42,9 @@ inline mesh::SourceMesh create_grid(std::uint32_t column_count, std::uint32_t ro
 /// The model on the sequential runtime.
 struct Simulation {
   Simulation(const mesh::SourceMesh& source, const ModelOptions& options)
-      : runtime(create_sequential_context()), model(runtime, source, options), mesh(model.get_mesh().fields) {}
+      : runtime(create_sequential_context()),
+        model(runtime, mesh::create_mesh_input(source), options),
+        mesh(model.get_mesh().fields) {}
 
   static reprise::NodeContext create_sequential_context() {
     reprise::NodeContext context;

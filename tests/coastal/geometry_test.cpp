@@ -70,13 +70,14 @@ TEST(Geometry, TilesAreBalancedAndConsecutiveTilesAreCompact) {
   const SourceMesh source = generate_lagoon();
   constexpr std::size_t tile_count = 128;
   const Tiling tiling = create_tiling(connect_triangles(source, Surface(source)), 4, tile_count);
-  EXPECT_EQ(tiling.patches.size(), 8192U) << "the main program must not refine this mesh";
-  for (std::size_t tile = 0; tile < tile_count; ++tile) EXPECT_NEAR(tiling.get_patches(tile).size(), 64, 3);
+  EXPECT_EQ(tiling.patches.get_triangle_count(), 8192U) << "the main program must not refine this mesh";
+  for (std::size_t tile = 0; tile < tile_count; ++tile)
+    EXPECT_NEAR(tiling.offsets[tile + 1] - tiling.offsets[tile], 64, 3);
   // Eight consecutive tiles cover a sixteenth of the grid, which as a square would have 64 sides.
   for (std::size_t tile = 0; tile < tile_count; tile += 8) {
     int cut_size = 0;
     for (std::size_t patch = tiling.offsets[tile]; patch < tiling.offsets[tile + 8]; ++patch) {
-      for (const Neighbor neighbor : tiling.patches[patch].neighbors) {
+      for (const Neighbor neighbor : tiling.patches.neighbors[patch]) {
         const bool is_inside =
             neighbor.triangle >= tiling.offsets[tile] && neighbor.triangle < tiling.offsets[tile + 8];
         if (!neighbor.is_boundary() && !is_inside) ++cut_size;

@@ -24,10 +24,13 @@ std::vector<std::array<double, 6>> describe_triangles(const std::string& text) {
   const SourceMesh source = parse_mesh(text, "mesh.14");
   const Surface surface(source);
   std::vector<std::array<double, 6>> descriptions;
-  for (const Triangle& triangle : connect_triangles(source, surface)) {
+  const TriangleMesh mesh = connect_triangles(source, surface);
+  for (std::uint32_t index = 0; index < mesh.get_triangle_count(); ++index) {
+    const Triangle triangle = mesh.get_triangle(index);
     const Vertex sum = interpolate_vertex(triangle.corners, 1, 1, 1);
     const auto count_sides = [&](std::uint32_t kind) {
-      return static_cast<double>(std::ranges::count(triangle.neighbors, kind, &Neighbor::triangle));
+      return static_cast<double>(
+          std::ranges::count(triangle.neighbors, kind, [](Neighbor neighbor) { return neighbor.triangle; }));
     };
     descriptions.push_back({sum.x / 3, sum.y / 3, sum.depth / 3, surface.compute_area(triangle.corners),
                             count_sides(Neighbor::open_boundary), count_sides(Neighbor::wall)});

@@ -50,7 +50,7 @@ void parse_mesh(std::string_view input) {
     NodeContext context;
     context.options.is_sequential = true;
     Runtime runtime(std::move(context));
-    coastal::mesh::create_mesh(runtime, source,
+    coastal::mesh::create_mesh(runtime, coastal::mesh::create_mesh_input(source),
                                {.refinement_level = input.size() % 2 == 0 ? 0U : 1U, .tile_count = input.size() % 5});
     runtime.finish();
   });

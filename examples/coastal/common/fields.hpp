@@ -30,25 +30,60 @@ struct Cell {
   float curvature = 0;  ///< tan(latitude) / radius on the sphere, 0 on the plane.
 };
 
-/// Tile-local cell indices. In a halo edge, `right` indexes the halo; in a boundary edge it is unused.
-struct Edge {
-  std::uint32_t left = 0;
-  std::uint32_t right = 0;
-};
+/// The values of the sides of `block_size` consecutive cells are stored side by side, so that loops over cells
+/// vectorize.
+inline constexpr std::size_t block_size = 32;
+template <class T>
+using SideBlock = std::array<std::array<T, block_size>, 3>;
 
-struct EdgeShape {
-  float normal_x = 0;  ///< Unit normal from left to right, in local east and north components.
+inline std::size_t count_blocks(std::size_t cell_count) { return (cell_count + block_size - 1) / block_size; }
+/// `blocks` is a view of SideBlocks.
+auto& get_side(const auto& blocks, std::size_t cell, std::size_t side) {
+  return blocks[cell / block_size][side][cell % block_size];
+}
+
+/// The two cells of an edge hold equal lengths and exactly opposite normals.
+struct SideShape {
+  float normal_x = 0;  ///< Outward unit normal, in local east and north components.
   float normal_y = 0;
   float length = 0;
-  float bed = 0;  ///< The higher bed of the two cells.
 };
 
-/// A tile's edges are ordered: interior, halo, open boundary, wall. Both tiles hold a copy of an edge between them.
-struct EdgeRanges {
-  std::uint32_t halo_begin = 0;
-  std::uint32_t open_begin = 0;
-  std::uint32_t wall_begin = 0;
-  std::uint32_t end = 0;
+struct ShapeBlock {
+  SideBlock<float> normal_x, normal_y, length;
+
+  [[nodiscard]] SideShape get_shape(std::size_t lane, std::size_t side) const {
+    return {normal_x[side][lane], normal_y[side][lane], length[side][lane]};
+  }
+};
+
+/// The local index of what lies across each side. Local indices count the cells of a tile, then its halo layer by
+/// layer, then its open sides. Across a wall lies the cell itself.
+using NeighborBlock = SideBlock<std::uint32_t>;
+
+/// Layer `k` of a halo holds the cells that are `k + 1` edges away from the tile.
+inline constexpr std::size_t halo_depth = 4;
+/// The number of halo cells in the first 0, 1, ... layers.
+using LayerOffsets = std::array<std::uint32_t, halo_depth + 1>;
+
+/// A side on the open boundary.
+struct OpenSide {
+  std::uint32_t cell = 0;  ///< Local index.
+  SideShape shape;
+};
+
+/// Each tile's own copy of the geometry of its halo, with which it can advance its neighbours' cells.
+struct HaloFields {
+  reprise::Partition cell_tiles;
+  reprise::Partition block_tiles;  ///< For all layers but the last.
+  reprise::Partition open_side_tiles;
+
+  reprise::Field<LayerOffsets> layer_offsets;
+  reprise::Field<Cell> cells;
+  reprise::Field<std::uint32_t> ordinals;  ///< Of each cell in MeshFields::deep_halos.
+  reprise::Field<NeighborBlock> neighbors;
+  reprise::Field<ShapeBlock> shapes;
+  reprise::Field<OpenSide> open_sides;  ///< Of the tile and of all layers but the last.
 };
 
 /// A patch is a triangle of the partitioned mesh. Its refined cells and nodes are consecutive in their fields.
@@ -59,17 +94,17 @@ struct MeshFields {
   std::size_t nodes_per_patch = 0;
 
   reprise::Partition cell_tiles;
-  reprise::Partition edge_tiles;
+  reprise::Partition block_tiles;    ///< One element for every `block_size` cells of a tile.
   reprise::Partition tile_elements;  ///< One element for each tile.
-  reprise::SubsetList halos;         ///< For each tile, the right cell of each of its halo edges.
+  reprise::SubsetList halos;         ///< For each tile, the first layer of its halo.
+  reprise::SubsetList deep_halos;    ///< All layers, in ascending order, which the runtime copies in longer runs.
 
   reprise::Field<Cell> cells;
   reprise::Field<float> cell_sizes;  ///< Area over perimeter.
-  reprise::Field<Edge> edges;
-  reprise::Field<EdgeShape> edge_shapes;
-  reprise::Field<float> edge_distances;  ///< Along the normal, between the centroids or from centroid to boundary.
-  reprise::Field<EdgeRanges> edge_ranges;
-  reprise::Field<std::uint32_t> is_tile_wet;  ///< Zero only if no cell of the tile has been wet during this step.
+  reprise::Field<NeighborBlock> neighbors;
+  reprise::Field<ShapeBlock> shapes;
+  HaloFields halo;
+  reprise::Field<std::uint32_t> is_tile_wet;  ///< Zero only if no water has moved in the tile during this step.
   reprise::Field<Location> nodes;             ///< A node on a side of a patch is repeated in the adjacent patches.
   reprise::Field<std::array<std::uint32_t, 3>> patch_corners;  ///< Patch-local nodes of each cell of any one patch.
   reprise::Subset all_patch_corners;
@@ -101,7 +136,8 @@ struct Forcing {
 /// Every tile advances its own copy of the clock, so reading the time costs no message.
 struct FlowFields {
   reprise::Field<Flow> flow;
-  reprise::Field<double> transports;  ///< Volume that crossed each edge from left to right during the last step.
+  /// Volume that left through each side during the last step. Stale in a tile that is not wet.
+  reprise::Field<SideBlock<double>> transports;
   reprise::Field<Clock> clocks;
 };
 

@@ -16,8 +16,10 @@ namespace coastal {
 namespace {
 
 constexpr std::size_t maximum_quoted_length = 40;
+constexpr std::size_t minimum_chunk_size = std::size_t{1} << 16;
 
 bool is_digit(char character) { return character >= '0' && character <= '9'; }
+bool is_line_end(char character) { return character == '\n' || character == '\r'; }
 bool is_blank(char character) { return character == ' ' || character == '\t'; }
 /// Control-Z is the end-of-file marker of DOS editors.
 bool is_comment_start(char character) {
@@ -47,17 +49,22 @@ std::string convert_fortran_exponent(std::string_view token) {
 InputError::InputError(std::string_view file_name, std::size_t line_number, std::string_view cause)
     : std::runtime_error(fmt::format("{}: line {}: {}", file_name, line_number, cause)) {}
 
-std::string read_text_file(const std::string& path) {
+std::ifstream open_file(const std::string& path) {
   if (std::filesystem::is_directory(path)) throw InputError(fmt::format("cannot read {}: it is a directory", path));
-  const std::ifstream file(path, std::ios::binary);
+  std::ifstream file(path, std::ios::binary);
   if (!file) throw InputError(fmt::format("cannot read {}: {}", path, std::generic_category().message(errno)));
+  return file;
+}
+
+std::string read_text_file(const std::string& path) {
   std::ostringstream text;
-  text << file.rdbuf();
+  text << open_file(path).rdbuf();
   return std::move(text).str();
 }
 
-RecordReader::RecordReader(std::string_view text, std::string file_name)
-    : text_(text), file_name_(std::move(file_name)) {
+RecordReader::RecordReader(std::istream& input, std::string file_name)
+    : input_(input), file_name_(std::move(file_name)) {
+  read_chunk();
   constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
   if (text_.starts_with(byte_order_mark)) text_.remove_prefix(byte_order_mark.size());
   if (text_.substr(0, 64).find('\0') != std::string_view::npos) {
@@ -65,11 +72,26 @@ RecordReader::RecordReader(std::string_view text, std::string file_name)
   }
 }
 
+/// Appends to the unread text. Returns false at the end of the input.
+bool RecordReader::read_chunk() {
+  const std::size_t unread_size = text_.size();
+  buffer_.erase(0, buffer_.size() - unread_size);
+  buffer_.resize(2 * unread_size + minimum_chunk_size);
+  input_.read(buffer_.data() + unread_size, static_cast<std::streamsize>(buffer_.size() - unread_size));
+  if (input_.bad()) throw InputError(fmt::format("cannot read {}: input/output error", file_name_));
+  buffer_.resize(unread_size + input_.gcount());
+  text_ = buffer_;
+  return text_.size() > unread_size;
+}
+
 bool RecordReader::read_line() {
   ++line_number_;
+  // A line ending may have two characters.
+  do {
+    line_ = {text_.begin(), std::ranges::find_if(text_, [](char character) { return is_line_end(character); })};
+  } while (line_.size() + 2 > text_.size() && read_chunk());
   if (text_.empty()) return false;
-  const auto* end = std::ranges::find_if(text_, [](char character) { return character == '\n' || character == '\r'; });
-  line_ = {text_.begin(), end};
+  line_ = text_.substr(0, line_.size());
   text_.remove_prefix(line_.size());
   if (text_.starts_with('\r')) text_.remove_prefix(1);
   if (text_.starts_with('\n')) text_.remove_prefix(1);

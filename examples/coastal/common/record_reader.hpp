@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <fstream>
+#include <istream>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -15,15 +17,18 @@ class InputError : public std::runtime_error {
   InputError(std::string_view file_name, std::size_t line_number, std::string_view cause);
 };
 
-/// Throws InputError if `path` cannot be read.
+/// Both throw InputError if `path` cannot be read.
+std::ifstream open_file(const std::string& path);
 std::string read_text_file(const std::string& path);
 
 /// Reads one record a line, as Fortran list-directed input does: values are separated by blanks or a comma, and text
 /// after the last requested value is ignored. `description` parameters name the value in an InputError.
 class RecordReader {
  public:
-  /// `text` must outlive the reader.
-  RecordReader(std::string_view text, std::string file_name);
+  /// `input` must outlive the reader, which holds one chunk of it at a time.
+  RecordReader(std::istream& input, std::string file_name);
+  RecordReader(const RecordReader&) = delete;
+  RecordReader& operator=(const RecordReader&) = delete;
 
   /// Advances one line, whatever it holds. Returns false at the end of the text.
   bool read_line();
@@ -42,10 +47,13 @@ class RecordReader {
   [[noreturn]] void throw_error(std::string_view cause) const;
 
  private:
+  bool read_chunk();
   std::string_view read_token(std::string_view description);
   void skip_blanks();
 
-  std::string_view text_;
+  std::istream& input_;
+  std::string buffer_;
+  std::string_view text_;  ///< The unread end of `buffer_`.
   std::string_view line_;
   std::string file_name_;
   std::size_t line_number_ = 0;

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <limits>
 #include <numbers>
+#include <sstream>
 #include <stdexcept>
 
 #include "common/record_reader.hpp"
@@ -66,7 +67,8 @@ ForcingRecord parse_record(RecordReader& reader) {
 }  // namespace
 
 std::vector<ForcingRecord> parse_forcing(std::string_view text, const std::string& name) {
-  RecordReader reader(text, name);
+  std::istringstream input{std::string(text)};
+  RecordReader reader(input, name);
   std::vector<ForcingRecord> records;
   while (reader.find_record()) {
     if (records.empty() && !reader.has_number()) continue;  // A title or column names.

@@ -6,15 +6,10 @@
 #include <vector>
 
 #include "common/fields.hpp"
-#include "mesh/source_mesh.hpp"
+#include "mesh/mesh_input.hpp"
+#include "mesh/options.hpp"
 
 namespace coastal::mesh {
-
-struct Options {
-  std::uint32_t refinement_level = 0;  ///< Each level splits every triangle into four.
-  std::size_t tile_count = 0;          ///< 0 derives it from the triangle count.
-  std::vector<Location> stations{};    ///< If empty, three points of the transect are used.
-};
 
 struct Mesh {
   MeshFields fields;
@@ -22,8 +17,9 @@ struct Mesh {
   std::vector<Probe> transect;  ///< Along the diagonal of the bounding box.
 };
 
-/// Every node partitions the coarse mesh; tasks build the refined geometry of each tile at its home.
-Mesh create_mesh(reprise::Runtime& runtime, const SourceMesh& source, const Options& options);
+/// One node loads and partitions the coarse mesh, and sends each tile's triangles to its home, where a task refines
+/// them. Blocks. Throws InputError on every node.
+Mesh create_mesh(reprise::Runtime& runtime, const MeshInput& input, const Options& options);
 
 /// Recomputes MeshFields::is_tile_wet. The other libraries skip the arithmetic of dry tiles.
 void update_wet_tiles(reprise::Runtime& runtime, const MeshFields& mesh, reprise::Field<Flow> flow);

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <sstream>
 
 #include "common/record_reader.hpp"
 #include "mesh/source_mesh.hpp"
@@ -20,7 +21,7 @@ bool is_wall(std::int64_t type) { return type < 30 && type % 10 <= 1; }
 
 class MeshParser {
  public:
-  MeshParser(std::string_view text, const std::string& name) : reader_(text, name) { mesh_.name = name; }
+  MeshParser(std::istream& input, const std::string& name) : reader_(input, name) { mesh_.name = name; }
 
   SourceMesh parse_sections() && {
     if (!reader_.read_line()) reader_.throw_error("the file is empty");
@@ -55,6 +56,7 @@ class MeshParser {
 
   std::uint32_t read_node_reference() {
     const std::int64_t id = reader_.read_integer("node id");
+    if (id >= 1 && id <= consecutive_id_count_) return static_cast<std::uint32_t>(id - 1);
     const auto found = node_indices_.find(id);
     if (found == node_indices_.end()) reader_.throw_error(fmt::format("node id {} is not defined", id));
     return found->second;
@@ -68,7 +70,9 @@ class MeshParser {
   void parse_node(std::size_t node_count) {
     require_row("node", mesh_.nodes.size(), node_count);
     const std::int64_t id = reader_.read_integer("node id");
-    if (!node_indices_.emplace(id, mesh_.nodes.size()).second) {
+    if (node_indices_.empty() && id == consecutive_id_count_ + 1) {
+      ++consecutive_id_count_;
+    } else if ((id >= 1 && id <= consecutive_id_count_) || !node_indices_.emplace(id, mesh_.nodes.size()).second) {
       reader_.throw_error(fmt::format("duplicate node id {} in node {} of {}", id, mesh_.nodes.size() + 1, node_count));
     }
     SourceNode& node = mesh_.nodes.emplace_back();
@@ -108,10 +112,9 @@ class MeshParser {
     }
   }
 
-  void reject_element_record() const {
-    RecordReader rest = reader_;
+  void reject_element_record() {
     int number_count = 0;
-    for (; number_count < 4 && rest.has_number(); ++number_count) rest.read_real("value");
+    for (; number_count < 4 && reader_.has_number(); ++number_count) reader_.read_real("value");
     if (number_count == 4) {
       reader_.throw_error(fmt::format(
           "expected a boundary segment count, found an element; element count {} is too low", mesh_.elements.size()));
@@ -139,15 +142,20 @@ class MeshParser {
 
   RecordReader reader_;
   SourceMesh mesh_;
-  absl::flat_hash_map<std::int64_t, std::uint32_t> node_indices_;
+  std::int64_t consecutive_id_count_ = 0;  ///< The first nodes, whose ids are 1, 2, ..., as most files have them.
+  absl::flat_hash_map<std::int64_t, std::uint32_t> node_indices_;  ///< The other nodes, by id.
 };
 
 }  // namespace
 
 SourceMesh parse_mesh(std::string_view text, const std::string& name) {
-  return MeshParser(text, name).parse_sections();
+  std::istringstream input{std::string(text)};
+  return MeshParser(input, name).parse_sections();
 }
 
-SourceMesh read_mesh(const std::string& path) { return parse_mesh(read_text_file(path), path); }
+SourceMesh read_mesh(const std::string& path) {
+  std::ifstream file = open_file(path);
+  return MeshParser(file, path).parse_sections();
+}
 
 }  // namespace coastal::mesh

@@ -24,8 +24,8 @@ struct SourceNode {
 
 struct SourceElement {
   std::array<std::uint32_t, 4> nodes{};  ///< Indices into SourceMesh::nodes, in either orientation.
-  std::uint32_t node_count = 3;
-  std::size_t line_number = 0;
+  std::size_t node_count : 8 = 3;
+  std::size_t line_number : 56 = 0;
 };
 
 struct SourceSegment {

@@ -118,7 +118,7 @@ Cell Surface::compute_cell(const Corners& corners) const {
   return cell;
 }
 
-EdgeShape Surface::compute_edge_shape(const Vertex& start, const Vertex& end) const {
+SideShape Surface::compute_side_shape(const Vertex& start, const Vertex& end) const {
   const Vertex first = project_vertex(start);
   const Vertex second = project_vertex(end);
   Vertex direction = subtract_vectors(second, first);

@@ -20,6 +20,7 @@ using Corners = std::array<Vertex, 3>;
 
 class Surface {
  public:
+  Surface() = default;  ///< The plane.
   /// Throws InputError if the coordinate system of `source` is ambiguous or contradicts its coordinates.
   explicit Surface(const SourceMesh& source);
   /// Never Coordinates::automatic. Coordinates that could be degrees are assumed to be.
@@ -34,7 +35,7 @@ class Surface {
   [[nodiscard]] double compute_perimeter(const Corners& corners) const;
   [[nodiscard]] Cell compute_cell(const Corners& corners) const;
   /// The normal points to the right of the direction of travel. Swapping the ends negates it exactly.
-  [[nodiscard]] EdgeShape compute_edge_shape(const Vertex& start, const Vertex& end) const;
+  [[nodiscard]] SideShape compute_side_shape(const Vertex& start, const Vertex& end) const;
 
  private:
   [[nodiscard]] Vertex project_vertex(const Vertex& vertex) const;

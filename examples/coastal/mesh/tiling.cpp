@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <deque>
 #include <mutex>
 #include <numeric>
 #include <stdexcept>
@@ -17,21 +18,91 @@ namespace {
 /// With fewer patches in a part, METIS balances poorly and leaves parts empty.
 constexpr std::size_t minimum_patches_per_part = 16;
 
-std::vector<idx_t> compute_parts(const std::vector<Triangle>& patches, idx_t part_count) {
-  std::vector<idx_t> parts(patches.size());
-  if (part_count == 1) return parts;  // METIS divides by zero for one part.
+/// METIS needs about 2 microseconds and 150 bytes for each vertex, so a larger graph is coarsened first.
+constexpr std::size_t minimum_cluster_count = std::size_t{1} << 16;
+constexpr std::size_t minimum_clusters_per_part = 128;
+
+/// Connected groups of patches, which are the vertices of the graph that METIS partitions.
+struct Clusters {
+  std::vector<std::uint32_t> members;
+  std::vector<std::uint32_t> offsets{0};  ///< Of each cluster's first member, and then the patch count.
+  std::vector<idx_t> indices_by_patch;
+
+  [[nodiscard]] std::size_t get_count() const { return offsets.size() - 1; }
+  [[nodiscard]] std::span<const std::uint32_t> get_members(std::size_t cluster) const {
+    return std::span(members).subspan(offsets[cluster], offsets[cluster + 1] - offsets[cluster]);
+  }
+};
+
+/// Grows each cluster breadth first, from a patch that borders on the earlier clusters. The order of the members is
+/// therefore local, whatever the order of the file.
+Clusters grow_clusters(const TriangleMesh& patches, std::size_t maximum_size) {
+  constexpr idx_t unassigned = -1;
+  Clusters clusters;
+  clusters.members.reserve(patches.get_triangle_count());
+  clusters.indices_by_patch.assign(patches.get_triangle_count(), unassigned);
+  std::deque<std::uint32_t> seeds;
+  const auto add_patch = [&](std::uint32_t patch) {
+    if (clusters.indices_by_patch[patch] != unassigned) return;
+    if (clusters.members.size() - clusters.offsets.back() == maximum_size) return seeds.push_back(patch);
+    clusters.indices_by_patch[patch] = static_cast<idx_t>(clusters.get_count());
+    clusters.members.push_back(patch);
+  };
+  for (std::uint32_t patch = 0; patch < patches.get_triangle_count(); ++patch) {
+    for (seeds.push_back(patch); !seeds.empty(); seeds.pop_front()) {
+      if (clusters.indices_by_patch[seeds.front()] != unassigned) continue;
+      add_patch(seeds.front());
+      for (std::size_t member = clusters.offsets.back(); member < clusters.members.size(); ++member) {
+        for (const Neighbor neighbor : patches.neighbors[clusters.members[member]]) {
+          if (!neighbor.is_boundary()) add_patch(neighbor.triangle);
+        }
+      }
+      clusters.offsets.push_back(static_cast<std::uint32_t>(clusters.members.size()));
+    }
+  }
+  return clusters;
+}
+
+/// In the compressed row format of METIS.
+struct Graph {
   std::vector<idx_t> row_offsets{0};
   std::vector<idx_t> adjacency;
-  for (const Triangle& patch : patches) {
-    for (const Neighbor neighbor : patch.neighbors) {
-      if (!neighbor.is_boundary()) adjacency.push_back(static_cast<idx_t>(neighbor.triangle));
+  std::vector<idx_t> edge_weights;
+  std::vector<idx_t> vertex_weights;
+};
+
+Graph create_graph(const TriangleMesh& patches, const Clusters& clusters) {
+  Graph graph;
+  std::vector<idx_t> adjacent;
+  for (idx_t cluster = 0; cluster < static_cast<idx_t>(clusters.get_count()); ++cluster) {
+    adjacent.clear();
+    for (const std::uint32_t patch : clusters.get_members(cluster)) {
+      for (const Neighbor neighbor : patches.neighbors[patch]) {
+        const idx_t other = neighbor.is_boundary() ? cluster : clusters.indices_by_patch[neighbor.triangle];
+        if (other != cluster) adjacent.push_back(other);
+      }
     }
-    row_offsets.push_back(static_cast<idx_t>(adjacency.size()));
+    std::ranges::sort(adjacent);
+    for (std::size_t index = 0; index < adjacent.size(); ++index) {
+      if (index == 0 || adjacent[index] != adjacent[index - 1]) {
+        graph.adjacency.push_back(adjacent[index]);
+        graph.edge_weights.push_back(0);
+      }
+      ++graph.edge_weights.back();
+    }
+    graph.row_offsets.push_back(static_cast<idx_t>(graph.adjacency.size()));
+    graph.vertex_weights.push_back(static_cast<idx_t>(clusters.get_members(cluster).size()));
   }
+  return graph;
+}
+
+std::vector<idx_t> compute_parts(Graph graph, idx_t part_count) {
+  std::vector<idx_t> parts(graph.vertex_weights.size());
+  if (part_count == 1) return parts;  // METIS divides by zero for one part.
   std::array<idx_t, METIS_NOPTIONS> options{};
   METIS_SetDefaultOptions(options.data());
   options[METIS_OPTION_SEED] = 1;
-  auto vertex_count = static_cast<idx_t>(patches.size());
+  auto vertex_count = static_cast<idx_t>(parts.size());
   idx_t constraint_count = 1;
   idx_t cut_size = 0;
   static std::mutex random_state_mutex;  // The random state of METIS is global.
@@ -39,49 +110,68 @@ std::vector<idx_t> compute_parts(const std::vector<Triangle>& patches, idx_t par
   // METIS traps SIGABRT and reinstalls the previous handler with signal(), which drops SA_SIGINFO and SA_ONSTACK.
   struct sigaction abort_action {};
   sigaction(SIGABRT, nullptr, &abort_action);
-  const int status =
-      METIS_PartGraphRecursive(&vertex_count, &constraint_count, row_offsets.data(), adjacency.data(), nullptr, nullptr,
-                               nullptr, &part_count, nullptr, nullptr, options.data(), &cut_size, parts.data());
+  const int status = METIS_PartGraphRecursive(
+      &vertex_count, &constraint_count, graph.row_offsets.data(), graph.adjacency.data(), graph.vertex_weights.data(),
+      nullptr, graph.edge_weights.data(), &part_count, nullptr, nullptr, options.data(), &cut_size, parts.data());
   sigaction(SIGABRT, &abort_action, nullptr);
   if (status != METIS_OK) {
     throw std::runtime_error(
-        fmt::format("METIS returned {} for {} triangles in {} parts", status, vertex_count, part_count));
+        fmt::format("METIS returned {} for {} vertices in {} parts", status, vertex_count, part_count));
   }
   return parts;
 }
 
-/// Moves the patches of each part to the indices that start at its entry in `next_indices`.
-std::vector<Triangle> sort_by_part(const std::vector<Triangle>& patches, const std::vector<idx_t>& parts,
-                                   std::vector<std::size_t> next_indices) {
-  std::vector<std::uint32_t> new_indices;
-  new_indices.reserve(parts.size());
-  for (const idx_t part : parts) new_indices.push_back(static_cast<std::uint32_t>(next_indices[part]++));
-  std::vector<Triangle> sorted(patches.size());
-  for (std::size_t index = 0; index < patches.size(); ++index) {
-    Triangle& patch = sorted[new_indices[index]] = patches[index];
-    for (Neighbor& neighbor : patch.neighbors) {
+/// Returns the new index of each patch. `offsets` receives the first index of each part, and then the patch count.
+std::vector<std::uint32_t> number_by_part(const TriangleMesh& patches, std::size_t part_count,
+                                          std::vector<std::uint32_t>& offsets) {
+  const std::size_t cluster_count = std::max(minimum_cluster_count, minimum_clusters_per_part * part_count);
+  const Clusters clusters =
+      grow_clusters(patches, std::max<std::size_t>(patches.get_triangle_count() / cluster_count, 1));
+  const std::vector<idx_t> parts = compute_parts(create_graph(patches, clusters), static_cast<idx_t>(part_count));
+  offsets.assign(part_count + 1, 0);
+  for (std::size_t cluster = 0; cluster < parts.size(); ++cluster) {
+    offsets[parts[cluster] + 1] += clusters.get_members(cluster).size();
+  }
+  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
+  std::vector<std::uint32_t> next_indices = offsets;
+  std::vector<std::uint32_t> new_indices(patches.get_triangle_count());
+  for (std::size_t cluster = 0; cluster < parts.size(); ++cluster) {
+    for (const std::uint32_t patch : clusters.get_members(cluster)) new_indices[patch] = next_indices[parts[cluster]]++;
+  }
+  return new_indices;
+}
+
+template <class T>
+void permute_values(std::vector<T>& values, const std::vector<std::uint32_t>& new_indices) {
+  std::vector<T> permuted(values.size());
+  for (std::size_t index = 0; index < values.size(); ++index) permuted[new_indices[index]] = values[index];
+  values = std::move(permuted);
+}
+
+void renumber_triangles(TriangleMesh& mesh, const std::vector<std::uint32_t>& new_indices) {
+  for (Neighbors& neighbors : mesh.neighbors) {
+    for (Neighbor& neighbor : neighbors) {
       if (!neighbor.is_boundary()) neighbor.triangle = new_indices[neighbor.triangle];
     }
   }
-  return sorted;
+  permute_values(mesh.corners, new_indices);
+  permute_values(mesh.neighbors, new_indices);
 }
 
 }  // namespace
 
-Tiling create_tiling(std::vector<Triangle> triangles, std::uint32_t refinement_level, std::size_t tile_count) {
+Tiling create_tiling(TriangleMesh triangles, std::uint32_t refinement_level, std::size_t tile_count) {
   std::uint32_t level = 0;
-  while (level < refinement_level && (triangles.size() << (2 * level)) < minimum_patches_per_part * tile_count) ++level;
-  if (level > 0) triangles = Subdivision(level).create_children(triangles, 0);
+  std::size_t patch_count = triangles.get_triangle_count();
+  for (; level < refinement_level && patch_count < minimum_patches_per_part * tile_count; ++level) patch_count *= 4;
+  if (level > 0) triangles = Subdivision(level).refine_mesh(triangles);
 
-  const std::size_t part_count = std::clamp<std::size_t>(triangles.size() / minimum_patches_per_part, 1, tile_count);
-  const std::vector<idx_t> parts = compute_parts(triangles, static_cast<idx_t>(part_count));
-  std::vector<std::size_t> offsets(part_count + 1);
-  for (const idx_t part : parts) ++offsets[part + 1];
-  std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-  triangles = sort_by_part(triangles, parts, offsets);
+  const std::size_t part_count = std::clamp<std::size_t>(patch_count / minimum_patches_per_part, 1, tile_count);
+  std::vector<std::uint32_t> offsets;
+  renumber_triangles(triangles, number_by_part(triangles, part_count, offsets));
   if (part_count < tile_count) {
     offsets.clear();
-    for (std::size_t tile = 0; tile <= tile_count; ++tile) offsets.push_back(tile * triangles.size() / tile_count);
+    for (std::size_t tile = 0; tile <= tile_count; ++tile) offsets.push_back(tile * patch_count / tile_count);
   }
   return {std::move(triangles), std::move(offsets), refinement_level - level};
 }

@@ -6,13 +6,15 @@
 #include <cmath>
 #include <stdexcept>
 
-#include "common/edge_loop.hpp"
+#include "common/neighborhood.hpp"
+#include "common/vectorize.hpp"
 
 namespace coastal::solver {
 namespace {
 
 using reprise::Read;
 using reprise::ReadWrite;
+using reprise::Write;
 
 // The test uses residual over area, which is an error of elevation. The usual preconditioned norm weights cells by
 // area, and would ignore the small cells of an inlet, where the system is stiff.
@@ -23,36 +25,35 @@ constexpr int maximum_iteration_count = 1000;
 /// With r the residual and u its preconditioned form: (r, u), (Au, u) and the squared norm of r / area.
 using DotProducts = std::array<double, 3>;
 
-DotProducts multiply_matrix(ReadWrite<KrylovCell> krylov, Read<double> values, Read<double> halo, Read<Cell> cells,
-                            Read<EdgeRanges> ranges, Read<Edge> edges, Read<double> conductances) {
+DotProducts multiply_matrix(Write<double> products, Read<double> residuals, Read<double> values, Read<double> halo,
+                            Read<Cell> cells, Read<NeighborBlock> neighbors, Read<SideBlock<float>> conductances) {
+  const Neighborhood<double> all_values{values, halo};
+  DotProducts sums{};
   for (std::size_t cell = 0; cell < cells.size(); ++cell) {
-    krylov[cell].preconditioned_product = cells[cell].area * values[cell];
+    const double value = values[cell];
+    double product = cells[cell].area * value;
+#pragma GCC unroll 3
+    for (std::size_t side = 0; side < 3; ++side) {
+      product += get_side(conductances, cell, side) * (value - all_values[get_side(neighbors, cell, side)]);
+    }
+    const double error = residuals[cell] / cells[cell].area;
+    sums[0] += residuals[cell] * value;
+    sums[1] += product * value;
+    sums[2] += error * error;
+    products[cell] = product;
   }
-  const auto add_edge = [&](std::size_t edge, std::uint32_t left, RightCell right, double right_value) {
-    const double transport = conductances[edge] * (values[left] - right_value);
-    krylov[left].preconditioned_product += transport;
-    if (right) krylov[*right].preconditioned_product -= transport;
-  };
-  visit_edges(ranges[0], edges, add_edge, Neighborhood<double>{values, halo});
-  DotProducts products{};
-  for (std::size_t cell = 0; cell < cells.size(); ++cell) {
-    const double error = krylov[cell].residual / cells[cell].area;
-    products[0] += krylov[cell].residual * values[cell];
-    products[1] += krylov[cell].preconditioned_product * values[cell];
-    products[2] += error * error;
-  }
-  return products;
+  return sums;
 }
 
-void update_iterate(ReadWrite<KrylovCell> krylov, ReadWrite<double> preconditioned, ReadWrite<double> solution,
-                    double step_length, double direction_weight) {
+void update_iterate(ReadWrite<KrylovCell> krylov, ReadWrite<double> residuals, ReadWrite<double> preconditioned,
+                    ReadWrite<double> solution, Read<double> products, double step_length, double direction_weight) {
   for (std::size_t index = 0; index < krylov.size(); ++index) {
     KrylovCell& cell = krylov[index];
     cell.direction = preconditioned[index] + direction_weight * cell.direction;
-    cell.direction_product = cell.preconditioned_product + direction_weight * cell.direction_product;
-    cell.residual -= step_length * cell.direction_product;
+    cell.direction_product = products[index] + direction_weight * cell.direction_product;
+    residuals[index] -= step_length * cell.direction_product;
     solution[index] += step_length * cell.direction;
-    preconditioned[index] = cell.inverse_diagonal * cell.residual;
+    preconditioned[index] = cell.inverse_diagonal * residuals[index];
   }
 }
 
@@ -66,9 +67,9 @@ void solve_system(reprise::Runtime& runtime, const MeshFields& mesh, const Linea
   double previous_residual_product = 0;
   for (int iteration = 0;; ++iteration) {
     const auto tile_products = runtime.launch_index<multiply_matrix>(
-        mesh.tile_count, system.krylov[cells], system.preconditioned[cells], system.preconditioned[mesh.halos],
-        mesh.cells[cells], mesh.edge_ranges[mesh.tile_elements], mesh.edges[mesh.edge_tiles],
-        system.conductances[mesh.edge_tiles]);
+        mesh.tile_count, system.products[cells], system.residuals[cells], system.preconditioned[cells],
+        system.preconditioned[mesh.halos], mesh.cells[cells], mesh.neighbors[mesh.block_tiles],
+        system.conductances[mesh.block_tiles]);
     if (iteration == 0) on_first_iteration();
     const auto [residual_product, matrix_product, squared_error] =
         runtime.wait(runtime.reduce(reprise::Reduction::sum, tile_products));
@@ -82,8 +83,9 @@ void solve_system(reprise::Runtime& runtime, const MeshFields& mesh, const Linea
     const double direction_weight = iteration == 0 ? 0 : residual_product / previous_residual_product;
     step_length = residual_product / (matrix_product - direction_weight * residual_product / step_length);
     previous_residual_product = residual_product;
-    runtime.launch_index<update_iterate>(mesh.tile_count, system.krylov[cells], system.preconditioned[cells],
-                                         system.solution[cells], step_length, direction_weight);
+    runtime.launch_index<update_iterate>(mesh.tile_count, system.krylov[cells], system.residuals[cells],
+                                         system.preconditioned[cells], system.solution[cells], system.products[cells],
+                                         step_length, direction_weight);
   }
 }
 

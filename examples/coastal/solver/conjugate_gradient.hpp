@@ -6,22 +6,22 @@
 
 namespace coastal::solver {
 
-/// The values of one cell that its neighbours do not read.
+/// The values of one cell that the matrix product does not use.
 struct KrylovCell {
-  double residual = 0;
   double inverse_diagonal = 0;
   double direction = 0;
-  double direction_product = 0;       ///< The matrix times `direction`.
-  double preconditioned_product = 0;  ///< The matrix times the preconditioned residual.
+  double direction_product = 0;  ///< The matrix times `direction`.
 };
 
-/// The system `area[i] * x[i] + sum over edges of conductance * (x[i] - x[neighbour]) = b[i]`, with x = 0 outside the
-/// open boundary. Before solving, store b in `residual`, set `inverse_diagonal`, store their product in
+/// The system `area[i] * x[i] + sum over sides of conductance * (x[i] - x[neighbour]) = b[i]`, with x = 0 outside the
+/// open boundary. Before solving, store b in `residuals`, set `inverse_diagonal`, store their product in
 /// `preconditioned`, and zero everything else.
 struct LinearSystem {
-  reprise::Field<double> conductances;
+  reprise::Field<SideBlock<float>> conductances;
   reprise::Field<KrylovCell> krylov;
+  reprise::Field<double> residuals;
   reprise::Field<double> preconditioned;
+  reprise::Field<double> products;  ///< The matrix times `preconditioned`.
   reprise::Field<double> solution;
 };
 

@@ -1,10 +1,16 @@
 // Forward Euler substeps with hydrostatic reconstruction. Mass and normal momentum use the Rusanov flux; tangential
 // momentum is upwinded with the mass flux, which keeps slow currents from being smeared at the wave speed.
+//
+// One task runs several substeps while its tile is in the cache. It advances the halo too, one layer less in each
+// substep. A cell's arithmetic is the same in every tile that performs it, so the tiles agree bit for bit.
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstring>
 #include <utility>
+#include <vector>
 
+#include "common/neighborhood.hpp"
 #include "common/vectorize.hpp"
 #include "solver/scheme.hpp"
 
@@ -15,168 +21,193 @@ using reprise::Read;
 using reprise::ReadWrite;
 using reprise::Write;
 
-constexpr int substep_count = 4;
+constexpr std::size_t substep_count = 4;
+static_assert(substep_count % halo_depth == 0, "a task runs halo_depth substeps");
 /// Depths stay positive up to 4/3, and waves are stable up to 2.
 constexpr double substep_courant_number = 1.2;
 
-/// Consecutive edges as a structure of arrays, which separates the vectorizable arithmetic from the indexed accesses.
-struct EdgeBlock {
-  static constexpr std::size_t capacity = 64;
-  using Column = std::array<double, capacity>;
-  struct Side {
-    Column elevation, velocity_x, velocity_y;
-    Column impulse_x, impulse_y;  ///< Change of the cell's discharge times its area.
-
-    void set_flow(std::size_t index, const Flow& flow) {
-      elevation[index] = flow.elevation;
-      velocity_x[index] = flow.velocity_x;
-      velocity_y[index] = flow.velocity_y;
-    }
-    [[nodiscard]] Flow get_flow(std::size_t index) const {
-      return {elevation[index], velocity_x[index], velocity_y[index]};
-    }
-  };
-  alignas(64) Side left, right;
-  Column transport;
+/// All that a cell needs from its neighbour, in one vector load.
+struct alignas(32) State {
+  Flow flow;
+  double bed = 0;
 };
 
-/// Swapping the sides of an edge negates the transport exactly, so two tiles agree on the edges between them.
-COASTAL_VECTORIZED void compute_fluxes(EdgeBlock& __restrict block, std::span<const EdgeShape> shapes,
-                                       double duration) {
-  for (std::size_t index = 0; index < shapes.size(); ++index) {
-    const EdgeShape& shape = shapes[index];
-    const Flow left = block.left.get_flow(index);
-    const Flow right = block.right.get_flow(index);
-    const double left_depth = get_edge_depth(left.elevation, shape.bed);
-    const double right_depth = get_edge_depth(right.elevation, shape.bed);
-    const double left_velocity = get_normal_velocity(left, shape);
-    const double right_velocity = get_normal_velocity(right, shape);
-    const double left_discharge = left_depth * left_velocity;
-    const double right_discharge = right_depth * right_velocity;
-    const double depth = std::max(left_depth, right_depth);
-    const double speed = std::sqrt(gravity * depth) + std::max(std::abs(left_velocity), std::abs(right_velocity));
-    const double weight = (depth > dry_depth ? duration / 2 : 0.0) * shape.length;
+/// What crosses a side during a substep.
+struct Flux {
+  double transport = 0;  ///< Volume that leaves the cell.
+  double impulse_x = 0;  ///< Change of the cell's discharge times its area.
+  double impulse_y = 0;
+};
 
-    const double transport = weight * (left_discharge + right_discharge - speed * (right_depth - left_depth));
-    const double normal = weight * (left_discharge * left_velocity + right_discharge * right_velocity -
-                                    speed * (right_discharge - left_discharge));
-    const double pressure = weight * (gravity / 2) * (right_depth - left_depth) * (right_depth + left_depth);
-    const double left_tangent = left.velocity_y * shape.normal_x - left.velocity_x * shape.normal_y;
-    const double right_tangent = right.velocity_y * shape.normal_x - right.velocity_x * shape.normal_y;
-    const double tangential = transport * (transport > 0 ? left_tangent : right_tangent);
+/// Both cells of an edge compute its flux, which costs less than scattering it. Their transports are exactly opposite.
+Flux compute_flux(const State& inside, const State& outside, bool is_wall, const SideShape& shape, double duration) {
+  const double bed = std::max(inside.bed, outside.bed);
+  const double inside_depth = get_edge_depth(inside.flow.elevation, bed);
+  const double outside_depth = get_edge_depth(outside.flow.elevation, bed);
+  const double inside_velocity = get_normal_velocity(inside.flow, shape);
+  const double unreflected_velocity = get_normal_velocity(outside.flow, shape);
+  const double outside_velocity = is_wall ? -unreflected_velocity : unreflected_velocity;
+  const double inside_discharge = inside_depth * inside_velocity;
+  const double outside_discharge = outside_depth * outside_velocity;
+  const double depth = std::max(inside_depth, outside_depth);
+  const double speed = std::sqrt(gravity * depth) + std::max(std::abs(inside_velocity), std::abs(outside_velocity));
+  const double weight = (depth > dry_depth ? duration / 2 : 0.0) * shape.length;
 
-    block.transport[index] = transport;
-    block.left.impulse_x[index] = tangential * shape.normal_y - (normal + pressure) * shape.normal_x;
-    block.left.impulse_y[index] = -tangential * shape.normal_x - (normal + pressure) * shape.normal_y;
-    block.right.impulse_x[index] = (normal - pressure) * shape.normal_x - tangential * shape.normal_y;
-    block.right.impulse_y[index] = (normal - pressure) * shape.normal_y + tangential * shape.normal_x;
+  const double rise = outside_depth - inside_depth;
+  const double transport = weight * (inside_discharge + outside_discharge - speed * rise);
+  const double normal =
+      weight * (inside_discharge * inside_velocity + outside_discharge * outside_velocity -
+                speed * (outside_discharge - inside_discharge) + gravity / 2 * rise * (outside_depth + inside_depth));
+  const double upwind_x = transport > 0 ? inside.flow.velocity_x : outside.flow.velocity_x;
+  const double upwind_y = transport > 0 ? inside.flow.velocity_y : outside.flow.velocity_y;
+  const double tangential = transport * (upwind_y * shape.normal_x - upwind_x * shape.normal_y);
+  return {transport, tangential * shape.normal_y - normal * shape.normal_x,
+          -(tangential * shape.normal_x + normal * shape.normal_y)};
+}
+
+/// Consecutive cells of a tile or of its halo.
+struct CellRange {
+  std::uint32_t first_index = 0;  ///< Local index of `cells[0]`.
+  std::span<const Cell> cells;
+  const NeighborBlock* neighbors = nullptr;
+  const ShapeBlock* shapes = nullptr;
+};
+
+using Column = std::array<double, block_size>;
+
+/// The cells of one block as a structure of arrays.
+struct alignas(64) BlockColumns {
+  Column elevation, velocity_x, velocity_y, bed;
+  Column outflow, impulse_x, impulse_y;  ///< Sums over the sides.
+
+  [[nodiscard]] State get_state(std::size_t lane) const {
+    return {{elevation[lane], velocity_x[lane], velocity_y[lane]}, bed[lane]};
+  }
+};
+
+/// Advances the cells of `range`, which fit into one block, and adds their transports to `transports`. In one loop, the
+/// chains of dependent instructions would be too long for the processor to overlap.
+COASTAL_VECTORIZED void advance_block(const CellRange& range, const State* __restrict states, State* __restrict next,
+                                      SideBlock<double>& __restrict transports, const Sources& sources) {
+  // NOLINTBEGIN(cppcoreguidelines-pro-type-member-init): each entry is written before it is read.
+  alignas(64) SideBlock<std::array<double, 4>> outside;
+  BlockColumns inside;
+  // NOLINTEND(cppcoreguidelines-pro-type-member-init)
+  const NeighborBlock& neighbors = *range.neighbors;
+  const std::uint32_t count = range.cells.size();
+  // The copy separates the indexed accesses from the vectorizable arithmetic.
+  for (std::size_t lane = 0; lane < count; ++lane) {
+    for (std::size_t side = 0; side < 3; ++side)
+      std::memcpy(&outside[side][lane], &states[neighbors[side][lane]], sizeof(State));
+  }
+  states += range.first_index;
+  next += range.first_index;
+  for (std::size_t lane = 0; lane < count; ++lane) {
+    inside.elevation[lane] = states[lane].flow.elevation;
+    inside.velocity_x[lane] = states[lane].flow.velocity_x;
+    inside.velocity_y[lane] = states[lane].flow.velocity_y;
+    inside.bed[lane] = states[lane].bed;
+  }
+#pragma GCC unroll 3
+  for (std::size_t side = 0; side < 3; ++side) {
+    for (std::uint32_t lane = 0; lane < count; ++lane) {
+      const auto& other = outside[side][lane];
+      const Flux flux = compute_flux(inside.get_state(lane), {{other[0], other[1], other[2]}, other[3]},
+                                     neighbors[side][lane] == range.first_index + lane,
+                                     range.shapes->get_shape(lane, side), sources.duration);
+      transports[side][lane] += flux.transport;
+      inside.outflow[lane] = side == 0 ? flux.transport : inside.outflow[lane] + flux.transport;
+      inside.impulse_x[lane] = side == 0 ? flux.impulse_x : inside.impulse_x[lane] + flux.impulse_x;
+      inside.impulse_y[lane] = side == 0 ? flux.impulse_y : inside.impulse_y[lane] + flux.impulse_y;
+    }
+  }
+  for (std::size_t lane = 0; lane < count; ++lane) {
+    const Cell& cell = range.cells[lane];
+    const double inverse_area = 1.0 / cell.area;
+    const double depth = get_edge_depth(inside.elevation[lane], inside.bed[lane]);
+    const Flow flow = apply_sources(sources, cell, inside.velocity_x[lane],
+                                    inside.elevation[lane] - inverse_area * inside.outflow[lane],
+                                    depth * inside.velocity_x[lane] + inverse_area * inside.impulse_x[lane],
+                                    depth * inside.velocity_y[lane] + inverse_area * inside.impulse_y[lane]);
+    next[lane].flow.elevation = flow.elevation;
+    next[lane].flow.velocity_x = flow.velocity_x;
+    next[lane].flow.velocity_y = flow.velocity_y;
+    next[lane].bed = inside.bed[lane];
   }
 }
 
-/// On entry, `next` holds each cell's change of volume and of discharge times area.
-COASTAL_VECTORIZED void update_cells(std::span<const Cell> cells, const Flow* __restrict flow, Flow* __restrict next,
-                                     Sources sources) {
-  for (std::size_t cell = 0; cell < cells.size(); ++cell) {
-    const double inverse_area = 1.0 / cells[cell].area;
-    const double depth = get_depth(flow[cell], cells[cell]);
-    next[cell] = apply_sources(sources, cells[cell], flow[cell].velocity_x,
-                               flow[cell].elevation + inverse_area * next[cell].elevation,
-                               depth * flow[cell].velocity_x + inverse_area * next[cell].velocity_x,
-                               depth * flow[cell].velocity_y + inverse_area * next[cell].velocity_y);
+/// `transports` is empty if they are not needed.
+void advance_range(const CellRange& range, const State* states, State* next, std::span<SideBlock<double>> transports,
+                   const Sources& sources) {
+  SideBlock<double> discarded_transports{};
+  for (std::uint32_t first = 0; first < range.cells.size(); first += block_size) {
+    const std::size_t block = first / block_size;
+    advance_block(
+        {range.first_index + first, range.cells.subspan(first, std::min(block_size, range.cells.size() - first)),
+         range.neighbors + block, range.shapes + block},
+        states, next, transports.empty() ? discarded_transports : transports[block], sources);
   }
-}
-
-Flow add_normal_velocity(const Flow& flow, const EdgeShape& shape, double increment) {
-  return {flow.elevation, flow.velocity_x + increment * shape.normal_x, flow.velocity_y + increment * shape.normal_y};
 }
 
 /// Keeps the outgoing Riemann invariant, so that the elevation on the edge is `elevation`.
-Flow create_open_ghost(const Flow& inside, const EdgeShape& shape, double elevation) {
-  const double inside_depth = get_edge_depth(inside.elevation, shape.bed);
-  const double outside_depth = get_edge_depth(elevation, shape.bed);
+State create_open_ghost(const State& inside, const SideShape& shape, double elevation) {
+  const double inside_depth = get_edge_depth(inside.flow.elevation, inside.bed);
+  const double outside_depth = get_edge_depth(elevation, inside.bed);
   const double velocity =
-      get_normal_velocity(inside, shape) +
+      get_normal_velocity(inside.flow, shape) +
       (inside_depth - outside_depth) * std::sqrt(gravity / std::max({inside_depth, outside_depth, dry_depth}));
-  return add_normal_velocity({elevation}, shape, velocity);
+  return {{elevation, velocity * shape.normal_x, velocity * shape.normal_y}, inside.bed};
 }
 
-/// One substep of one tile.
-struct TileUpdate {
-  EdgeRanges ranges;
-  Read<Edge> edges;
-  Read<EdgeShape> shapes;
-  Read<Flow> flow;
-  Read<Flow> halo;
-  Write<Flow> next;
-  ReadWrite<double> transports;
-  double boundary_elevation;
-  double duration;
-
-  [[nodiscard]] bool has_wet_neighbor() const {
-    for (std::size_t edge = ranges.halo_begin; edge < ranges.wall_begin; ++edge) {
-      const double elevation = edge < ranges.open_begin ? halo[edges[edge].right].elevation : boundary_elevation;
-      if (get_edge_depth(elevation, shapes[edge].bed) > dry_depth) return true;
-    }
-    return false;
+/// Whether water may enter a dry tile from its halo or from the open boundary.
+bool has_wet_surroundings(Read<Flow> halo, Read<Cell> cells, Read<Cell> halo_cells, Read<std::uint32_t> ordinals,
+                          Read<OpenSide> open_sides, const Forcing& forcing) {
+  for (std::size_t index = 0; index < halo.size(); ++index) {
+    if (get_depth(halo[ordinals[index]], halo_cells[index]) > dry_depth) return true;
   }
+  const Flow boundary{std::max(forcing.start_elevation, forcing.end_elevation)};
+  return std::ranges::any_of(open_sides, [&](const OpenSide& side) {
+    return get_depth(boundary, Neighborhood<Cell>{cells, halo_cells}[side.cell]) > dry_depth;
+  });
+}
 
-  [[nodiscard]] Flow get_outside_flow(std::size_t edge) const {
-    if (edge < ranges.open_begin) return halo[edges[edge].right];
-    const Flow& inside = flow[edges[edge].left];
-    if (edge < ranges.wall_begin) return create_open_ghost(inside, shapes[edge], boundary_elevation);
-    return add_normal_velocity(inside, shapes[edge], -2 * get_normal_velocity(inside, shapes[edge]));
-  }
-
-  void add_change(std::uint32_t cell, double volume, const EdgeBlock::Side& side, std::size_t index) const {
-    next[cell].elevation += volume;
-    next[cell].velocity_x += side.impulse_x[index];
-    next[cell].velocity_y += side.impulse_y[index];
-  }
-
-  template <bool IsInterior>
-  void accumulate_fluxes(std::size_t begin, std::size_t end) const {
-    EdgeBlock block;  // NOLINT(cppcoreguidelines-pro-type-member-init): each entry is written before it is read.
-    for (std::size_t first = begin; first < end; first += EdgeBlock::capacity) {
-      const std::size_t count = std::min(EdgeBlock::capacity, end - first);
-      for (std::size_t index = 0; index < count; ++index) {
-        const Edge edge = edges[first + index];
-        block.left.set_flow(index, flow[edge.left]);
-        block.right.set_flow(index, IsInterior ? flow[edge.right] : get_outside_flow(first + index));
-      }
-      compute_fluxes(block, shapes.subspan(first, count), duration);
-      for (std::size_t index = 0; index < count; ++index) {
-        const Edge edge = edges[first + index];
-        // The rounded normal is not exactly a unit vector, so the mirrored ghost alone would leak through a wall.
-        const double transport = IsInterior || first + index < ranges.wall_begin ? block.transport[index] : 0.0;
-        transports[first + index] += transport;
-        add_change(edge.left, -transport, block.left, index);
-        if constexpr (IsInterior) add_change(edge.right, transport, block.right, index);
-      }
-    }
-  }
-};
-
-void advance_substep(Write<Flow> next, ReadWrite<double> transports, ReadWrite<std::uint32_t> is_wet, Read<Flow> flow,
-                     Read<Flow> halo, Read<Cell> cells, Read<EdgeRanges> ranges, Read<Edge> edges,
-                     Read<EdgeShape> shapes, Read<Clock> clock, Read<Forcing> forcing, Friction friction, int substep) {
-  const double duration = clock[0].step_duration / substep_count;
-  const double boundary_elevation =
-      std::lerp(forcing[0].start_elevation, forcing[0].end_elevation, static_cast<double>(substep) / substep_count);
-  const TileUpdate update{ranges[0], edges, shapes, flow, halo, next, transports, boundary_elevation, duration};
-  if (substep == 0) std::ranges::fill(transports, 0.0);
-  if (is_wet[0] == 0 && !update.has_wet_neighbor()) {
-    std::ranges::copy(flow, next.begin());
+void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports, ReadWrite<std::uint32_t> is_wet,
+                      Read<Flow> flow, Read<Flow> halo, Read<Cell> cells, Read<NeighborBlock> neighbors,
+                      Read<ShapeBlock> shapes, Read<LayerOffsets> layer_offsets, Read<Cell> halo_cells,
+                      Read<std::uint32_t> halo_ordinals, Read<NeighborBlock> halo_neighbors,
+                      Read<ShapeBlock> halo_shapes, Read<OpenSide> open_sides, Read<Clock> clock, Read<Forcing> forcing,
+                      Friction friction, std::uint64_t first_substep) {
+  if (is_wet[0] == 0 && !has_wet_surroundings(halo, cells, halo_cells, halo_ordinals, open_sides, forcing[0])) {
+    std::ranges::copy(flow, next_flow.begin());
     return;
   }
-  is_wet[0] = 1;
-  // The edge loop first touches `flow` in an order that the hardware prefetcher does not follow.
-  for (std::size_t cell = 0; cell < flow.size(); ++cell) {
-    __builtin_prefetch(&flow[cell]);
-    next[cell] = {};
+  if (first_substep == 0 || is_wet[0] == 0) std::ranges::fill(transports, SideBlock<double>{});
+  const auto cell_count = static_cast<std::uint32_t>(cells.size());
+  const std::size_t state_count = cell_count + halo.size() + open_sides.size();
+  thread_local std::vector<State> buffer;
+  buffer.resize(std::max(buffer.size(), 2 * state_count));
+  State* states = buffer.data();
+  State* next = states + state_count;
+  for (std::size_t cell = 0; cell < cell_count; ++cell) states[cell] = {flow[cell], cells[cell].bed};
+  for (std::size_t index = 0; index < halo.size(); ++index) {
+    states[cell_count + index] = {halo[halo_ordinals[index]], halo_cells[index].bed};
   }
-  update.accumulate_fluxes<true>(0, ranges[0].halo_begin);
-  update.accumulate_fluxes<false>(ranges[0].halo_begin, ranges[0].end);
-  update_cells(cells, flow.data(), next.data(), {duration, friction, forcing[0]});
+  const Sources sources{clock[0].step_duration / substep_count, friction, forcing[0]};
+  for (std::size_t substep = 0; substep < halo_depth; ++substep) {
+    const std::uint32_t halo_count = layer_offsets[0][halo_depth - 1 - substep];
+    const double boundary_elevation = std::lerp(forcing[0].start_elevation, forcing[0].end_elevation,
+                                                static_cast<double>(first_substep + substep) / substep_count);
+    State* ghost = states + cell_count + halo.size();
+    for (const OpenSide& side : open_sides)
+      *ghost++ = create_open_ghost(states[side.cell], side.shape, boundary_elevation);
+    advance_range({0, cells, neighbors.data(), shapes.data()}, states, next, transports, sources);
+    advance_range({cell_count, halo_cells.first(halo_count), halo_neighbors.data(), halo_shapes.data()}, states, next,
+                  {}, sources);
+    std::swap(states, next);
+  }
+  for (std::size_t cell = 0; cell < cell_count; ++cell) next_flow[cell] = states[cell].flow;
+  const auto has_transport = [](const SideBlock<double>& block) { return block != SideBlock<double>{}; };
+  if (is_wet[0] == 0 && std::ranges::any_of(transports, has_transport)) is_wet[0] = 1;
 }
 
 class ExplicitScheme final : public Scheme {
@@ -189,13 +220,16 @@ class ExplicitScheme final : public Scheme {
   void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, reprise::Field<Forcing> forcing,
                     const std::function<void()>& on_first_iteration) override {
     const reprise::Partition& cells = mesh_.cell_tiles;
-    const reprise::Partition& edges = mesh_.edge_tiles;
+    const reprise::Partition& blocks = mesh_.block_tiles;
     const reprise::Partition& tiles = mesh_.tile_elements;
-    for (int substep = 0; substep < substep_count; ++substep) {
-      runtime_.launch_index<advance_substep>(
-          mesh_.tile_count, next_flow[cells], fields.transports[edges], mesh_.is_tile_wet[tiles], fields.flow[cells],
-          fields.flow[mesh_.halos], mesh_.cells[cells], mesh_.edge_ranges[tiles], mesh_.edges[edges],
-          mesh_.edge_shapes[edges], fields.clocks[tiles], forcing[tiles], friction_, substep);
+    const HaloFields& halo = mesh_.halo;
+    for (std::uint64_t substep = 0; substep < substep_count; substep += halo_depth) {
+      runtime_.launch_index<advance_substeps>(
+          mesh_.tile_count, next_flow[cells], fields.transports[blocks], mesh_.is_tile_wet[tiles], fields.flow[cells],
+          fields.flow[mesh_.deep_halos], mesh_.cells[cells], mesh_.neighbors[blocks], mesh_.shapes[blocks],
+          halo.layer_offsets[tiles], halo.cells[halo.cell_tiles], halo.ordinals[halo.cell_tiles],
+          halo.neighbors[halo.block_tiles], halo.shapes[halo.block_tiles], halo.open_sides[halo.open_side_tiles],
+          fields.clocks[tiles], forcing[tiles], friction_, substep);
       if (substep == 0) on_first_iteration();
       std::swap(fields.flow, next_flow);
     }

@@ -65,7 +65,7 @@ Solver::Solver(reprise::Runtime& runtime, const MeshFields& mesh, const Options&
     : runtime_(runtime),
       mesh_(mesh),
       fields_{runtime.create_field<Flow>("flow_0", mesh.cell_tiles),
-              runtime.create_field<double>("transports", mesh.edge_tiles),
+              runtime.create_field<SideBlock<double>>("transports", mesh.block_tiles),
               runtime.create_field<Clock>("clocks", mesh.tile_elements)},
       next_flow_(runtime.create_field<Flow>("flow_1", mesh.cell_tiles)),
       scheme_(options.method == Method::semi_implicit ? create_implicit_scheme(runtime, mesh, options.friction)

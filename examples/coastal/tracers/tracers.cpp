@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <utility>
-#include <vector>
 
-#include "common/edge_loop.hpp"
+#include "common/neighborhood.hpp"
+#include "common/vectorize.hpp"
 
 namespace coastal::tracers {
 namespace {
@@ -27,49 +27,50 @@ void initialize_masses(Write<TracerMasses> masses, Read<Flow> flow, Read<Cell> c
 
 /// Finds the volume over which each cell's tracer mass leaves it: its volume before the step, or its total outflow if
 /// that is larger, as it can be where water passes through a nearly dry cell. No mass then becomes negative.
+COASTAL_VECTORIZED void compute_block_inverse_volumes(std::span<double> inverse_volumes, const Flow* __restrict flow,
+                                                      const Cell* __restrict cells,
+                                                      const SideBlock<double>& __restrict transports) {
+  for (std::size_t lane = 0; lane < inverse_volumes.size(); ++lane) {
+    double outflow = 0;
+    double inflow = 0;
+    for (const auto& side : transports) {
+      outflow += std::max(side[lane], 0.0);
+      inflow -= std::min(side[lane], 0.0);
+    }
+    inverse_volumes[lane] = 1 / (outflow + std::max(get_volume(flow[lane], cells[lane]) - inflow, minimum_volume));
+  }
+}
+
 void compute_inverse_volumes(Write<double> inverse_volumes, Read<std::uint32_t> is_wet, Read<Flow> flow,
-                             Read<Cell> cells, Read<EdgeRanges> ranges, Read<Edge> edges, Read<double> transports) {
+                             Read<Cell> cells, Read<SideBlock<double>> transports) {
   if (is_wet[0] == 0) return;
-  thread_local std::vector<double> outflows;
-  const std::span<double> inflows = inverse_volumes;
-  outflows.assign(cells.size(), 0.0);
-  std::ranges::fill(inflows, 0.0);
-  visit_edges(ranges[0], edges, [&, outflows = outflows.data()](std::size_t edge, std::uint32_t left, RightCell right) {
-    const double forward = std::max(transports[edge], 0.0);
-    const double backward = forward - transports[edge];
-    outflows[left] += forward;
-    inflows[left] += backward;
-    if (!right) return;
-    outflows[*right] += backward;
-    inflows[*right] += forward;
-  });
-  for (std::size_t cell = 0; cell < cells.size(); ++cell) {
-    const double retained_volume = std::max(get_volume(flow[cell], cells[cell]) - inflows[cell], minimum_volume);
-    inverse_volumes[cell] = 1 / (outflows[cell] + retained_volume);
+  for (std::size_t first = 0; first < cells.size(); first += block_size) {
+    compute_block_inverse_volumes(inverse_volumes.subspan(first, std::min(block_size, cells.size() - first)),
+                                  &flow[first], &cells[first], transports[first / block_size]);
   }
 }
 
 void transport_masses(Write<TracerMasses> next, Read<std::uint32_t> is_wet, Read<TracerMasses> masses,
                       Read<TracerMasses> mass_halo, Read<double> inverse_volumes, Read<double> inverse_volume_halo,
-                      Read<EdgeRanges> ranges, Read<Edge> edges, Read<double> transports) {
-  std::ranges::copy(masses, next.begin());
-  if (is_wet[0] == 0) return;
-  const auto move_masses = [&](std::size_t edge, std::uint32_t left, RightCell right, const TracerMasses& right_masses,
-                               double right_inverse_volume) {
-    // The direction of a transport is unpredictable, so both donors are weighted instead of selecting one.
-    const double forward = std::max(transports[edge], 0.0);
-    const double left_fraction = forward * inverse_volumes[left];
-    const double right_fraction = (forward - transports[edge]) * right_inverse_volume;
-    TracerMasses moved{};
-    for (std::size_t tracer = 0; tracer < tracer_count; ++tracer) {
-      moved[tracer] = left_fraction * masses[left][tracer] - right_fraction * right_masses[tracer];
+                      Read<NeighborBlock> neighbors, Read<SideBlock<double>> transports) {
+  if (is_wet[0] == 0) {
+    std::ranges::copy(masses, next.begin());
+    return;
+  }
+  const Neighborhood<TracerMasses> all_masses{masses, mass_halo, ocean_concentrations};
+  const Neighborhood<double> all_inverse_volumes{inverse_volumes, inverse_volume_halo, 1};
+  for (std::uint32_t cell = 0; cell < masses.size(); ++cell) {
+    TracerMasses result = masses[cell];
+#pragma GCC unroll 3
+    for (std::size_t side = 0; side < 3; ++side) {
+      const double transport = get_side(transports, cell, side);
+      const std::uint32_t donor = get_donor(cell, get_side(neighbors, cell, side), transport);
+      const double fraction = transport * all_inverse_volumes[donor];
+      const TracerMasses& donor_masses = all_masses[donor];
+      for (std::size_t tracer = 0; tracer < tracer_count; ++tracer) result[tracer] -= fraction * donor_masses[tracer];
     }
-    for (std::size_t tracer = 0; tracer < tracer_count; ++tracer) next[left][tracer] -= moved[tracer];
-    if (!right) return;
-    for (std::size_t tracer = 0; tracer < tracer_count; ++tracer) next[*right][tracer] += moved[tracer];
-  };
-  visit_edges(ranges[0], edges, move_masses, Neighborhood<TracerMasses>{masses, mass_halo, ocean_concentrations},
-              Neighborhood<double>{inverse_volumes, inverse_volume_halo, 1});
+    next[cell] = result;
+  }
 }
 
 }  // namespace
@@ -86,15 +87,13 @@ Tracers::Tracers(reprise::Runtime& runtime, const MeshFields& mesh, const FlowFi
 
 void Tracers::advance_step(const FlowFields& flow) {
   const reprise::Partition& cells = mesh_.cell_tiles;
-  const reprise::Partition& edges = mesh_.edge_tiles;
+  const reprise::Partition& blocks = mesh_.block_tiles;
   const reprise::Partition& tiles = mesh_.tile_elements;
   runtime_.launch_index<compute_inverse_volumes>(mesh_.tile_count, inverse_volumes_[cells], mesh_.is_tile_wet[tiles],
-                                                 flow.flow[cells], mesh_.cells[cells], mesh_.edge_ranges[tiles],
-                                                 mesh_.edges[edges], flow.transports[edges]);
-  runtime_.launch_index<transport_masses>(mesh_.tile_count, next_masses_[cells], mesh_.is_tile_wet[tiles],
-                                          masses_[cells], masses_[mesh_.halos], inverse_volumes_[cells],
-                                          inverse_volumes_[mesh_.halos], mesh_.edge_ranges[tiles], mesh_.edges[edges],
-                                          flow.transports[edges]);
+                                                 flow.flow[cells], mesh_.cells[cells], flow.transports[blocks]);
+  runtime_.launch_index<transport_masses>(
+      mesh_.tile_count, next_masses_[cells], mesh_.is_tile_wet[tiles], masses_[cells], masses_[mesh_.halos],
+      inverse_volumes_[cells], inverse_volumes_[mesh_.halos], mesh_.neighbors[blocks], flow.transports[blocks]);
   std::swap(masses_, next_masses_);
 }
 
