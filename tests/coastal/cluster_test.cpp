@@ -1,6 +1,7 @@
 // Compares runs on several node processes with sequential execution.
 #include <map>
 
+#include "cluster/run_observer.hpp"
 #include "coastal/fixtures.hpp"
 #include "support/reprise_run.hpp"
 
@@ -69,6 +70,43 @@ TEST(Lagoon, WettingAndDryingOnSeveralWorkersEqualSequentialExecution) {
 TEST(Lagoon, ConcurrentStripeWritersEqualSequentialExecution) {
   expect_sequential_outcome({"--nodes", "1", "--workers", "4"},
                             {"--refine", "3", "--steps", "4", "--snapshot-interval", "2"});
+}
+
+const std::string square_mesh = "title\n1 4\n1 0 0 5\n2 900 0 5\n3 900 900 5\n4 0 900 5\n1 4 1 2 3 4\n";
+
+TEST(MeshFile, MalformedFileOnSeveralNodesGivesLineAndCause) {
+  const TemporaryDirectory directory;
+  write_file(directory / "bad.14", "title\n1 3\n1 0 0 x\n");
+  const RunResult result = run_reprise({"--nodes", "3"}, {get_program_path("coastal"), "--mesh", directory / "bad.14"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, ::testing::HasSubstr("bad.14: line 3: depth \"x\" is not a finite number"));
+}
+
+TEST(MeshFile, ResumeAcceptsAMovedFileAndRefusesAChangedOne) {
+  const TemporaryDirectory directory;
+  const auto run_square = [&](const Arguments& options, const std::string& name, const std::string& text,
+                              const Arguments& arguments) {
+    write_file(directory / name, text);
+    return run_reprise(concatenate({"--run-directory", directory / "run", "--option", "may_spin=false"}, options),
+                       concatenate({get_program_path("coastal"), "--mesh", directory / name}, arguments));
+  };
+  const Arguments arguments{"--refine", "3", "--steps", "3000"};
+  const RunResult first =
+      run_square({"--nodes", "3", "--checkpoint-interval", "0.01"}, "square.14", square_mesh, arguments);
+  ASSERT_EQ(first.exit_status, 0) << first;
+
+  const Arguments options{"--nodes", "2", "--resume"};
+  std::string deeper_mesh = square_mesh;
+  deeper_mesh[deeper_mesh.find('5')] = '6';
+  for (const RunResult& result :
+       {run_square(options, "square.14", deeper_mesh, arguments),
+        run_square(options, "square.14", square_mesh, {"--refine", "2", "--steps", "3000"}),
+        run_square(options, "square.14", square_mesh, concatenate(arguments, {"--station", "1,2"}))}) {
+    EXPECT_NE(result.exit_status, 0);
+    EXPECT_THAT(result.standard_error, ::testing::HasSubstr("the program or its input has changed")) << result;
+  }
+  EXPECT_EQ(run_square(options, "moved.14", square_mesh, arguments).parse_summary().at("checksum"),
+            first.parse_summary().at("checksum"));
 }
 
 }  // namespace

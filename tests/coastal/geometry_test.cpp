@@ -1,9 +1,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <random>
 
 #include "coastal/fixtures.hpp"
-#include "mesh/tiling.hpp"
+#include "mesh/mesh_plan.hpp"
 
 namespace coastal::mesh {
 namespace {
@@ -67,7 +68,8 @@ TEST(Geometry, ResultDoesNotDependOnTheTiling) {
 }
 
 TEST(Geometry, TilesAreBalancedAndConsecutiveTilesAreCompact) {
-  const SourceMesh source = generate_lagoon();
+  SourceMesh source = generate_lagoon();
+  for (SourceNode& node : source.nodes) node.depth = 10;
   constexpr std::size_t tile_count = 128;
   const Tiling tiling = create_tiling(connect_triangles(source, Surface(source)), 4, tile_count);
   EXPECT_EQ(tiling.patches.get_triangle_count(), 8192U) << "the main program must not refine this mesh";
@@ -85,6 +87,55 @@ TEST(Geometry, TilesAreBalancedAndConsecutiveTilesAreCompact) {
     }
     EXPECT_LT(cut_size, 100) << "tile " << tile;
   }
+}
+
+TEST(Geometry, DryTilesAreSpreadEvenly) {
+  Simulation simulation(generate_lagoon(), {.mesh = {.tile_count = 256}});
+  const std::vector<Cell> cells = simulation.read_cells(simulation.mesh.cells);
+  std::vector<int> dry_counts(16);
+  for (std::size_t tile = 0; tile < 256; ++tile) {
+    dry_counts[tile / 16] += std::all_of(cells.begin() + simulation.mesh.cell_tiles.get_offset(tile),
+                                         cells.begin() + simulation.mesh.cell_tiles.get_offset(tile + 1),
+                                         [](const Cell& cell) { return cell.bed >= 0; });
+  }
+  const auto [minimum, maximum] = std::ranges::minmax(dry_counts);
+  EXPECT_GT(minimum, 0);
+  EXPECT_LE(maximum - minimum, 1);
+}
+
+TEST(Geometry, LargeMeshInRandomOrderHasBalancedAndCompactTiles) {
+  SourceMesh source = create_grid(400, 400, [](double x, double y) { return SourceNode{{1e5 * x, 1e5 * y}, 10}; });
+  std::ranges::shuffle(source.elements, std::mt19937(1));
+  const MeshPlan plan(source, {.tile_count = 64});
+  std::size_t cut_size = 0;
+  for (const TilePlan& tile : plan.get_tile_plans()) {
+    EXPECT_NEAR(tile.patch_count, 5000, 50);
+    cut_size += tile.layer_offsets[1];
+  }
+  EXPECT_LT(cut_size, 1.4 * 2 * 14 * 400) << "square tiles would have 14 dividing lines of 400 sides";
+}
+
+// A tile repeats the arithmetic of its halo. A result that differed from the owner's would create or destroy water.
+TEST(Geometry, ExplicitFlowIsBitIdenticalForEveryTiling) {
+  const auto compute_states = [](std::size_t tile_count) {
+    SourceMesh source = create_grid(16, 24, [](double x, double y) {
+      return SourceNode{{0.02 * x, 60 + 0.02 * y}, 3 - 5 * y + x};
+    });
+    source.coordinates = Coordinates::geographic;
+    Simulation simulation(source, {.mesh = {0, tile_count}, .forcing = {.tide_amplitude = 3}});
+    simulation.advance_steps(200);
+    const std::vector<Flow> flow = simulation.read_flow();
+    const std::vector<TracerMasses> masses = simulation.read_cells(simulation.model.get_masses());
+    std::vector<std::array<double, 4>> states;
+    for (std::size_t cell = 0; cell < flow.size(); ++cell) {
+      states.push_back({flow[cell].elevation, flow[cell].velocity_x, flow[cell].velocity_y, masses[cell][0]});
+    }
+    std::ranges::sort(states);
+    return states;
+  };
+  const auto expected = compute_states(1);
+  for (const std::size_t tile_count : {2, 7, 48, 300})
+    EXPECT_EQ(compute_states(tile_count), expected) << tile_count << " tiles";
 }
 
 TEST(Geometry, StationIsTheCellThatContainsIt) {

@@ -4,6 +4,7 @@
 
 #include "coastal/fixtures.hpp"
 #include "mesh/triangles.hpp"
+#include "support/reprise_run.hpp"
 
 namespace coastal::mesh {
 namespace {
@@ -116,6 +117,8 @@ TEST(MeshReader, MalformedFileGivesLineAndCause) {
       {replace_pattern("3 3 2 3 6", "3 3 2 3 2"), "line 11: element vertex 3 repeats an earlier node"},
       {replace_pattern("3 3 2 3 6", "3 3 1 2 3"), "line 11: the element has zero area"},
       {replace_pattern("3 3 2 3 6", "3 3 2 5 1"), "line 11: the element overlaps the element on line 9"},
+      {replace_pattern("3 3 2 3 6\n4 3 2 6 5", "3 3 2 5 1\n4 3 1 2 3"), "line 11: the element overlaps"},
+      {replace_pattern("4 0 1000 2\n5", "9 0 1000 2\n2"), "line 7: duplicate node id 2"},
       {replace_pattern("3 3 2 3 6", "3 4 2 3 5 6"), "line 11: the quadrilateral is self-intersecting"},
       {header + node_rows + element_rows + "1\n3\n3\n1\n2\n5\n", "line 18: no boundary edge joins"},
       {header + node_rows + element_rows + "1\n3\n3\n1\n", "line 17: unexpected end of file: expected open boundary"},
@@ -140,6 +143,27 @@ TEST(MeshReader, MutatedFileIsAcceptedOrRefusedWithALineNumber) {
     }
   }
   EXPECT_GT(refusal_count, 1000);
+}
+
+TEST(MeshReader, LinesMayCrossChunkBoundaries) {
+  const std::string text = replace_pattern("\n", "\r\n");
+  const std::string malformed_text = text.substr(0, text.rfind("1\r\n")) + "9\r\n";
+  const auto expected = describe_triangles(clean_text);
+  for (std::size_t size = 0; size <= text.size(); ++size) {
+    const std::string title((std::size_t{1} << 16) - size, 't');
+    ASSERT_EQ(describe_triangles(title + text), expected) << size;
+    ASSERT_THAT([&] { parse_mesh(title + malformed_text, "mesh.14"); }, throws_input_error("line 26: node id 9"));
+  }
+  EXPECT_EQ(describe_triangles(std::string(1'000'000, 't') + text), expected);
+}
+
+TEST(MeshReader, FileThatChangesAfterItIsHashedIsRefused) {
+  const reprise::testing::TemporaryDirectory directory;
+  reprise::testing::write_file(directory / "mesh.14", clean_text);
+  const MeshInput input = open_mesh_file(directory / "mesh.14", Coordinates::automatic, false);
+  EXPECT_EQ(input.load().elements.size(), 4U);
+  reprise::testing::write_file(directory / "mesh.14", replace_pattern("7.5", "7.6"));
+  EXPECT_THAT(input.load, throws_input_error("mesh.14: the file changed while it was being read"));
 }
 
 TEST(MeshReader, UnreadablePathIsNamed) {

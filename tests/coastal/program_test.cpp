@@ -83,6 +83,15 @@ TEST(CoastalProgram, RiverIsRefusedUnlessItIsClosed) {
   EXPECT_EQ(run_coastal(arguments).exit_status, 0);
 }
 
+TEST(CoastalProgram, ReadsAMeshFromAPipe) {
+  const CommandResult result = run_command(
+      {"sh", "-c",
+       R"(printf 'title\n1 3\n1 0 0 5\n2 900 0 5\n3 0 900 5\n1 3 1 2 3\n' | "$0" --mesh /dev/stdin --steps 2)",
+       get_program_path("coastal")});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_output, HasSubstr("1 triangles in 1 tiles"));
+}
+
 TEST(CoastalProgram, WritesUgridSnapshotSeriesAndDump) {
   const TemporaryDirectory directory;
   const CommandResult result = run_coastal({"--steps", "530", "--output-directory", directory.get_path()});

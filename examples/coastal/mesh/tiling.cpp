@@ -121,13 +121,35 @@ std::vector<idx_t> compute_parts(Graph graph, idx_t part_count) {
   return parts;
 }
 
+/// Renumbers the parts so that any run of them has the same share of dry land, which costs little to simulate. The wet
+/// parts keep their order, and so do the dry ones.
+void interleave_dry_parts(const TriangleMesh& patches, const Clusters& clusters, std::size_t part_count,
+                          std::vector<idx_t>& parts) {
+  std::vector<bool> is_wet(part_count);
+  for (std::uint32_t patch = 0; patch < patches.get_triangle_count(); ++patch) {
+    const idx_t part = parts[clusters.indices_by_patch[patch]];
+    if (!is_wet[part] && compute_centroid(patches.get_corners(patches.corners[patch])).depth > 0) is_wet[part] = true;
+  }
+  const std::size_t dry_count = std::count(is_wet.begin(), is_wet.end(), false);
+  std::vector<idx_t> new_parts(part_count);
+  std::array<std::size_t, 2> cursors{};  // The next dry part and the next wet one.
+  for (std::size_t index = 0; index < part_count; ++index) {
+    const bool is_wet_turn = (index + 1) * dry_count / part_count == index * dry_count / part_count;
+    std::size_t& cursor = cursors[is_wet_turn ? 1 : 0];
+    while (is_wet[cursor] != is_wet_turn) ++cursor;
+    new_parts[cursor++] = static_cast<idx_t>(index);
+  }
+  for (idx_t& part : parts) part = new_parts[part];
+}
+
 /// Returns the new index of each patch. `offsets` receives the first index of each part, and then the patch count.
 std::vector<std::uint32_t> number_by_part(const TriangleMesh& patches, std::size_t part_count,
                                           std::vector<std::uint32_t>& offsets) {
   const std::size_t cluster_count = std::max(minimum_cluster_count, minimum_clusters_per_part * part_count);
   const Clusters clusters =
       grow_clusters(patches, std::max<std::size_t>(patches.get_triangle_count() / cluster_count, 1));
-  const std::vector<idx_t> parts = compute_parts(create_graph(patches, clusters), static_cast<idx_t>(part_count));
+  std::vector<idx_t> parts = compute_parts(create_graph(patches, clusters), static_cast<idx_t>(part_count));
+  interleave_dry_parts(patches, clusters, part_count, parts);
   offsets.assign(part_count + 1, 0);
   for (std::size_t cluster = 0; cluster < parts.size(); ++cluster) {
     offsets[parts[cluster] + 1] += clusters.get_members(cluster).size();

@@ -17,7 +17,8 @@ struct Tiling {
   [[nodiscard]] std::size_t get_tile_count() const { return offsets.size() - 1; }
 };
 
-/// Partitions by recursive bisection, so that any run of consecutive tiles is compact.
+/// Partitions by recursive bisection. Any run of consecutive tiles has a compact wet area and an equal share of the dry
+/// tiles.
 Tiling create_tiling(TriangleMesh triangles, std::uint32_t refinement_level, std::size_t tile_count);
 
 }  // namespace coastal::mesh

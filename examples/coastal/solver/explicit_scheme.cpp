@@ -136,12 +136,25 @@ COASTAL_VECTORIZED void advance_block(const CellRange& range, const State* __res
   }
 }
 
+template <class T>
+void prefetch_object(const T& object) {
+  constexpr std::size_t cache_line_size = 64;
+  for (std::size_t offset = 0; offset < sizeof(T); offset += cache_line_size) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
+  }
+}
+
 /// `transports` is empty if they are not needed.
 void advance_range(const CellRange& range, const State* states, State* next, std::span<SideBlock<double>> transports,
                    const Sources& sources) {
   SideBlock<double> discarded_transports{};
   for (std::uint32_t first = 0; first < range.cells.size(); first += block_size) {
     const std::size_t block = first / block_size;
+    // A block is read in an order that the hardware prefetcher does not follow.
+    if (first + block_size < range.cells.size()) {
+      prefetch_object(range.neighbors[block + 1]);
+      prefetch_object(range.shapes[block + 1]);
+    }
     advance_block(
         {range.first_index + first, range.cells.subspan(first, std::min(block_size, range.cells.size() - first)),
          range.neighbors + block, range.shapes + block},
