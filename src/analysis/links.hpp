@@ -44,6 +44,8 @@ struct Links {
   /// Updates the live histories for an instance of the sequence that starts at `first_operation`.
   void apply_exit(std::uint64_t first_operation, std::uint64_t first_pending) const {
     for (const ResourceUse& use : exit_uses) {
+      // What a finished use would replace has finished too.
+      if (first_operation + use.operation < first_pending) continue;
       use.resource->history.add_use({use.elements, first_operation + use.operation}, use.is_write, first_pending);
     }
   }

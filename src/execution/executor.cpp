@@ -92,6 +92,7 @@ std::span<const std::uint32_t> Executor::link_entry_uses(std::span<const std::ui
   std::uint32_t* cursor = merged;
   for (const std::uint32_t distance : distances) *cursor++ = distance;
   for (const std::uint32_t distance : entry_distances_) *cursor++ = distance;
+  std::sort(merged, cursor);
   return {merged, count};
 }
 
@@ -118,7 +119,7 @@ void Executor::release(const Release& release, std::uint64_t position) {
         options_.profiler->record_issue(operation.index, plan, record, operation.position, distances);
       }
       if (plan.is_plain && record->future_count == 0 && !is_depth_first) [[likely]] {
-        scheduler_.enqueue(operation);
+        scheduler_.enqueue(operation, plan.worker);
       } else {
         gate_operation(operation);
       }
@@ -147,7 +148,7 @@ void Executor::gate_operation(Operation& operation) {
       get_state(future).call_when_ready([this, index] { open_gate(index); });
     }
     if (operation.gate_count == 1 && !scheduler_.is_depth_first()) {
-      scheduler_.enqueue(operation);
+      scheduler_.enqueue(operation, plan.worker);
       return;
     }
   } else if (plan.kind == OperationKind::receive || plan.kind == OperationKind::fold) {

@@ -87,7 +87,9 @@ inline bool Scheduler::check_predecessors(Operation& operation) {
   const std::uint64_t mask = ring_mask_;
   const std::uint64_t index = operation.index;
   const std::span<const std::uint32_t> distances = operation.get_distances();
-  for (std::size_t count = operation.checked_count; count != distances.size();) {
+  // Distances ascend, and retired predecessors need no check. Only the issuing thread may read first_pending_.
+  const std::uint64_t max_distance = IsConcurrent ? ~std::uint64_t{0} : index - first_pending_;
+  for (std::size_t count = operation.checked_count; count != distances.size() && distances[count] <= max_distance;) {
     std::atomic<std::uint32_t>& state = ring[(index - distances[count++]) & mask].state;
     std::uint32_t first_waiter = state.load(IsConcurrent ? std::memory_order_acquire : std::memory_order_relaxed);
     while (first_waiter != Operation::finished_state) {

@@ -19,7 +19,7 @@ namespace reprise {
 
 /// One instance of an OperationPlan.
 struct alignas(64) Operation : OperationInput {
-  const std::uint32_t* distances = nullptr;  ///< To the predecessors.
+  const std::uint32_t* distances = nullptr;  ///< To the predecessors, ascending.
   std::uint32_t distance_count = 0;
   std::uint32_t checked_count = 0;  ///< Predecessors that have finished, or on which the operation is parked.
   std::uint32_t gate_count = 0;     ///< Messages and futures that have not arrived. Only the issuing thread uses it.
@@ -64,8 +64,8 @@ class Scheduler {
     return operation;
   }
   /// The worker looks at the operation in program order, after the next publish().
-  void enqueue(const Operation& operation) {
-    Worker& worker = workers_[operation.plan->worker];
+  void enqueue(const Operation& operation, std::size_t worker_index) {
+    Worker& worker = workers_[worker_index];
     worker.queue[worker.unpublished_tail++ & (window_size_ - 1)].store(get_slot(operation), std::memory_order_relaxed);
   }
   void publish();
