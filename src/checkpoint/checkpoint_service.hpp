@@ -43,11 +43,14 @@ class CheckpointService {
   virtual Request poll_request() = 0;
   /// Called at the program point that finish_resume() reaches after a restart.
   virtual void begin_checkpoint(CheckpointId id) = 0;
-  /// Thread-safe. Receives every tile, changed or not.
-  virtual void save_tile(TileKey key, std::string bytes) = 0;
+  /// Thread-safe. Receives every tile, changed or not. Blocks while it writes `bytes` to the local disk's cache.
+  virtual void save_tile(TileKey key, std::string_view bytes) = 0;
   /// Called once every task before the checkpoint has finished on all nodes and their digests agree, and after
   /// OutputService::confirm_outputs for its position. `metadata` is empty except on node 0.
   virtual void finish_checkpoint(std::string metadata) = 0;
+  /// The number of workers whose cores replication competes with, or 0 while the program only waits for it. Replication
+  /// limits its rate accordingly. Must be cheap.
+  virtual void set_busy_worker_count(std::uint32_t /*count*/) {}
   /// Position of the newest acknowledged checkpoint, or 0. Must be cheap. The service calls Transport::wake on the
   /// runtime's transport when this changes.
   virtual std::uint64_t get_acknowledged_position() = 0;

@@ -92,14 +92,16 @@ void CheckpointWriter::append_log_block(std::string_view bytes) {
   insert_packs(retained_packs_, writer.finish_packs());
 }
 
-void CheckpointWriter::begin_checkpoint(CheckpointId id, std::string log_tail) {
+void CheckpointWriter::begin_checkpoint(CheckpointId id, std::string log_tail, TileSpool& spool) {
   id_ = id;
   covered_log_block_count_ = log_.size();
   covered_log_tail_ = std::move(log_tail);
   shard_writer_.emplace(store_, replicator_, id.position, std::exchange(previous_contents_, {}));
+  spool.set_reusable_blocks(shard_writer_->list_reusable_blocks());
 }
 
-void CheckpointWriter::finish_checkpoint(std::string_view metadata) {
+void CheckpointWriter::finish_checkpoint(TileSpool& spool, std::string_view metadata) {
+  spool.drain_blocks([this](const SpooledBlock& block) { shard_writer_->save_block(block); });
   Manifest manifest;
   Report report;
   if (is_root()) {

@@ -27,9 +27,8 @@ class CheckpointWriter {
 
   void append_log_block(std::string_view bytes);
   /// `log_tail` is the part of the log after its last full block.
-  void begin_checkpoint(CheckpointId id, std::string log_tail);
-  void save_tile(TileKey key, std::string_view bytes) { shard_writer_->save_tile(key, bytes); }
-  void finish_checkpoint(std::string_view metadata);
+  void begin_checkpoint(CheckpointId id, std::string log_tail, TileSpool& spool);
+  void finish_checkpoint(TileSpool& spool, std::string_view metadata);
 
   /// Replicates `outputs`, whose positions are less than `position`, and passes them to the publisher.
   void save_outputs(std::span<const StagedOutput> outputs, std::uint64_t position);
@@ -38,6 +37,7 @@ class CheckpointWriter {
 
   // Thread-safe.
   void stop_waiting() { replicator_.stop_waiting(); }
+  void set_upload_rate(std::uint64_t bytes_per_second) { store_.set_upload_rate(bytes_per_second); }
   void cancel() { store_.cancel(); }
 
  private:

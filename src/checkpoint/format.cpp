@@ -14,6 +14,17 @@ Checksum compute_checksum(std::string_view bytes) {
   return {hash.high64, hash.low64};
 }
 
+ChecksumBuilder::ChecksumBuilder() : state_(XXH3_createState(), XXH3_freeState) { XXH3_128bits_reset(state_.get()); }
+
+void ChecksumBuilder::append_bytes(std::string_view bytes) {
+  XXH3_128bits_update(state_.get(), bytes.data(), bytes.size());
+}
+
+Checksum ChecksumBuilder::get_checksum() const {
+  const XXH128_hash_t hash = XXH3_128bits_digest(state_.get());
+  return {hash.high64, hash.low64};
+}
+
 std::string format_checksum(const Checksum& checksum) {
   return fmt::format("{:016x}{:016x}", checksum[0], checksum[1]);
 }

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <span>
 #include <string>
@@ -17,6 +18,8 @@
 
 #include "checkpoint/document.hpp"
 #include "checkpoint/storage.hpp"
+
+struct XXH3_state_s;
 
 namespace reprise::storage {
 
@@ -29,6 +32,17 @@ using Checksum = std::array<std::uint64_t, 2>;
 
 Checksum compute_checksum(std::string_view bytes);
 std::string format_checksum(const Checksum& checksum);
+
+/// Computes the checksum of a concatenation.
+class ChecksumBuilder {
+ public:
+  ChecksumBuilder();
+  void append_bytes(std::string_view bytes);
+  [[nodiscard]] Checksum get_checksum() const;
+
+ private:
+  std::shared_ptr<XXH3_state_s> state_;
+};
 
 struct PackId {
   std::uint64_t epoch = 0;

@@ -17,10 +17,10 @@ JobQueue::~JobQueue() {
   monitor_->notify_all();
 }
 
-void JobQueue::submit_job(std::function<void()> job, bool should_wake) {
+void JobQueue::submit_job(std::function<void()> job) {
   const std::scoped_lock lock(*monitor_);
   jobs_.push_back(std::move(job));
-  if (should_wake) monitor_->notify_all();
+  monitor_->notify_all();
 }
 
 void JobQueue::run_jobs() {

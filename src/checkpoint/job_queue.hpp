@@ -18,8 +18,7 @@ class JobQueue {
   /// Waits for the running job, and discards the others.
   ~JobQueue();
 
-  /// Without `should_wake`, the job may not start before another is submitted, which saves a context switch.
-  void submit_job(std::function<void()> job, bool should_wake = true);
+  void submit_job(std::function<void()> job);
 
  private:
   void run_jobs();

@@ -31,9 +31,7 @@ PackUpload::PackUpload(Disk& disk, const Path& directory, Pack pack, std::string
     : disk_(disk),
       pack_(std::move(pack)),
       final_path_(directory / format_file_name(pack_)),
-      temporary_path_(fmt::format("{}.{}.tmp", final_path_.string(), token)),
-      hash_state_(XXH3_createState(), XXH3_freeState) {
-  XXH3_128bits_reset(hash_state_.get());
+      temporary_path_(fmt::format("{}.{}.tmp", final_path_.string(), token)) {
   file_ = disk_.open_file(temporary_path_, OpenMode::replace);
 }
 
@@ -47,12 +45,11 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
   }
   if (offset == 0) file_->write(0, format_header(pack_));
   file_->write(header_bytes + offset, bytes);
-  XXH3_128bits_update(hash_state_.get(), bytes.data(), bytes.size());
+  checksum_builder_.append_bytes(bytes);
   received_bytes_ += bytes.size();
   if (received_bytes_ < pack_.size) return false;
 
-  const XXH128_hash_t hash = XXH3_128bits_digest(hash_state_.get());
-  if (Checksum{hash.high64, hash.low64} != pack_.checksum) throw std::runtime_error("checksum mismatch in upload");
+  if (checksum_builder_.get_checksum() != pack_.checksum) throw std::runtime_error("checksum mismatch in upload");
   file_->sync();
   disk_.rename(temporary_path_, final_path_);
   file_.reset();
@@ -70,9 +67,11 @@ std::unique_ptr<File> open_pack(Disk& disk, const Path& directory, const Pack& p
 }
 
 void verify_pack(File& file, const Pack& pack) {
-  if (compute_checksum(file.read(header_bytes, pack.size)) != pack.checksum) {
-    throw std::runtime_error("checksum mismatch");
+  ChecksumBuilder builder;
+  for (std::uint64_t offset = 0; offset < pack.size; offset += max_block_bytes) {
+    builder.append_bytes(read_chunk(file, offset));
   }
+  if (builder.get_checksum() != pack.checksum) throw std::runtime_error("checksum mismatch");
 }
 
 std::string read_blocks(File& file, std::span<const Block> blocks) {

@@ -1,8 +1,6 @@
 // Pack files in one directory. Every failure, a checksum mismatch included, is thrown as a std::runtime_error.
 #pragma once
 
-#include <xxhash.h>
-
 #include <memory>
 #include <set>
 #include <span>
@@ -32,7 +30,7 @@ class PackUpload {
   Path final_path_;
   Path temporary_path_;
   std::unique_ptr<File> file_;
-  std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> hash_state_;
+  ChecksumBuilder checksum_builder_;
   std::uint64_t received_bytes_ = 0;
 };
 

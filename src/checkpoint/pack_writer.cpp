@@ -7,7 +7,7 @@ PackId PackReplicator::allocate_id() {
   return next_id_;
 }
 
-void PackReplicator::replicate_pack(Pack& pack, std::string_view content, std::size_t minimum_copy_count) {
+void PackReplicator::replicate_pack(Pack& pack, const PackContent& content, std::size_t minimum_copy_count) {
   retry_while_waiting([&] { return store_.add_copies(pack, content); },
                       [&] { return pack.holders.size() >= minimum_copy_count; });
 }
@@ -25,15 +25,13 @@ void PackReplicator::retry_while_waiting(const std::function<Reply()>& attempt,
   });
 }
 
-Block PackWriter::append_block(std::string_view bytes, const Checksum& checksum) {
-  if (content_.size() + bytes.size() > max_pack_bytes) flush_pack();
-  if (content_.empty()) {
-    id_ = replicator_.allocate_id();
-    content_.reserve(max_pack_bytes);  // Untouched pages cost nothing, unlike repeated growth.
-  }
-  const Block block{id_, static_cast<std::uint32_t>(content_.size()), static_cast<std::uint32_t>(bytes.size()),
+Block PackWriter::append_block(std::string_view bytes, const Checksum& checksum, const FileLocation& location) {
+  if (content_.get_size() + bytes.size() > max_pack_bytes) flush_pack();
+  if (content_.get_size() == 0) id_ = replicator_.allocate_id();
+  const Block block{id_, static_cast<std::uint32_t>(content_.get_size()), static_cast<std::uint32_t>(bytes.size()),
                     checksum};
-  content_ += bytes;
+  content_.append_bytes(bytes, location);
+  checksum_builder_.append_bytes(bytes);
   return block;
 }
 
@@ -52,11 +50,12 @@ std::vector<Pack> PackWriter::finish_packs() {
 }
 
 void PackWriter::flush_pack() {
-  if (content_.empty()) return;
-  Pack pack{id_, position_, content_.size(), compute_checksum(content_), {}};
+  if (content_.get_size() == 0) return;
+  Pack pack{id_, position_, content_.get_size(), checksum_builder_.get_checksum(), {}};
   replicator_.replicate_pack(pack, content_, minimum_copy_count_);
   packs_.push_back(std::move(pack));
-  content_.clear();
+  content_ = {};
+  checksum_builder_ = {};
 }
 
 }  // namespace reprise::storage

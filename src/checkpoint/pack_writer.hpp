@@ -17,7 +17,7 @@ class PackReplicator {
 
   PackId allocate_id();
   /// Blocks until `pack` has the required copies or, after stop_waiting(), at least `minimum_copy_count`.
-  void replicate_pack(Pack& pack, std::string_view content, std::size_t minimum_copy_count);
+  void replicate_pack(Pack& pack, const PackContent& content, std::size_t minimum_copy_count);
   /// Blocks until the lost copies of `pack` are replaced, or until stop_waiting().
   void repair_pack(Pack& pack);
   /// Thread-safe. The program has finished, so its last checkpoint is not worth waiting for a full or lost disk.
@@ -41,8 +41,8 @@ class PackWriter {
   PackWriter(PackReplicator& replicator, std::uint64_t position, std::size_t minimum_copy_count = 0)
       : replicator_(replicator), position_(position), minimum_copy_count_(minimum_copy_count) {}
 
-  /// `bytes` has 1 to max_block_bytes bytes.
-  Block append_block(std::string_view bytes, const Checksum& checksum);
+  /// `bytes` has 1 to max_block_bytes bytes. If `location` has a file, they are read again from there.
+  Block append_block(std::string_view bytes, const Checksum& checksum, const FileLocation& location = {});
   Blob append_blob(std::string_view bytes);
   /// Replicates the last pack, and returns all packs written since the previous call.
   std::vector<Pack> finish_packs();
@@ -54,7 +54,8 @@ class PackWriter {
   std::uint64_t position_;
   std::size_t minimum_copy_count_;
   PackId id_;
-  std::string content_;
+  PackContent content_;
+  ChecksumBuilder checksum_builder_;
   std::vector<Pack> packs_;
 };
 

@@ -13,6 +13,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t max_blocks_per_request = 4096;
+/// Both ends buffer a chunk. Large ones save round trips, and still fit the 256 KiB that a connection's buffers retain.
+constexpr std::size_t small_chunk_bytes = std::size_t{64} << 10;
+constexpr std::size_t large_chunk_bytes = std::size_t{240} << 10;
 constexpr std::size_t max_reported_failures = 4;
 constexpr Duration first_retry_pause = 10ms;
 constexpr Duration max_retry_pause = 2s;
@@ -63,7 +66,7 @@ std::set<std::string> ReplicatedStore::get_holder_machines(const Pack& pack) {
   return machines;
 }
 
-Reply ReplicatedStore::add_copies(Pack& pack, std::string_view content) {
+Reply ReplicatedStore::add_copies(Pack& pack, const PackContent& content) {
   if (are_spares_required_) are_peers_current_ = false;
   std::map<NodeId, std::string> failures;
   bool is_forwarding = false;
@@ -100,18 +103,24 @@ Reply ReplicatedStore::add_copies(Pack& pack, std::string_view content) {
 }
 
 std::vector<Reply> ReplicatedStore::upload_pack(const std::vector<StoragePeer>& servers, const Pack& pack,
-                                                std::string_view content) {
+                                                const PackContent& content) {
   std::vector<Reply> replies(servers.size(), Reply{true, {}});
+  const bool is_large = pack.size >= max_pack_bytes * 3 / 4;
+  const std::size_t chunk_bytes = is_large ? large_chunk_bytes : small_chunk_bytes;
   Request request{.operation = Operation::write_chunk, .epoch = options_.epoch, .pack = pack};
-  for (; request.index < content.size(); request.index += max_block_bytes) {
+  for (; request.index < content.get_size(); request.index += chunk_bytes) {
+    const Duration start_time = clock_.get_time();
     std::vector<StoragePeer> remaining_servers;
     for (std::size_t index = 0; index < servers.size(); ++index) {
       if (replies[index].is_success) remaining_servers.push_back(servers[index]);
     }
-    auto chunk_replies = channel_.call_all(remaining_servers, request, content.substr(request.index, max_block_bytes));
+    auto chunk_replies = channel_.call_all(remaining_servers, request, content.read_range(request.index, chunk_bytes));
     auto chunk_reply = chunk_replies.begin();
     for (Reply& reply : replies) {
       if (reply.is_success) reply = std::move(*chunk_reply++);
+    }
+    if (const std::uint64_t rate = upload_rate_; is_large && rate != 0) {
+      channel_.sleep_for(start_time + Duration(Duration(1s).count() * chunk_bytes / rate) - clock_.get_time());
     }
   }
   return replies;
@@ -136,9 +145,11 @@ bool ReplicatedStore::verify_copies(Pack& pack) {
 Reply ReplicatedStore::repair_copies(Pack& pack) {
   Pack repaired = pack;
   if (!verify_copies(repaired)) {
-    Reply content = download_pack(pack);
-    if (!content.is_success) return content;
-    if (Reply reply = add_copies(repaired, content.data); !reply.is_success) return reply;
+    Reply download = download_pack(pack);
+    if (!download.is_success) return download;
+    PackContent content;
+    content.append_bytes(std::exchange(download.data, {}));
+    if (Reply reply = add_copies(repaired, content); !reply.is_success) return reply;
   }
   pack = std::move(repaired);
   return {true, {}};

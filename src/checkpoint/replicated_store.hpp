@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <set>
@@ -8,19 +9,20 @@
 #include <string_view>
 #include <vector>
 
+#include "checkpoint/pack_content.hpp"
 #include "checkpoint/storage_channel.hpp"
 
 namespace reprise::storage {
 
 /// The storage servers of a run, as one thread of one node's program sees them. Calls that return a Reply make one
-/// attempt; the others retry until they succeed. Only cancel() is thread-safe.
+/// attempt; the others retry until they succeed. Only cancel() and set_upload_rate() are thread-safe.
 class ReplicatedStore {
  public:
   /// `options` must outlive this object.
   ReplicatedStore(Platform& platform, const StorageClientOptions& options);
 
   /// Copies `content` to further nodes, and adds them to `pack.holders`, until the pack has the required copies.
-  Reply add_copies(Pack& pack, std::string_view content);
+  Reply add_copies(Pack& pack, const PackContent& content);
   /// Reduces `pack.holders` to those with an intact copy, and returns whether they are enough.
   bool verify_copies(Pack& pack);
   /// Verifies the copies of `pack`, and replaces the lost ones from an intact one.
@@ -44,6 +46,8 @@ class ReplicatedStore {
   /// Calls `attempt` with increasing pauses until it succeeds, and returns its data. Tells the observer that
   /// `activity` is waiting if that takes long.
   std::string retry_until_success(std::string_view activity, const std::function<Reply()>& attempt);
+  /// Limits the uploads of nearly full packs, which only large checkpoints and files have. 0 means no limit.
+  void set_upload_rate(std::uint64_t bytes_per_second) { upload_rate_ = bytes_per_second; }
   void cancel() { channel_.cancel(); }
 
  private:
@@ -52,7 +56,7 @@ class ReplicatedStore {
   /// Members in order of preference, then the other live agents.
   const std::vector<StoragePeer>& get_peers();
   std::set<std::string> get_holder_machines(const Pack& pack);
-  std::vector<Reply> upload_pack(const std::vector<StoragePeer>& servers, const Pack& pack, std::string_view content);
+  std::vector<Reply> upload_pack(const std::vector<StoragePeer>& servers, const Pack& pack, const PackContent& content);
   Reply download_pack(const Pack& pack);
 
   const StorageClientOptions& options_;
@@ -63,6 +67,7 @@ class ReplicatedStore {
   bool are_spares_required_;
   std::vector<StoragePeer> peers_;
   bool are_peers_current_ = false;
+  std::atomic<std::uint64_t> upload_rate_ = 0;
   std::uint64_t posted_message_count_ = 0;
   std::map<std::string, std::uint64_t> received_message_counts_;
 };

@@ -42,27 +42,32 @@ void ShardWriter::select_reusable_packs(ReplicatedStore& store) {
   }
 }
 
-void ShardWriter::save_tile(TileKey key, std::string_view bytes) {
-  Blob content;
-  for (std::size_t offset = 0; offset < bytes.size(); offset += max_block_bytes) {
-    content.push_back(save_block(bytes.substr(offset, max_block_bytes)));
+ChecksumSet ShardWriter::list_reusable_blocks() const {
+  ChecksumSet checksums;
+  for (const auto& [checksum, block] : previous_.blocks) {
+    if (previous_.packs.contains(block.pack)) checksums.insert(checksum);
   }
-  tiles_.push_back({key, std::move(content)});
+  return checksums;
 }
 
-Block ShardWriter::save_block(std::string_view bytes) {
-  const Checksum checksum = compute_checksum(bytes);
+void ShardWriter::save_block(const SpooledBlock& spooled) {
+  if (tiles_.empty() || tiles_.back().key != spooled.key) tiles_.push_back({spooled.key, {}});
+  if (spooled.is_reusable || !spooled.bytes.empty()) tiles_.back().content.push_back(store_block(spooled));
+}
+
+Block ShardWriter::store_block(const SpooledBlock& spooled) {
+  const Checksum& checksum = spooled.checksum;
   if (const auto saved = current_.blocks.find(checksum); saved != current_.blocks.end()) return saved->second;
 
   Block block;
   const auto previous_block = previous_.blocks.find(checksum);
   if (previous_block == previous_.blocks.end()) {
-    block = changed_writer_.append_block(bytes, checksum);
+    block = changed_writer_.append_block(spooled.bytes, checksum, spooled.location);
   } else if (const auto pack = previous_.packs.find(previous_block->second.pack); pack != previous_.packs.end()) {
     block = previous_block->second;
     current_.packs.insert(*pack);
   } else {
-    block = unchanged_writer_.append_block(bytes, checksum);
+    block = unchanged_writer_.append_block(spooled.bytes, checksum, spooled.location);
   }
   current_.referenced_bytes[block.pack] += block.size;
   current_.blocks.emplace(checksum, block);

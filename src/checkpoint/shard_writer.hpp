@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "checkpoint/pack_writer.hpp"
+#include "checkpoint/tile_spool.hpp"
 
 namespace reprise::storage {
 
@@ -23,7 +24,10 @@ class ShardWriter {
  public:
   ShardWriter(ReplicatedStore& store, PackReplicator& replicator, std::uint64_t position, ShardContents previous);
 
-  void save_tile(TileKey key, std::string_view bytes);
+  /// The blocks whose content save_block() does not need.
+  [[nodiscard]] ChecksumSet list_reusable_blocks() const;
+  /// The blocks of a tile must be consecutive.
+  void save_block(const SpooledBlock& spooled);
   /// Stores content that changes in every checkpoint beside the changed tiles.
   Blob append_blob(std::string_view bytes) { return changed_writer_.append_blob(bytes); }
   /// Makes everything durable.
@@ -33,7 +37,7 @@ class ShardWriter {
 
  private:
   void select_reusable_packs(ReplicatedStore& store);
-  Block save_block(std::string_view bytes);
+  Block store_block(const SpooledBlock& spooled);
 
   ShardContents previous_;  ///< `packs` has only the reusable ones.
   ShardContents current_;

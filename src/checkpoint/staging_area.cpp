@@ -12,8 +12,6 @@
 namespace reprise::storage {
 namespace {
 
-/// With less free space than this beyond the largest file so far, the directory with more space is used.
-constexpr std::uint64_t reserve_bytes = std::uint64_t{256} << 20;
 constexpr Duration space_poll_interval = std::chrono::seconds(1);
 
 }  // namespace
@@ -56,7 +54,7 @@ std::string StagingArea::create_staging_path(const std::string& final_path) {
 Path StagingArea::select_directory() {
   const std::uint64_t expected_bytes = largest_file_bytes_;
   const std::uint64_t free_bytes = measure_free_bytes(options_.staging_directory);
-  if (free_bytes < expected_bytes + reserve_bytes && disk_.exists(options_.fallback_staging_parent) &&
+  if (free_bytes < expected_bytes + reserved_disk_bytes && disk_.exists(options_.fallback_staging_parent) &&
       measure_free_bytes(fallback_directory_) > std::max(free_bytes, expected_bytes)) {
     return fallback_directory_;
   }

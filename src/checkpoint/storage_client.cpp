@@ -15,6 +15,8 @@ namespace {
 
 /// Issuing blocks while this many log blocks and groups of output files wait for replication.
 constexpr std::size_t max_bounded_job_count = 128;
+/// In bytes per second. Sending and storing three copies at this rate takes about a fifth of a core.
+constexpr std::uint64_t upload_rate_per_worker = std::uint64_t{40} << 20;
 
 StorageClientOptions validate_options(StorageClientOptions options) {
   if (options.node_index >= options.members.size()) {
@@ -70,18 +72,21 @@ class Client final : public StorageClient {
   }
 
   void begin_checkpoint(CheckpointId id) override {
-    submit_job([this, id, tail = log_tail_]() mutable { writer_.begin_checkpoint(id, std::move(tail)); });
+    spool_ = std::make_shared<TileSpool>(platform_, options_.staging_directory);
+    submit_job([this, id, tail = log_tail_, spool = spool_]() mutable {
+      writer_.begin_checkpoint(id, std::move(tail), *spool);
+    });
   }
 
-  void save_tile(TileKey key, std::string bytes) override {
-    const std::uint64_t earlier_bytes = saved_bytes_.fetch_add(bytes.size());
-    const bool should_wake = earlier_bytes / max_block_bytes != (earlier_bytes + bytes.size()) / max_block_bytes;
-    submit_job([this, key, bytes = std::move(bytes)] { writer_.save_tile(key, bytes); }, should_wake);
-  }
+  void save_tile(TileKey key, std::string_view bytes) override { spool_->add_tile(key, bytes); }
 
   void finish_checkpoint(std::string metadata) override {
-    submit_job([this, metadata = std::move(metadata)] { writer_.finish_checkpoint(metadata); });
+    submit_job([this, spool = std::move(spool_), metadata = std::move(metadata)] {
+      writer_.finish_checkpoint(*spool, metadata);
+    });
   }
+
+  void set_busy_worker_count(std::uint32_t count) override { writer_.set_upload_rate(count * upload_rate_per_worker); }
 
   std::uint64_t get_acknowledged_position() override {
     throw_if_failed();
@@ -154,13 +159,11 @@ class Client final : public StorageClient {
     return *reader_;
   }
 
-  void submit_job(std::function<void()> job, bool should_wake = true) {
+  void submit_job(std::function<void()> job) {
     // After a failure, a checkpoint would miss what the failed job should have saved.
-    jobs_.submit_job(
-        [this, job = std::move(job)] {
-          if (!has_failed_) job();
-        },
-        should_wake);
+    jobs_.submit_job([this, job = std::move(job)] {
+      if (!has_failed_) job();
+    });
   }
 
   void submit_bounded_job(std::function<void()> job) {
@@ -180,6 +183,7 @@ class Client final : public StorageClient {
 
   void wait_until(const std::function<bool()>& is_ready) {
     std::unique_lock lock(*monitor_);
+    if (!is_ready()) set_busy_worker_count(0);
     monitor_->wait([&] { return has_failed_ || is_ready(); });
     lock.unlock();
     throw_if_failed();
@@ -208,13 +212,13 @@ class Client final : public StorageClient {
   std::atomic<std::uint64_t> acknowledged_position_;
   std::atomic<Duration> interval_start_;
   std::atomic<bool> is_stop_requested_ = false;
-  std::atomic<std::uint64_t> saved_bytes_ = 0;
   std::atomic<bool> has_failed_ = false;
   std::string failure_;  ///< Constant once has_failed_ is set.
 
   // Used by the issuing thread.
   std::optional<CheckpointReader> reader_;
   std::string log_tail_;
+  std::shared_ptr<TileSpool> spool_;  ///< Workers use it too, between begin_checkpoint() and finish_checkpoint().
 
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;

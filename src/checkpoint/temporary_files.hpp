@@ -11,6 +11,9 @@
 
 namespace reprise::storage {
 
+/// Temporary files avoid a disk with less free space than this, since a task that cannot write its file ends the run.
+inline constexpr std::uint64_t reserved_disk_bytes = std::uint64_t{256} << 20;
+
 /// Returns random hexadecimal digits that make a file name unique.
 inline std::string generate_token(Platform& platform) {
   std::string token;

@@ -49,8 +49,9 @@ class OutputMarkingService final : public CheckpointService {
   }
 
   Request poll_request() override { return service_->poll_request(); }
-  void save_tile(TileKey key, std::string bytes) override { service_->save_tile(key, std::move(bytes)); }
+  void save_tile(TileKey key, std::string_view bytes) override { service_->save_tile(key, bytes); }
   void finish_checkpoint(std::string metadata) override { service_->finish_checkpoint(std::move(metadata)); }
+  void set_busy_worker_count(std::uint32_t count) override { service_->set_busy_worker_count(count); }
   std::uint64_t get_acknowledged_position() override { return service_->get_acknowledged_position(); }
   void append_log(std::string_view bytes) override { service_->append_log(bytes); }
   std::optional<ResumePoint> get_resume_point() override { return service_->get_resume_point(); }

@@ -1,6 +1,12 @@
 #include "runtime/checkpointer.hpp"
 
 namespace reprise {
+namespace {
+
+/// A node that has run no operation for this long is waiting, probably for the checkpoint.
+constexpr Duration max_busy_idle_duration = std::chrono::milliseconds(50);
+
+}  // namespace
 
 Checkpointer::Checkpointer(Pipeline& pipeline, const Resumer& resumer)
     : pipeline_(pipeline), resumer_(resumer), service_(pipeline.stream.context.checkpoints.get()) {
@@ -16,8 +22,10 @@ Checkpointer::Checkpointer(Pipeline& pipeline, const Resumer& resumer)
   });
 }
 
-void Checkpointer::on_tick() {
+void Checkpointer::on_tick(Duration idle_duration) {
   if (service_ == nullptr) return;
+  const bool is_busy = unacknowledged_position_ && !should_stop_ && idle_duration < max_busy_idle_duration;
+  service_->set_busy_worker_count(is_busy ? pipeline_.stream.context.options.worker_count : 0);
   if (unacknowledged_position_ && service_->get_acknowledged_position() >= *unacknowledged_position_) {
     unacknowledged_position_.reset();
     if (Profiler* profiler = pipeline_.stream.diagnostics.get_profiler()) profiler->record_checkpoint_acknowledgement();

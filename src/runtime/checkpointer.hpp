@@ -27,7 +27,8 @@ class Checkpointer {
   void request_checkpoint(FutureState& acknowledgement);
   /// Blocks until a requested checkpoint is acknowledged.
   void wait_for_request();
-  void on_tick();
+  /// `idle_duration` is the time since the node last ran an operation.
+  void on_tick(Duration idle_duration);
 
  private:
   struct Choice {

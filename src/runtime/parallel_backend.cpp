@@ -262,7 +262,7 @@ class ParallelBackend final : public Backend {
   }
 
   void on_tick(Duration now, Duration idle_duration) {
-    checkpointer_.on_tick();
+    checkpointer_.on_tick(idle_duration);
     pipeline_.agreement.on_tick(now, idle_duration);
     if (stream_.is_report_due(now)) update_report_times(now);
     stream_.report_periodically(now);

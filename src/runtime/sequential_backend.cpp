@@ -174,7 +174,7 @@ class SequentialBackend final : public Backend {
     CheckpointService& service = *stream_.context.checkpoints;
     service.begin_checkpoint({stream_.position, stream_.report.task_position});
     resumer_.for_each_local_tile([&](TileKey key, std::span<std::byte> memory) {
-      service.save_tile(key, std::string(reinterpret_cast<const char*>(memory.data()), memory.size()));
+      service.save_tile(key, {reinterpret_cast<const char*>(memory.data()), memory.size()});
     });
     CheckpointMetadata metadata = resumer_.create_metadata();
     for (const FutureState& future : stream_.live_futures)

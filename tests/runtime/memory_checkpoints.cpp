@@ -26,10 +26,10 @@ class MemoryCheckpointStore::Service : public CheckpointService {
     is_saving_ = true;
   }
 
-  void save_tile(TileKey key, std::string bytes) override {
+  void save_tile(TileKey key, std::string_view bytes) override {
     const std::lock_guard lock(store_.mutex_);
     EXPECT_TRUE(is_saving_);
-    EXPECT_TRUE(store_.checkpoints_.back().tiles.emplace(key, std::move(bytes)).second) << "a tile was saved twice";
+    EXPECT_TRUE(store_.checkpoints_.back().tiles.emplace(key, bytes).second) << "a tile was saved twice";
   }
 
   void finish_checkpoint(std::string metadata) override {
