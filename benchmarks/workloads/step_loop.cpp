@@ -1,8 +1,7 @@
 #include "workloads/step_loop.hpp"
 
-#include <sys/resource.h>
-
 #include <CLI/CLI.hpp>
+#include <fstream>
 
 #include "common/summary.hpp"
 #include "common/task_model.hpp"
@@ -11,10 +10,15 @@
 namespace bench {
 namespace {
 
+/// getrusage() reports the same figure from per-CPU counters that it does not sum, so it can be megabytes too low.
 std::uint64_t get_peak_rss_bytes() {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  return static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "VmHWM:") {
+  }
+  std::uint64_t kibibytes = 0;
+  status >> kibibytes;
+  return kibibytes * 1024;
 }
 
 }  // namespace
