@@ -86,17 +86,20 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (report.is_complete) commit_manifest(manifest);
 }
 
-void CheckpointWriter::append_log_block(std::string_view bytes) {
+void CheckpointWriter::append_log(std::string_view bytes) {
+  log_tail_.reserve(log_block_bytes);  // Untouched pages cost nothing, unlike repeated growth.
+  if (log_tail_.append(bytes).size() < log_block_bytes) return;
   PackWriter writer(replicator_, id_.position + 1);
-  append_all(log_, writer.append_blob(bytes));
+  append_all(log_, writer.append_blob(log_tail_));
+  log_tail_.clear();
   insert_packs(retained_packs_, writer.finish_packs());
 }
 
-void CheckpointWriter::begin_checkpoint(CheckpointId id, std::string log_tail, TileSpool& spool) {
+void CheckpointWriter::begin_checkpoint(CheckpointId id, TileSpool& spool) {
   id_ = id;
   covered_log_block_count_ = log_.size();
-  covered_log_tail_ = std::move(log_tail);
   shard_writer_.emplace(store_, replicator_, id.position, std::exchange(previous_contents_, {}));
+  covered_log_tail_ = shard_writer_->append_blob(log_tail_);
   spool.set_reusable_blocks(shard_writer_->list_reusable_blocks());
 }
 
@@ -111,7 +114,7 @@ void CheckpointWriter::finish_checkpoint(TileSpool& spool, std::string_view meta
     manifest.log = log_;
     manifest.log.resize(covered_log_block_count_);
     retain_packs(catalog, manifest.log, report);
-    append_all(manifest.log, shard_writer_->append_blob(std::exchange(covered_log_tail_, {})));
+    append_all(manifest.log, covered_log_tail_);
     manifest.metadata = shard_writer_->append_blob(metadata);
     manifest.outputs = shard_writer_->append_blob(encode(catalog.files));
   }

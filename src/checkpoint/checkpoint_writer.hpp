@@ -25,9 +25,9 @@ class CheckpointWriter {
   /// Replaces the lost copies of the checkpoint that the epoch resumed from, and commits it again with the new holders.
   void repair_checkpoint(Manifest manifest);
 
-  void append_log_block(std::string_view bytes);
-  /// `log_tail` is the part of the log after its last full block.
-  void begin_checkpoint(CheckpointId id, std::string log_tail, TileSpool& spool);
+  /// `bytes` must not extend past the end of a block.
+  void append_log(std::string_view bytes);
+  void begin_checkpoint(CheckpointId id, TileSpool& spool);
   void finish_checkpoint(TileSpool& spool, std::string_view metadata);
 
   /// Replicates `outputs`, whose positions are less than `position`, and passes them to the publisher.
@@ -69,8 +69,9 @@ class CheckpointWriter {
 
   // Node 0 only.
   Blob log_;
+  std::string log_tail_;  ///< The part of the log after its last full block.
   std::size_t covered_log_block_count_ = 0;
-  std::string covered_log_tail_;
+  Blob covered_log_tail_;
   PackTable retained_packs_;  ///< The packs of the log and of output files, which outlive checkpoints and epochs.
   bool are_retained_packs_verified_ = true;
   std::size_t scrub_cursor_ = 0;

@@ -1,7 +1,7 @@
 #include "checkpoint/shard_writer.hpp"
 
 #include <algorithm>
-#include <set>
+#include <utility>
 
 namespace reprise::storage {
 namespace {
@@ -9,10 +9,11 @@ namespace {
 // Small packs are merged once there are more than this many, which bounds the size of the manifest.
 constexpr std::ptrdiff_t max_small_pack_count = 4;
 constexpr std::uint64_t small_pack_bytes = max_pack_bytes / 4;
+constexpr std::size_t index_block_bytes = std::size_t{16} << 10;
+/// Smaller blocks are always written, since remembering a block for reuse takes up to 350 bytes of memory.
+constexpr std::size_t min_reusable_block_bytes = 512;
 
-auto compute_tile_ranges(const std::vector<TileEntry>& tiles) {
-  std::set<std::uint32_t> indices;
-  for (const TileEntry& tile : tiles) indices.insert(tile.key.tile);
+auto compute_tile_ranges(const std::set<std::uint32_t>& indices) {
   std::vector<std::pair<std::uint32_t, std::uint32_t>> ranges;
   for (const std::uint32_t index : indices) {
     if (ranges.empty() || ranges.back().second + 1 != index) ranges.emplace_back(index, index);
@@ -51,12 +52,26 @@ ChecksumSet ShardWriter::list_reusable_blocks() const {
 }
 
 void ShardWriter::save_block(const SpooledBlock& spooled) {
-  if (tiles_.empty() || tiles_.back().key != spooled.key) tiles_.push_back({spooled.key, {}});
-  if (spooled.is_reusable || !spooled.bytes.empty()) tiles_.back().content.push_back(store_block(spooled));
+  if (open_tile_ && open_tile_->key != spooled.key) finish_tile();
+  if (!open_tile_) open_tile_ = {spooled.key, {}};
+  if (spooled.is_reusable || !spooled.bytes.empty()) open_tile_->content.push_back(store_block(spooled));
+}
+
+void ShardWriter::finish_tile() {
+  if (!open_tile_) return;
+  ++tile_count_;
+  tile_indices_.insert(open_tile_->key.tile);
+  append_encoded(pending_entries_, *open_tile_);
+  open_tile_.reset();
+  if (pending_entries_.size() < index_block_bytes) return;
+  std::ranges::copy(append_blob(std::exchange(pending_entries_, {})), std::back_inserter(stored_entries_));
 }
 
 Block ShardWriter::store_block(const SpooledBlock& spooled) {
   const Checksum& checksum = spooled.checksum;
+  if (!spooled.is_reusable && spooled.bytes.size() < min_reusable_block_bytes) {
+    return changed_writer_.append_block(spooled.bytes, checksum, spooled.location);
+  }
   if (const auto saved = current_.blocks.find(checksum); saved != current_.blocks.end()) return saved->second;
 
   Block block;
@@ -75,7 +90,15 @@ Block ShardWriter::store_block(const SpooledBlock& spooled) {
 }
 
 Shard ShardWriter::finish_shard() {
-  Shard shard{compute_tile_ranges(tiles_), tiles_.empty() ? Blob{} : append_blob(encode(tiles_))};
+  finish_tile();
+  Shard shard{compute_tile_ranges(tile_indices_), {}};
+  if (tile_count_ != 0) {
+    // The order of the entries is arbitrary, so the last ones share the first block with the array's header.
+    std::string header;
+    append_array_header(header, tile_count_);
+    shard.index = append_blob(header + pending_entries_);
+    std::ranges::copy(stored_entries_, std::back_inserter(shard.index));
+  }
   insert_packs(current_.packs, unchanged_writer_.finish_packs());
   insert_packs(current_.packs, changed_writer_.finish_packs());
   return shard;

@@ -3,8 +3,10 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <optional>
+#include <set>
+#include <string>
 #include <string_view>
-#include <vector>
 
 #include "checkpoint/pack_writer.hpp"
 #include "checkpoint/tile_spool.hpp"
@@ -19,7 +21,7 @@ struct ShardContents {
 };
 
 /// Writes one node's tiles for one checkpoint. Blocks that the previous checkpoint contains are referenced instead of
-/// written, unless their pack has lost a copy or needs compaction.
+/// written, unless they are very small, or their pack has lost a copy or needs compaction.
 class ShardWriter {
  public:
   ShardWriter(ReplicatedStore& store, PackReplicator& replicator, std::uint64_t position, ShardContents previous);
@@ -38,13 +40,20 @@ class ShardWriter {
  private:
   void select_reusable_packs(ReplicatedStore& store);
   Block store_block(const SpooledBlock& spooled);
+  void finish_tile();
 
   ShardContents previous_;  ///< `packs` has only the reusable ones.
   ShardContents current_;
   PackWriter changed_writer_;
   /// Unchanged blocks get packs of their own. Among changing blocks, compaction would move them again and again.
   PackWriter unchanged_writer_;
-  std::vector<TileEntry> tiles_;
+
+  // The index is encoded as the tiles arrive, since a node may have many small ones.
+  std::optional<TileEntry> open_tile_;
+  std::size_t tile_count_ = 0;
+  std::set<std::uint32_t> tile_indices_;
+  Blob stored_entries_;
+  std::string pending_entries_;
 };
 
 }  // namespace reprise::storage

@@ -17,6 +17,8 @@ namespace {
 constexpr std::size_t max_bounded_job_count = 128;
 /// In bytes per second. Sending and storing three copies at this rate takes about a fifth of a core.
 constexpr std::uint64_t upload_rate_per_worker = std::uint64_t{40} << 20;
+/// The log goes to the writer in pieces that end at multiples of this, so that only the writer buffers a whole block.
+constexpr std::size_t log_piece_bytes = log_block_bytes / 16;
 
 StorageClientOptions validate_options(StorageClientOptions options) {
   if (options.node_index >= options.members.size()) {
@@ -73,9 +75,8 @@ class Client final : public StorageClient {
 
   void begin_checkpoint(CheckpointId id) override {
     spool_ = std::make_shared<TileSpool>(platform_, options_.staging_directory);
-    submit_job([this, id, tail = log_tail_, spool = spool_]() mutable {
-      writer_.begin_checkpoint(id, std::move(tail), *spool);
-    });
+    submit_pending_log();
+    submit_job([this, id, spool = spool_] { writer_.begin_checkpoint(id, *spool); });
   }
 
   void save_tile(TileKey key, std::string_view bytes) override { spool_->add_tile(key, bytes); }
@@ -94,13 +95,13 @@ class Client final : public StorageClient {
   }
 
   void append_log(std::string_view bytes) override {
-    while (log_tail_.size() + bytes.size() >= log_block_bytes) {
-      const std::size_t size = log_block_bytes - log_tail_.size();
-      submit_bounded_job([this, block = log_tail_.append(bytes.substr(0, size))] { writer_.append_log_block(block); });
-      log_tail_.clear();
-      bytes.remove_prefix(size);
+    while (!bytes.empty()) {
+      const std::string_view piece = bytes.substr(0, log_piece_bytes - log_size_ % log_piece_bytes);
+      pending_log_ += piece;
+      log_size_ += piece.size();
+      bytes.remove_prefix(piece.size());
+      if (log_size_ % log_piece_bytes == 0) submit_pending_log();
     }
-    log_tail_ += bytes;
   }
 
   std::optional<ResumePoint> get_resume_point() override {
@@ -119,8 +120,8 @@ class Client final : public StorageClient {
     if (!options_.resume_record) return;
     Manifest manifest = get_reader().get_manifest();
     if (publisher_) {
-      const std::uint64_t log_size = get_total_size(manifest.log);
-      log_tail_ = read_log(log_size - log_size % log_block_bytes, log_size % log_block_bytes);
+      log_size_ = get_total_size(manifest.log);
+      pending_log_ = read_log(log_size_ - log_size_ % log_block_bytes, log_size_ % log_block_bytes);
       publisher_->start_publishing(manifest);
     }
     reader_.reset();
@@ -157,6 +158,13 @@ class Client final : public StorageClient {
     if (!options_.resume_record) throw Error("the run did not resume from a checkpoint");
     if (!reader_) reader_.emplace(platform_, options_);
     return *reader_;
+  }
+
+  void submit_pending_log() {
+    if (pending_log_.empty()) return;
+    auto job = [this, bytes = std::exchange(pending_log_, {})] { writer_.append_log(bytes); };
+    if (log_size_ % log_block_bytes == 0) return submit_bounded_job(std::move(job));
+    submit_job(std::move(job));
   }
 
   void submit_job(std::function<void()> job) {
@@ -217,7 +225,8 @@ class Client final : public StorageClient {
 
   // Used by the issuing thread.
   std::optional<CheckpointReader> reader_;
-  std::string log_tail_;
+  std::uint64_t log_size_ = 0;
+  std::string pending_log_;  ///< The end of the log, which the writer does not have yet.
   std::shared_ptr<TileSpool> spool_;  ///< Workers use it too, between begin_checkpoint() and finish_checkpoint().
 
   // Guarded by monitor_.
