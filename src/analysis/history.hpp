@@ -61,7 +61,8 @@ class History {
     if (!is_write) {
       if (readers_.size() == readers_.capacity()) {
         erase_uses(readers_, [&](const Use& reader) { return reader.operation < first_pending; });
-        readers_.reserve(2 * readers_.size());
+        // Most lists are short, and there is one for each tile of each field.
+        readers_.reserve(readers_.size() < 8 ? readers_.size() + 1 : 2 * readers_.size());
       }
       readers_.push_back(use);
     } else if (use.elements == nullptr) {
