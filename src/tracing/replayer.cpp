@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t max_recordings_per_fragment = 8;
 /// Longer traces consist of large index launches, and their links would only take memory.
 constexpr std::size_t max_trace_operations = std::size_t{1} << 18;
+/// The links of a trace that recurs after more traces than this would save too little for their memory.
+constexpr std::uint64_t max_linked_trace_period = 256;
 
 }  // namespace
 
@@ -84,6 +86,7 @@ void Replayer::end_fragment(const Tracer::Occurrence& occurrence, Tracer& tracer
     unstored_recording_.reset();
   }
   if (occurrence.ends_trace) {
+    ++trace_count_;
     if (trace_links_ != nullptr && members_.size() == trace_links_->recording_ids.size()) {
       std::exchange(trace_links_, nullptr)->links.apply_exit(trace_first_operation_, options_.get_first_pending());
       if (occurrence.finished_trace != nullptr) occurrence.finished_trace->last_recordings_hash = 0;
@@ -110,7 +113,7 @@ void Replayer::leave_trace() {
   is_composable_ = false;
 }
 
-/// Compiles the links once two consecutive occurrences have used the same recordings.
+/// Compiles the links once two consecutive occurrences, close enough together, have used the same recordings.
 void Replayer::compile_trace(Trace& trace) {
   std::vector<std::uint64_t> ids;
   std::size_t operation_count = 0;
@@ -119,7 +122,9 @@ void Replayer::compile_trace(Trace& trace) {
     operation_count += member->operations.size();
   }
   const std::uint64_t hash = detail::hash_bytes(std::as_bytes(std::span(ids)));
-  if (std::exchange(trace.last_recordings_hash, hash) != hash || operation_count > max_trace_operations) return;
+  const bool is_frequent = trace_count_ - std::exchange(trace.last_occurrence, trace_count_) <= max_linked_trace_period;
+  if (std::exchange(trace.last_recordings_hash, hash) != hash) return;
+  if (!is_frequent || operation_count > max_trace_operations) return;
   if (trace.compiled && trace.compiled->recording_ids == ids) return;
   discard_links(trace);
   trace.compiled = std::make_shared<TraceLinks>(TraceLinks{std::move(ids), analyzer_.compose_links(members_)});

@@ -52,6 +52,7 @@ class Replayer {
   Options options_;
   std::size_t compiled_bytes_ = 0;
   std::uint64_t clock_hand_ = 0;
+  std::uint64_t trace_count_ = 0;  ///< Occurrences that have ended.
 
   const Recording* recording_ = nullptr;  ///< Of the current fragment.
   std::uint64_t first_operation_ = 0;
