@@ -87,11 +87,11 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
 }
 
 void CheckpointWriter::append_log(std::string_view bytes) {
-  log_tail_.reserve(log_block_bytes);  // Untouched pages cost nothing, unlike repeated growth.
-  if (log_tail_.append(bytes).size() < log_block_bytes) return;
+  log_tail_->reserve(log_block_bytes);  // Untouched pages cost nothing, unlike repeated growth.
+  if (log_tail_->append(bytes).size() < log_block_bytes) return;
   PackWriter writer(replicator_, id_.position + 1);
-  append_all(log_, writer.append_blob(log_tail_));
-  log_tail_.clear();
+  append_all(log_, writer.append_blob(*log_tail_, {nullptr, 0, log_tail_}));
+  log_tail_ = std::make_shared<std::string>();
   insert_packs(retained_packs_, writer.finish_packs());
 }
 
@@ -99,7 +99,7 @@ void CheckpointWriter::begin_checkpoint(CheckpointId id, TileSpool& spool) {
   id_ = id;
   covered_log_block_count_ = log_.size();
   shard_writer_.emplace(store_, replicator_, id.position, std::exchange(previous_contents_, {}));
-  covered_log_tail_ = shard_writer_->append_blob(log_tail_);
+  covered_log_tail_ = shard_writer_->append_blob(*log_tail_, {nullptr, 0, log_tail_});
   spool.set_reusable_blocks(shard_writer_->list_reusable_blocks());
 }
 

@@ -69,7 +69,8 @@ class CheckpointWriter {
 
   // Node 0 only.
   Blob log_;
-  std::string log_tail_;  ///< The part of the log after its last full block.
+  /// The part of the log after its last full block. A checkpoint in progress refers to a prefix of it.
+  std::shared_ptr<std::string> log_tail_ = std::make_shared<std::string>();
   std::size_t covered_log_block_count_ = 0;
   Blob covered_log_tail_;
   PackTable retained_packs_;  ///< The packs of the log and of output files, which outlive checkpoints and epochs.

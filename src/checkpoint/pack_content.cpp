@@ -6,13 +6,13 @@ namespace reprise::storage {
 
 void PackContent::append_bytes(std::string_view bytes, const FileLocation& location) {
   size_ += bytes.size();
-  if (!location.file) {
-    extents_.push_back({{}, bytes.size(), std::string(bytes)});
-  } else if (!extents_.empty() && extents_.back().location.file == location.file &&
+  if (!location.file && !location.buffer) {
+    extents_.push_back({{nullptr, 0, std::make_shared<const std::string>(bytes)}, bytes.size()});
+  } else if (location.file && !extents_.empty() && extents_.back().location.file == location.file &&
              extents_.back().location.offset + extents_.back().size == location.offset) {
     extents_.back().size += bytes.size();
   } else {
-    extents_.push_back({location, bytes.size(), {}});
+    extents_.push_back({location, bytes.size()});
   }
 }
 
@@ -24,8 +24,8 @@ std::string PackContent::read_range(std::uint64_t offset, std::size_t size) cons
       continue;
     }
     const std::size_t part_size = std::min<std::uint64_t>(size, extent->size - offset);
-    const auto& [file, file_offset] = extent->location;
-    std::string part = file ? file->read(file_offset + offset, part_size) : extent->bytes.substr(offset, part_size);
+    const auto& [file, start, buffer] = extent->location;
+    std::string part = file ? file->read(start + offset, part_size) : buffer->substr(start + offset, part_size);
     if (bytes.empty()) {
       bytes = std::move(part);
     } else {

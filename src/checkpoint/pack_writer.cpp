@@ -35,11 +35,12 @@ Block PackWriter::append_block(std::string_view bytes, const Checksum& checksum,
   return block;
 }
 
-Blob PackWriter::append_blob(std::string_view bytes) {
+Blob PackWriter::append_blob(std::string_view bytes, FileLocation location) {
   Blob blob;
   for (std::size_t offset = 0; offset < bytes.size(); offset += max_block_bytes) {
     const auto block_bytes = bytes.substr(offset, max_block_bytes);
-    blob.push_back(append_block(block_bytes, compute_checksum(block_bytes)));
+    blob.push_back(append_block(block_bytes, compute_checksum(block_bytes), location));
+    location.offset += block_bytes.size();
   }
   return blob;
 }

@@ -43,7 +43,7 @@ class PackWriter {
 
   /// `bytes` has 1 to max_block_bytes bytes. If `location` has a file, they are read again from there.
   Block append_block(std::string_view bytes, const Checksum& checksum, const FileLocation& location = {});
-  Blob append_blob(std::string_view bytes);
+  Blob append_blob(std::string_view bytes, FileLocation location = {});
   /// Replicates the last pack, and returns all packs written since the previous call.
   std::vector<Pack> finish_packs();
 

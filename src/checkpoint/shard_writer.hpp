@@ -31,7 +31,9 @@ class ShardWriter {
   /// The blocks of a tile must be consecutive.
   void save_block(const SpooledBlock& spooled);
   /// Stores content that changes in every checkpoint beside the changed tiles.
-  Blob append_blob(std::string_view bytes) { return changed_writer_.append_blob(bytes); }
+  Blob append_blob(std::string_view bytes, const FileLocation& location = {}) {
+    return changed_writer_.append_blob(bytes, location);
+  }
   /// Makes everything durable.
   Shard finish_shard();
   /// Complete after finish_shard().
