@@ -43,10 +43,10 @@ void SendQueue::consume(std::size_t byte_count) {
   if (bytes_.empty() && bytes_.capacity() > max_retained_bytes) bytes_.shrink_to_fit();
 }
 
-std::span<char> FrameReader::prepare_buffer() {
+std::span<char> FrameReader::prepare_buffer(bool should_read_ahead) {
   const std::size_t pending_bytes = end_ - start_;
-  const std::size_t preferred_capacity =
-      std::clamp(end_ == capacity_ ? 2 * capacity_ : capacity_, min_buffer_bytes, max_retained_bytes);
+  const std::size_t preferred_capacity = std::clamp(should_read_ahead && end_ == capacity_ ? 2 * capacity_ : capacity_,
+                                                    min_buffer_bytes, max_retained_bytes);
   const std::size_t capacity = std::max(preferred_capacity, header_bytes + (get_header() & size_mask));
   if (capacity != capacity_) {
     auto buffer = std::make_unique_for_overwrite<char[]>(capacity);

@@ -45,7 +45,8 @@ class SendQueue {
 class FrameReader {
  public:
   /// Returns space for the next bytes, and invalidates earlier frames. Requires that pop_frame() returned nothing.
-  std::span<char> prepare_buffer();
+  /// With `should_read_ahead`, a buffer that the last read filled grows, which saves system calls.
+  std::span<char> prepare_buffer(bool should_read_ahead = true);
   void commit(std::size_t byte_count) { end_ += byte_count; }
   /// Returns nothing if the next frame is incomplete or oversized.
   std::optional<Frame> pop_frame();

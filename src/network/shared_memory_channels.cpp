@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace reprise {
+namespace {
+
+/// Enough to empty a full ring through the smallest frame buffer.
+constexpr int max_reads_per_poll = 16;
+
+}  // namespace
 
 SharedMemoryChannels::SharedMemoryChannels(Platform& platform, std::size_t node_count,
                                            std::function<void(std::uint32_t)> wake_writer)
@@ -44,11 +50,12 @@ bool SharedMemoryChannels::poll(const Transport::FrameHandler& handler) {
   };
   if (queued_bytes_ > 0) flush_queues();
   for (Input& input : inputs_) {
-    if (!input.ring.has_bytes()) continue;
-    deliver_frames(input);  // Frames remain if the handler has thrown.
-    input.frames.commit(input.ring.read(input.frames.prepare_buffer()));
-    if (input.ring.take_space_request()) wake_writer_(input.source);
-    deliver_frames(input);
+    for (int read_count = 0; read_count < max_reads_per_poll && input.ring.has_bytes(); ++read_count) {
+      deliver_frames(input);  // Frames remain if the handler has thrown.
+      input.frames.commit(input.ring.read(input.frames.prepare_buffer(false)));
+      if (input.ring.take_space_request()) wake_writer_(input.source);
+      deliver_frames(input);
+    }
   }
   return has_delivered;
 }
