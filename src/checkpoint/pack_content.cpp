@@ -18,6 +18,7 @@ void PackContent::append_bytes(std::string_view bytes, const FileLocation& locat
 
 std::string PackContent::read_range(std::uint64_t offset, std::size_t size) const {
   std::string bytes;
+  size = std::min<std::uint64_t>(size, size_ - std::min(offset, size_));
   for (auto extent = extents_.begin(); extent != extents_.end() && size != 0; ++extent) {
     if (offset >= extent->size) {
       offset -= extent->size;
@@ -26,11 +27,9 @@ std::string PackContent::read_range(std::uint64_t offset, std::size_t size) cons
     const std::size_t part_size = std::min<std::uint64_t>(size, extent->size - offset);
     const auto& [file, start, buffer] = extent->location;
     std::string part = file ? file->read(start + offset, part_size) : buffer->substr(start + offset, part_size);
-    if (bytes.empty()) {
-      bytes = std::move(part);
-    } else {
-      bytes += part;
-    }
+    if (bytes.empty() && part_size == size) return part;
+    bytes.reserve(bytes.size() + size);
+    bytes += part;
     offset = 0;
     size -= part_size;
   }

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t max_blocks_per_request = 4096;
 /// Both ends buffer a chunk. Large ones save round trips, and still fit the 256 KiB that a connection's buffers retain.
-constexpr std::size_t small_chunk_bytes = std::size_t{64} << 10;
+constexpr std::size_t small_chunk_bytes = std::size_t{32} << 10;
 constexpr std::size_t large_chunk_bytes = std::size_t{240} << 10;
 constexpr std::size_t max_reported_failures = 4;
 constexpr Duration first_retry_pause = 10ms;

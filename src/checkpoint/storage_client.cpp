@@ -226,7 +226,7 @@ class Client final : public StorageClient {
   // Used by the issuing thread.
   std::optional<CheckpointReader> reader_;
   std::uint64_t log_size_ = 0;
-  std::string pending_log_;  ///< The end of the log, which the writer does not have yet.
+  std::string pending_log_;           ///< The end of the log, which the writer does not have yet.
   std::shared_ptr<TileSpool> spool_;  ///< Workers use it too, between begin_checkpoint() and finish_checkpoint().
 
   // Guarded by monitor_.
