@@ -16,6 +16,8 @@ namespace {
 constexpr std::size_t batch_bytes = std::size_t{256} << 10;
 /// Smaller blocks are collected in a buffer, which costs less than a system call for each.
 constexpr std::size_t min_unbuffered_bytes = batch_bytes / 2;
+/// A batch with this many blocks is written too: a larger buffer would save little of the time for each block.
+constexpr std::size_t max_batch_block_count = 128;
 /// A file holds one pack, or this fraction of what its writer has written, so that few descriptors are open.
 constexpr std::uint64_t file_size_divisor = 8;
 
@@ -50,7 +52,8 @@ void TileSpool::add_tile(TileKey key, std::string_view bytes) {
 }
 
 void TileSpool::add_block(Writer& writer, Entry entry, std::string_view bytes) {
-  if (writer.pending_bytes.size() + bytes.size() > batch_bytes) {
+  if (writer.pending_bytes.size() + bytes.size() > batch_bytes ||
+      writer.pending_entries.size() == max_batch_block_count) {
     write_batch(writer, writer.pending_bytes);
     writer.pending_bytes.clear();
   }
