@@ -42,29 +42,33 @@ REPRISE_INLINE bool add_number(reprise_type type, const void* data, std::uint64_
   return true;
 }
 
-/// Does what detail::issue_launch would do and returns true, or changes nothing and returns false. It makes no call, so
-/// its caller needs no stack frame. `hash_arguments(add)` calls `add(type, data)` for each argument, and returns false
-/// as soon as that does.
+/// If the launch is predicted, remote and not the last of its fragment, does what detail::issue_launch would do and
+/// returns true. Otherwise changes nothing. Out of line, it has enough registers although a Fortran caller must
+/// keep its 14 arguments.
+[[gnu::noinline]] inline bool match_remote_launch(const TaskType& task, detail::AccessSpan accesses,
+                                                  std::uint64_t argument_hash) {
+  const std::size_t count = accesses.get_count();
+  if (active_task.type != nullptr || binding_state == nullptr || count > detail::max_access_count) return false;
+  detail::IssueState& state = binding_state->issue_state;
+  const std::uint64_t* expected = state.cursor;
+  if (*expected++ != detail::encode_header(task, detail::Form::single, false, count) ||
+      (expected[count] & (detail::action_is_local | detail::action_is_last)) != 0 || task.has_result ||
+      !accesses.matches(state, expected))
+    return false;
+  state.cursor = expected + count + 1;
+  state.argument_digest = detail::mix_hash(state.argument_digest, argument_hash);
+  return true;
+}
+
+/// `hash_arguments(add)` calls `add(type, data)` for each argument, and returns false as soon as that does.
 template <class HashArguments>
 REPRISE_INLINE bool skip_remote_launch(const reprise_task_type* task_type, std::span<const reprise_access> accesses,
                                        const HashArguments& hash_arguments) {
-  const auto* task = reinterpret_cast<const TaskType*>(task_type);
-  if (active_task.type != nullptr || binding_state == nullptr || task == nullptr ||
-      accesses.size() > detail::max_access_count)
-    return false;
-  detail::IssueState& state = binding_state->issue_state;
-  const std::uint64_t* expected = state.cursor;
-  if (*expected++ != detail::encode_header(*task, detail::Form::single, false, accesses.size()) ||
-      (expected[accesses.size()] & (detail::action_is_local | detail::action_is_last)) != 0 || task->has_result)
-    return false;
   std::uint64_t hash = 0;
-  if (!hash_arguments(
-          [&](reprise_type type, const void* data) { return add_number(type, data, hash, [](auto...) {}); }))
-    return false;
-  if (!convert_accesses(accesses).matches(state, expected)) return false;
-  state.cursor = expected + accesses.size() + 1;
-  state.argument_digest = detail::mix_hash(state.argument_digest, hash);
-  return true;
+  return task_type != nullptr && hash_arguments([&](reprise_type type, const void* data) {
+           return add_number(type, data, hash, [](auto...) {});
+         }) &&
+         match_remote_launch(*reinterpret_cast<const TaskType*>(task_type), convert_accesses(accesses), hash);
 }
 
 /// Numbers and futures, as the `Arguments` of detail::issue_launch.

@@ -168,6 +168,7 @@ struct AccessSpan {
 
   [[nodiscard]] std::size_t get_count() const { return accesses.size(); }
   [[nodiscard]] REPRISE_INLINE bool matches(const IssueState& state, const std::uint64_t* words) const {
+#pragma GCC unroll 4
     for (const DynamicAccess& access : accesses) {
       if (!state.is_same_access(pack_access(access), words++)) [[unlikely]]
         return false;
