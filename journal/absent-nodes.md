@@ -32,7 +32,8 @@ rounds of faults, 122 waits in 1,500 seeds needed the user, replacements and ful
 had never started would otherwise begin again from zero.
 
 The same count shortens the wait. A quorum that can spare two restarted nodes waits only for one failure timeout, since
-a late node can still join at a checkpoint.
+a late node can still join at a checkpoint. With 14 of 16 local nodes resuming after an outage, tasks ran again after 4.6
+to 4.8 s (three runs, busy machine); on separate machines the old rule had taken 30.3 s.
 
 ## A second way to lose it, without a warning
 

@@ -65,5 +65,7 @@ killed the old program within milliseconds. Once a program could resume up to 3 
 
 Removing the safeguards that stop an old publisher was missed in 3,000 seeds of random faults, which rarely pause the
 right process within the few hundred microseconds that matter. The schedule `publisher` pauses it just after one of its
-renames, and so during the next file. It catches the removal of each safeguard alone. The schedules `rollback` and
+renames, and so during the next file. At first only the program resumed, which missed the removal of the quorum check in
+3,000 seeds; the publisher reads the file from its own agent first. With the whole machine resuming while it is cut off,
+the schedule catches the removal of each safeguard alone. The schedules `rollback` and
 `outage` exist for the same reason: 10,000 random seeds had passed while both faults were present.

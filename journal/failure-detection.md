@@ -32,6 +32,28 @@ for the second failure, and took 22 s. The price of the change is that a cut whi
 worker for 5 minutes. The report is delayed by half a timeout, because a crash also
 breaks connections and must be counted as a crash, or a task that always crashes would never end the run.
 
+## What an agent costs in the steady state
+
+85 `reprise node` processes on one busy machine, 5 of them spares, with the 10 s timeout and no checkpoint. The figures
+are per second, from `schedstat` and `ss` over 20 s, in two alternating runs of each version.
+
+| Process | CPU ms before | After | Wake-ups before | After | Packets, unchanged |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Agent of a leaf | 0.9-1.0 | 0.2-0.3 | 12-13 | 2.2-2.4 | 2.4 |
+| Agent with 8 children | 1.2-1.3 | 0.5-0.6 | 16-17 | 5-6 | 22 |
+| Background threads of their programs | 0.04-0.07 | 0.01 | 4 | 0.3 | 0 |
+| Agent of the coordinator | 1.9-2.0 | 1.7-2.2 | 19-20 | 17-20 | 33 |
+| One etcd member | 13 | 8-11 | 300-316 | 153-172 | 32-36 |
+
+The heartbeats were not the main cost. Every program reported its progress four times a second, at times that were not
+aligned between nodes, and each report woke three threads. Nodes other than rank 0 now report every 5 s. etcd runs with
+one Go thread, and commits its database every 5 s instead of 100 ms; a lone idle member went from 129 wake-ups a second
+to 97 with the first change and to 59 with both. It remains the largest cost, so large runs should have 5 spares.
+
+Left as they are: at 305 nodes a checkpoint costs each agent some milliseconds, partly for decoding the whole manifest,
+which is little once a minute. An election in which a node is absent waits at least a quarter of the failure timeout,
+2.5 of the 4.0 s measured at 800 machines, so that a node that is only cut off from its neighbour can still answer.
+
 ## The outcome must follow the tree too
 
 In one of 10 runs on 800 machines, about 350 agents never learned that the run had finished. The coordinator sent the

@@ -14,10 +14,15 @@ using Stage = SimulatedCluster::Stage;
 
 constexpr Duration stage_timeout = 2min;
 
-/// Returns a random quorum that is none without any one of its nodes except node 0.
+std::vector<NodeId> list_nodes(const cluster::AgentConfig& config) {
+  std::vector<NodeId> nodes(config.nodes.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  return nodes;
+}
+
+/// Returns a random quorum that is none without its last node.
 std::vector<NodeId> draw_bare_quorum(Random& random, const cluster::AgentConfig& config) {
-  std::vector<NodeId> candidates(config.nodes.size());
-  std::iota(candidates.begin(), candidates.end(), 0);
+  std::vector<NodeId> candidates = list_nodes(config);
   std::vector<NodeId> quorum;
   while (!config.is_quorum(quorum.size(), std::ranges::count(quorum, 0U) != 0)) {
     std::swap(candidates[random.draw_integer(candidates.size())], candidates.back());
@@ -87,16 +92,20 @@ bool inject_pause_during_publication(Simulation& simulation, Random& random, Sim
   }
   simulation.run_for(random.draw_duration(1us, 100ms));  // Output files come in pairs.
   const NodeId node = cluster.get_checker().get_coordinator();
-  cluster.log(fmt::format("FAULT: node {} pauses", node));
+  cluster.log(fmt::format("FAULT: node {} pauses and is cut off", node));
   cluster.get_machine(node).set_paused(true);
+  simulation.run_for(100ms);  // Replies that were under way still arrive.
+  std::vector<NodeId> other_nodes = list_nodes(cluster.get_config());
+  std::erase(other_nodes, node);
+  cut_off_node(simulation, cluster, node, other_nodes);
   bool is_injected = true;
   for (int count = 0; count < 4 && is_injected; ++count) {
     is_injected = cluster.wait_for_stage(Stage::publication, stage_timeout);
   }
-  cluster.log(fmt::format("the program on node {} resumes before its agent", node));
-  cluster.get_node(node).program->resume();
-  simulation.run_for(3s);
+  cluster.log(fmt::format("node {} resumes", node));
   cluster.get_machine(node).set_paused(false);
+  simulation.run_for(3s);
+  simulation.get_network().unblock_links();
   return is_injected;
 }
 

@@ -9,8 +9,8 @@ namespace reprise::simulation {
 /// the nodes that missed the checkpoint it is a quorum for two minutes. Returns whether the run lasted until then.
 bool inject_rollback_after_partition(Simulation& simulation, Random& random, SimulatedCluster& cluster);
 
-/// The coordinator's machine pauses while it publishes a file on the shared file system. Its program continues after
-/// the next epoch has published later files. Returns whether the run lasted until then.
+/// The coordinator's machine pauses while it publishes a file on the shared file system. It continues, unaware of the
+/// next epoch, after that has published later files. Returns whether the run lasted until then.
 bool inject_pause_during_publication(Simulation& simulation, Random& random, SimulatedCluster& cluster);
 
 /// Three seconds after the last line of output, all machines lose power, and the coordinator and the next node lose
