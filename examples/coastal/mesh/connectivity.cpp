@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <compare>
 #include <numeric>
 #include <optional>
 #include <utility>
@@ -15,35 +16,60 @@ namespace {
 /// A triangle whose height is below this fraction of its longest side is degenerate.
 constexpr double minimum_aspect_ratio = 1e-9;
 
-/// Finds the sides between two nodes. A hash table would take four times the memory. A side is `3 * triangle + corner`.
+/// The sides of all triangles, grouped by edge. A hash table would take four times the memory.
 class SideIndex {
  public:
+  /// Ordered so that the sides of one edge are adjacent, first by direction and then by triangle.
+  struct Entry {
+    std::uint32_t higher_node = 0;
+    bool is_ascending = false;
+    std::uint32_t side = 0;  ///< `3 * triangle + corner`.
+
+    auto operator<=>(const Entry&) const = default;
+    [[nodiscard]] Neighbor get_owner() const { return {side / 3, side % 3}; }
+  };
+
   explicit SideIndex(const TriangleMesh& mesh)
       : corners_(mesh.corners), offsets_(mesh.vertices.size() + 1), sides_(3 * corners_.size()) {
-    for (std::uint32_t side = 0; side < sides_.size(); ++side) ++offsets_[get_start(side)];
+    const auto get_lower_node = [this](std::uint32_t side) { return std::min(get_start(side), get_end(side)); };
+    for (std::uint32_t side = 0; side < sides_.size(); ++side) ++offsets_[get_lower_node(side)];
     std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
-    for (std::uint32_t side = 0; side < sides_.size(); ++side) sides_[--offsets_[get_start(side)]] = side;
-    for (std::size_t node = 0; node < mesh.vertices.size(); ++node) {
-      std::ranges::sort(sides_.begin() + offsets_[node], sides_.begin() + offsets_[node + 1], {},
-                        [this](std::uint32_t side) { return std::pair(get_end(side), side); });
-    }
+    for (std::uint32_t side = 0; side < sides_.size(); ++side) sides_[--offsets_[get_lower_node(side)]] = side;
   }
 
-  /// The first side that runs from node `start` to node `end`.
-  [[nodiscard]] std::optional<Neighbor> find_side(std::uint32_t start, std::uint32_t end) const {
-    const auto sides = std::span(sides_).subspan(offsets_[start], offsets_[start + 1] - offsets_[start]);
-    const auto found = std::ranges::lower_bound(sides, end, {}, [this](std::uint32_t side) { return get_end(side); });
-    if (found == sides.end() || get_end(*found) != end) return std::nullopt;
-    return Neighbor{*found / 3, *found % 3};
+  /// Returns the sides whose lower node is `node`, in order. They stay valid until the next call.
+  std::span<const Entry> sort_sides(std::uint32_t node) {
+    const std::span<std::uint32_t> sides = get_sides(node);
+    entries_.clear();
+    for (const std::uint32_t side : sides) entries_.push_back(create_entry(side));
+    std::ranges::sort(entries_);
+    std::ranges::transform(entries_, sides.begin(), &Entry::side);
+    return entries_;
+  }
+
+  /// Finds a side between two nodes, in either direction. Requires sort_sides() of the lower one.
+  std::optional<Neighbor> find_side(std::uint32_t first, std::uint32_t second) {
+    const std::span<std::uint32_t> sides = get_sides(std::min(first, second));
+    const auto found = std::ranges::equal_range(sides, std::max(first, second), {},
+                                                [this](std::uint32_t side) { return create_entry(side).higher_node; });
+    if (found.empty()) return std::nullopt;
+    return create_entry(found.front()).get_owner();
   }
 
  private:
   [[nodiscard]] std::uint32_t get_start(std::uint32_t side) const { return corners_[side / 3][side % 3]; }
   [[nodiscard]] std::uint32_t get_end(std::uint32_t side) const { return corners_[side / 3][(side + 1) % 3]; }
+  [[nodiscard]] Entry create_entry(std::uint32_t side) const {
+    return {std::max(get_start(side), get_end(side)), get_start(side) < get_end(side), side};
+  }
+  std::span<std::uint32_t> get_sides(std::uint32_t node) {
+    return std::span(sides_).subspan(offsets_[node], offsets_[node + 1] - offsets_[node]);
+  }
 
   std::span<const NodeTriple> corners_;
   std::vector<std::uint32_t> offsets_;  ///< Of each node's first entry in `sides_`.
-  std::vector<std::uint32_t> sides_;    ///< Ordered by start node and then by end node.
+  std::vector<std::uint32_t> sides_;    ///< Ordered by lower node.
+  std::vector<Entry> entries_;
 };
 
 class Connector {
@@ -58,11 +84,10 @@ class Connector {
     try {
       add_elements();
     } catch (const InputError&) {
-      join_sides(SideIndex(mesh_));  // An overlap on an earlier line is reported first.
+      join_sides();  // An overlap on an earlier line is reported first.
       throw;
     }
-    const SideIndex sides(mesh_);
-    join_sides(sides);
+    SideIndex sides = join_sides();
     for (const SourceSegment& segment : source_.open_segments) mark_open_segment(sides, segment);
     return std::move(mesh_);
   }
@@ -116,32 +141,42 @@ class Connector {
     line_numbers_.push_back(line_number);
   }
 
-  void join_sides(const SideIndex& sides) {
+  SideIndex join_sides() {
+    SideIndex sides(mesh_);
     mesh_.neighbors.resize(mesh_.corners.size());
-    for (std::uint32_t triangle = 0; triangle < mesh_.corners.size(); ++triangle) {
-      for (std::uint32_t side = 0; side < 3; ++side) {
-        const std::uint32_t start = mesh_.corners[triangle][side];
-        const std::uint32_t end = mesh_.corners[triangle][(side + 1) % 3];
-        if (const std::uint32_t first = sides.find_side(start, end)->triangle; first != triangle) {
-          throw InputError(source_.name, line_numbers_[triangle],
-                           fmt::format("the element overlaps the element on line {}, with which it shares an edge",
-                                       line_numbers_[first]));
-        }
-        mesh_.neighbors[triangle][side] = sides.find_side(end, start).value_or(Neighbor{});
+    constexpr std::pair no_overlap{UINT32_MAX, UINT32_MAX};
+    std::pair first_overlap = no_overlap;  // The later side and the earlier one.
+    for (std::uint32_t node = 0; node < mesh_.vertices.size(); ++node) {
+      const std::span<const SideIndex::Entry> entries = sides.sort_sides(node);
+      for (std::size_t index = 1; index < entries.size(); ++index) {
+        const SideIndex::Entry& previous = entries[index - 1];
+        const SideIndex::Entry& entry = entries[index];
+        if (entry.higher_node != previous.higher_node) continue;
+        if (entry.is_ascending == previous.is_ascending)
+          first_overlap = std::min(first_overlap, {entry.side, previous.side});
+        get_neighbor(entry.get_owner()) = previous.get_owner();
+        get_neighbor(previous.get_owner()) = entry.get_owner();
       }
     }
+    if (first_overlap != no_overlap) {
+      throw InputError(source_.name, line_numbers_[first_overlap.first / 3],
+                       fmt::format("the element overlaps the element on line {}, with which it shares an edge",
+                                   line_numbers_[first_overlap.second / 3]));
+    }
+    return sides;
   }
 
+  Neighbor& get_neighbor(Neighbor owner) { return mesh_.neighbors[owner.triangle][owner.side]; }
+
   /// Returns false if no boundary edge joins the nodes.
-  bool mark_open_edge(const SideIndex& sides, std::uint32_t start, std::uint32_t end) {
-    std::optional<Neighbor> owner = sides.find_side(start, end);
-    if (!owner) owner = sides.find_side(end, start);
-    if (!owner || !mesh_.neighbors[owner->triangle][owner->side].is_boundary()) return false;
-    mesh_.neighbors[owner->triangle][owner->side].triangle = Neighbor::open_boundary;
+  bool mark_open_edge(SideIndex& sides, std::uint32_t start, std::uint32_t end) {
+    const std::optional<Neighbor> owner = sides.find_side(start, end);
+    if (!owner || !get_neighbor(*owner).is_boundary()) return false;
+    get_neighbor(*owner).triangle = Neighbor::open_boundary;
     return true;
   }
 
-  void mark_open_segment(const SideIndex& sides, const SourceSegment& segment) {
+  void mark_open_segment(SideIndex& sides, const SourceSegment& segment) {
     const std::vector<std::uint32_t>& nodes = segment.nodes;
     for (std::size_t index = 1; index < nodes.size(); ++index) {
       if (nodes[index - 1] != nodes[index] && !mark_open_edge(sides, nodes[index - 1], nodes[index])) {

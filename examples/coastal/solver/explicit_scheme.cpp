@@ -25,42 +25,55 @@ constexpr std::size_t substep_count = 4;
 static_assert(substep_count % halo_depth == 0, "a task runs halo_depth substeps");
 /// Depths stay positive up to 4/3, and waves are stable up to 2.
 constexpr double substep_courant_number = 1.2;
+constexpr float minimum_flux_depth = dry_depth;
 
-/// All that a cell needs from its neighbour, in one vector load.
-struct alignas(32) State {
-  Flow flow;
-  double bed = 0;
+/// All that a flux needs of a cell, in one vector load. Fluxes are computed in single precision, which doubles the
+/// width of the vectors, and accumulated in double precision, which conserves water.
+struct alignas(16) State {
+  float elevation, velocity_x, velocity_y, bed;
+
+  /// GCC 12 does not vectorize a loop that copies a whole structure.
+  [[nodiscard]] State copy_members() const { return {elevation, velocity_x, velocity_y, bed}; }
 };
+
+State create_state(const Flow& flow, float bed) {
+  return {static_cast<float>(flow.elevation), static_cast<float>(flow.velocity_x), static_cast<float>(flow.velocity_y),
+          bed};
+}
 
 /// What crosses a side during a substep.
 struct Flux {
-  double transport = 0;  ///< Volume that leaves the cell.
-  double impulse_x = 0;  ///< Change of the cell's discharge times its area.
-  double impulse_y = 0;
+  float transport = 0;  ///< Volume that leaves the cell.
+  float impulse_x = 0;  ///< Change of the cell's discharge times its area.
+  float impulse_y = 0;
 };
 
 /// Both cells of an edge compute its flux, which costs less than scattering it. Their transports are exactly opposite.
-Flux compute_flux(const State& inside, const State& outside, bool is_wall, const SideShape& shape, double duration) {
-  const double bed = std::max(inside.bed, outside.bed);
-  const double inside_depth = get_edge_depth(inside.flow.elevation, bed);
-  const double outside_depth = get_edge_depth(outside.flow.elevation, bed);
-  const double inside_velocity = get_normal_velocity(inside.flow, shape);
-  const double unreflected_velocity = get_normal_velocity(outside.flow, shape);
-  const double outside_velocity = is_wall ? -unreflected_velocity : unreflected_velocity;
-  const double inside_discharge = inside_depth * inside_velocity;
-  const double outside_discharge = outside_depth * outside_velocity;
-  const double depth = std::max(inside_depth, outside_depth);
-  const double speed = std::sqrt(gravity * depth) + std::max(std::abs(inside_velocity), std::abs(outside_velocity));
-  const double weight = (depth > dry_depth ? duration / 2 : 0.0) * shape.length;
+Flux compute_flux(State inside, State outside, bool is_wall, const SideShape& shape, float duration) {
+  constexpr float acceleration = gravity;
+  // Hydrostatic reconstruction. The rise is taken from the levels, because a deep bed would round it away.
+  const float bed = std::max(inside.bed, outside.bed);
+  const float inside_level = std::max(inside.elevation, bed);
+  const float outside_level = std::max(outside.elevation, bed);
+  const float rise = outside_level - inside_level;
+  const float inside_depth = inside_level - bed;
+  const float outside_depth = outside_level - bed;
+  const float inside_velocity = get_normal_velocity(inside, shape);
+  const float unreflected_velocity = get_normal_velocity(outside, shape);
+  const float outside_velocity = is_wall ? -unreflected_velocity : unreflected_velocity;
+  const float inside_discharge = inside_depth * inside_velocity;
+  const float outside_discharge = outside_depth * outside_velocity;
+  const float depth = std::max(inside_depth, outside_depth);
+  const float speed = std::sqrt(acceleration * depth) + std::max(std::abs(inside_velocity), std::abs(outside_velocity));
+  const float weight = (depth > minimum_flux_depth ? duration / 2 : 0.0F) * shape.length;
 
-  const double rise = outside_depth - inside_depth;
-  const double transport = weight * (inside_discharge + outside_discharge - speed * rise);
-  const double normal =
-      weight * (inside_discharge * inside_velocity + outside_discharge * outside_velocity -
-                speed * (outside_discharge - inside_discharge) + gravity / 2 * rise * (outside_depth + inside_depth));
-  const double upwind_x = transport > 0 ? inside.flow.velocity_x : outside.flow.velocity_x;
-  const double upwind_y = transport > 0 ? inside.flow.velocity_y : outside.flow.velocity_y;
-  const double tangential = transport * (upwind_y * shape.normal_x - upwind_x * shape.normal_y);
+  const float transport = weight * (inside_discharge + outside_discharge - speed * rise);
+  const float normal = weight * (inside_discharge * inside_velocity + outside_discharge * outside_velocity -
+                                 speed * (outside_discharge - inside_discharge) +
+                                 acceleration / 2 * rise * (outside_depth + inside_depth));
+  const float upwind_x = transport > 0 ? inside.velocity_x : outside.velocity_x;
+  const float upwind_y = transport > 0 ? inside.velocity_y : outside.velocity_y;
+  const float tangential = transport * (upwind_y * shape.normal_x - upwind_x * shape.normal_y);
   return {transport, tangential * shape.normal_y - normal * shape.normal_x,
           -(tangential * shape.normal_x + normal * shape.normal_y)};
 }
@@ -73,67 +86,62 @@ struct CellRange {
   const ShapeBlock* shapes = nullptr;
 };
 
-using Column = std::array<double, block_size>;
-
-/// The cells of one block as a structure of arrays.
-struct alignas(64) BlockColumns {
-  Column elevation, velocity_x, velocity_y, bed;
-  Column outflow, impulse_x, impulse_y;  ///< Sums over the sides.
-
-  [[nodiscard]] State get_state(std::size_t lane) const {
-    return {{elevation[lane], velocity_x[lane], velocity_y[lane]}, bed[lane]};
-  }
+struct alignas(64) FluxBlock {
+  SideBlock<float> transports, impulse_x, impulse_y;
 };
 
-/// Advances the cells of `range`, which fit into one block, and adds their transports to `transports`. In one loop, the
-/// chains of dependent instructions would be too long for the processor to overlap.
-COASTAL_VECTORIZED void advance_block(const CellRange& range, const State* __restrict states, State* __restrict next,
-                                      SideBlock<double>& __restrict transports, const Sources& sources) {
-  // NOLINTBEGIN(cppcoreguidelines-pro-type-member-init): each entry is written before it is read.
-  alignas(64) SideBlock<std::array<double, 4>> outside;
-  BlockColumns inside;
-  // NOLINTEND(cppcoreguidelines-pro-type-member-init)
+void compute_fluxes(const CellRange& range, const State* __restrict states, float duration,
+                    FluxBlock& __restrict fluxes) {
   const NeighborBlock& neighbors = *range.neighbors;
   const std::uint32_t count = range.cells.size();
   // The copy separates the indexed accesses from the vectorizable arithmetic.
+  alignas(64) SideBlock<State> outside;
   for (std::size_t lane = 0; lane < count; ++lane) {
     for (std::size_t side = 0; side < 3; ++side)
       std::memcpy(&outside[side][lane], &states[neighbors[side][lane]], sizeof(State));
   }
-  states += range.first_index;
-  next += range.first_index;
-  for (std::size_t lane = 0; lane < count; ++lane) {
-    inside.elevation[lane] = states[lane].flow.elevation;
-    inside.velocity_x[lane] = states[lane].flow.velocity_x;
-    inside.velocity_y[lane] = states[lane].flow.velocity_y;
-    inside.bed[lane] = states[lane].bed;
-  }
+  const State* inside = states + range.first_index;
+  for (std::uint32_t lane = 0; lane < count; ++lane) {
 #pragma GCC unroll 3
-  for (std::size_t side = 0; side < 3; ++side) {
-    for (std::uint32_t lane = 0; lane < count; ++lane) {
-      const auto& other = outside[side][lane];
-      const Flux flux = compute_flux(inside.get_state(lane), {{other[0], other[1], other[2]}, other[3]},
+    for (std::size_t side = 0; side < 3; ++side) {
+      const Flux flux = compute_flux(inside[lane].copy_members(), outside[side][lane].copy_members(),
                                      neighbors[side][lane] == range.first_index + lane,
-                                     range.shapes->get_shape(lane, side), sources.duration);
-      transports[side][lane] += flux.transport;
-      inside.outflow[lane] = side == 0 ? flux.transport : inside.outflow[lane] + flux.transport;
-      inside.impulse_x[lane] = side == 0 ? flux.impulse_x : inside.impulse_x[lane] + flux.impulse_x;
-      inside.impulse_y[lane] = side == 0 ? flux.impulse_y : inside.impulse_y[lane] + flux.impulse_y;
+                                     range.shapes->get_shape(lane, side), duration);
+      fluxes.transports[side][lane] = flux.transport;
+      fluxes.impulse_x[side][lane] = flux.impulse_x;
+      fluxes.impulse_y[side][lane] = flux.impulse_y;
     }
   }
-  for (std::size_t lane = 0; lane < count; ++lane) {
+}
+
+/// Advances `flow`, which belongs to the cells of `range`, and adds to their `transports`. They fit into one block.
+COASTAL_VECTORIZED void advance_block(const CellRange& range, Flow* __restrict flow, const State* __restrict states,
+                                      State* __restrict next, SideBlock<double>& __restrict transports,
+                                      const Sources& sources) {
+  FluxBlock fluxes;
+  compute_fluxes(range, states, static_cast<float>(sources.duration), fluxes);
+  next += range.first_index;
+  for (std::size_t lane = 0; lane < range.cells.size(); ++lane) {
+    const auto sum_sides = [lane](const SideBlock<float>& values) {
+      return static_cast<double>(values[0][lane]) + values[1][lane] + values[2][lane];
+    };
+#pragma GCC unroll 3
+    for (std::size_t side = 0; side < 3; ++side) transports[side][lane] += fluxes.transports[side][lane];
     const Cell& cell = range.cells[lane];
     const double inverse_area = 1.0 / cell.area;
-    const double depth = get_edge_depth(inside.elevation[lane], inside.bed[lane]);
-    const Flow flow = apply_sources(sources, cell, inside.velocity_x[lane],
-                                    inside.elevation[lane] - inverse_area * inside.outflow[lane],
-                                    depth * inside.velocity_x[lane] + inverse_area * inside.impulse_x[lane],
-                                    depth * inside.velocity_y[lane] + inverse_area * inside.impulse_y[lane]);
-    next[lane].flow.elevation = flow.elevation;
-    next[lane].flow.velocity_x = flow.velocity_x;
-    next[lane].flow.velocity_y = flow.velocity_y;
-    next[lane].bed = inside.bed[lane];
+    const double depth = get_depth(flow[lane], cell);
+    const Flow result = apply_sources(sources, cell, flow[lane].velocity_x,
+                                      flow[lane].elevation - inverse_area * sum_sides(fluxes.transports),
+                                      depth * flow[lane].velocity_x + inverse_area * sum_sides(fluxes.impulse_x),
+                                      depth * flow[lane].velocity_y + inverse_area * sum_sides(fluxes.impulse_y));
+    flow[lane] = {result.elevation, result.velocity_x, result.velocity_y};
+    next[lane] = create_state(result, cell.bed);
   }
+}
+
+COASTAL_VECTORIZED void load_states(std::span<const Cell> cells, const Flow* __restrict flow,
+                                    State* __restrict states) {
+  for (std::size_t cell = 0; cell < cells.size(); ++cell) states[cell] = create_state(flow[cell], cells[cell].bed);
 }
 
 template <class T>
@@ -145,8 +153,8 @@ void prefetch_object(const T& object) {
 }
 
 /// `transports` is empty if they are not needed.
-void advance_range(const CellRange& range, const State* states, State* next, std::span<SideBlock<double>> transports,
-                   const Sources& sources) {
+void advance_range(const CellRange& range, Flow* flow, const State* states, State* next,
+                   std::span<SideBlock<double>> transports, const Sources& sources) {
   SideBlock<double> discarded_transports{};
   for (std::uint32_t first = 0; first < range.cells.size(); first += block_size) {
     const std::size_t block = first / block_size;
@@ -158,18 +166,18 @@ void advance_range(const CellRange& range, const State* states, State* next, std
     advance_block(
         {range.first_index + first, range.cells.subspan(first, std::min(block_size, range.cells.size() - first)),
          range.neighbors + block, range.shapes + block},
-        states, next, transports.empty() ? discarded_transports : transports[block], sources);
+        flow + first, states, next, transports.empty() ? discarded_transports : transports[block], sources);
   }
 }
 
 /// Keeps the outgoing Riemann invariant, so that the elevation on the edge is `elevation`.
 State create_open_ghost(const State& inside, const SideShape& shape, double elevation) {
-  const double inside_depth = get_edge_depth(inside.flow.elevation, inside.bed);
-  const double outside_depth = get_edge_depth(elevation, inside.bed);
+  const double inside_depth = get_edge_depth(inside.elevation, inside.bed);
+  const double outside_depth = get_edge_depth(static_cast<float>(elevation), inside.bed);
   const double velocity =
-      get_normal_velocity(inside.flow, shape) +
+      get_normal_velocity(inside, shape) +
       (inside_depth - outside_depth) * std::sqrt(gravity / std::max({inside_depth, outside_depth, dry_depth}));
-  return {{elevation, velocity * shape.normal_x, velocity * shape.normal_y}, inside.bed};
+  return create_state({elevation, velocity * shape.normal_x, velocity * shape.normal_y}, inside.bed);
 }
 
 /// Whether water may enter a dry tile from its halo or from the open boundary.
@@ -190,10 +198,8 @@ void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transp
                       Read<std::uint32_t> halo_ordinals, Read<NeighborBlock> halo_neighbors,
                       Read<ShapeBlock> halo_shapes, Read<OpenSide> open_sides, Read<Clock> clock, Read<Forcing> forcing,
                       Friction friction, std::uint64_t first_substep) {
-  if (is_wet[0] == 0 && !has_wet_surroundings(halo, cells, halo_cells, halo_ordinals, open_sides, forcing[0])) {
-    std::ranges::copy(flow, next_flow.begin());
-    return;
-  }
+  std::ranges::copy(flow, next_flow.begin());
+  if (is_wet[0] == 0 && !has_wet_surroundings(halo, cells, halo_cells, halo_ordinals, open_sides, forcing[0])) return;
   if (first_substep == 0 || is_wet[0] == 0) std::ranges::fill(transports, SideBlock<double>{});
   const auto cell_count = static_cast<std::uint32_t>(cells.size());
   const std::size_t state_count = cell_count + halo.size() + open_sides.size();
@@ -201,10 +207,11 @@ void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transp
   buffer.resize(std::max(buffer.size(), 2 * state_count));
   State* states = buffer.data();
   State* next = states + state_count;
-  for (std::size_t cell = 0; cell < cell_count; ++cell) states[cell] = {flow[cell], cells[cell].bed};
-  for (std::size_t index = 0; index < halo.size(); ++index) {
-    states[cell_count + index] = {halo[halo_ordinals[index]], halo_cells[index].bed};
-  }
+  thread_local std::vector<Flow> halo_flow;
+  halo_flow.resize(halo.size());
+  for (std::size_t index = 0; index < halo.size(); ++index) halo_flow[index] = halo[halo_ordinals[index]];
+  load_states(cells, flow.data(), states);
+  load_states(halo_cells, halo_flow.data(), states + cell_count);
   const Sources sources{clock[0].step_duration / substep_count, friction, forcing[0]};
   for (std::size_t substep = 0; substep < halo_depth; ++substep) {
     const std::uint32_t halo_count = layer_offsets[0][halo_depth - 1 - substep];
@@ -213,12 +220,11 @@ void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transp
     State* ghost = states + cell_count + halo.size();
     for (const OpenSide& side : open_sides)
       *ghost++ = create_open_ghost(states[side.cell], side.shape, boundary_elevation);
-    advance_range({0, cells, neighbors.data(), shapes.data()}, states, next, transports, sources);
-    advance_range({cell_count, halo_cells.first(halo_count), halo_neighbors.data(), halo_shapes.data()}, states, next,
-                  {}, sources);
+    advance_range({0, cells, neighbors.data(), shapes.data()}, next_flow.data(), states, next, transports, sources);
+    advance_range({cell_count, halo_cells.first(halo_count), halo_neighbors.data(), halo_shapes.data()},
+                  halo_flow.data(), states, next, {}, sources);
     std::swap(states, next);
   }
-  for (std::size_t cell = 0; cell < cell_count; ++cell) next_flow[cell] = states[cell].flow;
   const auto has_transport = [](const SideBlock<double>& block) { return block != SideBlock<double>{}; };
   if (is_wet[0] == 0 && std::ranges::any_of(transports, has_transport)) is_wet[0] = 1;
 }

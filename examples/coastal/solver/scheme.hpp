@@ -28,7 +28,7 @@ std::unique_ptr<Scheme> create_implicit_scheme(reprise::Runtime& runtime, const 
 /// lake at rest produces no flux.
 inline double get_edge_depth(double elevation, double edge_bed) { return std::max(elevation - edge_bed, 0.0); }
 
-inline double get_normal_velocity(const Flow& flow, const SideShape& shape) {
+auto get_normal_velocity(const auto& flow, const SideShape& shape) {
   return flow.velocity_x * shape.normal_x + flow.velocity_y * shape.normal_y;
 }
 
