@@ -89,6 +89,8 @@ class StorageClient : public CheckpointService, public OutputService {
   virtual void acknowledge_checkpoint(std::uint64_t position) = 0;
   /// Thread-safe. On node 0, makes poll_request() return checkpoint_and_stop.
   virtual void request_stop() = 0;
+  /// Thread-safe. On node 0, makes poll_request() return checkpoint once.
+  virtual void request_checkpoint() = 0;
 };
 
 std::shared_ptr<StorageClient> create_storage_client(Platform& platform, StorageClientOptions options);

@@ -65,9 +65,12 @@ class Client final : public StorageClient {
     wake_runtime();
   }
 
+  void request_checkpoint() override { is_checkpoint_requested_ = true; }
+
   Request poll_request() override {
     throw_if_failed();
     if (is_stop_requested_) return Request::checkpoint_and_stop;
+    if (is_checkpoint_requested_.exchange(false)) return Request::checkpoint;
     const bool is_due = options_.checkpoint_interval > Duration::zero() &&
                         platform_.get_clock().get_time() - interval_start_.load() >= options_.checkpoint_interval;
     return is_due ? Request::checkpoint : Request::none;
@@ -220,6 +223,7 @@ class Client final : public StorageClient {
   std::atomic<std::uint64_t> acknowledged_position_;
   std::atomic<Duration> interval_start_;
   std::atomic<bool> is_stop_requested_ = false;
+  std::atomic<bool> is_checkpoint_requested_ = false;
   std::atomic<bool> has_failed_ = false;
   std::string failure_;  ///< Constant once has_failed_ is set.
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <regex>
 
 #include "cli/run_directory.hpp"
@@ -39,6 +40,14 @@ void apply_runtime_option(const std::string& assignment, NodeId id, RuntimeOptio
   if (!match[1].matched || std::stoul(match.str(1)) == id) options = values.get<RuntimeOptions>();
 }
 
+bool should_replace_slow_workers(const RunOptions& options, const std::vector<Address>& nodes) {
+  if (options.spare_count == 0 || options.slow_worker_replacement == "off") return false;
+  const bool is_one_machine = std::ranges::all_of(nodes, [&](const Address& address) {
+    return address.host == nodes.front().host || address.host.starts_with("127.");
+  });
+  return options.slow_worker_replacement == "on" || (options.checkpoint_interval_seconds != 0 && !is_one_machine);
+}
+
 }  // namespace
 
 cluster::ProcessConfig create_process_config(const RunOptions& options, const std::vector<Address>& nodes, NodeId id,
@@ -54,6 +63,7 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   }
   agent.is_resume = options.is_resume;
   agent.is_store_external = !options.store_endpoints.empty();
+  agent.should_replace_slow_workers = should_replace_slow_workers(options, nodes);
   agent.is_shared_memory_enabled = options.transport == "auto";
   agent.checkpoint_interval = to_duration(options.checkpoint_interval_seconds);
   agent.failure_timeout = options.failure_timeout_seconds ? to_duration(*options.failure_timeout_seconds)

@@ -13,6 +13,7 @@ namespace reprise::cli {
 struct RunOptions {
   std::vector<std::string> command;
   std::uint32_t spare_count = 0;
+  std::string slow_worker_replacement = "auto";
   std::optional<std::uint32_t> worker_count;
   bool is_sequential = false;
   bool is_profiling = false;

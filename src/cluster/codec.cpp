@@ -10,8 +10,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputPosition, line_count, partial_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, record, output)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, epoch, resumed_position, redone_task_count, cause, detection_time,
                                    election_time, fast_forward_time, restore_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count, kill_count,
-                                   link_failure_count, excluded_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerLoad, rank, busy_percent, task_percent)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadSummary, busiest_workers, busy_histogram, task_histogram, min_issue_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacedWorker, node, rank, busy_ratio, slowdown)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replacement, epoch, workers, tasks_per_hour, estimated_cost)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowNode, slowdown, run_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacementHistory, run_time, pending, slow_nodes, work_ratios, wasted_time,
+                                   useless_count, backoff_end_time)
+// The state files of release 0.1.0 lack `replacements`.
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
+                                                kill_count, link_failure_count, excluded_nodes, replacements)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, promised_epoch, last_epoch, rank, checkpoint, history, printed_line_count,
                                    task_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreMember, node, incarnation, name, is_founder, is_voter)
@@ -35,7 +43,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Milestones, saved_sequence, join_count, is_all_running, is_all_exited, has_runtime,
                                    has_exit_without_runtime, has_stopped, terminating_count, failed_store_members,
                                    storage_status)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, milestones, report)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, milestones, report, load)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Farewell, is_reply)
@@ -49,8 +57,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknow
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_worker_count, secret, directory,
                                    shared_directory, extra_directories, is_local, has_launcher, is_resume, is_restart,
-                                   is_store_external, options, is_shared_memory_enabled, checkpoint_interval,
-                                   failure_timeout, startup_timeout)
+                                   is_store_external, should_replace_slow_workers, options, is_shared_memory_enabled,
+                                   checkpoint_interval, failure_timeout, startup_timeout)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, store_endpoints, store_tls)
 

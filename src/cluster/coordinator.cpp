@@ -114,6 +114,7 @@ void Coordinator::handle_relay(const Relay& relay) {
 }
 
 void Coordinator::handle_program_event(const ProgramEvent& event) {
+  slow_workers_.handle_program_event(event);
   if (const auto* text = std::get_if<OutputText>(&event)) output_.append_text(text->text, node_.get_time());
   if (const auto* mark = std::get_if<OutputMark>(&event)) output_.add_mark(mark->position);
   if (std::holds_alternative<ProgramExit>(event) && !program_->get_failure() && !state_.is_stopping) {
@@ -183,6 +184,7 @@ void Coordinator::handle_tick() {
   if (no_quorum_tick_count_ > heartbeats_per_timeout) {
     fail(Failure::Kind::node_lost, node_.config.id, "the workers and the remaining spares are no longer a majority");
   }
+  slow_workers_.handle_load(aggregate_load());
   const NodeReport& report = program_->get_node_report();
   node_.host.emit_event(Progress{report.task_position, report.is_fast_forwarding, aggregate_subtree().report});
 }
@@ -231,7 +233,9 @@ void Coordinator::acknowledge_checkpoint() {
   if (state.checkpoint) state.history.acknowledged_task_count = state.checkpoint->get_record().id.task_count;
   const bool has_progressed =
       state.sequence > 1 && state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
+  const auto replacement_cause = has_progressed ? slow_workers_.handle_acknowledgement(state.history) : std::nullopt;
   apply_state(std::move(state));
+  if (replacement_cause) fail(Failure::Kind::slow_worker, node_.config.id, *replacement_cause);
 
   if (!has_progressed || state_.is_stopping || start_.workers.size() >= node_.config.target_worker_count) return;
   const bool is_exclusion_over = node_.get_time() - start_time_ > exclusion_time;

@@ -2,6 +2,7 @@
 
 #include "cluster/epoch_member.hpp"
 #include "cluster/output_tracker.hpp"
+#include "cluster/slow_worker_monitor.hpp"
 
 namespace reprise::cluster {
 
@@ -42,6 +43,7 @@ class Coordinator final : public EpochMember {
   Duration start_time_;
   std::map<NodeId, Applicant> applicants_;
   OutputTracker output_;
+  SlowWorkerMonitor slow_workers_{node_, start_, state_, program_.value()};
   Duration reply_request_time_{0};
   std::uint64_t saved_line_count_ = 0;
   std::string requested_record_;               ///< From the program, until its output mark is known and printed.

@@ -52,6 +52,7 @@ class EpochMember {
   void fail(Failure::Kind kind, NodeId suspect, std::string message, Duration detection_time = {});
   /// Combines this node with the workers below it.
   [[nodiscard]] SubtreeState aggregate_subtree() const;
+  [[nodiscard]] LoadSummary aggregate_load() const;
 
   // NOLINTBEGIN(readability-identifier-naming)
   Node& node_;

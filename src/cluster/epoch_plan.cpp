@@ -125,7 +125,7 @@ std::optional<std::string> count_failure(const Failure& failure, const Presences
 }
 
 /// Workers of `last_epoch` keep their ranks where possible, because their disks hold copies of their tiles and rank 0
-/// publishes the output files. Other nodes fill the vacant ranks.
+/// publishes the output files. Other nodes fill the vacant ranks, slow ones last.
 void assign_roles(const AgentConfig& config, const Presences& promises, std::uint64_t last_epoch, EpochStart& start) {
   auto& excluded_nodes = start.state.history.excluded_nodes;
   const auto is_excluded = [&](const auto& entry) { return std::ranges::count(excluded_nodes, entry.first) != 0; };
@@ -134,17 +134,21 @@ void assign_roles(const AgentConfig& config, const Presences& promises, std::uin
 
   std::vector<std::optional<Member>> ranks(std::min<std::size_t>(config.target_worker_count, available_count));
   std::vector<Member> unassigned;
+  const ReplacementHistory& replacements = start.state.history.replacements;
   for (const auto& entry : promises) {
     const Member member{entry.first, entry.second.incarnation};
     const NodeState& state = entry.second.state;
     if (is_excluded(entry)) {
       start.state.spares.push_back(member);
-    } else if (state.last_epoch == last_epoch && state.rank && *state.rank < ranks.size() && !ranks[*state.rank]) {
+    } else if (state.last_epoch == last_epoch && state.rank && *state.rank < ranks.size() && !ranks[*state.rank] &&
+               !replacements.is_replaced(member.node, last_epoch)) {
       ranks[*state.rank] = member;
     } else {
       unassigned.push_back(member);
     }
   }
+  std::ranges::stable_sort(unassigned, {},
+                           [&](const Member& member) { return replacements.get_slowdown(member.node); });
   auto next = unassigned.begin();
   for (const auto& rank : ranks) start.workers.push_back(rank ? *rank : *next++);
   start.state.spares.insert(start.state.spares.end(), next, unassigned.end());

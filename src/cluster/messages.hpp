@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/slow_worker_policy.hpp"
 #include "runtime/agent_link.hpp"
 
 namespace reprise::cluster {
@@ -50,6 +51,7 @@ struct RunHistory {
   std::uint32_t kill_count = 0;
   std::uint32_t link_failure_count = 0;
   std::vector<NodeId> excluded_nodes;  ///< Alive, but unreachable from some worker. They serve as spares only.
+  ReplacementHistory replacements{};
 };
 
 /// An agent's durable state.
@@ -88,7 +90,16 @@ struct Member {
 /// Ends an epoch. It is forwarded along the tree.
 struct Failure {
   /// If the nodes give different accounts, the later kind counts.
-  enum class Kind { node_lost, node_silent, link_lost, link_silent, program_crashed, program_killed, rejoin };
+  enum class Kind {
+    node_lost,
+    node_silent,
+    link_lost,
+    link_silent,
+    slow_worker,
+    program_crashed,
+    program_killed,
+    rejoin
+  };
   std::uint64_t epoch = 0;
   Kind kind = Kind::node_lost;
   NodeId suspect = 0;
@@ -199,6 +210,7 @@ struct SubtreeState {
   Duration heartbeat_time{0};  ///< Of the parent's last Heartbeat.
   Milestones milestones;
   RunReport report;
+  LoadSummary load{};
 };
 /// Sent up the tree once, when the programs of a subtree have started.
 struct ProcessIds {

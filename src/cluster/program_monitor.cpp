@@ -62,6 +62,7 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
   has_runtime_ = true;
   if (const auto* report = std::get_if<NodeReport>(&message)) {
     report_ = *report;
+    if (node_.config.should_replace_slow_workers) load_meter_.add_report(*report);
     is_running_ = !report->is_fast_forwarding;
   } else if (const auto* failure = std::get_if<ProgramFailure>(&message)) {
     if (!reported_error_) reported_error_ = failure->message;
@@ -142,6 +143,12 @@ void ProgramMonitor::handle_tick() {
 
 void ProgramMonitor::send_command(const ProgramCommand& command) {
   if (std::exchange(command_, command) != command) program_->send_command(command);
+}
+
+void ProgramMonitor::request_checkpoint() {
+  ProgramCommand command = command_;
+  command.is_checkpoint_requested = true;
+  program_->send_command(command);
 }
 
 RunReport ProgramMonitor::get_run_report() const {

@@ -17,9 +17,12 @@ class ProgramMonitor {
   /// Call once in each heartbeat interval.
   void handle_tick();
   void send_command(const ProgramCommand& command);
+  /// Rank 0 only.
+  void request_checkpoint();
 
   [[nodiscard]] int get_pid() const { return pid_; }
   [[nodiscard]] const NodeReport& get_node_report() const { return report_; }
+  [[nodiscard]] const LoadMeter& get_load_meter() const { return load_meter_; }
   [[nodiscard]] RunReport get_run_report() const;
   /// Sets the members of `milestones` that describe programs.
   void fill_milestones(Milestones& milestones) const;
@@ -44,6 +47,7 @@ class ProgramMonitor {
   int pid_ = 0;
   ProgramCommand command_;
   NodeReport report_;
+  LoadMeter load_meter_;
   std::optional<ProgramExit> exit_;
   bool has_runtime_ = false;
   bool is_running_ = false;

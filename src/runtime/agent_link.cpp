@@ -32,7 +32,7 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
   std::uint32_t node_index_;
 };
 
-/// Marks standard output at the two program points that correspond across a restart, and times the restore.
+/// Marks standard output at the two program points that correspond across a restart, and times saves and restores.
 class OutputMarkingService final : public CheckpointService {
  public:
   OutputMarkingService(std::shared_ptr<CheckpointService> service, std::shared_ptr<AgentLink> link, Clock& clock,
@@ -43,6 +43,10 @@ class OutputMarkingService final : public CheckpointService {
     link_->mark_output(id.position);
     service_->begin_checkpoint(id);
   }
+  void finish_checkpoint(std::string metadata) override {
+    link_->send_message(SnapshotEnd{});
+    service_->finish_checkpoint(std::move(metadata));
+  }
   void finish_resume() override {
     link_->mark_output(resume_position_);
     service_->finish_resume();
@@ -50,7 +54,6 @@ class OutputMarkingService final : public CheckpointService {
 
   Request poll_request() override { return service_->poll_request(); }
   void save_tile(TileKey key, std::string_view bytes) override { service_->save_tile(key, bytes); }
-  void finish_checkpoint(std::string metadata) override { service_->finish_checkpoint(std::move(metadata)); }
   void set_busy_worker_count(std::uint32_t count) override { service_->set_busy_worker_count(count); }
   std::uint64_t get_acknowledged_position() override { return service_->get_acknowledged_position(); }
   void append_log(std::string_view bytes) override { service_->append_log(bytes); }
@@ -123,6 +126,7 @@ SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& c
     if (!client) return;
     if (command.acknowledged_position > resume_position) client->acknowledge_checkpoint(command.acknowledged_position);
     if (command.is_stop_requested) client->request_stop();
+    if (command.is_checkpoint_requested) client->request_checkpoint();
   };
   return node;
 }

@@ -41,6 +41,7 @@ struct ProgramConfig {
 struct ProgramCommand {
   std::uint64_t acknowledged_position = 0;
   bool is_stop_requested = false;
+  bool is_checkpoint_requested = false;  ///< Node 0 proposes one checkpoint for each such command.
   bool operator==(const ProgramCommand&) const = default;
 };
 
@@ -71,8 +72,12 @@ struct UnreachablePeer {
 struct RestoreTime {
   Duration duration{0};
 };
+/// Every task before a checkpoint has finished on all nodes. Node 0 sends it.
+struct SnapshotEnd {
+  bool is_ended = true;
+};
 using ProgramMessage = std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop,
-                                    UnreachablePeer, RestoreTime>;
+                                    UnreachablePeer, RestoreTime, SnapshotEnd>;
 
 class AgentLink {
  public:

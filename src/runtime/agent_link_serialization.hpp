@@ -26,7 +26,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch
                                    storage_peers, agent_count, is_shared_memory_enabled, is_directory_shared,
                                    staging_directory, resume_record, checkpoint_interval, peer_timeout,
                                    output_mark_prefix)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, is_checkpoint_requested)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, message)
@@ -34,5 +34,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnostics, node_index, name, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramStop, is_stopped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnreachablePeer, node_index, is_timed_out)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreTime, duration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotEnd, is_ended)
 
 }  // namespace reprise

@@ -99,6 +99,18 @@ TEST_P(ReturningDisk, IsNotTrusted) {
 INSTANTIATE_TEST_SUITE_P(MachineRun, ReturningDisk, ::testing::Values("old", "empty", "corrupt"),
                          [](const auto& information) { return information.param; });
 
+TEST(MachineRun, ASpareReplacesASlowWorkerWhichRemainsASpare) {
+  MachineRun run(Workload::dunmere, 4, 2);
+  run.start_all_nodes({"--spares", "1", "--replace-slow-workers", "on", "--option", "2:is_replay_disabled=true",
+                       "--option", "2:analysis_delay=1000000"});
+  const Json status =
+      run.wait_for([](const Json& status) { return is_running(status) && status["nodes"][2]["state"] == "spare"; });
+  EXPECT_EQ(status["nodes"][3]["rank"], 2);
+  const Json recoveries = run.finish();
+  EXPECT_EQ(count_causes(recoveries, "a spare replaces a slow worker: node 2 "), 1) << recoveries;
+  EXPECT_GT(recoveries.at(0).at("resumed_position"), 0);
+}
+
 TEST(MachineRun, AMinorityWaitsUntilAMajorityReturns) {
   MachineRun run(Workload::steps, 3, 1);
   run.start_all_nodes();

@@ -39,6 +39,10 @@ INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationScheduleTest,
                          ::testing::Values("permanent", "rollback", "outage", "publisher"),
                          [](const auto& information) { return information.param; });
 
+TEST(ClusterSimulationSlowWorkerTest, KeepsEveryPromise) {
+  EXPECT_GT(simulate_seeds(0, seeds_per_test, "slow")["replacements"], seeds_per_test / 2);
+}
+
 TEST(ClusterSimulationDeterminismTest, DependsOnlyOnSeeds) { EXPECT_EQ(simulate_seeds(0, 15), simulate_seeds(0, 15)); }
 
 }  // namespace

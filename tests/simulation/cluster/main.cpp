@@ -49,16 +49,17 @@ void print_summary(std::span<const ScenarioStatistics> results, std::uint64_t fa
     total.replayed_task_count += result.replayed_task_count;
     total.simulated_seconds += result.simulated_seconds;
     total.intervention_count += result.intervention_count;
+    total.replacement_count += result.replacement_count;
     total.digest += result.digest;
     total.repeated_line_count += result.repeated_line_count;
     total.recovery_milliseconds = std::max(total.recovery_milliseconds, result.recovery_milliseconds);
   }
   fmt::print(R"({{"seeds": {}, "failures": {}, "faults": {}, "epochs": {}, "acknowledgements": {}, )"
-             R"("interventions": {}, "repeated_lines": {}, "max_recovery_ms": {}, )"
+             R"("interventions": {}, "replacements": {}, "repeated_lines": {}, "max_recovery_ms": {}, )"
              R"("replayed_tasks": {}, "simulated_seconds": {}, "digest": "{:016x}"}})"
              "\n",
              results.size(), failure_count, total.fault_count, total.epoch_count, total.acknowledgement_count,
-             total.intervention_count, total.repeated_line_count, total.recovery_milliseconds,
+             total.intervention_count, total.replacement_count, total.repeated_line_count, total.recovery_milliseconds,
              total.replayed_task_count, total.simulated_seconds, total.digest);
 }
 
@@ -100,11 +101,9 @@ int main(int argument_count, char** arguments) {
   application.add_option("--count", options.seed_count, "The number of seeds")->check(CLI::PositiveNumber);
   application.add_option("--jobs", options.job_count, "Seeds that run in parallel")->check(CLI::PositiveNumber);
   using reprise::simulation::Schedule;
-  const std::map<std::string, Schedule> schedules{{"mixed", Schedule::mixed},
-                                                  {"permanent", Schedule::permanent},
-                                                  {"rollback", Schedule::rollback},
-                                                  {"outage", Schedule::outage},
-                                                  {"publisher", Schedule::publisher}};
+  const std::map<std::string, Schedule> schedules{
+      {"mixed", Schedule::mixed},   {"permanent", Schedule::permanent}, {"rollback", Schedule::rollback},
+      {"outage", Schedule::outage}, {"publisher", Schedule::publisher}, {"slow", Schedule::slow}};
   application.add_option("--schedule", options.schedule, "The kind of fault schedule [default: mixed]")
       ->transform(CLI::CheckedTransformer(schedules));
   application.add_flag("--verbose", options.is_verbose, "Print the faults and the agents' messages");

@@ -8,6 +8,7 @@
 
 #include "cluster/state_file.hpp"
 #include "simulation/cluster/fault_injector.hpp"
+#include "simulation/cluster/slow_workers.hpp"
 #include "simulation/cluster/staged_faults.hpp"
 
 namespace reprise::simulation {
@@ -36,12 +37,14 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   config.checkpoint_interval = random.draw_duration(300ms, 8s);
   config.options.mean_fragment_length = 4 << random.draw_integer(4);
   config.options.window_size = 64 << random.draw_integer(4);
+  if (schedule == Schedule::slow) enable_replacements(random, config);
   return config;
 }
 
 Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule) {
   Workload workload = generate_workload(random, config.target_worker_count, fault_free_duration);
   if (schedule == Schedule::publisher) workload.output_directory = "/shared/output";
+  if (schedule == Schedule::slow) balance_workload(random, config.target_worker_count, workload);
   return workload;
 }
 
@@ -81,6 +84,7 @@ class Scenario {
     statistics_.acknowledgement_count = cluster_.get_stage_count(Stage::acknowledgement);
     statistics_.replayed_task_count = cluster_.get_outcome()->report.tasks_replayed;
     statistics_.repeated_line_count = config_.has_launcher ? 0 : cluster_.get_checker().get_repeated_line_count();
+    statistics_.replacement_count = count_replacements(*cluster_.get_outcome());
     statistics_.simulated_seconds = scheduler_.get_time() / 1s;
     statistics_.digest = scheduler_.get_digest();
     return statistics_;
@@ -95,11 +99,22 @@ class Scenario {
     if (staged_faults.contains(schedule_)) {
       injector_.heal_all_faults();
       if (staged_faults.at(schedule_)(simulation_, random_, cluster_)) ++statistics_.fault_count;
+    } else if (schedule_ == Schedule::slow) {
+      run_with_slow_workers();
     } else if (schedule_ == Schedule::permanent || (config_.nodes.size() >= 3 && random_.draw_chance(0.2))) {
       run_with_permanent_fault();
     } else {
       run_with_transient_faults();
     }
+  }
+
+  void run_with_slow_workers() {
+    injector_.heal_all_faults();
+    ++statistics_.fault_count;
+    if (!run_until_replacement(simulation_, random_, cluster_)) return;
+    ++statistics_.fault_count;
+    if (injector_.inject_fault()) start_run(true);
+    run_with_transient_faults();
   }
 
   void run_with_transient_faults() {

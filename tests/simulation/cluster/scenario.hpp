@@ -9,7 +9,8 @@ enum class Schedule {
   permanent,  ///< One random fault that never heals.
   rollback,   ///< See inject_rollback_after_partition().
   outage,     ///< See inject_outage_after_output().
-  publisher   ///< See inject_pause_during_publication().
+  publisher,  ///< See inject_pause_during_publication().
+  slow        ///< Slow workers, and in most seeds random transient faults from the first replacement on.
 };
 
 struct ScenarioStatistics {
@@ -20,6 +21,7 @@ struct ScenarioStatistics {
   std::uint64_t repeated_line_count = 0;    ///< Of standard output, in a run without a launcher to remove them.
   std::uint64_t recovery_milliseconds = 0;  ///< From a lone permanent fault until tasks run again.
   std::uint64_t intervention_count = 0;     ///< Expected waits that the user had to end.
+  std::uint64_t replacement_count = 0;      ///< Restarts for slow workers since the last resume.
   std::uint64_t simulated_seconds = 0;
   std::uint64_t digest = 0;
 };

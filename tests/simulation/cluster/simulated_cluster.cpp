@@ -73,7 +73,7 @@ class ProgramPipes final : public AgentLink {
 };
 
 [[noreturn]] void run_program(Simulation& simulation, Process& platform, const ProgramConfig& config,
-                              const Workload& workload, const std::shared_ptr<ProgramPipes>& pipes) {
+                              const Workload& workload, int slowdown, const std::shared_ptr<ProgramPipes>& pipes) {
   platform.get_clock().sleep_for(simulation.get_scheduler().draw_duration(1ms, 500ms));
   std::unique_ptr<Thread> command_thread;
   try {
@@ -81,7 +81,7 @@ class ProgramPipes final : public AgentLink {
     command_thread = platform.start_thread([pipes, handle = node.handle_command] { pipes->deliver_commands(handle); });
     node.context.transport = std::make_shared<EpochCheckingTransport>(simulation, node.context.transport, config.epoch);
     Runtime runtime(std::move(node.context));
-    run_workload(simulation, workload, runtime, [&](std::string line) {
+    run_workload(simulation, workload, slowdown, runtime, [&](std::string line) {
       if (config.options.node_index == 0) pipes->push_event(cluster::OutputText{std::move(line)});
     });
   } catch (const std::exception& error) {
@@ -116,8 +116,8 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
               if (report != nullptr && !report->is_fast_forwarding && std::exchange(is_starting, false))
                 ++cluster.stage_counts_[Stage::first_task];
             })),
-        process_(cluster.get_machine(node).start_process([&cluster, config, pipes = pipes_](Process& platform) {
-          run_program(cluster.simulation_, platform, config, cluster.workload_, pipes);
+        process_(cluster.get_machine(node).start_process([&cluster, node, config, pipes = pipes_](Process& platform) {
+          run_program(cluster.simulation_, platform, config, cluster.workload_, cluster.nodes_[node].slowdown, pipes);
         })) {
     process_.add_exit_handler([pipes = pipes_] { pipes->report_exit(); });
     cluster.nodes_[node].program = &process_;

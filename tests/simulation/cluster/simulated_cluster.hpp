@@ -27,6 +27,7 @@ class SimulatedCluster {
     Process* program = nullptr;
     bool is_termination_requested = false;
     bool is_destroyed = false;
+    int slowdown = 1;            ///< Of the tasks of programs that start from now on.
     std::string status_message;  ///< As `reprise status` would show it.
   };
 

@@ -14,6 +14,7 @@ namespace {
 using Word = std::uint64_t;
 
 Simulation* current_simulation = nullptr;
+std::map<const Platform*, int> program_slowdowns;
 
 /// Other nodes run on this thread while `operation` blocks, and they must not appear to be inside the calling task.
 void call_platform(const std::function<void(Platform&)>& operation) {
@@ -39,7 +40,9 @@ void fill_words(Write<Word> output, Word value) {
 
 Word advance_tile(Write<Word> output, Read<Word> tile, Read<Word> halo, Read<Word> forcing, Read<Word> depth,
                   Word timestep, std::int64_t nanoseconds) {
-  call_platform([&](Platform& platform) { platform.get_clock().sleep_for(Duration(nanoseconds)); });
+  call_platform([&](Platform& platform) {
+    platform.get_clock().sleep_for(Duration(nanoseconds) * program_slowdowns.at(&platform));
+  });
   const Word boundary = mix_words(mix_words(hash_words(halo), hash_words(forcing)), timestep);
   for (std::size_t index = 0; index < tile.size(); ++index)
     output[index] = mix_words(tile[index] + depth[index], boundary);
@@ -116,9 +119,10 @@ class Model {
   void advance_state() {
     std::vector<Future<Word>> estimates;
     for (std::size_t tile = 0; tile < workload_.tile_count; ++tile) {
+      const int factor = tile + 1 == workload_.tile_count ? workload_.last_tile_factor : 1;
       estimates.push_back(runtime_.launch<advance_tile>(
           next_[tiles_[tile]], current_[tiles_[tile]], current_[halos_[tile]], forcing_[forcing_tiles_[0]],
-          depth_[tiles_[tile]], timesteps_.front(), workload_.task_time.count()));
+          depth_[tiles_[tile]], timesteps_.front(), workload_.task_time.count() * factor));
       runtime_.launch<scatter_flux>(next_[tiles_[tile]], flux_[halos_[tile]]);
     }
     std::swap(current_, next_);
@@ -188,9 +192,10 @@ Workload generate_workload(Random& random, std::size_t node_count, Duration dura
   return workload;
 }
 
-void run_workload(Simulation& simulation, const Workload& workload, Runtime& runtime,
+void run_workload(Simulation& simulation, const Workload& workload, int slowdown, Runtime& runtime,
                   const std::function<void(std::string)>& print_line) {
   current_simulation = &simulation;
+  program_slowdowns[&simulation.get_current_platform()] = slowdown;
   Model(runtime, workload).run(print_line);
 }
 
@@ -203,7 +208,7 @@ WorkloadResult compute_sequential_result(const Workload& workload) {
     context.clock = &platform.get_clock();
     context.outputs = std::make_shared<RecordingOutputService>(platform.get_disk(), result);
     Runtime runtime(std::move(context));
-    run_workload(simulation, workload, runtime, [&](std::string line) { result.lines.push_back(std::move(line)); });
+    run_workload(simulation, workload, 1, runtime, [&](std::string line) { result.lines.push_back(std::move(line)); });
   });
   simulation.run_until([&] { return !process.is_running(); }, no_timeout);
   return result;

@@ -14,7 +14,8 @@ struct Workload {
   std::size_t tile_count = 0;
   std::size_t tile_size = 0;
   std::uint64_t step_count = 0;
-  Duration task_time{};  ///< Of the slowest task. The others take no simulated time.
+  Duration task_time{};      ///< Of the slowest task. The others take no simulated time.
+  int last_tile_factor = 1;  ///< Multiplies `task_time` for the last tile.
   std::uint64_t forcing_interval = 0;
   std::uint64_t output_interval = 0;
   std::uint64_t checkpoint_interval = 0;  ///< Steps between requested checkpoints, or 0.
@@ -31,8 +32,8 @@ struct WorkloadResult {
 /// The run takes at least `duration` on `node_count` nodes.
 Workload generate_workload(Random& random, std::size_t node_count, Duration duration);
 
-/// Must be called by a process of `simulation`.
-void run_workload(Simulation& simulation, const Workload& workload, Runtime& runtime,
+/// Must be called by a process of `simulation`. Its tasks take `slowdown` times as long as `workload` says.
+void run_workload(Simulation& simulation, const Workload& workload, int slowdown, Runtime& runtime,
                   const std::function<void(std::string line)>& print_line);
 
 /// Runs `workload` in sequential mode, in a simulation of its own.
