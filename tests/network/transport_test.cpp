@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "network/transport_factory.hpp"
+#include "support/frame_exchange.hpp"
 #include "support/memory_transport.hpp"
 
 namespace reprise {
@@ -74,24 +75,9 @@ class TransportTest : public ::testing::TestWithParam<TransportKind> {
 };
 
 TEST_P(TransportTest, DeliversAllToAllInOrder) {
-  constexpr std::uint32_t node_count = 5;
-  constexpr std::uint32_t frame_count = 120;
-  create_nodes(node_count);
-  run_nodes([](std::uint32_t node_index, Transport& transport) {
-    std::vector<std::uint32_t> next_indices(node_count);
-    std::uint32_t received_count = 0;
-    const Transport::FrameHandler handler = [&](std::uint32_t source, std::string_view frame) {
-      EXPECT_TRUE(frame == create_frame(source, node_index, next_indices.at(source)++));
-      ++received_count;
-    };
-    for (std::uint32_t index = 0; index < frame_count; ++index) {
-      for (std::uint32_t peer = 0; peer < node_count; ++peer) {
-        if (peer != node_index) transport.send(peer, create_frame(node_index, peer, index));
-      }
-      transport.poll(0s, handler);
-    }
-    while (received_count < frame_count * (node_count - 1)) transport.poll(no_timeout, handler);
-  });
+  const testing::FrameExchange exchange{.node_count = 5, .frame_count = 120, .create_frame = create_frame};
+  create_nodes(exchange.node_count);
+  run_nodes([&](std::uint32_t node_index, Transport& transport) { exchange.run_node(node_index, transport); });
 }
 
 TEST_P(TransportTest, LosesNoWakeupWhenHandlersReply) {

@@ -4,6 +4,7 @@
 
 #include "network/transport_factory.hpp"
 #include "simulation/simulator/simulation.hpp"
+#include "support/frame_exchange.hpp"
 
 namespace reprise::simulation {
 namespace {
@@ -23,22 +24,8 @@ void exchange_frames(Process& platform, Scheduler& scheduler, const TransportOpt
   platform.get_clock().sleep_for(scheduler.draw_duration(1us, 60s));
   const auto transport =
       create_transport(platform, platform.get_network().listen(options.addresses[node_index]), options);
-  std::vector<std::uint32_t> next_indices(node_count);
-  std::uint32_t received_count = 0;
-  const Transport::FrameHandler handler = [&](std::uint32_t source, std::string_view frame) {
-    EXPECT_TRUE(frame == create_frame(source, node_index, next_indices.at(source)++));
-    ++received_count;
-  };
-  for (std::uint32_t index = 0; index < frame_count; ++index) {
-    for (std::uint32_t peer = 0; peer < node_count; ++peer) {
-      if (peer != node_index) transport->send(peer, create_frame(node_index, peer, index));
-    }
-    transport->poll(1ms, handler);
-    platform.get_clock().sleep_for(scheduler.draw_chance(0.2) ? 70s : 1ms);
-  }
-  while (received_count < frame_count * (node_count - 1) || transport->get_queued_bytes() > 0) {
-    transport->poll(no_timeout, handler);
-  }
+  const auto run_task = [&] { platform.get_clock().sleep_for(scheduler.draw_chance(0.2) ? 70s : 1ms); };
+  testing::FrameExchange{node_count, frame_count, create_frame, 1ms, run_task}.run_node(node_index, *transport);
 }
 
 std::uint64_t simulate_exchange(std::uint64_t seed) {
