@@ -117,6 +117,7 @@ void StepLoop::print_summary(nlohmann::ordered_json members) {
   if (options_.step_count > options_.early_step) {
     for (const auto& [name, window] : {std::pair("early", &early_window_), std::pair("late", &late_window_)}) {
       members[name] = {{"step_ms", 1e3 / window->histogram.get_steps_per_second()},
+                       {"median_step_ms", window->histogram.get_percentile_ms(0.5)},
                        {"peak_rss_bytes", window->peak_rss_bytes}};
     }
   }
