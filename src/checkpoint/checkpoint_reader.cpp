@@ -80,22 +80,23 @@ std::vector<TileEntry> CheckpointReader::find_tiles(std::span<const TileKey> key
 }
 
 void CheckpointReader::load_tiles(std::span<const TileKey> keys,
-                                  const std::function<void(TileKey, std::string_view)>& consume) {
+                                  const CheckpointService::TileDestination& get_destination) {
   const std::vector<TileEntry> tiles = find_tiles(keys);
   Blob blocks;
   for (const TileEntry& tile : tiles) blocks.insert(blocks.end(), tile.content.begin(), tile.content.end());
 
   auto tile = tiles.begin();
-  for (; tile != tiles.end() && tile->content.empty(); ++tile) consume(tile->key, {});  // Empty tiles sort first.
-  std::string content;
-  std::size_t block_count = 0;
+  for (; tile != tiles.end() && tile->content.empty(); ++tile) get_destination(tile->key, 0);  // These sort first.
+  std::span<std::byte> destination;
+  std::size_t remaining_block_count = 0;
   store_.read_blocks(packs_, blocks, [&](std::string_view bytes) {
-    if (tile->content.size() > 1) bytes = content.append(bytes);
-    if (++block_count < tile->content.size()) return;
-    consume(tile->key, bytes);
-    content.clear();
-    block_count = 0;
-    ++tile;
+    if (remaining_block_count == 0) {
+      destination = get_destination(tile->key, get_total_size(tile->content));
+      remaining_block_count = tile++->content.size();
+    }
+    --remaining_block_count;
+    std::ranges::copy(std::as_bytes(std::span(bytes)), destination.begin());
+    destination = destination.subspan(bytes.size());
   });
 }
 

@@ -18,7 +18,7 @@ class CheckpointReader {
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
   std::string read_metadata() { return store_.read_relayed_blob(packs_, manifest_.metadata); }
   std::string read_log(std::uint64_t offset, std::size_t size);
-  void load_tiles(std::span<const TileKey> keys, const std::function<void(TileKey, std::string_view)>& consume);
+  void load_tiles(std::span<const TileKey> keys, const CheckpointService::TileDestination& get_destination);
 
  private:
   /// Returns the entries of `keys` in the order of their location in the packs.

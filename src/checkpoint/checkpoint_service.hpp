@@ -3,6 +3,7 @@
 #pragma once
 
 #include <compare>
+#include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -32,6 +33,9 @@ struct ResumePoint {
 class CheckpointService {
  public:
   enum class Request { none, checkpoint, checkpoint_and_stop };
+
+  /// Returns the `size` bytes of memory that receive tile `key`.
+  using TileDestination = std::function<std::span<std::byte>(TileKey key, std::size_t size)>;
 
   virtual ~CheckpointService() = default;
 
@@ -64,9 +68,8 @@ class CheckpointService {
   virtual std::optional<ResumePoint> get_resume_point() = 0;
   /// Reads `size` bytes at `offset` of the resume point's log. Reads are small and ascending.
   virtual std::string read_log(std::uint64_t offset, std::size_t size) = 0;
-  /// Calls `consume` for each of `keys`, in any order, on this thread.
-  virtual void load_tiles(std::span<const TileKey> keys,
-                          const std::function<void(TileKey key, std::string_view bytes)>& consume) = 0;
+  /// Calls `get_destination` for each of `keys`, in any order, on this thread.
+  virtual void load_tiles(std::span<const TileKey> keys, const TileDestination& get_destination) = 0;
   /// The fields are loaded and tasks run again.
   virtual void finish_resume() = 0;
 };

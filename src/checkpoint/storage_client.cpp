@@ -114,9 +114,8 @@ class Client final : public StorageClient {
 
   std::string read_log(std::uint64_t offset, std::size_t size) override { return get_reader().read_log(offset, size); }
 
-  void load_tiles(std::span<const TileKey> keys,
-                  const std::function<void(TileKey, std::string_view)>& consume) override {
-    get_reader().load_tiles(keys, consume);
+  void load_tiles(std::span<const TileKey> keys, const TileDestination& get_destination) override {
+    get_reader().load_tiles(keys, get_destination);
   }
 
   void finish_resume() override {

@@ -59,10 +59,9 @@ class OutputMarkingService final : public CheckpointService {
   void append_log(std::string_view bytes) override { service_->append_log(bytes); }
   std::optional<ResumePoint> get_resume_point() override { return service_->get_resume_point(); }
   std::string read_log(std::uint64_t offset, std::size_t size) override { return service_->read_log(offset, size); }
-  void load_tiles(std::span<const TileKey> keys,
-                  const std::function<void(TileKey key, std::string_view bytes)>& consume) override {
+  void load_tiles(std::span<const TileKey> keys, const TileDestination& get_destination) override {
     const Duration start_time = clock_.get_time();
-    service_->load_tiles(keys, consume);
+    service_->load_tiles(keys, get_destination);
     link_->send_message(RestoreTime{clock_.get_time() - start_time});
   }
 

@@ -91,13 +91,13 @@ void Resumer::restore_fields() {
   std::vector<TileKey> keys;
   std::map<TileKey, std::span<std::byte>> destinations;
   for_each_local_tile([&](TileKey key, std::span<std::byte> memory) { destinations[keys.emplace_back(key)] = memory; });
-  stream_.context.checkpoints->load_tiles(keys, [&](TileKey key, std::string_view bytes) {
+  stream_.context.checkpoints->load_tiles(keys, [&](TileKey key, std::size_t size) {
     const std::span<std::byte> memory = destinations.at(key);
-    if (bytes.size() != memory.size()) {
+    if (size != memory.size()) {
       refuse_changed_program(fmt::format("tile {} of the field in slot {} has {} bytes, and had {}", key.tile,
-                                         key.field, memory.size(), bytes.size()));
+                                         key.field, memory.size(), size));
     }
-    std::memcpy(memory.data(), bytes.data(), bytes.size());
+    return memory;
   });
 }
 

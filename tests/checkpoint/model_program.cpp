@@ -4,7 +4,6 @@
 #include <gtest/gtest.h>
 
 #include <random>
-#include <set>
 
 namespace reprise::testing {
 namespace {
@@ -68,12 +67,17 @@ std::uint64_t ModelProgram::resume_program() {
   EXPECT_THROW(client_.read_log(step * size, 1), std::runtime_error);
 
   const auto keys = get_own_tiles();
-  std::set<TileKey> missing_keys(keys.begin(), keys.end());
-  client_.load_tiles(keys, [&](TileKey key, std::string_view bytes) {
-    EXPECT_EQ(missing_keys.erase(key), 1);
-    EXPECT_TRUE(bytes == generate_tile(workload_, key, step)) << "tile " << key.tile << " of field " << key.field;
+  std::map<TileKey, std::string> tiles;
+  client_.load_tiles(keys, [&](TileKey key, std::size_t size) {
+    const auto [tile, is_new] = tiles.emplace(key, std::string(size, '\0'));
+    EXPECT_TRUE(is_new);
+    return std::as_writable_bytes(std::span(tile->second));
   });
-  EXPECT_TRUE(missing_keys.empty());
+  EXPECT_EQ(tiles.size(), keys.size());
+  for (const TileKey key : keys) {
+    EXPECT_TRUE(tiles.at(key) == generate_tile(workload_, key, step))
+        << "tile " << key.tile << " of field " << key.field;
+  }
   client_.finish_resume();
   return step;
 }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace reprise::testing {
 
 class MemoryCheckpointStore::Service : public CheckpointService {
@@ -65,9 +67,11 @@ class MemoryCheckpointStore::Service : public CheckpointService {
     return log.substr(offset, size);
   }
 
-  void load_tiles(std::span<const TileKey> keys,
-                  const std::function<void(TileKey, std::string_view)>& consume) override {
-    for (auto key = keys.rbegin(); key != keys.rend(); ++key) consume(*key, store_.resumed_checkpoint_->tiles.at(*key));
+  void load_tiles(std::span<const TileKey> keys, const TileDestination& get_destination) override {
+    for (auto key = keys.rbegin(); key != keys.rend(); ++key) {
+      const std::string& bytes = store_.resumed_checkpoint_->tiles.at(*key);
+      std::ranges::copy(std::as_bytes(std::span(bytes)), get_destination(*key, bytes.size()).begin());
+    }
   }
 
   void finish_resume() override {}
