@@ -208,6 +208,9 @@ void CheckpointWriter::finish_outputs() {
   const Report report = gather_reports(end_position);
   if (is_root()) {
     publisher_->flush_outputs(store_, end_position);
+    // Only now, since each batch in the queue would need a confirmation of its own.
+    publisher_->prepare_exit();
+    publisher_->flush_outputs(store_, end_position);
   } else {
     send_report(report);
     store_.receive_message(finished_topic);

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cstdlib>
+#include <algorithm>
 #include <mutex>
 #include <system_error>
 
@@ -10,12 +10,21 @@
 #include "reprise/error.hpp"
 
 namespace reprise::storage {
+namespace {
+
+/// Up to this many nodes, a confirmation for each batch is cheap, and a killed run then leaves no temporary directory.
+constexpr std::size_t max_small_node_count = 16;
+
+}  // namespace
 
 OutputPublisher::OutputPublisher(Platform& platform, const StorageClientOptions& options,
                                  JobQueue::FailureHandler handle_failure)
     : disk_(platform.get_disk()),
       options_(options),
       store_(platform, options),
+      fence_(disk_, store_, options),
+      should_keep_directories_(std::max<std::size_t>(options.agent_count, options.members.size()) >
+                               max_small_node_count),
       monitor_(platform.create_monitor()),
       jobs_(platform, std::move(handle_failure)) {}
 
@@ -58,6 +67,7 @@ void OutputPublisher::restore_files(const Manifest& manifest) {
     back_up_file(resolve_output_path(disk_, file.path));
     publish_file(file, packs);
   }
+  if (!should_keep_directories_) fence_.remove_all_directories();
 }
 
 void OutputPublisher::publish_batches() {
@@ -68,7 +78,11 @@ void OutputPublisher::publish_batches() {
     for (const OutputEntry& file : batch.files) {
       if (add_version(file)) publish_file(file, packs);
     }
-    if (batch.files.empty()) sync_directories();
+    if (!should_keep_directories_) fence_.remove_all_directories();
+    if (batch.files.empty()) {
+      fence_.remove_unused_directories();
+      sync_directories();
+    }
     const std::scoped_lock lock(*monitor_);
     new_packs_.insert(new_packs_.end(), batch.packs.begin(), batch.packs.end());
     if (batch.files.empty()) {
@@ -96,7 +110,8 @@ bool OutputPublisher::is_intact(const OutputEntry& file) {
       if (compute_checksum(published->read(offset, block.size)) != block.checksum) return false;
       offset += block.size;
     }
-    prepare_directory(path.parent_path());
+    fence_.exclude_older_epochs(path.parent_path());
+    unsynced_directories_.insert(path.parent_path());  // An older epoch may have crashed before syncing its rename.
     return published->get_size() == offset;
   } catch (const std::system_error&) {
     return false;
@@ -120,11 +135,8 @@ void OutputPublisher::back_up_file(const Path& path) {
   }
 }
 
-// A paused publisher of an older epoch must not replace a newer version on a shared file system. It either fails
-// check_epoch(), or its temporary file existed before the newer epoch began and prepare_directory() removes it.
-void OutputPublisher::replace_file(const OutputEntry& file, const PackTable& packs, const Path& path,
-                                   const Path& temporary_path) {
-  prepare_directory(path.parent_path());
+void OutputPublisher::replace_file(const OutputEntry& file, const PackTable& packs, const Path& path) {
+  const Path temporary_path = fence_.prepare_temporary_path(path.parent_path());
   const auto temporary_file = disk_.open_file(temporary_path, OpenMode::replace);
   std::uint64_t offset = 0;
   store_.read_blocks(packs, file.content, [&](std::string_view bytes) {
@@ -132,25 +144,21 @@ void OutputPublisher::replace_file(const OutputEntry& file, const PackTable& pac
     offset += bytes.size();
   });
   temporary_file->sync();
-  store_.check_epoch();
   disk_.rename(temporary_path, path);
   unsynced_directories_.insert(path.parent_path());
 }
 
 void OutputPublisher::publish_file(const OutputEntry& file, const PackTable& packs) {
   const Path path = resolve_output_path(disk_, file.path);
-  const Path temporary_path = path.parent_path() / format_temporary_name(options_.epoch);
   store_.retry_until_success(fmt::format("output file '{}'", file.path), [&] {
     std::optional<std::system_error> failure;
     try {
-      replace_file(file, packs, path, temporary_path);
+      replace_file(file, packs, path);
       return Reply{true, {}};
     } catch (const std::system_error& error) {
       failure = error;
-    } catch (const Cancelled&) {
     }
-    try_remove(disk_, temporary_path);
-    if (!failure) throw Cancelled{};
+    fence_.remove_all_directories();
     if (is_out_of_space(*failure)) return Reply{false, failure->what()};
     store_.check_epoch();  // A fenced publisher must not fail the run.
     throw Error(fmt::format("cannot publish output file '{}': {}", file.path, failure->what()));
@@ -162,22 +170,6 @@ void OutputPublisher::sync_directories() {
   for (const Path& directory : std::exchange(unsynced_directories_, {})) {
     if (disk_.exists(directory)) disk_.sync_directory(directory);
   }
-}
-
-void OutputPublisher::prepare_directory(const Path& directory) {
-  if (!prepared_directories_.contains(directory) || !disk_.exists(directory)) create_directories(disk_, directory);
-  if (prepared_directories_.contains(directory)) return;
-  store_.check_epoch();  // A temporary file that an older epoch creates after the listing is then never renamed.
-  for (const std::string& name : disk_.list_directory(directory)) {
-    const std::uint64_t epoch = std::strtoull(name.c_str() + (name.rfind('-') + 1), nullptr, 10);
-    if (epoch < options_.epoch && name == format_temporary_name(epoch)) disk_.remove(directory / name);
-  }
-  unsynced_directories_.insert(directory);  // An older epoch may have crashed between a rename and its sync.
-  prepared_directories_.insert(directory);
-}
-
-std::string OutputPublisher::format_temporary_name(std::uint64_t epoch) const {
-  return fmt::format(".reprise-{:016x}-{}.tmp", compute_checksum(options_.credentials.run_id)[0], epoch);
 }
 
 }  // namespace reprise::storage

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "checkpoint/job_queue.hpp"
+#include "checkpoint/output_fence.hpp"
 #include "checkpoint/replicated_store.hpp"
 
 namespace reprise::storage {
@@ -32,6 +34,8 @@ class OutputPublisher {
   /// Blocks until every batch posted so far is published. Returns the newest version before `position` of every file,
   /// and the packs that have arrived since the previous call. `store` belongs to the calling thread.
   OutputBatch flush_outputs(ReplicatedStore& store, std::uint64_t position);
+  /// The process may exit soon after the next flush, so no temporary directory is kept between batches from now on.
+  void prepare_exit() { should_keep_directories_ = false; }
   void cancel();
 
  private:
@@ -41,15 +45,14 @@ class OutputPublisher {
   bool is_intact(const OutputEntry& file);
   void back_up_file(const Path& path);
   void publish_file(const OutputEntry& file, const PackTable& packs);
-  void replace_file(const OutputEntry& file, const PackTable& packs, const Path& path, const Path& temporary_path);
+  void replace_file(const OutputEntry& file, const PackTable& packs, const Path& path);
   void sync_directories();
-  void prepare_directory(const Path& directory);
-  [[nodiscard]] std::string format_temporary_name(std::uint64_t epoch) const;
 
   Disk& disk_;
   const StorageClientOptions& options_;
   ReplicatedStore store_;
-  std::set<Path> prepared_directories_;
+  OutputFence fence_;
+  std::atomic<bool> should_keep_directories_;  ///< Whether the fence's temporary directories outlive a batch.
   std::set<Path> unsynced_directories_;
 
   // Guarded by monitor_.

@@ -61,6 +61,7 @@ class Client final : public StorageClient {
   }
 
   void request_stop() override {
+    if (publisher_) publisher_->prepare_exit();
     is_stop_requested_ = true;
     wake_runtime();
   }

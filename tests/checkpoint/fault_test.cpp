@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "checkpoint/checkpoint_writer.hpp"
 #include "checkpoint/simulated_run.hpp"
 
@@ -29,6 +31,16 @@ void interrupt_at_disk_change(SimulatedRun& run, int index, NodeId& interrupted_
     interrupted_node = id;
     run.is_interrupted = true;
     run.simulation.get_scheduler().sleep_for(no_timeout);
+  };
+}
+
+/// Interrupts the run and pauses `nodes` at node 0's disk change number `index` from now.
+void pause_at_disk_change(SimulatedRun& run, int index, std::vector<NodeId> nodes) {
+  run.disk_hook = [&run, index, nodes = std::move(nodes)](NodeId id) mutable {
+    if (id != 0 || index-- != 0) return;
+    run.is_interrupted = true;
+    for (const NodeId node : nodes) run.set_paused(node, true);
+    run.simulation.get_scheduler().sleep_for(1ms);
   };
 }
 
@@ -344,12 +356,7 @@ TEST(FencingTest, PausedPublisherOfAnOldEpochChangesNothing) {
     SimulatedRun run({.workload = workload, .seed = static_cast<std::uint64_t>(index)});
     run.start_epoch({0, 1, 2, 3});
     ASSERT_TRUE(run.run_to_step(1));
-    run.disk_hook = [&, remaining_count = index](NodeId id) mutable {
-      if (id != 0 || remaining_count-- != 0) return;
-      run.is_interrupted = true;
-      run.set_paused(0, true);
-      run.simulation.get_scheduler().sleep_for(1ms);
-    };
+    pause_at_disk_change(run, index, {0});
     is_paused = !run.run_to_step(2);
     if (!is_paused) break;
     run.start_epoch({1, 2, 3});
@@ -365,6 +372,30 @@ TEST(FencingTest, PausedPublisherOfAnOldEpochChangesNothing) {
   EXPECT_GT(index, 40);
 }
 
+// Above 16 nodes, the publisher asks for no confirmation after its first file in a directory.
+TEST(FencingTest, PausedPublisherOfALargeRunChangesNothing) {
+  constexpr NodeId node_count = 17;
+  const Workload workload{.output_directory = "/shared/output"};
+  std::vector<NodeId> survivors(node_count - 1);
+  std::iota(survivors.begin(), survivors.end(), 1);
+  int index = 0;
+  for (;; ++index) {
+    SCOPED_TRACE(index);
+    SimulatedRun run({.node_count = node_count, .workload = workload, .seed = static_cast<std::uint64_t>(index)});
+    run.start_epoch_on_first_nodes(node_count);
+    ASSERT_TRUE(run.run_to_step(1));
+    pause_at_disk_change(run, index, {0});
+    if (run.run_to_step(2)) break;
+    run.start_epoch(survivors);
+    ASSERT_TRUE(run.run_to_step(3));
+    run.set_paused(0, false);
+    run.simulation.run_for(1min);
+    EXPECT_THAT(run.errors, IsEmpty());
+    EXPECT_EQ(run.list_files(1, workload.output_directory), get_expected_outputs(workload, 3));
+  }
+  EXPECT_GT(index, 40);
+}
+
 // The paused nodes confirm the old epoch to each other when they resume.
 TEST(FencingTest, PausedMinorityOfAnOldEpochChangesNothing) {
   const Workload workload{.output_directory = "/shared/output"};
@@ -372,20 +403,15 @@ TEST(FencingTest, PausedMinorityOfAnOldEpochChangesNothing) {
   for (;; ++index) {
     SCOPED_TRACE(index);
     SimulatedRun run({.node_count = 9, .workload = workload, .seed = static_cast<std::uint64_t>(index)});
-    const auto set_minority_paused = [&](bool is_paused) {
-      for (const NodeId id : {0, 1, 2, 3}) run.set_paused(id, is_paused);
-    };
+    const std::vector<NodeId> minority{0, 1, 2, 3};
     run.start_epoch_on_first_nodes(9);
-    run.disk_hook = [&, remaining_count = index](NodeId id) mutable {
-      if (id != 0 || remaining_count-- != 0) return;
-      run.is_interrupted = true;
-      set_minority_paused(true);
-      run.simulation.get_scheduler().sleep_for(1ms);
-    };
+    pause_at_disk_change(run, index, minority);
     if (run.run_to_step(1)) break;
+    // A pause during garbage collection follows the last publication, and hides all copies of the checkpoint.
+    if (run.get_acknowledged_step() != 0) continue;
     run.start_epoch({4, 5, 6, 7, 8});
     ASSERT_TRUE(run.run_to_step(3));
-    set_minority_paused(false);
+    for (const NodeId id : minority) run.set_paused(id, false);
     run.simulation.run_for(1min);
     EXPECT_THAT(run.errors, IsEmpty());
     EXPECT_THAT(run.list_files(4, workload.output_directory),

@@ -2,6 +2,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "checkpoint/simulated_run.hpp"
 
 namespace reprise::testing {
@@ -62,6 +64,21 @@ TEST(OutputTest, FilesOfAFinishedRunSurviveAPowerLoss) {
   ASSERT_TRUE(run.finish_run());
   run.get_disk(0).restore_snapshot(run.get_disk(0).get_durable_snapshot());
   EXPECT_EQ(run.list_files(0, "/output"), get_expected_outputs({}, 2));
+}
+
+TEST(OutputTest, LargeRunNeedsNoQuorumAfterTheFirstFileOfADirectory) {
+  SimulatedRun run({.node_count = 20, .agent_count = 20});
+  std::vector<NodeId> spares(17);
+  std::iota(spares.begin(), spares.end(), 3);
+  run.start_epoch({0, 1, 2}, spares);
+  ASSERT_TRUE(run.run_to_step(1));
+  for (const NodeId id : spares) run.set_paused(id, true);
+  ASSERT_TRUE(run.run_to_step(3));
+  ASSERT_TRUE(run.finish_run());
+  EXPECT_EQ(run.list_files(0, "/output"), get_expected_outputs({}, 3));
+  for (const auto& [path, content] : run.get_disk(0).get_visible_snapshot()) {
+    EXPECT_THAT(path.string(), ::testing::Not(HasSubstr(".reprise-")));
+  }
 }
 
 TEST(OutputTest, PathsNeedNotBeValidUtf8) {

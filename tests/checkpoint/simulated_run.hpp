@@ -18,6 +18,7 @@ inline constexpr const char* store_directory = "/store";
 
 struct RunOptions {
   std::uint32_t node_count = 4;
+  std::uint32_t agent_count = 0;  ///< See StorageClientOptions.
   Workload workload{};
   std::uint64_t seed = 1;
   bool is_directory_shared = false;
