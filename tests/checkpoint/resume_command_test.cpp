@@ -105,6 +105,33 @@ TEST_F(ResumeCommandTest, RunDirectoryOfVersion1Resumes) {
   EXPECT_EQ(result.report.at("recoveries").at(0).at("resumed_position"), 67);
 }
 
+TEST_F(ResumeCommandTest, LargeCheckpointsAddLittleMemory) {
+  constexpr std::uint64_t max_added_bytes = 16'000'000;
+  // Each node has 64 MB of fields, in 20 large tiles or in 8,000 small ones.
+  for (const auto& [tile_count, cell_count] : {std::pair("2", "400000"), std::pair("800", "1000")}) {
+    SCOPED_TRACE(tile_count);
+    fs::remove_all(directory / "run");
+    const Arguments program{get_program_path("reprise-bench"),
+                            "dunmere",
+                            "--task-us",
+                            "0:0",
+                            "--steps",
+                            "6",
+                            "--tiles",
+                            tile_count,
+                            "--cells",
+                            cell_count};
+    const RunResult reference = run_reprise({"--nodes", "2", "--workers", "1"}, program);
+    const std::uint64_t reference_bytes = reference.report.at("peak_rss_bytes");
+    for (const Arguments& options : {get_options(2), get_options(2, {"--resume"})}) {
+      const RunResult result = run_reprise(options, concatenate(program, {"--checkpoint-every", "4"}));
+      EXPECT_EQ(result.parse_summary().at("checksum"), reference.parse_summary().at("checksum"));
+      EXPECT_GT(get_acknowledged_position(), 0);
+      EXPECT_LT(result.report.at("peak_rss_bytes"), reference_bytes + max_added_bytes);
+    }
+  }
+}
+
 TEST_F(ResumeCommandTest, LoopStateAndBlockingWaitsResume) {
   const Arguments arguments{"--loop-state", "--solver", "implicit"};
   expect_success(get_options(3), get_dunmere(50, arguments));
