@@ -16,6 +16,7 @@ from harness import (BenchmarkError, Harness, Peer, Reprise, Summary, add_option
 SOLVERS = ("explicit", "implicit")
 STENCIL_PHASE_COUNT = 38
 COASTAL_BYTES_PER_TRIANGLE = 820  # Memory traffic of an explicit step, if the triangle is wet.
+DUNMERE_BYTES_PER_CELL = 160  # 20 fields of doubles.
 TRACING_OFF = Reprise(options="--tracing off")
 
 
@@ -236,6 +237,32 @@ class Measurements:
         print_row("S7", "Cost of a checkpoint every second, %",
                   [100 * (1 - ratio) for ratio in divide_values(with_checkpoints, without_checkpoints)], "<= 2")
 
+    def measure_large_checkpoints(self) -> None:
+        """S7 and S8 with 128 MB of fields on each of 3 nodes."""
+        node_count, checkpoint_count = 3, 2
+        cells_per_node = self.choose(800_000, 8000)
+        field_mb = 1e-6 * DUNMERE_BYTES_PER_CELL * cells_per_node
+        for tiles_per_node, worker_count in ((1, 1), (16, 1), (self.choose(200, 50), 1), (16, 4)):
+            cluster = Reprise(node_count, worker_count, "--checkpoint-interval 0")
+            step_count = worker_count * self.choose(180, 15)
+            workload = (f"dunmere --tiles {node_count * tiles_per_node} --cells {cells_per_node // tiles_per_node} "
+                        f"--steps {step_count} --task-us 0:0")
+            checkpointing = f"{workload} --checkpoint-every {step_count // (checkpoint_count + 1)}"
+            runs, plain_runs = self.harness.compare([(cluster, checkpointing), (cluster, workload)],
+                                                    node_count * worker_count)
+            label = f"{field_mb:.0f} MB a node, {tiles_per_node} tiles a field, --workers {worker_count}"
+            print_row("S7", f"{label}: slowest checkpoint step over the median step",
+                      divide_values(get_values(runs, "event_step_ms.checkpoint.max"), get_values(runs, "step_ms.p50")),
+                      "<= 2")
+            for kind, summaries in (("with", runs), ("without", plain_runs)):
+                print_row("S7", f"  slowest step of any kind over the median, {kind} checkpoints",
+                          divide_values(get_values(summaries, "step_ms.max"), get_values(summaries, "step_ms.p50")))
+            print_row("S7", "  time added by one checkpoint, % of 60 s",
+                      [(run["loop_seconds"] - plain_run["loop_seconds"]) / checkpoint_count / 0.6
+                       for run, plain_run in zip(runs, plain_runs)], "<= 2")
+            print_row("S8", "  peak memory beyond field data, MB",
+                      [peak - field_mb for peak in get_values(runs, "report.peak_rss_bytes", 1e-6)], "<= 64")
+
     def measure_s8(self) -> None:
         node_count = self.node_count or self.choose(1000, 20)
         runs = self.harness.measure(Reprise(node_count), f"dunmere --tiles {node_count} --steps 1 --task-us 0:0")
@@ -315,7 +342,7 @@ GROUPS: dict[str, dict[str, Callable[[Measurements], None]]] = {
                  "S4": Measurements.measure_s4},
     "efficiency": {"S5": Measurements.measure_s5},
     "baselines": {"S6": Measurements.measure_s6},
-    "slow-steps": {"S7": Measurements.measure_s7},
+    "slow-steps": {"S7": Measurements.measure_s7, "large-checkpoints": Measurements.measure_large_checkpoints},
     "startup": {"S8": Measurements.measure_s8},
     "coastal": {"S9": Measurements.measure_s9},
     "meshes": {"S9": Measurements.measure_meshes},
