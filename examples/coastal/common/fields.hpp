@@ -42,6 +42,19 @@ auto& get_side(const auto& blocks, std::size_t cell, std::size_t side) {
   return blocks[cell / block_size][side][cell % block_size];
 }
 
+template <class T>
+double sum_sides(const SideBlock<T>& block, std::size_t lane) {
+  return static_cast<double>(block[0][lane]) + block[1][lane] + block[2][lane];
+}
+
+/// Copies one member of up to `block_size` cells. A vectorized loop that skipped the other members would have to run
+/// its last iterations one by one.
+inline std::array<float, block_size> load_column(std::span<const Cell> cells, float Cell::*member) {
+  std::array<float, block_size> column;
+  for (std::size_t lane = 0; lane < cells.size(); ++lane) column[lane] = cells[lane].*member;
+  return column;
+}
+
 /// The two cells of an edge hold equal lengths and exactly opposite normals.
 struct SideShape {
   float normal_x = 0;  ///< Outward unit normal, in local east and north components.

@@ -15,6 +15,8 @@ namespace {
 
 constexpr std::size_t minimum_default_tile_count = 16;
 constexpr std::size_t maximum_default_tile_size = 8192;
+/// The halo of a smaller tile costs several times as much as the tile.
+constexpr std::size_t minimum_default_tile_size = 32;
 
 std::size_t select_tile_count(std::size_t requested_count, std::size_t cell_count) {
   if (requested_count > cell_count) {
@@ -22,7 +24,7 @@ std::size_t select_tile_count(std::size_t requested_count, std::size_t cell_coun
   }
   if (requested_count != 0) return requested_count;
   const std::size_t tile_count = std::bit_ceil(1 + (cell_count - 1) / maximum_default_tile_size);
-  return std::min(std::max(tile_count, minimum_default_tile_count), cell_count);
+  return std::min(std::max(tile_count, minimum_default_tile_count), 1 + (cell_count - 1) / minimum_default_tile_size);
 }
 
 }  // namespace

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 #include <stdexcept>
+#include <vector>
 
-#include "common/neighborhood.hpp"
 #include "common/vectorize.hpp"
 
 namespace coastal::solver {
@@ -25,36 +27,67 @@ constexpr int maximum_iteration_count = 1000;
 /// With r the residual and u its preconditioned form: (r, u), (Au, u) and the squared norm of r / area.
 using DotProducts = std::array<double, 3>;
 
-DotProducts multiply_matrix(Write<double> products, Read<double> residuals, Read<double> values, Read<double> halo,
-                            Read<Cell> cells, Read<NeighborBlock> neighbors, Read<SideBlock<float>> conductances) {
-  const Neighborhood<double> all_values{values, halo};
-  DotProducts sums{};
-  for (std::size_t cell = 0; cell < cells.size(); ++cell) {
-    const double value = values[cell];
-    double product = cells[cell].area * value;
+/// `values` holds the tile, its halo, and at `boundary_index` a zero. Each lane of a block has its own partial sums.
+COASTAL_VECTORIZED DotProducts multiply_blocks(double* __restrict products, const double* __restrict residuals,
+                                               const double* __restrict values, std::uint32_t boundary_index,
+                                               Read<Cell> cells, Read<NeighborBlock> neighbors,
+                                               Read<SideBlock<float>> conductances) {
+  alignas(64) std::array<std::array<double, block_size>, DotProducts().size()> sums{};
+  for (std::size_t block = 0; block < neighbors.size(); ++block) {
+    const std::size_t count = std::min(block_size, cells.size() - block * block_size);
+    const auto areas = load_column(cells.subspan(block * block_size, count), &Cell::area);
+    for (std::size_t lane = 0; lane < count; ++lane) {
+      const std::size_t cell = block * block_size + lane;
+      const double value = values[cell];
+      double product = areas[lane] * value;
 #pragma GCC unroll 3
-    for (std::size_t side = 0; side < 3; ++side) {
-      product += get_side(conductances, cell, side) * (value - all_values[get_side(neighbors, cell, side)]);
+      for (std::size_t side = 0; side < 3; ++side) {
+        const std::uint32_t neighbor = neighbors[block][side][lane];
+        product += conductances[block][side][lane] *
+                   (value - values[static_cast<std::int32_t>(neighbor < boundary_index ? neighbor : boundary_index)]);
+      }
+      const double error = residuals[cell] / areas[lane];
+      sums[0][lane] += residuals[cell] * value;
+      sums[1][lane] += product * value;
+      sums[2][lane] += error * error;
+      products[cell] = product;
     }
-    const double error = residuals[cell] / cells[cell].area;
-    sums[0] += residuals[cell] * value;
-    sums[1] += product * value;
-    sums[2] += error * error;
-    products[cell] = product;
   }
-  return sums;
+  DotProducts totals{};
+  std::ranges::transform(sums, totals.begin(),
+                         [](const auto& lanes) { return std::accumulate(lanes.begin(), lanes.end(), 0.0); });
+  return totals;
 }
 
-void update_iterate(ReadWrite<KrylovCell> krylov, ReadWrite<double> residuals, ReadWrite<double> preconditioned,
-                    ReadWrite<double> solution, Read<double> products, double step_length, double direction_weight) {
+DotProducts multiply_matrix(Write<double> products, Read<double> residuals, Read<double> values, Read<double> halo,
+                            Read<Cell> cells, Read<NeighborBlock> neighbors, Read<SideBlock<float>> conductances) {
+  thread_local std::vector<double> all_values;
+  all_values.assign(values.begin(), values.end());
+  all_values.insert(all_values.end(), halo.begin(), halo.end());
+  all_values.push_back(0);
+  return multiply_blocks(products.data(), residuals.data(), all_values.data(), all_values.size() - 1, cells, neighbors,
+                         conductances);
+}
+
+COASTAL_VECTORIZED void update_cells(std::span<KrylovCell> krylov, const double* __restrict inverse_diagonal,
+                                     double* __restrict residuals, double* __restrict preconditioned,
+                                     double* __restrict solution, const double* __restrict products, double step_length,
+                                     double direction_weight) {
   for (std::size_t index = 0; index < krylov.size(); ++index) {
     KrylovCell& cell = krylov[index];
     cell.direction = preconditioned[index] + direction_weight * cell.direction;
     cell.direction_product = products[index] + direction_weight * cell.direction_product;
     residuals[index] -= step_length * cell.direction_product;
     solution[index] += step_length * cell.direction;
-    preconditioned[index] = cell.inverse_diagonal * residuals[index];
+    preconditioned[index] = inverse_diagonal[index] * residuals[index];
   }
+}
+
+void update_iterate(ReadWrite<KrylovCell> krylov, ReadWrite<double> residuals, ReadWrite<double> preconditioned,
+                    ReadWrite<double> solution, Read<double> products, Read<double> inverse_diagonal,
+                    double step_length, double direction_weight) {
+  update_cells(krylov, inverse_diagonal.data(), residuals.data(), preconditioned.data(), solution.data(),
+               products.data(), step_length, direction_weight);
 }
 
 }  // namespace
@@ -85,7 +118,7 @@ void solve_system(reprise::Runtime& runtime, const MeshFields& mesh, const Linea
     previous_residual_product = residual_product;
     runtime.launch_index<update_iterate>(mesh.tile_count, system.krylov[cells], system.residuals[cells],
                                          system.preconditioned[cells], system.solution[cells], system.products[cells],
-                                         step_length, direction_weight);
+                                         system.inverse_diagonal[cells], step_length, direction_weight);
   }
 }
 

@@ -6,9 +6,8 @@
 
 namespace coastal::solver {
 
-/// The values of one cell that the matrix product does not use.
+/// The search direction in one cell.
 struct KrylovCell {
-  double inverse_diagonal = 0;
   double direction = 0;
   double direction_product = 0;  ///< The matrix times `direction`.
 };
@@ -19,6 +18,7 @@ struct KrylovCell {
 struct LinearSystem {
   reprise::Field<SideBlock<float>> conductances;
   reprise::Field<KrylovCell> krylov;
+  reprise::Field<double> inverse_diagonal;
   reprise::Field<double> residuals;
   reprise::Field<double> preconditioned;
   reprise::Field<double> products;  ///< The matrix times `preconditioned`.

@@ -122,18 +122,15 @@ COASTAL_VECTORIZED void advance_block(const CellRange& range, Flow* __restrict f
   compute_fluxes(range, states, static_cast<float>(sources.duration), fluxes);
   next += range.first_index;
   for (std::size_t lane = 0; lane < range.cells.size(); ++lane) {
-    const auto sum_sides = [lane](const SideBlock<float>& values) {
-      return static_cast<double>(values[0][lane]) + values[1][lane] + values[2][lane];
-    };
 #pragma GCC unroll 3
     for (std::size_t side = 0; side < 3; ++side) transports[side][lane] += fluxes.transports[side][lane];
     const Cell& cell = range.cells[lane];
     const double inverse_area = 1.0 / cell.area;
     const double depth = get_depth(flow[lane], cell);
     const Flow result = apply_sources(sources, cell, flow[lane].velocity_x,
-                                      flow[lane].elevation - inverse_area * sum_sides(fluxes.transports),
-                                      depth * flow[lane].velocity_x + inverse_area * sum_sides(fluxes.impulse_x),
-                                      depth * flow[lane].velocity_y + inverse_area * sum_sides(fluxes.impulse_y));
+                                      flow[lane].elevation - inverse_area * sum_sides(fluxes.transports, lane),
+                                      depth * flow[lane].velocity_x + inverse_area * sum_sides(fluxes.impulse_x, lane),
+                                      depth * flow[lane].velocity_y + inverse_area * sum_sides(fluxes.impulse_y, lane));
     flow[lane] = {result.elevation, result.velocity_x, result.velocity_y};
     next[lane] = create_state(result, cell.bed);
   }

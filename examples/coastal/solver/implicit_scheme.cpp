@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "common/neighborhood.hpp"
+#include "common/vectorize.hpp"
 #include "solver/conjugate_gradient.hpp"
 #include "solver/scheme.hpp"
 
@@ -32,56 +33,106 @@ struct EdgeColumn {
 EdgeColumn compute_edge_column(const Flow& inside, const Flow& outside, double bed) {
   const double inside_depth = get_edge_depth(inside.elevation, bed);
   const double outside_depth = get_edge_depth(outside.elevation, bed);
-  if (std::max(inside_depth, outside_depth) <= dry_depth) return {};
+  const double wet_factor = std::max(inside_depth, outside_depth) > dry_depth ? 1 : 0;
   // The difference of the reconstructed depths would hide the bed slope from a thin film, which would then not drain.
-  return {(inside_depth + outside_depth) / 2, outside.elevation - inside.elevation,
-          std::min(inside_depth, outside_depth)};
+  return {wet_factor * (inside_depth + outside_depth) / 2, outside.elevation - inside.elevation,
+          wet_factor * std::min(inside_depth, outside_depth)};
 }
 
-/// Writes the transports that would occur with no change of elevation, and the system for that change.
-void assemble_system(Write<KrylovCell> krylov, Write<double> residuals, Write<double> preconditioned,
-                     Write<double> increments, Write<SideBlock<float>> conductances,
+/// One block of a tile with a copy of what lies across its sides. The copy separates the indexed accesses from the
+/// vectorizable arithmetic.
+struct Stencil {
+  std::uint32_t first_cell = 0;
+  std::uint32_t cell_count = 0;
+  std::uint32_t first_open_index = 0;
+  const Flow* flow = nullptr;
+  const Cell* cells = nullptr;
+  const NeighborBlock* neighbors = nullptr;
+  const ShapeBlock* shapes = nullptr;
+  alignas(64) SideBlock<double> elevation, velocity_x, velocity_y;
+  SideBlock<float> edge_bed, area_sum;
+
+  void load_block(std::size_t block, const Neighborhood<Flow>& all_flow, const Neighborhood<Cell>& all_cells,
+                  Read<NeighborBlock> tile_neighbors, Read<ShapeBlock> tile_shapes) {
+    first_cell = block * block_size;
+    cell_count = std::min(block_size, all_flow.tile.size() - first_cell);
+    first_open_index = all_flow.tile.size() + all_flow.halo.size();
+    flow = &all_flow.tile[first_cell];
+    cells = &all_cells.tile[first_cell];
+    neighbors = &tile_neighbors[block];
+    shapes = &tile_shapes[block];
+    visit_sides([&](std::size_t lane, std::size_t side, std::uint32_t neighbor) {
+      const Flow& outside = all_flow[neighbor];
+      const Cell& outside_cell = all_cells[neighbor];
+      elevation[side][lane] = outside.elevation;
+      velocity_x[side][lane] = outside.velocity_x;
+      velocity_y[side][lane] = outside.velocity_y;
+      edge_bed[side][lane] = std::max(cells[lane].bed, outside_cell.bed);
+      area_sum[side][lane] = cells[lane].area + outside_cell.area;
+    });
+  }
+  /// Calls `visit(lane, side, neighbor)`.
+  [[gnu::flatten]] void visit_sides(const auto& visit) const {
+    for (std::size_t side = 0; side < 3; ++side) {
+      for (std::size_t lane = 0, count = cell_count; lane < count; ++lane) visit(lane, side, (*neighbors)[side][lane]);
+    }
+  }
+  [[nodiscard]] Flow get_inside(std::size_t lane) const {
+    return {flow[lane].elevation, flow[lane].velocity_x, flow[lane].velocity_y};
+  }
+  [[nodiscard]] Flow get_outside(std::size_t lane, std::size_t side) const {
+    return {elevation[side][lane], velocity_x[side][lane], velocity_y[side][lane]};
+  }
+  [[nodiscard]] bool is_wall(std::uint32_t lane, std::uint32_t neighbor) const { return neighbor == first_cell + lane; }
+  [[nodiscard]] bool is_open(std::uint32_t neighbor) const { return neighbor >= first_open_index; }
+};
+
+/// The transports are those that would occur with no change of elevation.
+COASTAL_VECTORIZED void assemble_sides(const Stencil& __restrict stencil, Sources sources,
+                                       SideBlock<float>& __restrict conductances,
+                                       SideBlock<double>& __restrict transports) {
+  const double duration = sources.duration;
+  stencil.visit_sides([&](std::size_t lane, std::size_t side, std::uint32_t neighbor) {
+    const Flow inside = stencil.get_inside(lane);
+    const Flow outside = stencil.get_outside(lane, side);
+    const SideShape shape = stencil.shapes->get_shape(lane, side);
+    const auto [depth, rise, minimum_depth] = compute_edge_column(inside, outside, stencil.edge_bed[side][lane]);
+    const double mean_weight =
+        stencil.is_open(neighbor) ? 1 : 0.5;  // The velocity outside the boundary is stored as 0.
+    const Flow mean{0, mean_weight * (inside.velocity_x + outside.velocity_x),
+                    mean_weight * (inside.velocity_y + outside.velocity_y)};
+    const double speed = std::sqrt(mean.velocity_x * mean.velocity_x + mean.velocity_y * mean.velocity_y);
+    const double weight = (stencil.is_wall(lane, neighbor) ? 0 : duration) * shape.length * depth /
+                          (std::max(depth, dry_depth) * (1 + duration * sources.friction.linear) +
+                           duration * sources.friction.quadratic * speed);
+    const double stress = sources.forcing.stress_x * shape.normal_x + sources.forcing.stress_y * shape.normal_y;
+    // Along the normal, between the centroids or from the centroid to the open boundary.
+    const float inverse_distance = 3 * shape.length / (2 * stencil.area_sum[side][lane]);
+    const auto conductance = static_cast<float>(weight * depth * gravity * duration * inverse_distance);
+    conductances[side][lane] = conductance;
+    transports[side][lane] =
+        weight * (depth * get_normal_velocity(mean, shape) + duration * stress) - conductance * rise;
+  });
+}
+
+/// Writes the system for the change of elevation.
+void assemble_system(Write<KrylovCell> krylov, Write<double> inverse_diagonal, Write<double> residuals,
+                     Write<double> preconditioned, Write<double> increments, Write<SideBlock<float>> conductances,
                      Write<SideBlock<double>> transports, Read<Flow> flow, Read<Flow> halo, Read<Cell> cells,
                      Read<Cell> halo_cells, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<Clock> clock,
                      Read<Forcing> forcing, Friction friction) {
-  const double duration = clock[0].step_duration;
-  const Neighborhood<Flow> all_flow{flow, halo, {forcing[0].end_elevation}};
-  const Neighborhood<Cell> all_cells{cells, halo_cells, open_boundary_cell};
-  // Returns the conductance and the transport.
-  const auto evaluate_side = [&](std::size_t cell, std::size_t side) -> std::pair<float, double> {
-    const std::uint32_t neighbor = get_side(neighbors, cell, side);
-    const Cell& outside = all_cells[neighbor];
-    const auto [depth, rise, minimum_depth] =
-        compute_edge_column(flow[cell], all_flow[neighbor], std::max(cells[cell].bed, outside.bed));
-    if (neighbor == cell || depth == 0) return {};
-    const SideShape shape = shapes[cell / block_size].get_shape(cell % block_size, side);
-    const Flow& moving_flow = all_flow.is_open_boundary(neighbor) ? flow[cell] : all_flow[neighbor];
-    const Flow mean{0, (flow[cell].velocity_x + moving_flow.velocity_x) / 2,
-                    (flow[cell].velocity_y + moving_flow.velocity_y) / 2};
-    const double speed = std::sqrt(mean.velocity_x * mean.velocity_x + mean.velocity_y * mean.velocity_y);
-    const double weight =
-        duration * shape.length * depth /
-        (std::max(depth, dry_depth) * (1 + duration * friction.linear) + duration * friction.quadratic * speed);
-    const double stress = forcing[0].stress_x * shape.normal_x + forcing[0].stress_y * shape.normal_y;
-    // Along the normal, between the centroids or from the centroid to the open boundary.
-    const float inverse_distance = 3 * shape.length / (2 * (cells[cell].area + outside.area));
-    const auto conductance = static_cast<float>(weight * depth * gravity * duration * inverse_distance);
-    return {conductance, weight * (depth * get_normal_velocity(mean, shape) + duration * stress) - conductance * rise};
-  };
-  for (std::size_t cell = 0; cell < cells.size(); ++cell) {
-    double residual = 0;
-    double diagonal = cells[cell].area;
-    for (std::size_t side = 0; side < 3; ++side) {
-      const auto [conductance, transport] = evaluate_side(cell, side);
-      get_side(conductances, cell, side) = conductance;
-      get_side(transports, cell, side) = transport;
-      residual -= transport;
-      diagonal += conductance;
+  Stencil stencil;
+  for (std::size_t block = 0; block < neighbors.size(); ++block) {
+    stencil.load_block(block, {flow, halo, {forcing[0].end_elevation}}, {cells, halo_cells, open_boundary_cell},
+                       neighbors, shapes);
+    assemble_sides(stencil, {clock[0].step_duration, friction, forcing[0]}, conductances[block], transports[block]);
+    for (std::size_t lane = 0, cell = stencil.first_cell; lane < stencil.cell_count; ++lane, ++cell) {
+      krylov[cell] = {};
+      inverse_diagonal[cell] = 1 / (cells[cell].area + sum_sides(conductances[block], lane));
+      residuals[cell] = -sum_sides(transports[block], lane);
+      preconditioned[cell] = inverse_diagonal[cell] * residuals[cell];
+      increments[cell] = 0;
     }
-    krylov[cell] = {.inverse_diagonal = 1 / diagonal};
-    residuals[cell] = residual;
-    preconditioned[cell] = krylov[cell].inverse_diagonal * residual;
-    increments[cell] = 0;
   }
 }
 
@@ -110,51 +161,63 @@ double compute_damping(double cell_size, double depth, double duration) {
   return depth * std::min(duration * std::sqrt(gravity * depth), cell_size) / 2;
 }
 
+/// `differences` are those of the elevation increments, from inside to outside.
+COASTAL_VECTORIZED void update_block(const Stencil& __restrict stencil, const SideBlock<double>& __restrict differences,
+                                     const SideBlock<double>& __restrict transports, const float* __restrict sizes,
+                                     Sources sources, Flow* __restrict next) {
+  alignas(64) SideBlock<double> impulse_x;  // Change of the cell's discharge times its area.
+  alignas(64) SideBlock<double> impulse_y;
+  stencil.visit_sides([&](std::size_t lane, std::size_t side, std::uint32_t neighbor) {
+    const Flow inside = stencil.get_inside(lane);
+    const Flow outside = stencil.get_outside(lane, side);
+    const SideShape shape = stencil.shapes->get_shape(lane, side);
+    const auto [depth, rise, minimum_depth] = compute_edge_column(inside, outside, stencil.edge_bed[side][lane]);
+    const double open_factor = stencil.is_open(neighbor) ? 1 : 0;
+    const double pressure =
+        -(1 + open_factor) / 2 * gravity * sources.duration * depth * (rise + differences[side][lane]);
+    const double reflection = stencil.is_wall(lane, neighbor) ? -1 : 1;
+    const double jump =
+        (1 - open_factor) * (reflection * get_normal_velocity(outside, shape) - get_normal_velocity(inside, shape));
+    const double impulse =
+        (pressure + jump * compute_damping(sizes[lane], minimum_depth, sources.duration)) * shape.length;
+    const double transport = transports[side][lane];
+    const double inflow = std::max(-transport, 0.0);
+    impulse_x[side][lane] = impulse * shape.normal_x + inflow * (outside.velocity_x - inside.velocity_x);
+    impulse_y[side][lane] = impulse * shape.normal_y + inflow * (outside.velocity_y - inside.velocity_y);
+  });
+  for (std::size_t lane = 0; lane < stencil.cell_count; ++lane) {
+    const Flow inside = stencil.get_inside(lane);
+    const Cell& cell = stencil.cells[lane];
+    const double inverse_area = 1.0 / cell.area;
+    const double elevation = inside.elevation - inverse_area * sum_sides(transports, lane);
+    const double depth = elevation - cell.bed;
+    next[lane] = apply_sources(sources, cell, inside.velocity_x, elevation,
+                               depth * inside.velocity_x + inverse_area * sum_sides(impulse_x, lane),
+                               depth * inside.velocity_y + inverse_area * sum_sides(impulse_y, lane));
+  }
+}
+
 void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, ReadWrite<std::uint32_t> is_wet,
                  Read<Flow> flow, Read<Flow> flow_halo, Read<double> increments, Read<double> increment_halo,
                  Read<double> fractions, Read<double> fraction_halo, Read<Cell> cells, Read<Cell> halo_cells,
                  Read<float> sizes, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<Clock> clock,
                  Read<Forcing> forcing, Friction friction) {
-  const Sources sources{clock[0].step_duration, friction, forcing[0]};
-  const Neighborhood<Flow> all_flow{flow, flow_halo, {forcing[0].end_elevation}};
   const Neighborhood<double> all_increments{increments, increment_halo};
   const Neighborhood<double> all_fractions{fractions, fraction_halo, 1};
-  const Neighborhood<Cell> all_cells{cells, halo_cells, open_boundary_cell};
-  // Returns the change of the cell's discharge times its area, along the normal and for each metre of the side.
-  const auto compute_impulse = [&](std::size_t cell, std::uint32_t neighbor, const SideShape& shape) {
-    const double velocity = get_normal_velocity(flow[cell], shape);
-    if (neighbor == cell) {
-      return -2 * velocity * compute_damping(sizes[cell], get_depth(flow[cell], cells[cell]), sources.duration);
-    }
-    const auto [depth, rise, minimum_depth] =
-        compute_edge_column(flow[cell], all_flow[neighbor], std::max(cells[cell].bed, all_cells[neighbor].bed));
-    const double pressure =
-        -gravity * sources.duration * depth * (rise + (all_increments[neighbor] - increments[cell]));
-    if (all_flow.is_open_boundary(neighbor)) return pressure;
-    const double jump = get_normal_velocity(all_flow[neighbor], shape) - velocity;
-    return pressure / 2 + jump * compute_damping(sizes[cell], minimum_depth, sources.duration);
-  };
-  for (std::uint32_t cell = 0; cell < cells.size(); ++cell) {
-    const Flow& inside = flow[cell];
-    Flow change;  // Of the volume, and of the discharge times the area.
-    for (std::size_t side = 0; side < 3; ++side) {
-      const std::uint32_t neighbor = get_side(neighbors, cell, side);
-      const SideShape shape = shapes[cell / block_size].get_shape(cell % block_size, side);
-      double& transport = get_side(transports, cell, side);
-      const std::uint32_t donor = get_donor(cell, neighbor, transport);
-      transport *= all_fractions[donor];
+  Stencil stencil;
+  alignas(64) SideBlock<double> differences;
+  for (std::size_t block = 0; block < neighbors.size(); ++block) {
+    stencil.load_block(block, {flow, flow_halo, {forcing[0].end_elevation}}, {cells, halo_cells, open_boundary_cell},
+                       neighbors, shapes);
+    stencil.visit_sides([&](std::size_t lane, std::size_t side, std::uint32_t neighbor) {
+      const std::uint32_t cell = block * block_size + lane;
+      differences[side][lane] = all_increments[neighbor] - increments[cell];
+      double& transport = transports[block][side][lane];
+      transport *= all_fractions[get_donor(cell, neighbor, transport)];
       if (neighbor >= cells.size() && transport != 0) is_wet[0] = 1;
-      const double impulse = compute_impulse(cell, neighbor, shape) * shape.length;
-      change.elevation -= transport;
-      change.velocity_x += impulse * shape.normal_x - transport * (all_flow[donor].velocity_x - inside.velocity_x);
-      change.velocity_y += impulse * shape.normal_y - transport * (all_flow[donor].velocity_y - inside.velocity_y);
-    }
-    const double inverse_area = 1.0 / cells[cell].area;
-    const double elevation = inside.elevation + inverse_area * change.elevation;
-    const double depth = elevation - cells[cell].bed;
-    next[cell] = apply_sources(sources, cells[cell], inside.velocity_x, elevation,
-                               depth * inside.velocity_x + inverse_area * change.velocity_x,
-                               depth * inside.velocity_y + inverse_area * change.velocity_y);
+    });
+    update_block(stencil, differences, transports[block], &sizes[stencil.first_cell],
+                 {clock[0].step_duration, friction, forcing[0]}, &next[stencil.first_cell]);
   }
 }
 
@@ -166,6 +229,7 @@ class ImplicitScheme final : public Scheme {
         friction_(friction),
         system_{runtime.create_field<SideBlock<float>>("conductances", mesh.block_tiles),
                 runtime.create_field<KrylovCell>("krylov", mesh.cell_tiles),
+                runtime.create_field<double>("inverse_diagonal", mesh.cell_tiles),
                 runtime.create_field<double>("residuals", mesh.cell_tiles),
                 runtime.create_field<double>("preconditioned_residuals", mesh.cell_tiles),
                 runtime.create_field<double>("matrix_products", mesh.cell_tiles),
@@ -181,11 +245,11 @@ class ImplicitScheme final : public Scheme {
     const reprise::Partition& tiles = mesh_.tile_elements;
     const reprise::SubsetList halos = mesh_.halos;
     const auto halo_cells = mesh_.halo.cells[mesh_.halo.cell_tiles];
-    runtime_.launch_index<assemble_system>(mesh_.tile_count, system_.krylov[cells], system_.residuals[cells],
-                                           system_.preconditioned[cells], system_.solution[cells],
-                                           system_.conductances[blocks], fields.transports[blocks], fields.flow[cells],
-                                           fields.flow[halos], mesh_.cells[cells], halo_cells, mesh_.neighbors[blocks],
-                                           mesh_.shapes[blocks], fields.clocks[tiles], forcing[tiles], friction_);
+    runtime_.launch_index<assemble_system>(
+        mesh_.tile_count, system_.krylov[cells], system_.inverse_diagonal[cells], system_.residuals[cells],
+        system_.preconditioned[cells], system_.solution[cells], system_.conductances[blocks], fields.transports[blocks],
+        fields.flow[cells], fields.flow[halos], mesh_.cells[cells], halo_cells, mesh_.neighbors[blocks],
+        mesh_.shapes[blocks], fields.clocks[tiles], forcing[tiles], friction_);
     solve_system(runtime_, mesh_, system_, on_first_iteration);
     runtime_.launch_index<correct_transports>(mesh_.tile_count, supply_fractions_[cells], fields.transports[blocks],
                                               system_.solution[cells], system_.solution[halos],

@@ -30,6 +30,8 @@ void initialize_masses(Write<TracerMasses> masses, Read<Flow> flow, Read<Cell> c
 COASTAL_VECTORIZED void compute_block_inverse_volumes(std::span<double> inverse_volumes, const Flow* __restrict flow,
                                                       const Cell* __restrict cells,
                                                       const SideBlock<double>& __restrict transports) {
+  std::array<double, block_size> volumes;
+  for (std::size_t lane = 0; lane < inverse_volumes.size(); ++lane) volumes[lane] = get_volume(flow[lane], cells[lane]);
   for (std::size_t lane = 0; lane < inverse_volumes.size(); ++lane) {
     double outflow = 0;
     double inflow = 0;
@@ -37,7 +39,7 @@ COASTAL_VECTORIZED void compute_block_inverse_volumes(std::span<double> inverse_
       outflow += std::max(side[lane], 0.0);
       inflow -= std::min(side[lane], 0.0);
     }
-    inverse_volumes[lane] = 1 / (outflow + std::max(get_volume(flow[lane], cells[lane]) - inflow, minimum_volume));
+    inverse_volumes[lane] = 1 / (outflow + std::max(volumes[lane] - inflow, minimum_volume));
   }
 }
 
