@@ -29,15 +29,18 @@ ClusterResult check_constant_memory(const ClusterConfig& config, std::size_t ste
   return check_against_sequential(config, [&](Node& node) {
     const Ring ring(node, 16);
     std::int64_t baseline_bytes = 0;
+    TaskId id_count = 0;
     for (std::size_t step = 0; step < step_count; ++step) {
       node.next_id %= 1024;
       issue_step(node, ring, step);
+      id_count = std::max(id_count, node.next_id);
       if (step == step_count / 3 && node.index == 0) baseline_bytes = measure_resident_bytes();
     }
     if (node.index == 0) {
       EXPECT_LT(measure_resident_bytes() - baseline_bytes, 4 * mebibyte);
     }
     node.observe_checksum();
+    node.next_id = id_count;  // The harness compares and resets the digests of the ids below it.
   });
 }
 
