@@ -15,7 +15,7 @@ from harness import (BenchmarkError, Harness, Peer, Reprise, Summary, add_option
 
 SOLVERS = ("explicit", "implicit")
 STENCIL_PHASE_COUNT = 38
-COASTAL_BYTES_PER_TRIANGLE = 820  # Memory traffic of an explicit step, if the triangle is wet.
+COASTAL_BYTES_PER_TRIANGLE = 355  # What the tasks of an explicit step access, if the triangle is wet.
 DUNMERE_BYTES_PER_CELL = 160  # 20 fields of doubles.
 TRACING_OFF = Reprise(options="--tracing off")
 
