@@ -50,10 +50,10 @@ class SideIndex {
   /// Finds a side between two nodes, in either direction. Requires sort_sides() of the lower one.
   std::optional<Neighbor> find_side(std::uint32_t first, std::uint32_t second) {
     const std::span<std::uint32_t> sides = get_sides(std::min(first, second));
-    const auto found = std::ranges::equal_range(sides, std::max(first, second), {},
-                                                [this](std::uint32_t side) { return create_entry(side).higher_node; });
-    if (found.empty()) return std::nullopt;
-    return create_entry(found.front()).get_owner();
+    const auto get_higher_node = [this](std::uint32_t side) { return create_entry(side).higher_node; };
+    const auto found = std::ranges::lower_bound(sides, std::max(first, second), {}, get_higher_node);
+    if (found == sides.end() || get_higher_node(*found) != std::max(first, second)) return std::nullopt;
+    return create_entry(*found).get_owner();
   }
 
  private:
