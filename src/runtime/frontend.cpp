@@ -127,8 +127,9 @@ FutureHeader* IssueState::create_future(const TaskType& task, Form form, std::ui
 
 void IssueState::hold_futures(const LaunchRecord& record) const { frontend->get_backend().hold_futures(record); }
 
-void IssueState::end_fragment() const {
+std::uint64_t IssueState::end_fragment() const {
   frontend->call_backend([](Backend& backend) { backend.end_fragment(); });
+  return argument_digest;
 }
 
 }  // namespace detail

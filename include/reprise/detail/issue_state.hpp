@@ -150,7 +150,8 @@ struct IssueState {
   [[nodiscard]] FutureHeader* create_future(const TaskType& task, Form form, std::uint64_t form_value,
                                             std::uint64_t action) const;
   void hold_futures(const LaunchRecord& record) const;
-  void end_fragment() const;
+  /// Returns `argument_digest`.
+  [[nodiscard]] std::uint64_t end_fragment() const;
 };
 
 struct LaunchOptions {
@@ -204,20 +205,22 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
       state.prepare_future(future, task, options.site);
     }
   }
+  // Every path ends by storing the digest, so in a loop of launches the compiler carries it in a register.
+  std::uint64_t digest = state.argument_digest;
   const std::uint64_t action = match_launch(state, task, options, accesses);
 
-  arguments.update_digest(state.argument_digest);
-  if (options.has_output) {
-    state.argument_digest = mix_hash(state.argument_digest, hash_bytes(std::as_bytes(std::span(options.output_path))));
-  }
+  arguments.update_digest(digest);
+  if (options.has_output) digest = mix_hash(digest, hash_bytes(std::as_bytes(std::span(options.output_path))));
   for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
-    state.argument_digest = mix_hash(state.argument_digest, futures[ordinal]->position + options.future_mask);
+    digest = mix_hash(digest, futures[ordinal]->position + options.future_mask);
     if (!futures[ordinal]->is_replicated) state.route_future(futures[ordinal], action, ordinal);
   }
   DynamicFuture result(task.has_result ? state.create_future(task, options.form, options.form_value, action) : nullptr);
 
-  if ((action & (action_is_local | action_is_last)) == 0) [[likely]]
+  if ((action & (action_is_local | action_is_last)) == 0) [[likely]] {
+    state.argument_digest = digest;
     return result;
+  }
   if ((action & action_is_local) != 0) {
     const std::size_t argument_size = arguments.get_size();
     const std::size_t path_size = options.has_output ? round_up_to_words(options.output_path.size() + 1) : 0;
@@ -239,8 +242,9 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
     }
     if (task.has_result || !futures.empty()) state.hold_futures(*record);
   }
+  state.argument_digest = digest;
   if ((action & action_is_last) != 0) [[unlikely]] {
-    state.end_fragment();
+    state.argument_digest = state.end_fragment();
   }
   return result;
 }
