@@ -23,6 +23,7 @@ Resumer::Resumer(Stream& stream, MemoryLookup get_memory) : stream_(stream), get
   if (const auto point = stream_.context.checkpoints->get_resume_point()) {
     target_ = decode_metadata(point->metadata);
     stream_.report.is_fast_forwarding = true;
+    stream_.state.local_action_mask = 0;
   }
 }
 
@@ -45,6 +46,7 @@ bool Resumer::restore_if_reached() {
   restore_fields();
   target_.reset();
   stream_.report.is_fast_forwarding = false;
+  stream_.state.local_action_mask = detail::action_is_local;
 
   stream_.context.checkpoints->finish_resume();
   stream_.report_progress();

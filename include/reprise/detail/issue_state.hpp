@@ -113,6 +113,7 @@ struct IssueState {
   const std::uint64_t* field_handles = nullptr;
   KeyTable subsets;
   std::uint64_t argument_digest = 0;  ///< The part of the logical digest that tokens leave out.
+  std::uint64_t local_action_mask = action_is_local;  ///< 0 while fast-forwarding, when no task needs a record.
   std::byte* arena_cursor = nullptr;
   std::byte* arena_end = nullptr;
   LaunchRecord** record_cursor = nullptr;  ///< End of the local records of the unreleased fragment.
@@ -221,7 +222,7 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
     state.argument_digest = digest;
     return result;
   }
-  if ((action & action_is_local) != 0) {
+  if ((action & state.local_action_mask) != 0) {
     const std::size_t argument_size = arguments.get_size();
     const std::size_t path_size = options.has_output ? round_up_to_words(options.output_path.size() + 1) : 0;
     std::byte* memory =
