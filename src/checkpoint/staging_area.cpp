@@ -72,15 +72,14 @@ std::uint64_t StagingArea::measure_free_bytes(const Path& directory) {
 }
 
 void StagingArea::add_output(StagedOutput output) {
-  std::uint64_t size = 0;
   try {
-    size = disk_.open_file(output.staging_path, OpenMode::read)->get_size();
+    output.size = disk_.open_file(output.staging_path, OpenMode::read)->get_size();
   } catch (const std::system_error& error) {
     throw Error(
         fmt::format("output file '{}' was not written to its staging_path: {}", output.final_path, error.what()));
   }
   const std::scoped_lock lock(*monitor_);
-  largest_file_bytes_ = std::max(largest_file_bytes_.load(), size);
+  largest_file_bytes_ = std::max(largest_file_bytes_.load(), output.size);
   const std::uint64_t position = output.position;
   outputs_.emplace(position, std::move(output));
 }

@@ -14,6 +14,7 @@ struct StagedOutput {
   std::uint64_t position = 0;
   std::string staging_path;
   std::string final_path;
+  std::uint64_t size = 0;  ///< Set by StagingArea::add_output.
 };
 
 /// The files that a node's tasks have written and that are not confirmed yet. Thread-safe.

@@ -1,6 +1,7 @@
 // The non-blocking side of saving: every call of the runtime becomes a job of the CheckpointWriter's thread.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <atomic>
 #include <mutex>
 
@@ -19,6 +20,16 @@ constexpr std::size_t max_bounded_job_count = 128;
 constexpr std::uint64_t upload_rate_per_worker = std::uint64_t{40} << 20;
 /// The log goes to the writer in pieces that end at multiples of this, so that only the writer buffers a whole block.
 constexpr std::size_t log_piece_bytes = log_block_bytes / 16;
+
+constexpr std::uint64_t max_output_group_bytes = std::uint64_t{1} << 20;
+constexpr std::uint64_t min_output_bytes = 4096;  ///< What a smaller file counts as.
+
+/// Small output files that were confirmed while the writer was busy. They share their packs, fsyncs and messages.
+struct OutputGroup {
+  std::vector<StagedOutput> outputs;
+  std::uint64_t position = 0;  ///< That of the last confirmation.
+  std::uint64_t size = 0;
+};
 
 StorageClientOptions validate_options(StorageClientOptions options) {
   if (options.node_index >= options.members.size()) {
@@ -86,6 +97,7 @@ class Client final : public StorageClient {
   void save_tile(TileKey key, std::string_view bytes) override { spool_->add_tile(key, bytes); }
 
   void finish_checkpoint(std::string metadata) override {
+    update_state([this] { open_group_.reset(); });  // A pack must not mix files from before and after the checkpoint.
     submit_job([this, spool = std::move(spool_), metadata = std::move(metadata)] {
       writer_.finish_checkpoint(*spool, metadata);
     });
@@ -144,7 +156,17 @@ class Client final : public StorageClient {
     throw_if_failed();
     auto outputs = staging_area_.take_outputs(position);
     if (outputs.empty()) return;
-    submit_bounded_job([this, outputs = std::move(outputs), position] { writer_.save_outputs(outputs, position); });
+    std::unique_lock lock(*monitor_);
+    const bool is_new_group = !open_group_ || open_group_->size >= max_output_group_bytes;
+    if (is_new_group) open_group_ = std::make_shared<OutputGroup>();
+    const auto group = open_group_;
+    group->position = position;
+    for (StagedOutput& output : outputs) {
+      group->size += std::max(output.size, min_output_bytes);
+      group->outputs.push_back(std::move(output));
+    }
+    lock.unlock();
+    if (is_new_group) submit_bounded_job([this, group] { save_group(group); });
   }
 
   void finish_outputs() override {
@@ -157,6 +179,13 @@ class Client final : public StorageClient {
   }
 
  private:
+  void save_group(const std::shared_ptr<OutputGroup>& group) {
+    update_state([&] {
+      if (open_group_ == group) open_group_.reset();
+    });
+    writer_.save_outputs(group->outputs, group->position);
+  }
+
   CheckpointReader& get_reader() {
     if (!options_.resume_record) throw Error("the run did not resume from a checkpoint");
     if (!reader_) reader_.emplace(platform_, options_);
@@ -237,6 +266,7 @@ class Client final : public StorageClient {
   std::unique_ptr<Monitor> monitor_;
   std::size_t bounded_job_count_ = 0;
   bool is_finished_ = false;
+  std::shared_ptr<OutputGroup> open_group_;  ///< Its job has not started, so it can take more files.
 
   StagingArea staging_area_;
   std::unique_ptr<OutputPublisher> publisher_;
