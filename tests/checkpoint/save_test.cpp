@@ -51,6 +51,16 @@ TEST(SaveTest, TilesLogAndFilesLargerThanABlockRoundTrip) {
   EXPECT_TRUE(run.list_files(1, "/output") == get_expected_outputs(workload, 3));
 }
 
+TEST(SaveTest, ManySmallTilesRoundTripThroughAnIndexOfSeveralBlocks) {
+  SimulatedRun run(
+      {.node_count = 2, .workload = {.tile_count = 2000, .constant_tile_bytes = 100, .changing_tile_bytes = 600}});
+  run.start_epoch({0, 1});
+  ASSERT_TRUE(run.run_to_step(3));
+  run.start_epoch({1});
+  ASSERT_TRUE(run.run_to_step(4));
+  EXPECT_EQ(run.resumed_step, 3U);
+}
+
 TEST(SaveTest, UnchangedTilesAreNotRewritten) {
   constexpr std::uint64_t changed_bytes = 8 * 10'000;
   // The constant field is a minority, so compaction moves it once, and a majority, so that it never moves.
