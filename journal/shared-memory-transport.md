@@ -51,3 +51,26 @@ before it blocks.
   kernel has acknowledged everything.
 - `TCP_USER_TIMEOUT` also expires on a zero window, which a peer causes by running a long task. Unreachable peers are
   detected from unanswered retransmissions in `TCP_INFO` instead.
+
+## System calls and packets for each TCP frame
+
+`dunmere --tiles 16` on 16 nodes with `--transport tcp`, in a network namespace on a busy machine, counted with `strace`,
+a preloaded counter and `/proc/net/snmp`. A frame costs one `sendmsg`, 0.9 to 0.96 `recv` calls, none of which finds
+nothing, and 0.5 to 0.6 `epoll_wait` calls that block or return events. Without spinning, polls between tasks add 0.6 to
+0.8. There are no wake-up calls, and no keep-alive probes on busy connections.
+
+The only waste is pure acknowledgements. With an MTU of 60,000, and including the agents' and etcd's:
+
+| Variant, as a preloaded wrapper | Pure ACKs for each frame |
+| --- | --- |
+| As built | 0.22-0.24 |
+| `TCP_QUICKACK` cleared before each read | 0.25 |
+| Padding that keeps the kernel's estimate of the peer's segment size at 12 KB | 0.24 |
+| One byte always left unread (`MSG_PEEK`, `SO_RCVLOWAT` of 2) | 0.13 |
+| Both of the last two | 0.06 |
+
+I first blamed the delayed-ACK timer and then the segment size estimate alone. The results fit this explanation: when two
+frames arrive with no send between them, Linux acknowledges them at the read that empties the socket, or earlier if they
+exceed the estimate. That happens whenever the lead changes between two neighbours. Both tricks together save 14% of the
+packets, but they cost a system call for each read, depend on undocumented heuristics, and the padding cannot work with
+an MTU of 1,500. They are not built in, and their effect on separate machines is unmeasured.

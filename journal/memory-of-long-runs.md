@@ -1,0 +1,52 @@
+# Keeping memory level for 200,000 steps
+
+## Problem
+
+After 200,000 steps of `dunmere --cells 32 --task-us 0:0`, node 0's peak memory was 1.06 times that at step 2,000 on 8
+nodes and 1.23 times on 25. The goal is 1.05, which leaves 1.25 MB on 25 nodes. Nothing leaked: every cause was a bounded
+cost that first appears after step 2,000, mostly at the first checkpoint, 60 s into the run.
+
+I sampled `/proc/PID/smaps` of every process during runs of 3,500 to 14,000 steps with a checkpoint every 8 to 40 s, and
+compared heaptrack profiles. The machine was busy throughout (load 30 to 110 on 16 cores), so only sizes count here.
+
+Wrong guess: that 25 nodes were the worst case. A checkpoint cost 2.3 KB for each tile of each field, nine times the
+tile's 256 bytes, so fewer nodes were worse: 1.28 on 4 nodes and 1.50 on one. The agents grew by up to 1.22.
+
+## The measurement itself
+
+`getrusage` reported 23.3 MB when `VmHWM` was 25.7 MB, and 24.4 MB when it was 26.6. The kernel keeps the resident size
+in per-CPU counters, and only `/proc` sums them. That error is larger than the whole allowance, so the benchmark now
+reads `VmHWM`. Its two time windows were sound: any 1,000 steps hold one output, two dumps and ten forcing loads.
+
+## Changes
+
+| Cause | Change | Effect |
+| --- | --- | --- |
+| A ring cycled through all its 256 KiB | A writer that is about to leave the first page restarts an empty ring at index 0 | Growth of node 0's rings on 25 nodes: 5.4 MB to 0.15 |
+| A snapshot had a piece, an operation and links for each tile | Plan one field at a time, free its links once released, and group tiles up to 16 KiB | Heap growth on one node: 17.6 MB to 2.8 |
+| The shard's index was built as a JSON document, the tiles were copied, and uploads had chunks of 1 MiB | Encode directly; spool the tiles to files; chunks of 64 KiB; compact block tables (below) | Together, growth outside the main heap on one node: 23.9 MB to 9.5. Agents: 1.12-1.22 to 1.02-1.04 |
+| Two tables remembered each block for reuse, and the spool buffered 256 KiB | Always rewrite blocks under 512 bytes; batches of 128 blocks | Together, the same: 9.5 MB to 1.3 |
+| Traces that occur every 1,000 steps got links at step 2,000 or 3,000 | Link only traces that recur within 256 traces | These links were 0.75 MB on one of 4 nodes |
+| A snapshot added one reader to every tile, which doubled its list | Lists under 8 entries grow by one | With the previous row, heap growth on one node: 2.8 MB to 1.2 |
+| The tail of the wait log existed in up to four copies of 256 KiB | Only the writer's thread holds it, and packs refer to that buffer | Not measured alone |
+| A ring's frame buffer doubled after each stall; chunks of 64 KiB | No read-ahead for rings; chunks of 32 KiB | Together, growth of node 0 of 8: 2.0 MB to 1.5. Agents: 1.035 to 1.02 |
+
+The rewind needs no new synchronization. The origin changes only while the ring is empty, and the reader uses it only
+between seeing unread bytes and publishing its count.
+
+## Rejected
+
+- **A checkpoint in the first seconds, or touching the rings at the start.** Either meets the ratio and saves nothing.
+- **Compact block tables** (a deque and a set of pointers, 60 bytes a block). I built them, and 4 nodes still grew by
+  1.11. Not remembering tiny blocks at all is less code.
+- **Log blocks of 64 KiB** would save 0.2 MB on node 0, but every manifest would list four times as many packs, and that
+  list is the one thing that does grow with the run.
+- **The log's tail in a temporary file** would save 0.25 MB. For minutes, one disk would hold the only copy of data that
+  the next checkpoint needs.
+
+## What still grows
+
+About 0.4 MB for the checkpoint writer's buffers, 0.25 MB for the log's tail on node 0, and 0.3 MB at step 2,111, when
+the benchmark's timer first gathers its marks. Buffers also follow the longest stall so far. The manifest gains one pack
+for each 256 KiB of log, which is 11,000 steps. etcd goes from about 30 to 50 MB in the first two minutes; I did not
+tune its garbage collector.
