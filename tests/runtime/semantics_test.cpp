@@ -201,6 +201,22 @@ TEST_P(Semantics, FuturesAreReducedAndGathered) {
   });
 }
 
+TEST_P(Semantics, ReusedFutureMemoryKeepsNoEarlierState) {
+  constexpr int future_count = 10'000;    // More than the pool holds.
+  std::array<Future<int>, 16> survivors;  // Released on this thread, after their runtimes and threads have ended.
+  run_program([&](Node& node) {
+    Runtime& runtime = node.runtime;
+    for (int round = 0; round < 3; ++round) {
+      std::vector<Future<int>> futures(future_count);
+      for (std::uint32_t index = 0; index < futures.size(); ++index)
+        futures[index] = runtime.launch_at<subtract_values>(Placement{index % 3, 3}, round, 1);
+      EXPECT_EQ(runtime.wait(runtime.reduce(Reduction::sum, futures)), future_count * (round - 1));
+      EXPECT_EQ(runtime.wait(futures.back()), round - 1);
+      survivors.at(node.index) = futures.front();
+    }
+  });
+}
+
 TEST_P(Semantics, ArgumentsAreCopiedAtTheLaunch) {
   run_program([](Node& node) {
     const Numbers numbers(node.runtime);

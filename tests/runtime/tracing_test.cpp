@@ -186,6 +186,20 @@ TEST(Tracing, ReplayInvalidatesCopiesMadeAfterRecording) {
   }));
 }
 
+TEST(Tracing, FragmentWithNoEffectOnANodeGainsOneWithANewCopy) {
+  ClusterConfig config = create_config(6);
+  config.options.mean_fragment_length = 2;
+  expect_replay_and_fallback(check_against_sequential(config, [](Node& node) {
+    const Ring ring(node, 120);
+    ring.issue_steps(warm_up_step_count);
+    for (std::size_t step = 0; step < 10; ++step) {
+      node.runtime.launch_at<measure_tile>(ring.tiles.get_placement(0), ring.fields[0][ring.tiles[70]],
+                                           node.create_id());
+      ring.issue_steps(1);
+    }
+  }));
+}
+
 TEST(Tracing, RecycledIdWithAnotherMeaningDoesNotMatch) {
   for (const bool is_hash_constant : {false, true}) {
     ClusterConfig config = create_config(3);
