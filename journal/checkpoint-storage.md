@@ -45,7 +45,7 @@ from a cold disk, so it was not kept. `O_DIRECT` is the next thing to try if the
 The snapshot is a plain copy. With `dunmere --tiles 48 --cells 50000` on 3 nodes (about 130 MB each, load average above
 100), checkpoints raised peak memory from 151 to 274 MB and the slowest step from 150 to 365 ms, against a median of
 93 ms. Blocking in `save_tile` would bound the memory but stall the step for the whole replication; copy-on-write in the
-runtime would improve both. Neither was built.
+runtime would improve both. Neither was built. `large-checkpoints.md` has what replaced the copy.
 
 ## No hot node
 

@@ -34,11 +34,39 @@ other. Removing temporary files does not stop a publisher that creates its file 
 | --- | --- |
 | A marker file of the newest epoch in each output directory | Not built. It must outlive the run, in the user's directory |
 | A staging directory for each epoch, confirmed once and removed by the next epoch | Not built. One check for many files, but a run that fails leaves the directory behind |
-| A quorum confirms each rename, and also the new epoch's removal of temporary files | Chosen. A server that has seen the new epoch refuses the old one, so a temporary file that passes the check is in the new epoch's listing |
+| A quorum confirms each rename, and also the new epoch's removal of temporary files | Chosen at first. A server that has seen the new epoch refuses the old one, so a temporary file that passes the check is in the new epoch's listing |
 
-Each file now costs n/2 + 1 parallel requests on the publishing thread. A channel keeps 32 idle connections, so above 63
-nodes most of them reconnect. That cost has not been measured. A server keeps its epoch in memory, so the fence assumes
-that some node common to both quorums has not just restarted without rejoining.
+A server keeps its epoch in memory, so the fence assumes that some node common to both quorums has not just restarted
+without rejoining.
+
+## The cost of a file
+
+A confirmation for each file cost node 0 n/2 + 1 requests, and above 63 nodes most of them needed a new connection. A
+program that issues 240 tiny files in 5 groups shows it. CPU time of node 0's program for each file, in ms, from single
+runs on a loaded machine (load average about 75):
+
+| Nodes | A confirmation for each file | For each directory, above 16 nodes |
+| --- | --- | --- |
+| 4 | 0.66 | 1.29 |
+| 16 | 1.22 | 1.54 |
+| 64 | 5.55 | 1.66 |
+| 200 | 13.1 | 2.26 |
+
+| Option | Assessment |
+| --- | --- |
+| One confirmation for all queued files | Not built. It still costs O(nodes) for each output step |
+| Counting the quorum up a tree | Not built. Node 0 is relieved, but every node is interrupted for every file |
+| The staging directory that was rejected above | Chosen. The rename fails once a newer epoch has removed the directory, so one confirmation after its creation covers every file |
+
+The objection to it stands: a killed run leaves the directory. So it is kept between batches only above 16 nodes, and is
+removed when no file has used it between two checkpoints, and when the run stops, fails or ends. A program that creates a
+directory for each output step still pays one confirmation for each.
+
+Issuing and tasks did not wait in either version: with 200 nodes the 240 tasks had finished after 0.11 s, and the files
+after 14.4 s and 3.2 s. The fence collective of each file runs in the background, on a tree. Issuing could block on the
+128 queued groups of files, though, and a group was one file, with its own pack and six fsyncs. Files that are confirmed
+while the writer is busy now join one group of up to 1 MiB. On 4 nodes that alone took the time until all were published
+from 2.6-3.6 s to 1.5-2.2 s (three alternating runs, load average about 100; 2.5-3.8 s for the first version).
 
 ## What the first version got wrong
 
