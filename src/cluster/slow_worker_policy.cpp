@@ -83,6 +83,7 @@ bool SlowWorkerPolicy::begin_replacement(std::uint64_t epoch) {
 void SlowWorkerPolicy::judge_replacement(const Observation& observation) {
   const Replacement replacement = std::exchange(history_.pending, std::nullopt).value();
   const LoadSummary& load = observation.load;
+  const bool is_run_slower = min_slowdown * observation.tasks_per_hour < 100 * replacement.tasks_per_hour;
   bool has_improved_rank = false;
   for (const ReplacedWorker& worker : replacement.workers) {
     // After a failure, the rank may be gone or on a slow machine again, which says nothing about its work.
@@ -94,7 +95,8 @@ void SlowWorkerPolicy::judge_replacement(const Observation& observation) {
     if (busy_ratio * min_slowdown <= 100 * worker.busy_ratio) {
       has_improved_rank = true;
     } else {
-      history_.work_ratios[worker.rank] = std::min(busy_ratio, worker.busy_ratio);
+      // A higher ratio is the new machine's fault only if the run has become slower too.
+      history_.work_ratios[worker.rank] = is_run_slower ? std::min(busy_ratio, worker.busy_ratio) : busy_ratio;
       history_.slow_nodes.erase(worker.node);
     }
   }

@@ -163,6 +163,12 @@ TEST_F(SlowWorkerPolicyTest, MovesARankWithLongerTasksOnlyOnce) {
   EXPECT_THAT(run_for(1min), ElementsAre(Nodes{worker_count}));
 }
 
+TEST_F(SlowWorkerPolicyTest, ReplacesASpareThatTurnsOutToBeSlower) {
+  task_sizes[7] = 2;
+  slowdowns[worker_count] = 2;
+  EXPECT_THAT(run_for(2h), ElementsAre(Nodes{7}, Nodes{worker_count}));
+}
+
 TEST_F(SlowWorkerPolicyTest, BoundsTheCostOfUselessReplacements) {
   observation.restart_cost = 30s;
   std::size_t replacement_count = 0;
