@@ -178,6 +178,27 @@ TEST_P(Physics, TideFloodsAndDrainsABeach) {
   }
 }
 
+TEST(Drying, FilmThatIsWetOnlyInSinglePrecisionIsConserved) {
+  // The film is 1 mm deep less 1e-9 m, and rounds up to more. It lies on a plateau that spans several tiles, beside a
+  // pit.
+  const auto create_node = [](double x, double y) {
+    return mesh::SourceNode{{4000 * x, 200 * y}, x < 0.1 ? 0.0 : -1.0};
+  };
+  mesh::SourceMesh source = create_grid(40, 2, create_node);
+  source.open_segments.clear();
+  Simulation simulation(source,
+                        {.mesh = {.tile_count = 4}, .solver = {.initial_elevation = 0.5}, .forcing = {.wind = {0, 0}}});
+  const std::vector<Cell> cells = simulation.read_cells(simulation.mesh.cells);
+  std::vector<Flow> flow = simulation.read_flow();
+  for (std::size_t cell = 0; cell < cells.size(); cell += 2) {
+    if (cells[cell].bed == 1) flow[cell].elevation = 1 + dry_depth - 1e-9;
+  }
+  simulation.runtime.write(simulation.model.get_flow().flow[simulation.mesh.cell_tiles.get_whole()], flow);
+  const double initial_volume = simulation.model.read_totals()[diagnostics::volume_index];
+  simulation.advance_steps(1);
+  EXPECT_NEAR(simulation.model.read_totals()[diagnostics::volume_index] / initial_volume, 1, 1e-14);
+}
+
 /// A closed basin 10 m deep at 70 degrees north, across the antimeridian, under a westerly wind of 10 m/s.
 Simulation create_polar_basin(solver::Method method, Location size, double linear_friction) {
   mesh::SourceMesh source = create_grid(32, 32, [&](double x, double y) {

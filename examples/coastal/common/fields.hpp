@@ -130,6 +130,11 @@ struct Flow {
 };
 
 inline double get_depth(const Flow& flow, const Cell& cell) { return std::max(flow.elevation - cell.bed, 0.0); }
+/// False only if the cell is dry in single precision too, in which the explicit solver computes its fluxes. A tile that
+/// was skipped while its neighbour moved water across their edge would break conservation.
+inline bool may_be_wet(const Flow& flow, const Cell& cell) {
+  return std::max<double>(flow.elevation, static_cast<float>(flow.elevation)) - cell.bed > dry_depth;
+}
 inline double get_volume(const Flow& flow, const Cell& cell) { return (flow.elevation - cell.bed) * cell.area; }
 
 /// The current time and the duration of the step that starts at it.

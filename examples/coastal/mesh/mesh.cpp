@@ -10,7 +10,7 @@ namespace {
 
 void classify_tile(reprise::Read<Cell> cells, reprise::Read<Flow> flow, reprise::Write<std::uint32_t> is_wet) {
   std::size_t cell = 0;
-  while (cell < cells.size() && get_depth(flow[cell], cells[cell]) <= dry_depth) ++cell;
+  while (cell < cells.size() && !may_be_wet(flow[cell], cells[cell])) ++cell;
   is_wet[0] = cell < cells.size() ? 1 : 0;
 }
 

@@ -181,11 +181,11 @@ State create_open_ghost(const State& inside, const SideShape& shape, double elev
 bool has_wet_surroundings(Read<Flow> halo, Read<Cell> cells, Read<Cell> halo_cells, Read<std::uint32_t> ordinals,
                           Read<OpenSide> open_sides, const Forcing& forcing) {
   for (std::size_t index = 0; index < halo.size(); ++index) {
-    if (get_depth(halo[ordinals[index]], halo_cells[index]) > dry_depth) return true;
+    if (may_be_wet(halo[ordinals[index]], halo_cells[index])) return true;
   }
   const Flow boundary{std::max(forcing.start_elevation, forcing.end_elevation)};
   return std::ranges::any_of(open_sides, [&](const OpenSide& side) {
-    return get_depth(boundary, Neighborhood<Cell>{cells, halo_cells}[side.cell]) > dry_depth;
+    return may_be_wet(boundary, Neighborhood<Cell>{cells, halo_cells}[side.cell]);
   });
 }
 
