@@ -14,6 +14,7 @@ struct FutureHeader {
   std::uint64_t handle_count = 0;
   bool is_list = false;        ///< The results of an index launch.
   bool is_replicated = false;  ///< Every node receives the value.
+  bool is_used = false;        ///< A launch or a wait has taken it.
 };
 void release_future(FutureHeader* future) noexcept;
 

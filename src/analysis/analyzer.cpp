@@ -166,7 +166,7 @@ void Analyzer::add_task(LaunchView launch, const Point& point, Placement placeme
     } else {
       for (const Piece& piece : plan.pieces) add_piece_use(piece, privilege != Privilege::read);
       const Segments& segments = Share::get_view_segments(plan);
-      if (segments.size() == 1) direct_memory = segments[0].data();
+      if (segments.size() == 1 && segments[0].count == 1) direct_memory = segments[0].data;
     }
     const bool is_staged = direct_memory == nullptr && plan.element_count != 0;
     is_plain = is_plain && !is_staged;

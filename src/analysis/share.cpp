@@ -9,11 +9,15 @@ namespace {
 
 constexpr std::size_t cache_line_bytes = 64;
 
-void append_segment(Segments& segments, std::span<std::byte> segment) {
-  if (!segments.empty() && segments.back().data() + segments.back().size() == segment.data()) {
-    segments.back() = {segments.back().data(), segments.back().size() + segment.size()};
-  } else {
-    segments.push_back(segment);
+using Blocks = absl::InlinedVector<std::span<std::byte>, 1>;
+
+void allocate_copies(AccessPlan& plan) {
+  std::size_t byte_count = 0;
+  for (const Piece& piece : plan.pieces) byte_count += piece.segments.empty() ? piece.byte_count : 0;
+  plan.copy_storage.resize(byte_count);
+  std::byte* memory = plan.copy_storage.data();
+  for (Piece& piece : plan.pieces) {
+    if (piece.segments.empty()) piece.segments = {{std::exchange(memory, memory + piece.byte_count), piece.byte_count}};
   }
 }
 
@@ -92,7 +96,9 @@ std::unique_ptr<AccessPlan> Share::create_plan(FieldShare& field, const IndexSet
       plan->is_local = false;
       continue;
     }
-    for (const Run run : piece.indices.get_runs()) piece.segments.push_back(field.get_memory(run));
+    Blocks blocks;
+    for (const Run run : piece.indices.get_runs()) blocks.push_back(field.get_memory(run));
+    piece.segments = create_segments(blocks);
   }
   return plan;
 }
@@ -102,14 +108,9 @@ Copy& Share::get_copy(Piece& piece, std::uint32_t holder) {
   if (copy) return *copy;
   copy = std::make_unique<Copy>();
   copy->piece = &piece;
-  const bool is_holder = holder == layout_.node_index;
-  if (is_holder) {
-    copy->storage.resize(piece.byte_count);
-    piece.segments.assign(1, copy->storage);
-  }
   if (!std::exchange(piece.tile->is_watched, true)) {
     ++watch_version_;
-    if (is_holder) {
+    if (holder == layout_.node_index) {
       FieldShare& field = *piece.tile->field;
       const Run elements = field.get_tile_elements(piece.tile->index);
       field.watched_remote_elements.insert(find_first_run_after(field.watched_remote_elements, elements.begin),
@@ -121,15 +122,18 @@ Copy& Share::get_copy(Piece& piece, std::uint32_t holder) {
 
 const Segments& Share::get_view_segments(AccessPlan& plan) {
   if (!plan.view_segments.empty()) return plan.view_segments;
+  if (!plan.is_local) allocate_copies(plan);
   // Cut each piece's memory at the boundaries of its ordinals, then put the cuts of all pieces in view order.
   std::vector<std::pair<std::size_t, std::span<std::byte>>> cuts;
   const std::size_t element_size = plan.field->type.size;
   for (const Piece& piece : plan.pieces) {
-    auto next_segment = piece.segments.begin();
+    Blocks blocks;
+    for_each_block(piece.segments, [&blocks](std::span<std::byte> block) { blocks.push_back(block); });
+    auto next_block = blocks.begin();
     std::span<std::byte> memory;
     for (Run ordinals : piece.ordinals) {
       while (ordinals.begin < ordinals.end) {
-        if (memory.empty()) memory = *next_segment++;
+        if (memory.empty()) memory = *next_block++;
         const std::size_t count = std::min(ordinals.get_size(), memory.size() / element_size);
         cuts.emplace_back(ordinals.begin, memory.first(count * element_size));
         memory = memory.subspan(count * element_size);
@@ -138,7 +142,9 @@ const Segments& Share::get_view_segments(AccessPlan& plan) {
     }
   }
   std::sort(cuts.begin(), cuts.end(), [](const auto& left, const auto& right) { return left.first < right.first; });
-  for (const auto& cut : cuts) append_segment(plan.view_segments, cut.second);
+  Blocks blocks;
+  for (const auto& cut : cuts) blocks.push_back(cut.second);
+  plan.view_segments = create_segments(blocks);
   return plan.view_segments;
 }
 

@@ -9,13 +9,11 @@
 #include <vector>
 
 #include "analysis/history.hpp"
+#include "analysis/segments.hpp"
 #include "data/placement.hpp"
 #include "data/registry.hpp"
 
 namespace reprise {
-
-/// Memory in view order.
-using Segments = absl::InlinedVector<std::span<std::byte>, 1>;
 
 struct Copy;
 struct FieldShare;
@@ -34,12 +32,13 @@ struct Tile : Resource {
 
 /// The part of one subset that lies in one tile. It is the unit of transfer.
 struct Piece {
+  // A transfer reads these three, which share a cache line.
   Tile* tile = nullptr;
+  std::size_t byte_count = 0;
+  Segments segments;  ///< On the home, the tile's memory; elsewhere this node's copy, once it exists.
   IndexSet indices;
   bool is_whole_tile = false;
-  std::size_t byte_count = 0;
-  std::vector<Run> ordinals;  ///< Where the elements appear in the task's view.
-  Segments segments;          ///< On the home, the tile's memory; elsewhere this node's copy, once it exists.
+  std::vector<Run> ordinals;                                         ///< Where the elements appear in the task's view.
   absl::flat_hash_map<std::uint32_t, std::unique_ptr<Copy>> copies;  ///< By holder.
 
   [[nodiscard]] const IndexSet* get_elements() const { return is_whole_tile ? nullptr : &indices; }
@@ -50,7 +49,6 @@ struct Piece {
 struct Copy : Resource {
   const Piece* piece = nullptr;
   bool is_valid = false;
-  std::vector<std::byte> storage;  ///< On the holder only.
   std::uint32_t analyzer_index = 0;
 
   void validate();
@@ -61,8 +59,10 @@ struct AccessPlan {
   FieldShare* field = nullptr;
   std::size_t element_count = 0;
   absl::InlinedVector<Piece, 1> pieces;
-  bool is_local = true;    ///< This node is home to every piece.
-  Segments view_segments;  ///< Built when a local task first reads or writes through the plan.
+  bool is_local = true;  ///< This node is home to every piece.
+  // Built when a local task first reads or writes through the plan.
+  Segments view_segments;
+  std::vector<std::byte> copy_storage;  ///< The remote pieces in view order, so a remote halo needs no gathering.
 };
 
 struct FieldShare {
@@ -99,7 +99,7 @@ class Share {
   std::unique_ptr<AccessPlan> create_plan(FieldShare& field, const IndexSet& indices) const;
   /// This node is either `holder` or the piece's home.
   Copy& get_copy(Piece& piece, std::uint32_t holder);
-  /// The memory behind a local task's view, for which copies of the remote pieces must exist.
+  /// The memory behind a local task's view. The first call allocates the copies of the remote pieces.
   static const Segments& get_view_segments(AccessPlan& plan);
 
   /// Increases whenever a tile becomes watched, which makes the recorded lists of invalidations incomplete.

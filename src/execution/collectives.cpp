@@ -1,22 +1,84 @@
 #include "execution/collectives.hpp"
 
+#include <algorithm>
+
 namespace reprise {
 namespace {
+
 constexpr std::size_t max_open_count = 256;
+/// The tree is updated at this call, and again whenever the number of calls has grown by this factor.
+constexpr std::uint64_t survey_factor = 16;
+
+using Nodes = std::vector<std::uint32_t>;
+
+/// The nodes that get at least a quarter as many messages as the one that gets most.
+Nodes list_frequent_peers(const std::vector<std::uint64_t>& send_counts) {
+  const std::uint64_t min_count = std::ranges::max(send_counts) / 4 + 1;
+  Nodes peers;
+  for (std::uint32_t node = 0; node < send_counts.size() && peers.size() < max_fan_out; ++node) {
+    if (send_counts[node] >= min_count) peers.push_back(node);
+  }
+  return peers;
+}
+
+std::string_view view_nodes(const Nodes& nodes) {
+  return {reinterpret_cast<const char*>(nodes.data()), nodes.size() * sizeof(std::uint32_t)};
+}
+
+}  // namespace
+
+Collectives::Collectives(NodeLayout layout, Messenger& messenger, Executor& executor)
+    : layout_(layout),
+      control_tree_(
+          std::make_shared<NodeTree>(layout.node_index, choose_parents(std::vector<Nodes>(layout.node_count)))),
+      next_survey_count_(survey_factor),
+      messenger_(messenger),
+      executor_(executor) {}
+
+void Collectives::update_tree(StreamMark mark) {
+  Request request{.purpose = Purpose::survey};
+  request.contribute = [this, peers = list_frequent_peers(executor_.take_send_counts())] {
+    std::string entry;
+    append_entry(entry, layout_.node_index, view_nodes(peers));
+    return entry;
+  };
+  request.finish = [](const std::string& entries) {
+    std::vector<Nodes> peers;
+    for (const ValueEntry& entry : parse_entries(entries)) peers.push_back(detail::decode_result<Nodes>(entry.value));
+    return std::string(view_nodes(choose_parents(peers)));
+  };
+  request.on_result = [this](const std::string& parents) {
+    tree_ = std::make_shared<NodeTree>(layout_.node_index, detail::decode_result<Nodes>(parents));
+  };
+  const std::shared_ptr<const NodeTree> previous_tree = tree_;
+  start(mark, std::move(request));
+  executor_.run_until([&] { return tree_ != previous_tree; });
+  executor_.flush_before_return();
+}
+
+Priority Collectives::get_priority(const Request& request, bool is_last_hop) const {
+  if (request.result == nullptr) return {};
+  // A result for which no task waits can travel with any other message.
+  if (request.result->waiters.empty()) return {Urgency::none};
+  return is_last_hop ? executor_.get_priority(*request.result) : Priority{};
 }
 
 void Collectives::start(StreamMark mark, Request request) {
+  if (request.purpose == Purpose::call && ++call_count_ == next_survey_count_) {
+    next_survey_count_ *= survey_factor;
+    update_tree(mark);
+  }
   executor_.run_until([this] { return open_.size() < max_open_count; });
   const Table::key_type key{mark.position - 1, request.purpose};
-  const auto collective = open_.try_emplace(key, Collective{std::move(request), mark.digest}).first;
+  const auto collective = open_.try_emplace(key, Collective{std::move(request), tree_, mark.digest}).first;
   const Request& stored = collective->second.request;
-  collective->second.pending_count = 1 + tree_.children.size() + stored.futures.size() + (stored.is_fence ? 1 : 0);
+  collective->second.pending_count = 1 + tree_->children.size() + stored.futures.size() + (stored.is_fence ? 1 : 0);
   const auto on_input = [this, collective] { complete_input(collective); };
   for (const auto& [entry_key, future] : stored.futures) future->call_when_ready(on_input);
   if (stored.is_fence) executor_.call_when_retired(on_input);
-  for (const std::uint32_t child : tree_.children) {
-    messenger_.expect(child, get_key(collective, MessageKind::gather),
-                      [this, collective, child](const std::string& payload) {
+  for (const NodeTree::Child& entry : tree_->children) {
+    messenger_.expect(entry.node, get_key(collective, MessageKind::gather),
+                      [this, collective, child = entry.node](const std::string& payload) {
                         if (parse_payload<std::uint64_t>(payload) != collective->second.digest) {
                           throw_divergence(layout_.node_index, child, collective->first.first);
                         }
@@ -24,8 +86,8 @@ void Collectives::start(StreamMark mark, Request request) {
                         complete_input(collective);
                       });
   }
-  if (tree_.parent) {
-    messenger_.expect(*tree_.parent, get_key(collective, MessageKind::broadcast),
+  if (tree_->parent) {
+    messenger_.expect(*tree_->parent, get_key(collective, MessageKind::broadcast),
                       [this, collective](std::string result) { broadcast(collective, std::move(result)); });
   }
   complete_input(collective);
@@ -44,18 +106,19 @@ void Collectives::complete_input(Table::iterator collective) {
   if (--state.pending_count != 0) return;
   if (state.request.contribute) merge_part(state, state.request.contribute());
   for (const auto& [key, future] : state.request.futures) future->append_entries(state.total, key);
-  if (tree_.parent) {
-    messenger_.send(*tree_.parent, get_key(collective, MessageKind::gather),
-                    state.total.insert(0, view_bytes(state.digest)), get_urgency(state.request));
+  if (const auto parent = state.tree->parent) {
+    messenger_.send(*parent, get_key(collective, MessageKind::gather), state.total.insert(0, view_bytes(state.digest)),
+                    get_priority(state.request, false));
   } else {
     broadcast(collective, state.request.finish ? state.request.finish(std::move(state.total)) : std::move(state.total));
   }
 }
 
 void Collectives::broadcast(Table::iterator collective, std::string result) {
-  for (const std::uint32_t child : tree_.children)
-    messenger_.send(child, get_key(collective, MessageKind::broadcast), result,
-                    get_urgency(collective->second.request));
+  for (const NodeTree::Child child : collective->second.tree->children) {
+    messenger_.send(child.node, get_key(collective, MessageKind::broadcast), result,
+                    get_priority(collective->second.request, child.is_leaf));
+  }
   const auto on_result = std::move(collective->second.request.on_result);
   open_.erase(collective);
   if (on_result) on_result(std::move(result));

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <memory>
 #include <string>
 
 #include "execution/executor.hpp"
@@ -14,7 +15,7 @@ namespace reprise {
 class Collectives {
  public:
   /// Tells apart collectives that start at one stream position.
-  enum class Purpose : std::uint8_t { call, output, checkpoint };
+  enum class Purpose : std::uint8_t { call, output, checkpoint, survey };
 
   struct Request {
     Purpose purpose = Purpose::call;
@@ -28,8 +29,7 @@ class Collectives {
     const FutureState* result = nullptr;  ///< The future that `on_result` sets and keeps alive, if any.
   };
 
-  Collectives(NodeLayout layout, Messenger& messenger, Executor& executor)
-      : layout_(layout), tree_(layout), messenger_(messenger), executor_(executor) {}
+  Collectives(NodeLayout layout, Messenger& messenger, Executor& executor);
 
   /// `mark` is the latest boundary. Blocks if too many collectives are open.
   void start(StreamMark mark, Request request);
@@ -38,11 +38,13 @@ class Collectives {
   [[nodiscard]] std::uint64_t get_oldest_position() const {
     return open_.empty() ? ~std::uint64_t{0} : open_.begin()->first.first;
   }
-  [[nodiscard]] const NodeTree& get_tree() const { return tree_; }
+  /// The tree for messages that have no stream position. It never changes.
+  [[nodiscard]] const NodeTree& get_control_tree() const { return *control_tree_; }
 
  private:
   struct Collective {
     Request request;
+    std::shared_ptr<const NodeTree> tree;
     std::uint64_t digest = 0;
     std::size_t pending_count = 0;
     std::string total{};
@@ -52,16 +54,19 @@ class Collectives {
   static MessageKey get_key(Table::iterator collective, MessageKind kind) {
     return {collective->first.first, make_tag(kind, static_cast<std::uint64_t>(collective->first.second))};
   }
-  /// A result for which no task waits can travel with other messages.
-  static Urgency get_urgency(const Request& request) {
-    return request.result != nullptr && request.result->waiters.empty() ? Urgency::none : Urgency::urgent;
-  }
+  /// `is_last_hop`: the message takes the result to a leaf.
+  [[nodiscard]] Priority get_priority(const Request& request, bool is_last_hop) const;
+  /// Fits the tree to the nodes that have exchanged data since the last time. Blocks until every node has got here.
+  void update_tree(StreamMark mark);
   static void merge_part(Collective& collective, std::string_view part);
   void complete_input(Table::iterator collective);
   void broadcast(Table::iterator collective, std::string result);
 
   NodeLayout layout_;
-  NodeTree tree_;
+  std::shared_ptr<const NodeTree> control_tree_;
+  std::shared_ptr<const NodeTree> tree_ = control_tree_;
+  std::uint64_t call_count_ = 0;
+  std::uint64_t next_survey_count_;
   Messenger& messenger_;
   Executor& executor_;
   Table open_;

@@ -7,8 +7,8 @@
 namespace reprise {
 namespace {
 
-/// A reduced future travels up and down the tree.
-constexpr std::int32_t reduction_length = 3 * CriticalPath::message_length;
+/// A reduced future travels up and down a tree of up to three levels.
+constexpr std::int32_t reduction_length = 6 * CriticalPath::message_length;
 /// Issuing resumes when the awaited future is ready. That is critical only if little is in flight.
 constexpr std::int32_t awaited_rank = 8 * CriticalPath::message_length;
 
@@ -54,7 +54,7 @@ void CriticalPath::rank_operations(std::optional<std::uint64_t> awaited_position
       sent_field = operation.plan->piece->tile->field;
       // What overwrites the data waits only for the send to be packed, not for its delivery.
       const std::int32_t send_rank = find_rank(receive_ranks_, sent_field, message_length);
-      sends_.emplace_back(send_rank, operation.index);
+      sends_.push_back({send_rank, operation.index});
       raise_rank(rank, send_rank);
     } else if (operation.plan->kind != OperationKind::snapshot) {
       raise_rank(receive_ranks_[operation.plan->piece->tile->field], rank);
@@ -82,15 +82,40 @@ void CriticalPath::rank_sends() {
     }
     send.rank.store(rank, std::memory_order_relaxed);
   }
-  std::sort(sends_.begin(), sends_.end());
+  std::ranges::sort(sends_, {}, [](const Send& send) { return std::pair(send.rank, ~send.operation); });
+  for (auto& [peer, sends] : peer_sends_) sends.clear();
+  for (const Send& send : sends_) peer_sends_[scheduler_.get_operation(send.operation).plan->peer].push_back(send);
 }
 
-std::int32_t CriticalPath::get_highest_send_rank() {
-  const auto has_run = [this](std::uint64_t index) {
-    return index < scheduler_.get_first_pending() || scheduler_.get_operation(index).is_finished();
-  };
-  while (!sends_.empty() && has_run(sends_.back().second)) sends_.pop_back();
-  return sends_.empty() ? 0 : sends_.back().first;
+std::int32_t CriticalPath::get_future_rank(std::uint64_t position) const {
+  return find_rank(future_ranks_, position, message_length);
+}
+
+const CriticalPath::Send* CriticalPath::find_pending_send(std::vector<Send>& sends) {
+  while (!sends.empty() && has_finished(sends.back().operation)) sends.pop_back();
+  return sends.empty() ? nullptr : &sends.back();
+}
+
+const CriticalPath::Send* CriticalPath::find_most_critical_send(std::uint32_t peer) {
+  const auto entry = peer_sends_.find(peer);
+  return entry == peer_sends_.end() ? nullptr : find_pending_send(entry->second);
+}
+
+bool CriticalPath::is_imminent(const Send& send, std::int64_t max_task_count) {
+  constexpr std::size_t max_ancestor_count = 64;
+  ancestors_.assign(1, send.operation);
+  for (std::size_t index = 0; index < ancestors_.size(); ++index) {
+    const Operation& operation = scheduler_.get_operation(ancestors_[index]);
+    if (operation.plan->kind == OperationKind::task) --max_task_count;
+    if (operation.gate_count != 0 || max_task_count < 0 || index == max_ancestor_count) return false;
+    for (const std::uint32_t distance : operation.get_distances()) {
+      const std::uint64_t predecessor = operation.index - distance;
+      if (!has_finished(predecessor) && std::ranges::find(ancestors_, predecessor) == ancestors_.end()) {
+        ancestors_.push_back(predecessor);
+      }
+    }
+  }
+  return true;
 }
 
 }  // namespace reprise

@@ -20,14 +20,32 @@ class CriticalPath {
   /// What one message adds to a path. A task adds 1.
   static constexpr std::int32_t message_length = 16;
 
+  struct Send {
+    std::int32_t rank;
+    std::uint64_t operation;
+  };
+
   explicit CriticalPath(Scheduler& scheduler) : scheduler_(scheduler) {}
 
   /// `awaited_position` is that of the future on which the program is blocked.
   void rank_operations(std::optional<std::uint64_t> awaited_position);
-  /// The highest rank among the sends that have not run yet.
-  std::int32_t get_highest_send_rank();
+  /// The rank of a message with the future of `position`, or 0 if no task that was ranked takes it.
+  [[nodiscard]] std::int32_t get_future_rank(std::uint64_t position) const;
+  /// Among the sends to `peer` that have not run yet. Null if there is none.
+  const Send* find_most_critical_send(std::uint32_t peer);
+  /// Whether `send` waits for no message or future, and for at most `max_task_count` tasks.
+  bool is_imminent(const Send& send, std::int64_t max_task_count);
+  /// The highest rank among the sends that have not run yet, or 0.
+  std::int32_t get_highest_send_rank() {
+    const Send* send = find_pending_send(sends_);
+    return send != nullptr ? send->rank : 0;
+  }
+  /// Whether so much is in flight that the program's progress, and a result for which only it waits, are not critical.
+  bool has_slack() { return get_highest_send_rank() >= min_slack_rank; }
 
  private:
+  static constexpr std::int32_t min_slack_rank = 12 * message_length;
+
   struct Scratch {
     std::int32_t rank = 0;
     const FieldShare* sent_field = nullptr;  ///< Set if a send of this field waits for the operation.
@@ -36,12 +54,19 @@ class CriticalPath {
 
   std::int32_t rank_task(const Operation& operation, Scratch& scratch);
   void rank_sends();
+  bool has_finished(std::uint64_t operation) {
+    return operation < scheduler_.get_first_pending() || scheduler_.get_operation(operation).is_finished();
+  }
+  /// Removes the sends that have run from the end of `sends`, and returns the last remaining one.
+  const Send* find_pending_send(std::vector<Send>& sends);
 
   Scheduler& scheduler_;
   std::vector<Scratch> scratch_;  ///< For each operation in flight.
   absl::flat_hash_map<const FieldShare*, std::int32_t> receive_ranks_;
-  absl::flat_hash_map<std::uint64_t, std::int32_t> future_ranks_;  ///< By position.
-  std::vector<std::pair<std::int32_t, std::uint64_t>> sends_;      ///< (rank, operation), ascending.
+  absl::flat_hash_map<std::uint64_t, std::int32_t> future_ranks_;     ///< By position.
+  std::vector<Send> sends_;                                           ///< By ascending rank.
+  absl::flat_hash_map<std::uint32_t, std::vector<Send>> peer_sends_;  ///< The same for each peer.
+  std::vector<std::uint64_t> ancestors_;                              ///< Scratch memory of is_imminent().
 };
 
 }  // namespace reprise

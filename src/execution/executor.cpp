@@ -11,14 +11,6 @@ constexpr std::size_t arena_block_bytes = std::size_t{32} << 10;
 constexpr std::size_t max_batch_size = 64;
 /// The clock is read once for each batch of operations, whose size adapts to take about this long.
 constexpr Duration batch_duration = 4us;
-/// Shorter tasks run in program order: ordering them would cost more than it gains.
-constexpr Duration min_ranked_task_duration = 10us;
-
-constexpr Duration max_hold_duration = 10ms;
-
-constexpr std::int32_t min_slack_rank = 16 * CriticalPath::message_length;
-/// A sleep cannot be shorter than about this.
-constexpr Duration min_idle_hold_duration = 500us;
 constexpr Duration max_spin_duration = 1ms;
 constexpr Duration tick_interval = 1ms;
 /// How long issuing may keep a node's only worker from running tasks.
@@ -99,7 +91,7 @@ std::span<const std::uint32_t> Executor::link_entry_uses(std::span<const std::ui
 void Executor::release(const Release& release, std::uint64_t position) {
   const std::span<const OperationPlan> plans = release.recording->operations;
 
-  const bool is_depth_first = task_duration_ >= min_ranked_task_duration;
+  const bool is_depth_first = has_long_tasks();
   scheduler_.set_depth_first(is_depth_first);
   for (std::size_t begin = 0; begin < plans.size();) {
     const std::size_t end = std::min<std::size_t>(plans.size(), begin + std::max(options_.window_size / 8, 1U));
@@ -151,6 +143,8 @@ void Executor::gate_operation(Operation& operation) {
       scheduler_.enqueue(operation, plan.worker);
       return;
     }
+  } else if (plan.kind == OperationKind::send) {
+    ++send_counts_[plan.peer];
   } else if (plan.kind == OperationKind::receive || plan.kind == OperationKind::fold) {
     ++operation.gate_count;
     messenger_.expect(plan.peer, {operation.position, plan.tag}, [this, index](std::string payload) {
@@ -172,8 +166,7 @@ void Executor::open_gate(std::uint64_t index) {
 }
 
 std::uint64_t Executor::get_oldest_position() {
-  return is_drained() ? releasing_position_
-                      : std::min(releasing_position_, scheduler_.get_operation(get_first_pending()).position);
+  return std::min(releasing_position_, scheduler_.get_oldest_position());
 }
 
 bool Executor::retire() {
@@ -204,8 +197,10 @@ bool Executor::run_batch() {
   const Duration previous = std::exchange(now_, clock_.get_time());
   const bool has_progress = count != 0 || has_results || get_first_pending() != first_pending;
   (has_progress ? run_time_ : idle_time_) += now_ - std::exchange(counted_time_, now_);
-  if (count != 0 && !is_loop_start_)
-    task_duration_ += (std::min<Duration>(now_ - previous, 1ms) / static_cast<int>(count) - task_duration_) / 32;
+  if (count != 0 && !is_loop_start_) {
+    const Duration sample = std::min(now_ - previous, std::max<Duration>(1ms, 8 * task_duration_));
+    task_duration_ += (sample / static_cast<int>(count) - task_duration_) / 32;
+  }
   if (std::exchange(is_loop_start_, false) || has_progress) last_run_time_ = now_;
   if (now_ - previous > 4 * batch_duration) {
     batch_size_ = std::max<std::size_t>(1, batch_size_ * batch_duration / (now_ - previous));
@@ -217,13 +212,17 @@ bool Executor::run_batch() {
     poll_if_due();
   }
   if (now_ < next_tick_time_) return has_progress;
-  tick(now_);
+  tick(now_ - last_run_time_);
   return true;  // The handler may have made an operation ready.
 }
 
 void Executor::update_ranks() {
-  is_ranked_ = task_duration_ >= min_ranked_task_duration;
+  is_ranked_ = has_long_tasks();
   if (!is_ranked_ || !ranking_.is_due(now_)) return;
+  // Operations far ahead do not change the order of the next ones, so they can wait until they are a third of all.
+  const std::uint64_t unranked_count = get_issued_count() - ranked_count_;
+  if (3 * unranked_count < get_issued_count() - get_first_pending() && critical_path_.has_slack()) return;
+  ranked_count_ = get_issued_count();
   const Duration start = clock_.get_time();
   critical_path_.rank_operations(awaited_position_);
   has_stale_ranks_ = false;
@@ -242,56 +241,10 @@ void Executor::poll_if_due() {
   }
 }
 
-void Executor::flush(Urgency min_urgency) {
-  const Duration start = clock_.get_time();
-  messenger_.flush(min_urgency);
-  flush_.record(start, now_ = clock_.get_time());
-  hold_start_time_.reset();
-  if (min_urgency == Urgency::none) full_flush_time_ = now_;
-}
-
 Duration Executor::flush_if_due(bool is_idle) {
-  if (!messenger_.has_unflushed_messages()) {
-    hold_start_time_.reset();
-    full_flush_time_ = now_;
-  } else if (is_ranked_) {
-    return flush_by_rank(is_idle);
-  } else if (is_idle || flush_.is_due(now_)) {
-    flush(Urgency::none);
-  }
-  return max_sleep_duration;
-}
-
-bool Executor::has_slack() {
-  return critical_path_.get_highest_send_rank() >= min_slack_rank && now_ - full_flush_time_ < max_sleep_duration;
-}
-
-Duration Executor::flush_by_rank(bool is_idle) {
-  const Urgency min_urgency = has_slack() ? Urgency::ranked : Urgency::none;
-  const std::int32_t rank = messenger_.get_unflushed_rank();
-  if (rank < 0) {
-    messenger_.flush(min_urgency);
-    return max_sleep_duration;
-  }
-  // Hold messages for a more critical one that will carry them, and for ready tasks that are just as critical.
-  constexpr std::int32_t tolerance = CriticalPath::message_length / 2;
-  const bool should_hold = critical_path_.get_highest_send_rank() > rank + tolerance ||
-                           (!is_idle && scheduler_.get_highest_ready_rank() > std::max(rank - tolerance, 0));
-  if (!should_hold) {
-    if (hold_start_time_) hold_factor_ = std::min(hold_factor_ * 1.1, max_hold_factor);
-    flush(min_urgency);
-    return max_sleep_duration;
-  }
-  if (!hold_start_time_) hold_start_time_ = now_;
-  const auto limit = std::chrono::duration_cast<Duration>(flush_.cost * hold_factor_);
-  const Duration remaining = *hold_start_time_ + std::min(limit, max_hold_duration) - now_;
-  if (remaining > (is_idle ? min_idle_hold_duration : Duration::zero())) {
-    messenger_.flush(has_slack() || !is_idle ? Urgency::urgent : Urgency::none);
-    return remaining;
-  }
-  // The carrier did not come. It may depend on the held messages, so hold for less time from now on.
-  hold_factor_ = std::max(hold_factor_ / 2, 16.0);
-  flush(min_urgency);
+  if (messenger_.get_pending_frame_count() == 0) return max_sleep_duration;
+  if (is_ranked_ && has_long_tasks()) return flush_policy_.flush_by_rank(now_, task_duration_, is_idle);
+  flush_policy_.flush_by_time(now_, is_idle);
   return max_sleep_duration;
 }
 
@@ -307,7 +260,7 @@ void Executor::wait_for_event() {
   now_ = clock_.get_time();
   idle_time_ += now_ - std::exchange(counted_time_, now_);
   // The checkpoint service also ends a poll.
-  if (!has_frames) tick(now_);
+  if (!has_frames) tick(now_ - last_run_time_);
 }
 
 void Executor::service_from_issue() {
@@ -315,9 +268,15 @@ void Executor::service_from_issue() {
   retire();
   flush_if_due(false);
   poll_if_due();
-  if (now_ >= next_tick_time_) {
-    next_tick_time_ = now_ + tick_interval;
-    on_tick_(now_, Duration::zero());
+  if (now_ >= next_tick_time_) tick(Duration::zero());
+  // Issuing far ahead is no more urgent than any other work with slack.
+  const auto has_critical_task = [this] {
+    return critical_path_.has_slack() && scheduler_.get_highest_ready_rank() >= critical_path_.get_highest_send_rank();
+  };
+  if (is_ranked_ && options_.worker_count == 1 && has_critical_task()) {
+    begin_loop();
+    while (run_batch() && has_critical_task()) {
+    }
   }
   if (options_.worker_count == 1 && now_ - last_run_time_ > max_issue_duration) {
     begin_loop();
@@ -327,11 +286,11 @@ void Executor::service_from_issue() {
   }
 }
 
-void Executor::tick(Duration now) {
-  next_tick_time_ = now + tick_interval;
-  scheduler_.get_spin_policy().update(now);
-  issue_limit_.update(now, get_first_pending());
-  on_tick_(now, now - last_run_time_);
+void Executor::tick(Duration idle_duration) {
+  next_tick_time_ = now_ + tick_interval;
+  scheduler_.get_spin_policy().update(now_);
+  issue_limit_.update(now_, get_first_pending());
+  on_tick_(now_, idle_duration);
 }
 
 }  // namespace reprise

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "execution/critical_path.hpp"
+#include "execution/flush_policy.hpp"
 #include "execution/future_state.hpp"
 #include "execution/issue_limit.hpp"
 #include "execution/messenger.hpp"
@@ -55,10 +56,22 @@ class Executor {
     has_stale_ranks_ = has_stale_ranks_ || position;
   }
   /// Sends what other nodes may be blocked on, since the program may not call the runtime again for a long time.
-  void flush_before_return() { messenger_.flush(is_ranked_ && has_slack() ? Urgency::urgent : Urgency::none); }
+  void flush_before_return() {
+    messenger_.flush(is_ranked_ && critical_path_.has_slack() ? Urgency::urgent : Urgency::none);
+  }
   /// Keeps messages and operations moving while the program issues without blocking. Cheap; call it often.
   void make_progress() {
     if (++progress_call_count_ % 16 == 0) service_from_issue();
+  }
+
+  /// Of the message that brings `future` to a node which does not pass it on.
+  [[nodiscard]] Priority get_priority(const FutureState& future) const {
+    const std::int32_t rank = critical_path_.get_future_rank(future.position);
+    return rank == 0 || !future.is_used ? Priority{} : Priority{Urgency::ranked, rank, future.first_use_position};
+  }
+  /// The number of sends that were issued for each node since the last call.
+  std::vector<std::uint64_t> take_send_counts() {
+    return std::exchange(send_counts_, std::vector<std::uint64_t>(send_counts_.size()));
   }
 
   [[nodiscard]] std::uint64_t get_issued_count() const { return scheduler_.get_issued_count(); }
@@ -75,23 +88,6 @@ class Executor {
   void stop() { scheduler_.stop(); }
 
  private:
-  /// Something whose interval follows its own measured cost, so that it takes a bounded share of time on any machine.
-  struct PacedAction {
-    int cost_factor;
-    Duration cost{};
-    Duration end_time{};
-
-    [[nodiscard]] Duration get_interval() const { return cost_factor * cost; }
-    [[nodiscard]] bool is_due(Duration now) const { return now >= end_time + get_interval(); }
-    /// One slow measurement, such as a preemption, moves the cost by a bounded factor.
-    void record(Duration start, Duration end) {
-      cost += (std::min(end - start, 4 * cost + std::chrono::microseconds(1)) - cost) / 8;
-      end_time = end;
-    }
-  };
-  static constexpr int poll_cost_factor = 16, flush_cost_factor = 16, ranking_cost_factor = 200;
-  static constexpr double max_hold_factor = 256;
-
   struct Retention {
     std::uint64_t operation_limit;
     std::size_t bytes;
@@ -112,12 +108,10 @@ class Executor {
   void poll_if_due();
   /// Flushes unless waiting is likely to save messages at no cost. Returns how much longer messages may be held.
   Duration flush_if_due(bool is_idle);
-  Duration flush_by_rank(bool is_idle);
-  /// Whether so much is in flight that a result for which only the program waits is not critical.
-  bool has_slack();
-  void flush(Urgency min_urgency);
   void service_from_issue();
-  void tick(Duration now);
+  void tick(Duration idle_duration);
+  /// Shorter tasks run in program order: ordering them would cost more than it gains.
+  [[nodiscard]] bool has_long_tasks() const { return task_duration_ >= std::chrono::microseconds(10); }
 
   ExecutionOptions options_;
   detail::IssueState& state_;
@@ -131,6 +125,7 @@ class Executor {
   std::size_t arena_block_bytes_ = 0;
   std::vector<Retention> full_arena_blocks_;
   std::vector<std::uint32_t> entry_distances_;
+  std::vector<std::uint64_t> send_counts_ = std::vector<std::uint64_t>(options_.layout.node_count);
   std::deque<Retention> retentions_;
   std::size_t retained_bytes_ = 0;
   std::uint64_t releasing_position_ = ~std::uint64_t{0};
@@ -144,15 +139,12 @@ class Executor {
   Duration run_time_{};
   Duration idle_time_{};
 
-  PacedAction poll_{poll_cost_factor};
-  PacedAction flush_{flush_cost_factor};
-  PacedAction ranking_{ranking_cost_factor};
-  std::optional<Duration> hold_start_time_;  ///< Since when ranked messages have been waiting for a flush.
-  double hold_factor_ = max_hold_factor;     ///< How long they may wait, in units of the cost of a flush.
-  Duration full_flush_time_{};
+  PacedAction poll_{16};
+  PacedAction ranking_{200};
   Duration task_duration_{};  ///< A moving average.
   bool is_ranked_ = false;
   bool has_stale_ranks_ = false;
+  std::uint64_t ranked_count_ = 0;  ///< Operations that had been issued at the last ranking.
   std::optional<std::uint64_t> awaited_position_;
   Duration next_tick_time_{};
 
@@ -161,6 +153,7 @@ class Executor {
   OperationRunner runner_;
   Scheduler scheduler_;  ///< After the memory that its workers use, so that they stop before that is freed.
   CriticalPath critical_path_{scheduler_};
+  FlushPolicy flush_policy_{clock_, messenger_, scheduler_, critical_path_};
 };
 
 }  // namespace reprise

@@ -28,7 +28,8 @@ struct FutureState final : detail::FutureHeader, FutureHook {
 
   std::uint32_t owner = 0;  ///< The node that contributes the value of a future that is not a list.
   std::uint32_t reference_count = 0;
-  std::uint64_t combined_position = 0;  ///< Of the latest reduction or gather that takes this future, or 0.
+  std::uint64_t combined_position = 0;   ///< Of the latest reduction or gather that takes this future, or 0.
+  std::uint64_t first_use_position = 0;  ///< If `is_used`: of its first consumer on any node.
   std::uint64_t point_count = 1;
   std::uint64_t pending_point_count = 0;  ///< Local points of a list that have not returned.
   std::string value;  ///< For a list: entries (see append_entry) of the local points, keyed by stream position.
@@ -44,6 +45,9 @@ struct FutureState final : detail::FutureHeader, FutureHook {
     if (is_missing) throw_missing();
   }
   [[noreturn]] void throw_missing() const;
+  void record_use(std::uint64_t consumer_position) {
+    if (!std::exchange(is_used, true)) first_use_position = consumer_position;
+  }
   /// Marks the value as complete, and calls the waiters.
   void set_ready();
   /// Accepts the result of the task at `task_position`.

@@ -51,15 +51,22 @@ Messenger::Peer& Messenger::get_peer(std::uint32_t node) {
   return *peer;
 }
 
-std::string& Messenger::get_outgoing(std::uint32_t node, Urgency urgency) {
+std::string& Messenger::get_outgoing(std::uint32_t node, Priority priority) {
   Peer& peer = get_peer(node);
-  peer.urgency = std::max(peer.urgency, urgency);
-  if (peer.outgoing.empty()) unflushed_peers_.push_back(node);
+  if (peer.outgoing.empty()) {
+    peer.frame_index = pending_frames_.size();
+    pending_frames_.push_back({priority, node});
+  }
+  PendingFrame& frame = pending_frames_[peer.frame_index];
+  // A more critical message has a hold limit of its own.
+  if (priority.rank > frame.rank) frame.hold_start_time.reset();
+  frame.urgency = std::max(frame.urgency, priority.urgency);
+  frame.rank = std::max(frame.rank, priority.rank);
+  frame.position = std::min(frame.position, priority.position);
   return peer.outgoing;
 }
 
-void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view payload, Urgency urgency,
-                     std::int32_t rank) {
+void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view payload, Priority priority) {
   if (destination == layout_.node_index) {
     deliver(destination, key, payload);
     return;
@@ -68,8 +75,7 @@ void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view
     profiler_->record_message(EventKind::message_sent, destination, key.position, key.tag, payload.size());
   Peer& peer = get_peer(destination);
   if (take_credit(peer, key.position, sizeof(MessageHeader) + payload.size())) {
-    append_message(get_outgoing(destination, urgency), key, payload);
-    unflushed_rank_ = std::max(unflushed_rank_, rank);
+    append_message(get_outgoing(destination, priority), key, payload);
   } else {
     append_message(peer.deferred.emplace(key.position, "")->second, key, payload);
     deferred_bytes_ += deferred_overhead_bytes + sizeof(MessageHeader) + payload.size();
@@ -146,16 +152,6 @@ void Messenger::flush_peer(std::uint32_t node) {
   if (profiler_ != nullptr) profiler_->record_flush(start_time, node, peer.outgoing.size());
   reset_buffer(peer.outgoing);
   peer.is_early_group_open = false;
-  peer.urgency = Urgency::none;
-}
-
-void Messenger::flush(Urgency min_urgency) {
-  std::erase_if(unflushed_peers_, [&](std::uint32_t node) {
-    if (peers_[node]->urgency < min_urgency) return false;
-    flush_peer(node);
-    return true;
-  });
-  if (min_urgency <= Urgency::ranked || unflushed_peers_.empty()) unflushed_rank_ = -1;
 }
 
 bool Messenger::poll(Duration timeout) {

@@ -47,8 +47,21 @@ enum class Control : std::uint8_t {
 /// Which flush a message needs. It also leaves with any earlier frame to its peer.
 enum class Urgency : std::uint8_t {
   none,    ///< Nothing waits for it soon.
-  ranked,  ///< The data of an operation, which leaves according to its rank.
+  ranked,  ///< An operation waits for it, and it leaves according to its rank.
   urgent,
+};
+
+struct Priority {
+  Urgency urgency = Urgency::urgent;
+  // For Urgency::ranked.
+  std::int32_t rank = 0;
+  std::uint64_t position = ~std::uint64_t{0};  ///< Of the earliest consumer.
+};
+
+/// The messages that wait for the next frame to a peer, with the highest of their priorities.
+struct PendingFrame : Priority {
+  std::uint32_t peer = 0;
+  std::optional<Duration> hold_start_time{};  ///< For the caller of flush_if().
 };
 
 /// Matches messages with their consumers in any order of arrival, coalesces them for each peer, and limits how many
@@ -61,9 +74,7 @@ class Messenger {
   Messenger(Transport& transport, NodeLayout layout, std::size_t credit_bytes, Profiler* profiler = nullptr);
 
   /// `destination` may be this node. The message leaves at the next flush at which the peer has credit for it.
-
-  void send(std::uint32_t destination, MessageKey key, std::string_view payload, Urgency urgency = Urgency::urgent,
-            std::int32_t rank = -1);
+  void send(std::uint32_t destination, MessageKey key, std::string_view payload, Priority priority = {});
   /// Calls `handler` with the message: now, if it has arrived.
   void expect(std::uint32_t source, MessageKey key, Handler handler);
   void send_control(std::uint32_t destination, Control type, std::string_view payload);
@@ -77,11 +88,25 @@ class Messenger {
     if (mark.position > first_requested_position_) answer_credit_requests();
   }
 
-  [[nodiscard]] bool has_unflushed_messages() const { return !unflushed_peers_.empty(); }
-  /// The highest rank of an unflushed message of Urgency::ranked, or -1.
-  [[nodiscard]] std::int32_t get_unflushed_rank() const { return unflushed_rank_; }
+  [[nodiscard]] std::size_t get_pending_frame_count() const { return pending_frames_.size(); }
+  /// Sends each pending frame for which `should_send(PendingFrame&)` returns true.
+  template <class Predicate>
+  void flush_if(const Predicate& should_send) {
+    std::size_t held_count = 0;
+    for (PendingFrame& frame : pending_frames_) {
+      if (should_send(frame)) {
+        flush_peer(frame.peer);
+      } else if (PendingFrame& slot = pending_frames_[held_count++]; &slot != &frame) {
+        peers_[frame.peer]->frame_index = held_count - 1;
+        slot = frame;
+      }
+    }
+    pending_frames_.resize(held_count);
+  }
   /// Sends a frame to each peer for which a message of at least `min_urgency` waits.
-  void flush(Urgency min_urgency = Urgency::none);
+  void flush(Urgency min_urgency = Urgency::none) {
+    flush_if([=](const PendingFrame& frame) { return frame.urgency >= min_urgency; });
+  }
   /// Returns whether a frame arrived.
   bool poll(Duration timeout);
 
@@ -97,8 +122,8 @@ class Messenger {
 
   struct Peer {
     std::string outgoing;
-    Urgency urgency = Urgency::none;  ///< The highest in `outgoing`.
-    std::string incoming;             ///< The start of a message that spans frames.
+    std::size_t frame_index = 0;  ///< In pending_frames_, unless `outgoing` is empty.
+    std::string incoming;         ///< The start of a message that spans frames.
     std::uint64_t released_position = 0;
     /// Bytes sent ahead of released_position, grouped by frame: (last position, bytes).
     std::deque<std::pair<std::uint64_t, std::size_t>> early_groups;
@@ -116,7 +141,7 @@ class Messenger {
   using SlotKey = std::pair<std::uint64_t, std::uint64_t>;
 
   Peer& get_peer(std::uint32_t node);
-  std::string& get_outgoing(std::uint32_t node, Urgency urgency = Urgency::urgent);
+  std::string& get_outgoing(std::uint32_t node, Priority priority = {});
   void flush_peer(std::uint32_t node);
   bool take_credit(Peer& peer, std::uint64_t position, std::size_t bytes) const;
   void request_credit(std::uint32_t node);
@@ -133,10 +158,9 @@ class Messenger {
   Transport::FrameHandler frame_handler_;
   std::array<ControlHandler, static_cast<int>(Control::count)> control_handlers_;
   std::vector<std::unique_ptr<Peer>> peers_;
-  std::vector<std::uint32_t> unflushed_peers_;
+  std::vector<PendingFrame> pending_frames_;
   std::vector<std::uint32_t> requesting_peers_;
   absl::flat_hash_map<SlotKey, Slot> slots_;
-  std::int32_t unflushed_rank_ = -1;
   StreamMark mark_;
   std::uint64_t first_requested_position_ = no_position;
   std::size_t deferred_bytes_ = 0;

@@ -1,38 +1,32 @@
 #pragma once
 
-#include <algorithm>
+#include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
-
-#include "data/placement.hpp"
 
 namespace reprise {
 
-/// This node's neighbours in a tree rooted at node 0. Every subtree is a consecutive range of nodes, so most edges join
-/// nodes that exchange halos anyway.
+/// This node's neighbours in a tree rooted at node 0.
 struct NodeTree {
+  struct Child {
+    std::uint32_t node;
+    bool is_leaf;
+  };
   std::optional<std::uint32_t> parent;
-  std::vector<std::uint32_t> children;
+  std::vector<Child> children;
 
-  explicit NodeTree(NodeLayout layout) {
-    // Each level costs a message's latency twice, and each child costs its parent about a fifth of that.
-    std::uint32_t fan_out = 6;
-    while (fan_out < 16 && 1 + fan_out * (1 + fan_out * (1 + fan_out)) < layout.node_count) ++fan_out;
-    std::uint32_t root = 0;
-    std::uint32_t end = layout.node_count;
-    while (true) {
-      const std::uint32_t descendant_count = end - root - 1;
-      const std::uint32_t child_count = std::min(fan_out, descendant_count);
-      children.clear();
-      for (std::uint32_t child = 0; child < child_count; ++child)
-        children.push_back(root + 1 + child * descendant_count / child_count);
-      if (root == layout.node_index) return;
-      parent = root;
-      const auto next = std::upper_bound(children.begin(), children.end(), layout.node_index);
-      root = *(next - 1);
-      if (next != children.end()) end = *next;
-    }
-  }
+  NodeTree(std::uint32_t node_index, std::span<const std::uint32_t> parents);
 };
+
+/// The most children of a node, apart from the neighbours below.
+inline constexpr std::uint32_t max_fan_out = 16;
+
+/// Returns the parent of each node; node 0 is its own. `peers[node]` lists the nodes to which it often sends data.
+///
+/// Two nodes that list each other are neighbours, and a message between them can share a frame with their data. So as
+/// many nodes as possible become leaves of a neighbour. The others form a tree of the fewest levels, with those that
+/// have the fewest peers at the top.
+std::vector<std::uint32_t> choose_parents(const std::vector<std::vector<std::uint32_t>>& peers);
 
 }  // namespace reprise

@@ -1,7 +1,5 @@
 #include "execution/operation_runner.hpp"
 
-#include <cstring>
-
 #include "data/reduction.hpp"
 #include "execution/future_state.hpp"
 
@@ -9,33 +7,6 @@ namespace reprise {
 namespace {
 
 constexpr std::size_t staging_alignment = 16;
-
-/// Index lists are mostly runs of one element, for which a call of memcpy would cost more than the copy.
-inline void copy_bytes(void* destination, const void* source, std::size_t size) {
-  if (size == 8) {
-    std::memcpy(destination, source, 8);
-  } else if (size == 16) {
-    std::memcpy(destination, source, 16);
-  } else {
-    std::memcpy(destination, source, size);
-  }
-}
-
-void gather_segments(const Segments& segments, void* destination) {
-  auto* cursor = static_cast<std::byte*>(destination);
-  for (const std::span<std::byte> segment : segments) {
-    copy_bytes(cursor, segment.data(), segment.size());
-    cursor += segment.size();
-  }
-}
-
-void scatter_segments(const Segments& segments, const void* source) {
-  const auto* cursor = static_cast<const std::byte*>(source);
-  for (const std::span<std::byte> segment : segments) {
-    copy_bytes(segment.data(), cursor, segment.size());
-    cursor += segment.size();
-  }
-}
 
 std::size_t get_view_bytes(const OperationPlan& plan, std::size_t access) {
   return plan.views[access].size * plan.access_types[access].element.size;
@@ -81,10 +52,10 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
       return;
     case OperationKind::snapshot: {
       TileKey key{plan.piece->tile->field->slot, plan.piece->tile->index};
-      for (const std::span<std::byte> tile : plan.piece->segments) {
+      for_each_block(plan.piece->segments, [&](std::span<std::byte> tile) {
         options_.checkpoints->save_tile(key, {reinterpret_cast<const char*>(tile.data()), tile.size()});
         ++key.tile;
-      }
+      });
       return;
     }
     case OperationKind::receive:
@@ -92,10 +63,10 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
       break;
     case OperationKind::fold: {
       const char* operands = message.data();
-      for (const std::span<std::byte> segment : plan.piece->segments) {
-        fold_values(plan.reduction, plan.piece->tile->field->type.scalar, segment, operands);
-        operands += segment.size();
-      }
+      for_each_block(plan.piece->segments, [&](std::span<std::byte> block) {
+        fold_values(plan.reduction, plan.piece->tile->field->type.scalar, block, operands);
+        operands += block.size();
+      });
       break;
     }
   }
@@ -166,7 +137,7 @@ void OperationRunner::deliver_result(const Result& result, std::string_view byte
   if (result.future != nullptr) {
     get_state(result.future).add_result(result.key.position, bytes);
   } else {
-    messenger_.send(result.destination, result.key, bytes, Urgency::ranked, result.rank);
+    messenger_.send(result.destination, result.key, bytes, {Urgency::ranked, result.rank, result.key.position});
   }
 }
 

@@ -21,6 +21,16 @@ std::int32_t get_rank(const Operation& operation) {
 
 std::chrono::nanoseconds get_steady_time() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
+/// After long tasks, little of an operation is still in the cache. This overlaps the misses that running it would take.
+void prefetch_inputs(const Operation& operation) {
+  const OperationPlan& plan = *operation.plan;
+  if (plan.kind != OperationKind::task) return __builtin_prefetch(plan.piece);
+  __builtin_prefetch(operation.record);
+  __builtin_prefetch(plan.views);
+  __builtin_prefetch(plan.access_types);
+  if (!plan.is_plain) __builtin_prefetch(plan.staged_plans);
+}
+
 void pause_processor() {
 #if defined(__x86_64__)
   __builtin_ia32_pause();
@@ -110,6 +120,7 @@ template <bool IsConcurrent>
 void Scheduler::push_ready(Operation& operation, bool is_continuation) {
   const std::size_t worker_index = operation.plan->worker;
   Worker& worker = workers_[worker_index];
+  prefetch_inputs(operation);
   {
     const SpinGuard<IsConcurrent> guard(worker.is_locked);
     worker.ready.push_back(is_continuation ? ReadyEntry{get_rank(operation) + continuation_bonus, get_slot(operation),
@@ -242,13 +253,20 @@ void Scheduler::apply_ranks() {
   }
 }
 
-std::int32_t Scheduler::get_highest_ready_rank() {
-  std::int32_t rank = -1;
+const Operation* Scheduler::find_most_critical_operation() {
+  const Operation* result = nullptr;
   for (Worker& worker : workers_) {
     const SpinGuard<true> guard(worker.is_locked);
-    if (!worker.ready.empty()) rank = std::max(rank, get_rank(ring_[worker.ready.front().slot]));
+    if (worker.ready.empty()) continue;
+    const Operation& operation = ring_[worker.ready.front().slot];
+    if (result == nullptr || get_rank(operation) > get_rank(*result)) result = &operation;
   }
-  return rank;
+  return result;
+}
+
+std::int32_t Scheduler::get_highest_ready_rank() {
+  const Operation* operation = find_most_critical_operation();
+  return operation != nullptr ? get_rank(*operation) : -1;
 }
 
 bool Scheduler::has_work() const {

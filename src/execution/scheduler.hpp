@@ -48,6 +48,10 @@ class Scheduler {
   [[nodiscard]] std::uint64_t get_first_pending() const { return first_pending_; }
   [[nodiscard]] std::uint64_t get_free_count() const { return window_size_ - (issued_count_ - first_pending_); }
   Operation& get_operation(std::uint64_t index) { return ring_[index & ring_mask_]; }
+  /// The position of the oldest operation that is not retired, or the largest value.
+  std::uint64_t get_oldest_position() {
+    return first_pending_ == issued_count_ ? ~std::uint64_t{0} : get_operation(first_pending_).position;
+  }
   /// Where a receive or a fold finds its message.
   std::string& get_message(std::uint64_t index) { return messages_[index & (window_size_ - 1)]; }
 
@@ -80,7 +84,9 @@ class Scheduler {
   [[nodiscard]] bool is_depth_first() const { return is_depth_first_.load(std::memory_order_relaxed); }
   /// Orders all issued operations by their current ranks.
   void apply_ranks();
-  /// The highest rank of a ready operation, or -1.
+  /// The ready operation with the highest rank, or null. Another worker may start it at any time.
+  const Operation* find_most_critical_operation();
+  /// Its rank, or -1.
   std::int32_t get_highest_ready_rank();
 
   /// Runs up to `limit` operations on the calling thread, then any ready transfers, and returns their number.

@@ -44,9 +44,9 @@ void Checkpointer::on_tick(Duration idle_duration) {
 }
 
 void Checkpointer::propose(Choice choice) {
-  const NodeTree& tree = pipeline_.collectives.get_tree();
-  for (const std::uint32_t child : tree.children)
-    pipeline_.messenger.send_control(child, Control::checkpoint_proposal, view_bytes(choice));
+  const NodeTree& tree = pipeline_.collectives.get_control_tree();
+  for (const NodeTree::Child child : tree.children)
+    pipeline_.messenger.send_control(child.node, Control::checkpoint_proposal, view_bytes(choice));
   choice_ = choice;
   is_decided_ = false;
   missing_bid_count_ = tree.children.size() + 1;
@@ -58,7 +58,7 @@ void Checkpointer::add_bid(std::uint64_t candidate) {
   choice.candidate = std::max({choice.candidate, candidate, candidate_count_});
   if (--missing_bid_count_ != 0) return;
   pending_candidate_ = choice.candidate;
-  if (const auto parent = pipeline_.collectives.get_tree().parent) {
+  if (const auto parent = pipeline_.collectives.get_control_tree().parent) {
     pipeline_.messenger.send_control(*parent, Control::checkpoint_bid, view_bytes(choice.candidate));
   } else {
     decide(choice);
@@ -66,8 +66,8 @@ void Checkpointer::add_bid(std::uint64_t candidate) {
 }
 
 void Checkpointer::decide(Choice choice) {
-  for (const std::uint32_t child : pipeline_.collectives.get_tree().children) {
-    pipeline_.messenger.send_control(child, Control::checkpoint_decision, view_bytes(choice));
+  for (const NodeTree::Child child : pipeline_.collectives.get_control_tree().children) {
+    pipeline_.messenger.send_control(child.node, Control::checkpoint_decision, view_bytes(choice));
   }
   pending_candidate_ = choice.candidate;
   is_decided_ = true;

@@ -58,8 +58,9 @@ class ParallelBackend final : public Backend {
   void route_future(FutureState& future, Action consumer, std::size_t ordinal) override {
     const std::uint32_t node = pipeline_.layout.node_index;
     const std::uint32_t destination = consumer.get_owner();
-    if (future.owner == destination || future.is_restored || is_fast_forwarding()) return;
     const MessageKey key{stream_.position + consumer.get_position_offset(), make_tag(MessageKind::future, ordinal)};
+    future.record_use(key.position);
+    if (future.is_replicated || future.owner == destination || future.is_restored || is_fast_forwarding()) return;
     if (destination == node && !std::exchange(future.is_expected, true)) {
       pipeline_.messenger.expect(future.owner, key, create_setter(future));
     } else if (future.owner == node &&
@@ -78,6 +79,7 @@ class ParallelBackend final : public Backend {
 
   void wait_for_future(FutureState& future) override {
     begin_call(Call::wait, future.position);
+    future.record_use(stream_.position - 1);
     start_replication(future);
     if (is_fast_forwarding()) {
       future.value = resumer_.read_wait_result();
@@ -173,9 +175,10 @@ class ParallelBackend final : public Backend {
   }
 
   void abort_run(const std::string& message) override {
-    const NodeTree& tree = pipeline_.collectives.get_tree();
+    const NodeTree& tree = pipeline_.collectives.get_control_tree();
     if (tree.parent) pipeline_.messenger.send_control(*tree.parent, Control::abort, message);
-    for (const std::uint32_t child : tree.children) pipeline_.messenger.send_control(child, Control::abort, message);
+    for (const NodeTree::Child child : tree.children)
+      pipeline_.messenger.send_control(child.node, Control::abort, message);
     drain_messages(abort_drain_timeout);
     pipeline_.executor.stop();
   }

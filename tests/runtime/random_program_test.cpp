@@ -1,6 +1,7 @@
 // Seeded random programs give the result of the sequential mode under every setting.
 #include <gtest/gtest.h>
 
+#include "runtime/costly_frames.hpp"
 #include "runtime/script.hpp"
 #include "runtime/seeds.hpp"
 
@@ -63,6 +64,7 @@ const std::array variants{
     Variant{"UnequalNodes", vary_settings_between_nodes},
     // Only tasks of 10 us or more are ranked, and only a node that ranks holds messages back.
     Variant{"RankedTasks", [](ClusterConfig& config) { config.task_duration = std::chrono::microseconds(25); }},
+    Variant{"CostlyFrames", [](ClusterConfig& config) { make_frames_costly(config); }},
 };
 
 class RandomProgram : public ::testing::TestWithParam<Variant> {

@@ -213,8 +213,9 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
   arguments.update_digest(digest);
   if (options.has_output) digest = mix_hash(digest, hash_bytes(std::as_bytes(std::span(options.output_path))));
   for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
-    digest = mix_hash(digest, futures[ordinal]->position + options.future_mask);
-    if (!futures[ordinal]->is_replicated) state.route_future(futures[ordinal], action, ordinal);
+    FutureHeader& future = *futures[ordinal];
+    digest = mix_hash(digest, future.position + options.future_mask);
+    if (!future.is_replicated || !future.is_used) state.route_future(&future, action, ordinal);
   }
   DynamicFuture result(task.has_result ? state.create_future(task, options.form, options.form_value, action) : nullptr);
 

@@ -1,0 +1,130 @@
+// How many frames the nodes exchange, the tree of their collectives, and the memory layout of what they copy.
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <numeric>
+#include <random>
+
+#include "analysis/segments.hpp"
+#include "execution/node_tree.hpp"
+#include "runtime/costly_frames.hpp"
+#include "runtime/ring.hpp"
+
+namespace reprise::testing {
+namespace {
+
+using PeerLists = std::vector<std::vector<std::uint32_t>>;
+
+constexpr std::uint32_t ring_node_count = 9;
+constexpr std::size_t ring_step_count = 200;
+/// Each step has two rounds, in which every node sends a frame to each of its two neighbours.
+constexpr double min_ring_frame_count = ring_step_count * ring_node_count * 4;
+
+double count_frames(const Program& program) {
+  std::atomic<std::uint64_t> frame_count = 0;
+  ClusterConfig config = create_config(ring_node_count);
+  make_frames_costly(config, &frame_count);
+  check_against_sequential(config, program);
+  return static_cast<double>(frame_count);
+}
+
+TEST(Frames, CarryTheHalosOfIndependentLibrariesTogether) {
+  const double frame_count = count_frames([](Node& node) {
+    const std::array libraries{Ring(node, ring_node_count), Ring(node, ring_node_count), Ring(node, ring_node_count)};
+    for (std::size_t step = 0; step < ring_step_count; ++step) {
+      for (const Ring& library : libraries) library.issue_steps(1);
+    }
+  });
+  EXPECT_LT(frame_count, 1.5 * min_ring_frame_count) << "separate libraries would need 3 times the minimum";
+}
+
+TEST(Frames, CarryAReductionThatOnlyTheProgramReadsLater) {
+  const double frame_count = count_frames([](Node& node) {
+    const Ring ring(node, ring_node_count);
+    std::deque<Future<double>> sums;
+    for (std::size_t step = 0; step < ring_step_count; ++step) {
+      ring.issue_steps(1);
+      sums.push_back(ring.issue_sum());
+      if (sums.size() < 40) continue;
+      node.observe(node.runtime.wait(sums.front()));
+      sums.pop_front();
+    }
+  });
+  constexpr double tree_frame_count = ring_step_count * 2 * (ring_node_count - 1);
+  EXPECT_LT(frame_count, min_ring_frame_count + tree_frame_count / 2);
+}
+
+/// Expects a tree rooted at node 0, and returns its depth.
+std::size_t measure_depth(const std::vector<std::uint32_t>& parents) {
+  std::size_t max_depth = 0;
+  for (std::uint32_t node = 0; node < parents.size(); ++node) {
+    std::size_t depth = 0;
+    for (std::uint32_t ancestor = node; ancestor != 0 && depth < parents.size(); ++depth)
+      ancestor = parents.at(ancestor);
+    EXPECT_LT(depth, parents.size()) << "node " << node << " is in a cycle";
+    EXPECT_LE(NodeTree(node, parents).children.size(), 2 * max_fan_out);
+    max_depth = std::max(max_depth, depth);
+  }
+  return max_depth;
+}
+
+TEST(NodeTree, HasTheFewestLevelsWithoutNeighbours) {
+  for (const auto& [node_count, depth] : {std::pair{1, 0U}, {2, 1}, {17, 1}, {18, 2}, {273, 2}, {274, 3}, {1000, 3}}) {
+    EXPECT_EQ(measure_depth(choose_parents(PeerLists(node_count))), depth) << node_count << " nodes";
+  }
+}
+
+TEST(NodeTree, JoinsMostNodesOfAHexagonalGridToANeighbour) {
+  constexpr int side = 28;
+  PeerLists peers(std::size_t{side} * side);
+  for (int node = 0; node < side * side; ++node) {
+    for (const auto& [rows, columns] : {std::pair{0, 1}, {1, 0}, {1, 1}}) {
+      if (node / side + rows == side || node % side + columns == side) continue;
+      peers[node].push_back(node + rows * side + columns);
+      peers[node + rows * side + columns].push_back(node);
+    }
+  }
+  const std::vector<std::uint32_t> parents = choose_parents(peers);
+  EXPECT_EQ(measure_depth(parents), 3U);
+  std::size_t shared_edge_count = 0;
+  for (std::size_t node = 0; node < peers.size(); ++node)
+    shared_edge_count += std::ranges::count(peers[node], parents[node]);
+  EXPECT_GT(shared_edge_count, peers.size() * 3 / 4);
+}
+
+TEST(NodeTree, SpansAllNodesForRandomPeers) {
+  std::mt19937 random(1);
+  for (int trial = 0; trial < 200; ++trial) {
+    PeerLists peers(1 + random() % 60);
+    for (std::vector<std::uint32_t>& list : peers) {
+      std::vector<std::uint32_t> nodes(peers.size());
+      std::iota(nodes.begin(), nodes.end(), 0);
+      std::ranges::sample(nodes, std::back_inserter(list), static_cast<std::ptrdiff_t>(random() % (max_fan_out + 1)),
+                          random);
+    }
+    EXPECT_LE(measure_depth(choose_parents(peers)), 3U);
+  }
+}
+
+TEST(Segments, DescribeAColumnAsOneAndKeepTheOrderOfAnyList) {
+  std::vector<std::uint64_t> values(100);
+  std::iota(values.begin(), values.end(), 0);
+  const auto check_list = [&](const std::vector<std::uint64_t>& indices, std::size_t segment_count) {
+    std::vector<std::span<std::byte>> blocks;
+    blocks.reserve(indices.size());
+    for (const std::uint64_t index : indices) blocks.push_back(std::as_writable_bytes(std::span(&values[index], 1)));
+    const Segments segments = create_segments(blocks);
+    EXPECT_EQ(segments.size(), segment_count);
+    std::vector<std::uint64_t> gathered(indices.size());
+    gather_segments(segments, gathered.data());
+    EXPECT_EQ(gathered, indices);
+  };
+  check_list({3, 13, 23, 33, 43}, 1);
+  check_list({43, 33, 23, 13, 3}, 1);
+  check_list({7, 7, 7, 7}, 1);
+  check_list({0, 1, 10, 11, 20, 21, 30, 31, 40}, 2);
+  check_list({5, 9, 13, 50, 2}, 5);
+}
+
+}  // namespace
+}  // namespace reprise::testing
