@@ -16,7 +16,8 @@ Only the first was built; the others were rejected on paper.
 | Staggered normal velocities | The natural semi-implicit layout, but inconsistent on non-orthogonal meshes, which ADCIRC files are |
 | Elevation on vertices | Accurate on any mesh, but tiles that refine themselves would have to agree on the owner of each vertex |
 
-The edge stores the higher of the two beds, so a halo holds only elevation and velocity. Geometry is single precision.
+The first version stored edges; [coastal-speed.md](coastal-speed.md) says why it now stores the sides of cells.
+An edge has the higher of the two beds, so a halo holds only elevation and velocity. Geometry is single precision.
 The pressure term is written as a difference of depths, so the rounded normals need not close around a cell, and the
 sphere needs no metric source term. The lake at rest is exact, not just small.
 

@@ -1,6 +1,6 @@
 # Coastal model: start-up, memory and kernels
 
-Except in the last section, every figure comes from a 32-core VM with a load average of 60 to 360.
+Up to "Weighting the partition", every figure comes from a 32-core VM with a load average of 60 to 360.
 
 ## Problem
 
@@ -66,4 +66,60 @@ weight of 3 for a patch with a corner below +0.5 m, and 1 otherwise. Steps/s, th
 | The same, 16 workers | 31.9, 31.4, 31.7 | 31.2, 31.6, 31.6 |
 
 The guess was wrong, or a saturated memory bus hands an idle node's bandwidth to the others. The change is commit 5cb708a,
-which the next commit reverts. Why 16 nodes are 1.4 times slower than 16 workers is still open.
+which the next commit reverts.
+
+
+## One task for four substeps
+
+A step had five halo rounds and moved 820 bytes for each triangle. Now a tile has a halo four cells deep and runs all
+substeps in one task: two rounds and 355 bytes. A tile and its neighbour must get the same bits for the cells that both
+compute, or water is lost. Scattering edge fluxes makes the order of a cell's sum depend on the tile, so each cell now
+computes its own three fluxes. That is twice the arithmetic, with no scatter. Edges are gone from all libraries.
+
+Steps/s on the lagoon at `--refine 4`, on a quiet machine, three alternating runs. Fluxes had double precision here.
+
+| Version | 16 nodes | 16 workers |
+| --- | --- | --- |
+| Before (sequential: 4.58, 4.76, 4.63) | 32.3, 32.1, 33.0 | 51.3, 51.5, 52.1 |
+| Fluxes by cell, `halo_depth = 1` | 28.4, 30.3, 28.9 | 42.1, 46.3, 43.2 |
+| `halo_depth = 4` | 42.4, 42.6, 42.8 | 61.3, 67.8, 61.1 |
+| And dry tiles spread evenly (sequential: 5.16, 5.23, 5.21) | 42.7, 47.7, 46.2 | 62.5, 68.7, 56.3 |
+| That version without software prefetch | 45.4, 43.2, 46.1 | 64.6, 58.9, 66.3 |
+| That version with the CFL future 6 steps late, not 2 | 44.1, 46.1, 45.4 | 61.1, 70.0, 59.2 |
+| That version with blocks of 64 cells, not 32 | 44.8, 46.7, 43.7 | 56.7, 64.3, 60.5 |
+| That version with 512 tiles, not 256 | 43.2, 43.2, 43.5 | 58.0, 64.1, 58.9 |
+| That version with huge pages (`glibc.malloc.hugetlb=1`) | 44.3, 45.1, 49.0 | 60.8, 66.2, 64.0 |
+
+Fluxes by cell lose 10 to 15% by themselves, and the deep halo then gains 1.45. Spreading the dry tiles gains 8% on
+nodes: the busiest node went from 1.17 to 1.06 times the mean. Unlike weights, it keeps tiles equal, and a tile with one
+wet cell is computed whole. The other four changes are within the noise, and only the prefetch was kept.
+
+Wrong guess: I estimated 10 cycles for a cell and substep, and measured 26. I blamed latency, and tried shorter loops,
+`-fschedule-insns`, a separate loop for the square roots and a constant trip count: 7.8 to 10.3 ns, the same from 128 to
+8,192 cells. The loop simply has 80 instructions for each cell. The rest is from a busy machine, where two builds of
+the same code differed by 8%.
+
+| Change | Result |
+| --- | --- |
+| Fluxes in single precision, sums and state in double | 16 workers: 84.4, 83.2 to 102.7, 92.5. The annulus errors agree to 5 digits |
+| Prefetch again, now that the arithmetic is shorter | 108.1, 91.4, 96.2 to 117.8, 121.0, 115.5. I had just removed it |
+| Tracers with branch-free vector loads | 14.8% of the samples before and 14.6% after: they wait for memory. Not kept |
+| Pinning each node to a CPU | 68.8, 65.7, 68.4 to 63.5, 66.8, 71.3. Not kept |
+| At least 32 triangles in a default tile | 96 triangles had slowed from 31 to 40 us a step; now 17 against 49 |
+
+Single precision failed twice. Summing a cell's impulses in it made the energy depend on the tiling by 2e-9, so they are
+summed in double. And a film that is dry in double precision can be wet in single: one tile then moved water while the
+tile across the edge was skipped, and 7e-9 of the volume vanished in a step. `may_be_wet` and a test cover that.
+
+Fluxes by cell also doubled the time of the implicit solver's assembly and update, until they were vectorized. GCC runs
+the last iterations of a loop one by one if it reads only one member of a structure, which in a block of 32 cells is a
+quarter of them. Copying the member first gained 14 to 18% of a step on Shinnecock Inlet.
+
+## Why nodes are slower than workers
+
+Not the runtime's messages, which I suspected: a substep task takes 416.5 us on average in both configurations, and over
+a whole run the busiest node has 1.06 times the mean work. But this VM's CPUs change speed. The same kernel on the same
+CPU takes 8 ns or 13 ns a cell, for seconds at a time, presumably with the load on its hyperthread. Sixteen copies of one
+small run, started together, ran at 1,220 to 2,150 steps/s. In the timeline, over windows of 16 steps, the slowest node
+takes 1.36 times the mean for its solver tasks, and the ratio of the rates in that run was 1.29. Workers steal from a slow
+CPU. Nodes cannot, and a halo lets a node lead its neighbour by only about a step. Closing the gap needs tiles that move.

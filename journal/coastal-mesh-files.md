@@ -1,0 +1,53 @@
+# Coastal model: large mesh files
+
+## Problem
+
+Every node parsed, connected and partitioned the whole mesh file. `generate_mesh.py` wrote files of 2 and 10 million
+triangles. On 16 nodes, every node peaked at 833 MB and 3.2 GB, and the set-up took 15 s and 94 s.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+| --- | --- |
+| Parse in stripes on all nodes | No node would hold the mesh. But node ids are arbitrary, and a task can follow an index only through a subset that every node stores, so it takes five all-to-all sorts, a partitioner other than METIS, and care to report the first error of the file |
+| One task parses into fields, and later tasks read them | The runtime keeps a destroyed field for reuse, up to the bytes of all live fields. Node 0 would hold the mesh for the whole run |
+| One task returns the mesh as a future | Two or three copies, and a checkpoint during set-up would put one into the metadata that every node reads |
+| Tasks on one node share a cache | One copy, freed after set-up, and in no checkpoint |
+
+`PlanService` defines its tasks with `define_task`, whose `user_data` reaches the cache. A task is still a function of
+its arguments, one of which is the digest of the file and the options; a node that lacks the cache computes it again.
+I killed node 0 during set-up: the run resumed from a checkpoint at task 36 and gave the sequential checksum. The task
+returns an input error as text, so every node throws the same `InputError`.
+
+Each tile's triangles travel as a future to the task that builds the tile. A wait after every 16 MiB bounds them.
+
+## Making the one copy small and fast
+
+These went in together, so only their sum is measured.
+
+- The reader holds 64 KiB of the file, and needs no hash table while ids are 1, 2, 3, ...
+- Triangles share their vertices: 40 bytes each in place of 120.
+- A counting sort of the sides by node replaces the hash table of sides.
+- METIS gets clusters grown breadth first, 128 for each tile, in place of triangles. That also orders the cells of a tile
+  locally: a file in random order steps as fast as an ordered one (53.2 and 53.0 steps/s).
+- A ball around each tile prunes the search for stations, which tested every triangle for each of 32 points.
+
+## Results
+
+16 one-core nodes on a busy machine, one run each, with `--steps 50`. Peaks are `VmHWM`.
+
+| File | Set-up before | After | Every node before | Node 0 after | Other nodes after |
+| --- | --- | --- | --- | --- | --- |
+| 2 million | 15.5 s | 3.1 s | 833 MB | 175 MB | 61-63 MB |
+| 2 million, `--shuffle` | 21.2 s | 12.4 s | 819 MB | 175 MB | 62-65 MB |
+| 10 million | 94.2 s | 19.4 s | 3,208-3,369 MB | 654 MB | 225-231 MB |
+
+While stepping, the largest node fell from 946 to 263 MB on the largest file. A later run, with sides grouped by edge so
+that each is looked up once instead of twice, took 10.1 s: 7.4 s in the planning task and 2.0 s to send and build the
+tiles. The load differed, so the gain of that change alone is unknown. The planning task's profile is flat: parsing 27%,
+geometry 15%, METIS 12%, clusters and renumbering 9%. It is serial, and is now the worst gap in start-up.
+
+The cost: a small file with `--refine` starts later, because one node lists all halos, which are four times as deep.
+Albemarle-Pamlico at `--refine 4`, with two steps and one snapshot of 486 MB, took 5.8 s against 4.6 s.
