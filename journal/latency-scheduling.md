@@ -96,3 +96,78 @@ One run ended with about 350 agents that never received the outcome. The one tha
 `recovering`, because a neighbour in the agent tree had exited. The coordinator did not wait for its 10 s timeout. It stops
 waiting for an agent's farewell as soon as it loses the connection, without sending the outcome again, which would
 explain this; the cause is not confirmed.
+
+## A model of the machines
+
+Before changing the runtime again, a stand-alone program ran the pattern of a step (4 rounds on a hexagonal grid, 4.6 ms
+of computation, a reduction with a lag of 2 steps) on 196 virtual machines. Steps/s, two runs each:
+
+| Halo exchange, with no reduction | Hops and frames for each step | Steps/s |
+| --- | --- | --- |
+| Directly to 6 neighbours | 4, 24 | 51.3, 55.3 |
+| Along two axes in turn, forwarding the diagonal | 8, 16 | 38.0, 41.2 |
+| Along three directions in turn, whose sums reach the other three | 12, 12 | 35.1, 37.3 |
+| Every other round, running the 6 neighbours' solver tasks redundantly | 2, 36 | 35.1, 36.3 |
+
+So "what counts is the number of messages" was only half right: forwarding saves frames and loses more in hops.
+Redundant execution saves hops, but needs 18 peers and twice the computation. Four direct rounds are the best of these,
+and the hand-tuned code already has them.
+
+Computation does not overlap a round at all. On 64 machines an empty round takes 2.5-2.8 ms, and one with 2.5 ms of
+computation 6.1-6.3 ms. Sleeping for up to 1.5 ms after the sends leaves that mean unchanged (5.7-6.4 ms) and only shortens
+the stalls, which is how a quota on the processor time of the guest and its network threads would behave. UDP, Reno instead
+of BBR, real-time priority, huge pages for the heap, polling less often and spreading the tracers evenly over the rounds
+made no difference beyond the noise of 5%. `sched_yield` between tasks gained 6% in this program and nothing in the runtime.
+
+| Reduction, on 64 machines, 6 runs | Steps/s |
+| --- | --- |
+| None | 57.1 (52.4-61.9) |
+| A tree of fan-out 8 | 53.2 (51.9-54.9) |
+| Inner nodes on the edge of the grid, and different ones for each direction | 54.9 (51.7-58.5) |
+| Leaves attached to a neighbour, their messages inside the halo frames | 56.8 (53.4-59.9) |
+
+Fan-outs of 3, 6 and 10 were equal on 196 machines (48.4-50.2).
+
+## Holding frames without a timeout
+
+A timeline of 196 machines showed 4.9 to 5.7 frames to each neighbour for each step, not 4. Whenever a stall outlasted
+the hold of at most 10 ms, the tracers' halos left alone, and the halving of the hold made the next time worse. The timeout
+existed because the carrier might depend on the held message. Program order settles that without a guess: no operation
+depends on a later one, so while an operation before the message's consumer is unfinished, the node is not waiting for a
+reply to it. The hold is now limited only by a large multiple of the cost of sending, and is decided for each peer.
+
+The same timeline showed the slowest machine running two rounds back to back, since its neighbours were a round ahead. It
+now sends both in one frame if the second needs only a few tasks.
+
+The program's wait for the budget ends with the broadcast that also releases the solver, so issuing the next step (0.6 ms
+at 800 tiles, with cold caches) came just before the most critical tasks. Issuing now yields to them while enough is in flight.
+
+## Fitting the tree to the halos
+
+At the 16th collective, and whenever their number has grown 16-fold, the nodes report to whom they send most. Node 0 picks
+a dominating set of that graph; the other nodes, about four fifths, become leaves of a neighbour. A leaf's value leaves with
+the halo that precedes it, which waits for the one task that computes it, and the result returns with any halo before its
+first consumer. That consumer's position must be the first on any node, or a program whose nodes differ could stall for
+the whole hold, so the launch path records it. Choosing inner nodes by measured load was the alternative; it needs noisy
+timings, and gained half as much in the table above.
+
+`dunmere` on 64 machines, 300 steps, alternating runs, mean steps/s. The noise of a mean is about 1.5.
+
+| Comparison | Without | With | Hand-tuned in the same series |
+| --- | --- | --- | --- |
+| Holds by program order, 3 runs | 49.5 | 50.4 | 56.5 |
+| Two rounds in one frame; series of 3, 4 and 6 runs | 50.4, 51.5, 47.9 | 53.1, 50.1, 50.8 | 56.5, 53.9, 49.7 |
+| A reduction counts as 6 messages in the ranks instead of 3, 3 runs | 53.0 | 53.1 | 56.5 |
+| The fitted tree, 6 runs | 48.9 | 50.8 | 49.7 |
+| Its messages wait for halos, 6 runs | 49.5 | 50.8 | 49.7 |
+| **Everything**, 5 runs | 47.9 (45.2-53.0) | 53.3 (51.2-55.2) | 56.2 (54.9-58.2) |
+| Everything, implicit solver, 2 runs | 9.3-9.9 | 11.7-11.9 | 12.5-14.3 |
+| Everything, 10 tiles a node, 10% of them hot, 3 runs | 10.0-10.3 | 10.7-11.6 | 11.9-12.3 |
+
+No single change exceeds the noise; the frame counts are exact. An inner node of the grid sent 31 frames for each step,
+then 25, and now 24; a node with children sent up to 43.5 and now sends 27.
+
+What is left is the runtime's own processor time: 0.85 ms for each step against 0.09 ms for the hand-written code, although
+a step has only 160 operations. It is spread evenly, with no function above 80 us, and nearly every access misses the cache:
+a function that touches one line takes 130 ns. Describing a strided halo as one segment, storing a halo's copies contiguously,
+prefetching an operation's inputs when it becomes ready and ranking a third as often did not visibly change it (0.9 ms before).
