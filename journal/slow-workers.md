@@ -67,3 +67,11 @@ two shapes at the same time on separate cores. The checksums with and without re
 | 3 x 3 | off | | | 39.1, 38.4, 41.7 | 61.5, 62.5, 57.7 |
 | 3 x 3 | on | 11 to 12 s | 2.7, 2.4, 2.7 | 182.8, 182.7, 183.1 | 22.7, 22.2, 22.6 |
 | 3 x 3, no busy loop, 2,800 steps | on | never | | 182.5, 184.9, 185.6 | 15.4, 15.2, 15.1 |
+
+Single local runs of `dunmere` with `--replace-slow-workers on`, on a machine with a load average of about 70:
+
+| Run | Outcome |
+| --- | --- |
+| 100 nodes with sleeping tasks; an analysis delay of 2 ms a task on node 90, three levels below the root | Replaced after 17 s, and no further restart in 60 s |
+| 16 nodes and 2 spares on 2 cores | No restart in 90 s |
+| 8 nodes with sleeping tasks and `--hot-tile-percent 12.5` | One restart after 18 s, at a ratio of 1.6, and none in the next 72 s |
