@@ -42,3 +42,9 @@ cut off believes in its epoch for another failure timeout after it wakes. It adm
 forgotten its promise, and the two then formed a quorum of trusted nodes at once. A coordinator now admits a node only
 after a quorum of the other members has answered a round that began after the request, which costs one more pass over
 the tree. A spare also ignores a plan that names an earlier start of its agent.
+
+## The site's etcd could go back
+
+With the site's etcd, a bare quorum may proceed, because etcd holds the newest record. One of 1,500 seeds of the
+`rollback` schedule showed that it need not: a commit request timed out, was repeated, and then took effect after the
+next checkpoint's. The transaction compared only the epoch. It now compares the previous record too.

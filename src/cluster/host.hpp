@@ -74,8 +74,9 @@ class MetadataStore {
   virtual ~MetadataStore() = default;
   /// Stores `claim` unless the stored claim has the same or a higher epoch. Returns the contents afterwards.
   virtual Contents claim_epoch(const Claim& claim) = 0;
-  /// Stores `record` if the stored claim equals `claim`, and returns whether it did.
-  virtual bool commit_record(const Claim& claim, const std::string& record) = 0;
+  /// Stores `record` if the contents equal `expected`, and returns whether it did. A request that takes effect after
+  /// its timeout thus cannot replace a later record.
+  virtual bool commit_record(const Contents& expected, const std::string& record) = 0;
 
   virtual std::vector<MemberInfo> list_members() = 0;
   virtual void add_learner(NodeId node) = 0;

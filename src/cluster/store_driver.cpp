@@ -127,7 +127,7 @@ bool StoreDriver::advance(const Goal& goal, Result& result) {
   result.error.clear();
   if (result.contents->claim != goal.claim) return true;
   if (!goal.record.empty() && result.contents->record != goal.record) {
-    if (store_->commit_record(goal.claim, goal.record)) result.contents->record = goal.record;
+    if (store_->commit_record(*result.contents, goal.record)) result.contents->record = goal.record;
     return false;
   }
   return !is_managing || repair_membership(goal, result.config);

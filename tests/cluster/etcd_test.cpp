@@ -43,16 +43,26 @@ class Etcd : public ::testing::Test {
   std::unique_ptr<MetadataStore> store;
 };
 
+TEST_F(Etcd, ADelayedCommitDoesNotReplaceALaterRecord) {
+  const MetadataStore::Claim claim{1, "first"};
+  EXPECT_TRUE(store->commit_record({claim, ""}, "one"));
+  EXPECT_TRUE(store->commit_record({claim, "one"}, "two"));
+  EXPECT_TRUE(store->commit_record({claim, "two"}, "three"));
+  EXPECT_FALSE(store->commit_record({claim, ""}, "one"));
+  EXPECT_FALSE(store->commit_record({claim, "one"}, "two"));
+  EXPECT_EQ(store->claim_epoch(claim).record, "three");
+}
+
 TEST_F(Etcd, AHigherEpochFencesTheCommitsOfALowerOne) {
   const std::string record("binary\0\xff", 8);
-  EXPECT_TRUE(store->commit_record({1, "first"}, record));
+  EXPECT_TRUE(store->commit_record({{1, "first"}, ""}, record));
   EXPECT_EQ(store->claim_epoch({1, "a rival"}).claim.token, "first");
-  EXPECT_FALSE(store->commit_record({1, "a rival"}, "rejected"));
+  EXPECT_FALSE(store->commit_record({{1, "a rival"}, record}, "rejected"));
 
   const MetadataStore::Contents contents = store->claim_epoch({10, "second"});
   EXPECT_EQ(contents.claim.token, "second");
   EXPECT_EQ(contents.record, record);
-  EXPECT_FALSE(store->commit_record({1, "first"}, "rejected"));
+  EXPECT_FALSE(store->commit_record({{1, "first"}, record}, "rejected"));
   EXPECT_EQ(store->claim_epoch({9, "late"}).claim.epoch, 10);
   EXPECT_EQ(store->claim_epoch({10, "second"}).record, record);
   EXPECT_EQ(connect_etcd(config, "another run", {url}, tls)->claim_epoch({1, "other"}).record, "");

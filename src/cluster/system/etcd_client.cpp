@@ -25,6 +25,11 @@ Json create_comparison(const std::string& key, const char* result, const std::st
   return Json::array({{{"key", key}, {"target", "VALUE"}, {"result", result}, {"value", value}}});
 }
 
+/// A comparison of values fails on a missing key.
+Json create_absence_comparison(const std::string& key) {
+  return Json::array({{{"key", key}, {"target", "VERSION"}, {"version", "0"}}});
+}
+
 std::string get_range_value(const Json& response) {
   return decode_base64(response.value(Json::json_pointer("/response_range/kvs/0/value"), ""));
 }
@@ -54,8 +59,7 @@ class EtcdClient final : public MetadataStore {
     const Json put = Json::array({create_put(claim_key_, encode_claim(claim))});
     const Json put_if_higher = {
         {"compare", create_comparison(claim_key_, "LESS", encode_base64(format_epoch(claim.epoch)))}, {"success", put}};
-    // A comparison of values fails on a missing key.
-    const Json update = {{"compare", Json::array({{{"key", claim_key_}, {"target", "VERSION"}, {"version", "0"}}})},
+    const Json update = {{"compare", create_absence_comparison(claim_key_)},
                          {"success", put},
                          {"failure", Json::array({{{"request_txn", put_if_higher}}})}};
     const Json operations = Json::array({{{"request_txn", update}},
@@ -68,9 +72,13 @@ class EtcdClient final : public MetadataStore {
             get_range_value(responses.at(2))};
   }
 
-  bool commit_record(const Claim& claim, const std::string& record) override {
-    return post("kv/txn", {{"compare", create_comparison(claim_key_, "EQUAL", encode_claim(claim))},
-                           {"success", Json::array({create_put(record_key_, encode_base64(record))})}})
+  bool commit_record(const Contents& expected, const std::string& record) override {
+    Json comparisons = expected.record.empty()
+                           ? create_absence_comparison(record_key_)
+                           : create_comparison(record_key_, "EQUAL", encode_base64(expected.record));
+    comparisons.push_back(create_comparison(claim_key_, "EQUAL", encode_claim(expected.claim)).at(0));
+    return post("kv/txn",
+                {{"compare", comparisons}, {"success", Json::array({create_put(record_key_, encode_base64(record))})}})
         .value("succeeded", false);
   }
 

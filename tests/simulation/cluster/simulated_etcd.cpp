@@ -26,11 +26,12 @@ class SimulatedEtcd::Client final : public cluster::MetadataStore {
     });
   }
 
-  bool commit_record(const Claim& claim, const std::string& record) override {
-    return call<bool>([claim, record, run_id = run_id_](Cluster& cluster) {
+  bool commit_record(const Contents& expected, const std::string& record) override {
+    return call<bool>([expected, record, run_id = run_id_](Cluster& cluster) {
       Contents& contents = cluster.runs[run_id];
-      if (contents.claim == claim) contents.record = record;
-      return contents.claim == claim;
+      if (contents.claim != expected.claim || contents.record != expected.record) return false;
+      contents.record = record;
+      return true;
     });
   }
 
