@@ -55,14 +55,16 @@ TEST_F(Etcd, ADelayedCommitDoesNotReplaceALaterRecord) {
 
 TEST_F(Etcd, AHigherEpochFencesTheCommitsOfALowerOne) {
   const std::string record("binary\0\xff", 8);
-  EXPECT_TRUE(store->commit_record({{1, "first"}, ""}, record));
+  const MetadataStore::Claim first{1, "first"};
+  const MetadataStore::Claim rival{1, "a rival"};
+  EXPECT_TRUE(store->commit_record({first, ""}, record));
   EXPECT_EQ(store->claim_epoch({1, "a rival"}).claim.token, "first");
-  EXPECT_FALSE(store->commit_record({{1, "a rival"}, record}, "rejected"));
+  EXPECT_FALSE(store->commit_record({rival, record}, "rejected"));
 
   const MetadataStore::Contents contents = store->claim_epoch({10, "second"});
   EXPECT_EQ(contents.claim.token, "second");
   EXPECT_EQ(contents.record, record);
-  EXPECT_FALSE(store->commit_record({{1, "first"}, record}, "rejected"));
+  EXPECT_FALSE(store->commit_record({first, record}, "rejected"));
   EXPECT_EQ(store->claim_epoch({9, "late"}).claim.epoch, 10);
   EXPECT_EQ(store->claim_epoch({10, "second"}).record, record);
   EXPECT_EQ(connect_etcd(config, "another run", {url}, tls)->claim_epoch({1, "other"}).record, "");
