@@ -36,7 +36,7 @@ void TileSpool::add_tile(TileKey key, std::string_view bytes) {
   std::unique_lock lock(*monitor_);
   if (idle_writers_.empty()) idle_writers_.emplace_back();
   writers.splice(writers.end(), idle_writers_, idle_writers_.begin());
-  const auto reusable_checksums = reusable_checksums_;
+  auto reusable_checksums = reusable_checksums_;
   lock.unlock();
 
   do {
@@ -45,6 +45,10 @@ void TileSpool::add_tile(TileKey key, std::string_view bytes) {
     const bool is_reusable = reusable_checksums && reusable_checksums->contains(checksum);
     add_block(writers.front(), {key, checksum, 0, is_reusable}, is_reusable ? std::string_view() : block);
     bytes.remove_prefix(block.size());
+    if (!reusable_checksums && !bytes.empty()) {  // They may arrive in the middle of a large tile.
+      const std::scoped_lock update_lock(*monitor_);
+      reusable_checksums = reusable_checksums_;
+    }
   } while (!bytes.empty());
 
   lock.lock();
