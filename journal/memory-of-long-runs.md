@@ -34,6 +34,37 @@ reads `VmHWM`. Its two time windows were sound: any 1,000 steps hold one output,
 The rewind needs no new synchronization. The origin changes only while the ring is empty, and the reader uses it only
 between seeing unread bytes and publishing its count.
 
+## Results
+
+Peak memory of node 0 at the end over that before the first checkpoint, at or before step 2,000:
+
+| Nodes | Steps | Before | After | Machine |
+| --- | --- | --- | --- | --- |
+| 1 | 7,200 | 1.50 | 1.023, with one worker or four | Busy, one run each |
+| 4 | 7,200 | 1.29 | 1.025; other nodes and agents 1.03 at most | Busy, one run |
+| 8 | 14,000 | | 1.044; other nodes 1.03-1.04, agents 1.02 | Busy, one run |
+| 16 | 12,000 | 1.11, 1.14, 1.15 (by `getrusage`) | 1.026, 1.035, 1.036 | Quiet, alternating runs |
+| 25 | 11,500 | | 1.030 | Busy, one run |
+
+On 1 and 4 nodes, "before" is from runs of 3,500 and 4,000 steps that already had the rewind.
+
+Time for each step does not grow. In the runs on 16 nodes, the late over the early time was 0.96, 1.03 and 1.21 before
+and 0.79, 0.94 and 0.98 after, so one run on this host cannot resolve 5%. Under callgrind, with 4 tiles on one node, each
+2,111 steps of a run of 200,000 took 790 to 850 million instructions at the start and 630 million at the end.
+
+The rewind is not free. `transport_benchmark shared-memory spin` on the quiet machine, in microseconds for a round:
+
+| Processes, neighbours, frame | Before | After |
+| --- | --- | --- |
+| 16, 6, 256 B | 3.78, 3.20, 3.23 | 3.38, 3.35, 3.03 |
+| 2, 1, 256 B | 0.24, 0.59, 0.53 | 0.83, 0.30, 0.87 |
+| 2, 1, 4,000 B | 0.76, 1.72, 1.46 | 2.02, 1.66, 1.80 |
+| 2, 1, 1 MB | 202, 352, 348 | 400, 377, 325 |
+
+Two processes vary widely between runs, but they seem to pay about 0.3 us, probably because the test for an empty ring
+moves the reader's cache line. I tried testing at most every 10 us; on the busy machine that showed no clear gain, so I
+left it out.
+
 ## Rejected
 
 - **A checkpoint in the first seconds, or touching the rings at the start.** Either meets the ratio and saves nothing.
