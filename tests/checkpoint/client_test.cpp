@@ -113,6 +113,42 @@ TEST_F(ClientTest, RequestsFollowTheIntervalAndTheStopSignal) {
   EXPECT_TRUE(wait_until([&] { return frequent_client->poll_request() == Request::checkpoint; }));
 }
 
+TEST_F(ClientTest, WorkersSaveTilesConcurrently) {
+  constexpr std::uint32_t worker_count = 4;
+  std::vector<TileKey> keys;
+  for (std::uint32_t index = 0; index < 25 * worker_count; ++index) keys.push_back({index % worker_count, index});
+  // Tiles of up to three blocks, of which every second one changes.
+  const auto create_tile = [](TileKey key, std::uint64_t position) {
+    return std::string(std::size_t{key.tile} * 6000, static_cast<char>(key.tile + key.tile % 2 * position));
+  };
+  options.members.resize(1);
+  auto client = create_client(0);
+  for (const std::uint64_t position : {1, 2}) {
+    client->begin_checkpoint({position, position});
+    std::vector<std::jthread> workers;
+    for (std::uint32_t worker = 0; worker < worker_count; ++worker) {
+      workers.emplace_back([&, worker] {
+        for (const TileKey key : keys) {
+          if (key.field == worker) client->save_tile(key, create_tile(key, position));
+        }
+      });
+    }
+    workers.clear();
+    client->set_busy_worker_count(worker_count);
+    client->finish_checkpoint("metadata");
+    ASSERT_TRUE(wait_until([&] { return observer->get_record().value_or(CommitRecord{}).id.position == position; }));
+  }
+
+  options.epoch = 2;
+  options.resume_record = observer->get_record();
+  client = create_client(0);
+  std::map<TileKey, std::string> tiles;
+  client->load_tiles(keys, [&](TileKey key, std::size_t size) {
+    return std::as_writable_bytes(std::span(tiles[key].assign(size, '\0')));
+  });
+  for (const TileKey key : keys) EXPECT_TRUE(tiles.at(key) == create_tile(key, 2)) << "tile " << key.tile;
+}
+
 TEST_F(ClientTest, UnconfirmedFileIsNotPublished) {
   options.members.resize(1);
   const auto client = create_client(0);
