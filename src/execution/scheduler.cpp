@@ -276,8 +276,8 @@ bool Scheduler::has_work() const {
 }
 
 bool Scheduler::wake_worker(std::size_t worker_index) {
-  std::atomic<bool>& is_sleeping = workers_[worker_index].is_sleeping;
-  if (!is_sleeping.load() || !is_sleeping.exchange(false)) return false;
+  std::atomic<int>& is_sleeping = workers_[worker_index].is_sleeping;
+  if (is_sleeping.load() == 0 || is_sleeping.exchange(0) == 0) return false;
   if (worker_index == 0) {
     wake_issuer_();
   } else {
@@ -299,7 +299,7 @@ void Scheduler::wake_for_work(std::size_t worker_index) {
 bool Scheduler::announce_sleep() {
   if (!is_concurrent_) return true;
   awaited_operation_.store(first_pending_);
-  workers_[0].is_sleeping.store(true);
+  workers_[0].is_sleeping.store(1);
   const bool can_retire =
       first_pending_ != issued_count_ && get_operation(first_pending_).state.load() == Operation::finished_state;
   if (!can_retire && !has_work() && !is_stopping_.load()) return true;
@@ -316,9 +316,9 @@ void Scheduler::wait_for_work(Worker& worker) {
     } while (std::chrono::steady_clock::now() < deadline);
   }
   sleeping_worker_count_.fetch_add(1);
-  worker.is_sleeping.store(true);
-  if (!has_work() && !is_stopping_.load()) worker.is_sleeping.wait(true);
-  worker.is_sleeping.store(false);
+  worker.is_sleeping.store(1);
+  if (!has_work() && !is_stopping_.load()) worker.is_sleeping.wait(1);
+  worker.is_sleeping.store(0);
   sleeping_worker_count_.fetch_sub(1);
 }
 

@@ -103,7 +103,7 @@ class Scheduler {
   SpinPolicy& get_spin_policy() { return spin_policy_; }
   /// Returns false, and announces nothing, if there is already a reason to wake.
   bool announce_sleep();
-  void announce_wakeup() { workers_[0].is_sleeping.store(false); }
+  void announce_wakeup() { workers_[0].is_sleeping.store(0); }
   /// Thread-safe. Wakes the issuing thread if it sleeps.
   void notify_issuer() { wake_worker(0); }
   /// Rethrows the exception of a task that failed on another worker.
@@ -131,7 +131,8 @@ class Scheduler {
     std::atomic<std::uint32_t> ready_count = 0;
     std::uint64_t continuation_count = 0;
     std::vector<ReadyEntry> ready;  ///< A heap.
-    alignas(64) std::atomic<bool> is_sleeping = false;
+    /// An int is a futex of its own. Waiters on a bool share one, and libstdc++ then wakes all of them.
+    alignas(64) std::atomic<int> is_sleeping{0};
     /// During a wait, the time at which it began is subtracted, which makes the value negative.
     alignas(64) std::atomic<std::chrono::nanoseconds> idle_time{};
     WorkerScratch scratch;
