@@ -49,5 +49,8 @@ that each is looked up once instead of twice, took 10.1 s: 7.4 s in the planning
 tiles. The load differed, so the gain of that change alone is unknown. The planning task's profile is flat: parsing 27%,
 geometry 15%, METIS 12%, clusters and renumbering 9%. It is serial, and is now the worst gap in start-up.
 
+On a quiet machine, three alternating runs of the file of 2 million triangles with `--steps 0` took 13.7, 13.6 and 12.1 s
+before, and 2.6, 2.4 and 2.5 s after.
+
 The cost: a small file with `--refine` starts later, because one node lists all halos, which are four times as deep.
 Albemarle-Pamlico at `--refine 4`, with two steps and one snapshot of 486 MB, took 5.8 s against 4.6 s.

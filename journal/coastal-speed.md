@@ -123,3 +123,32 @@ CPU takes 8 ns or 13 ns a cell, for seconds at a time, presumably with the load 
 small run, started together, ran at 1,220 to 2,150 steps/s. In the timeline, over windows of 16 steps, the slowest node
 takes 1.36 times the mean for its solver tasks, and the ratio of the rates in that run was 1.29. Workers steal from a slow
 CPU. Nodes cannot, and a halo lets a node lead its neighbour by only about a step. Closing the gap needs tiles that move.
+
+## All changes together
+
+Steps/s on a quiet machine, three alternating runs, before the fix of the next section. The checksums of all
+configurations were equal.
+
+| | Version 0.1.0 | Now |
+| --- | --- | --- |
+| Lagoon, 2.1 million, `--sequential` | 4.08, 4.55, 4.49 | 5.87, 5.32, 4.92 |
+| 16 workers | 44.9, 50.0, 43.6 | 64.7, 67.7, 66.0 |
+| 16 workers with huge pages | | 66.2, 68.8, 79.5 |
+| 16 nodes | 28.8, 31.4, 30.0 | 54.0, 50.1, 48.5 |
+| Albemarle-Pamlico, 10.6 million, 16 workers | 6.0, 7.5, 5.9 | 11.3, 11.9, 6.4 |
+| 16 nodes | 7.4, 7.1, 6.7 | 9.2, 9.3, 9.5 |
+| Lagoon, 524,288, implicit, 16 workers | 3.5, 3.7, 3.5 | 4.1, 3.4, 3.6 |
+| 16 nodes | 29.0, 38.5, 37.0 | 44.1, 48.1, 55.1 |
+| 96 triangles, `--sequential` | 24,584, 24,578, 14,098 | 65,042, 65,436, 64,596 |
+
+By medians, workers reach 12.4 times the sequential rate and nodes 9.4. On nodes, the busiest has 1.06 to 1.11 times the
+mean work, and the critical path is 80 to 90% tasks, 2 to 11% messages waiting to be flushed and 5% scheduling. A substep
+task took 720 to 760 us there against 416 us on the development machine, so single precision gains less on it; I did
+not find out why.
+
+## Sleeping workers all woke together
+
+The implicit solver was 10 times slower on 16 workers than on 16 nodes. My first guess, too short a spin, changed
+little. `--option may_spin=false` reproduced it: whenever the spin policy stops spinning, workers sleep on a
+`std::atomic<bool>`. libstdc++ has no futex for one byte, so it parks such waiters on a shared word and wakes all of them
+at each notification. With `std::atomic<int>`, 2.2, 1.6 and 2.2 steps/s became 36.4, 33.1 and 34.6.
