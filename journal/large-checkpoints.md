@@ -64,13 +64,34 @@ is 123-137 ms. Each row has three runs, alternated with the others.
   earlier operations have, and the snapshot of a tile that nothing overwrites soon ran several steps late. That also
   holds the window and delays the commit. Spreading needs snapshots outside the window.
 
+## Result
+
+`dunmere --task-us 0:0` with 128 MB on each of 3 nodes and one checkpoint, on a quiet VM: c7a8e9b against 433f033, three
+alternating runs, all with the same checksum. `benchmarks/measure.py slow-steps --only large-checkpoints` has these cases.
+
+| Tiles of a field on a node; workers | Checkpoint step over the median, before | After | Peak MB, before | After |
+| --- | --- | --- | --- | --- |
+| 1; 1 | 1.59, 1.91, 1.46 | 1.17, 1.19, 1.68 | 266-272 | 147 |
+| 16; 1 | 1.72, 1.73, 2.07 | 1.13, 1.11, 1.08 | 258-271 | 152 |
+| 200; 1 | 2.55, 2.63, 1.45 | 1.91, 1.58, 1.05 | 316-332 | 185 |
+| 16; 4 | 1.36, 1.21, 1.05 | 1.23, 1.23, 0.95 | 282-283 | 151 |
+
+- An agent peaks at 17.8-18.4 MB, against 20.2-22.5 before and 16.9-17.1 without checkpoints.
+- With 16 tiles, the loop took 1.69, 0.30 and 0.22 s longer than without the checkpoint (before: 0.56, 0.97, 0.29). The
+  median is 0.5% of 60 s. The first figure is 2.8%; the median step of that pair differed by 37%, so the noise is as large.
+- Steps overlap, so a snapshot's cost can fall into a later step than the two that count as the checkpoint's. The slowest
+  step of any kind was 1.7-2.5 times the median with 16 tiles, but it is 2.0-3.3 times without any checkpoint.
+- With 800 tiles of 1,000 cells on a node, the process had 345 MB without a checkpoint and 352 MB with one (one run each,
+  at an earlier commit). That misses S8, but the memory is the runtime's state for each tile, not the checkpoint's.
+
 ## Unchanged tiles
 
 They were never rewritten in the store (`SaveTest.UnchangedTilesAreNotRewritten`), but they were copied. Now a snapshot
 only hashes a block that the previous checkpoint holds: 12 ms for 128 MiB instead of 50-70. That is safe only once the
 block's copies are verified, since the field may have changed by the time that a lost copy is noticed. Verification starts
 when the checkpoint is issued, usually steps before its snapshots run. A snapshot that comes earlier does not wait: it
-spools the block, and the background thread drops it.
+spools the block, and the background thread drops it. A program that waits for each checkpoint of a nearly constant tile of
+128 MB is the worst case: it spooled 18-21 MB each time on a loaded machine.
 
 Tracking writes in the analysis would save the 12 ms too. It was not built: an error there is a silently wrong
 checkpoint, and it matters only if a step is shorter than one pass over the node's constant data.
