@@ -45,3 +45,18 @@ stored all eight stack arguments. Checking views in Fortran, to save a call, gai
 Fortran misses the target, clearly so for local launches. Relative to the runtime's own share, a profile shows the
 rest in the second launch function, in building four pointer descriptors, and in the argument's descriptor; the local
 figure includes those task-side calls. A remote launch with a future argument or a result takes the second path.
+
+### After the C++ launch became cheaper
+
+The changes of [issue-cost.md](issue-cost.md) help C and Fortran by about as many nanoseconds as C++, so the ratios
+grew. Medians of 5 alternating runs on an idle machine:
+
+| | Remote C++ | C | Fortran | Local C++ | C | Fortran |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.1.0 | 11.0 | 23.0 (2.1) | 26.9 (2.4) | 44.7 | 86 (1.9) | 108 (2.4) |
+| After | 8.2 | 19.5 (2.4) | 21.1 (2.6) | 39.0 | 88 (2.3) | 94 (2.4) |
+
+Moving the comparison out of the Fortran entry point, into a function with an unrolled loop, took a remote Fortran
+launch from 17.5 to 14.9 ns and a C one from 12.4 to 12.9 (best of 5 runs on a busy machine). Unrolling alone, and
+comparing before hashing, gained nothing. Loading handles as 32-bit halves, as gfortran stores them, was meant to avoid
+store-forwarding stalls; it was no faster out of line, and 70% slower inline.

@@ -63,3 +63,24 @@ The first guess was that contiguous storage would be the main gain. The trace al
 
 A digest with a shorter chain would need a second checkpoint format and a branch in every launch, for at most 3 ns a
 launch: under 2% of a step.
+
+## Results
+
+Release 0.1.0 and the changes, alternately on an otherwise idle 32-core AMD EPYC VM; medians, with equal checksums. The
+second series ran on a noisier host (Zen 3, where the digest chain takes 4.4 ns). It adds two changes: the digest stays
+in a register through a loop of launches, and a fast-forward writes no launch records. It shows no gain from them.
+
+| | 0.1.0 | After, 5 runs | Second series, 3 runs: 0.1.0 | After |
+| --- | --- | --- | --- | --- |
+| Node 400 of 800, us a step, warm | 390 | 263 (261-268) | | |
+| The same, cold | 520 | 366 (360-400) | | |
+| S1, ns | 60.8 | 54.0 (53.0-57.5) | 61.5 | 57.0 (54.1-59.6) |
+| S2, ns | 11.1 (10.9-19.6) | 7.4 (7.4-7.5) | 10.9 | 7.2, 13.2, 13.4 |
+| R2, ns | 18.4 | 12.6 (12.4-13.4) | 20.3 | 13.9 (11.9-14.1) |
+
+Runs on two nodes fall into two modes 1.8 times apart, in both versions. We did not confirm the likely cause, two
+virtual CPUs on one core.
+
+What remains of R2: the launch loops 63%, futures and reductions 16%, fragment ends 13%. The digest chain alone is 4.4 of
+the 10 ns. What remains of S1: the task 22%, launch 17%, scheduler 17%, release 16%, linking at trace ends 10%,
+prediction 3%.

@@ -28,7 +28,17 @@ Instructions for each task by callgrind; times are ranges of 3 alternating runs 
 | All of these | Replayed task 85-94 to 54-61 ns |
 | A window of 1,024 for a lone worker, so that the ring fits the cache | 79 ns at 8,192, 54 at 2,048, 62 at 512; single runs on a busy machine |
 
-The remaining time is spread evenly: launch 23%, scheduler 20%, the task itself 16%, release 15%, histories 7%.
+The remaining time was spread evenly: launch 23%, scheduler 20%, the task itself 16%, release 15%, histories 7%.
+
+[issue-cost.md](issue-cost.md) has the later changes to the launch, and the current figures. Three more went with them,
+timed on a busy machine (best of 12 runs, cumulative):
+
+| Change | ns for a task |
+| --- | --- |
+| Before | 47.3 |
+| A lone worker does not read the states of retired predecessors | 47.2; but without it, the last row's median was 4 to 10 ns higher |
+| `enqueue` takes the worker from the plan, not through the operation that was just stored | 44.1 |
+| Finished uses stay out of the histories | 43.3 |
 
 Running a lone worker's tasks directly at release, with no ring, would roughly halve the figure. We left it out: it would
 speed up only one node with one worker, which `--sequential` already serves, and the benchmark would no longer measure
