@@ -85,7 +85,7 @@ hand-tuned rate on 16, 64 and 200 workers, but the first runs on 800 gave 0.66, 
 The first guess was the checkpoints, every 5 s. It was wrong: a run without them gave 15.6 steps/s. A profile showed one
 machine with 3.05 times the mean busy time and 88% of the critical path, mostly in issuing. With that machine as a spare,
 Reprise ran 2.3 times as fast, the hand-tuned baseline 1.9 times and the per-library one 1.3 times. Why the machine was
-slow is not known; it had the same processor model as the coordinator. Nothing in the runtime replaces a slow worker.
+slow is not known; it had the same processor model as the coordinator. That led to [slow-workers.md](slow-workers.md).
 
 The remaining ratio of 0.77 is below that on 200 workers. The one cost that grows with the run and that the baselines
 lack is issuing: each node goes through 29,600 launches a step. Issuing and the program were 1% of the critical path on
@@ -171,3 +171,18 @@ What is left is the runtime's own processor time: 0.85 ms for each step against 
 a step has only 160 operations. It is spread evenly, with no function above 80 us, and nearly every access misses the cache:
 a function that touches one line takes 130 ns. Describing a strided halo as one segment, storing a halo's copies contiguously,
 prefetching an operation's inputs when it becomes ready and ranking a third as often did not visibly change it (0.9 ms before).
+
+## At 800 machines again
+
+Another 805 machines, none with more than 1.34 times the mean busy time. Three alternating runs of 400 steps:
+
+| | Steps/s |
+| --- | --- |
+| Commit c7a8e9b, a checkpoint every 5 s | 31.9, 32.1, 31.5 |
+| With the changes above and [cheaper issuing](issue-cost.md), the same | 38.7, 39.4, 39.5 |
+| The same with no checkpoint in the run | 42.3, 40.7, 38.0 |
+| Hand-tuned | 43.7, 40.9, 39.0 |
+
+The gain is 23% here and 11% on 64 machines. The guess that issuing explained the gap at 800 was mostly wrong: it takes
+about 0.5 ms of a step of 31 ms, so the third of the critical path in the earlier, very short profile was not typical. On 196 machines `--launch index` was no faster than single launches (33.6 against 35.6 steps/s, one run each).
+The runs followed each other with no delay, so the agents that missed the outcome did not recur in these 21.
