@@ -24,7 +24,7 @@ foreach(program reprise_cli coastal reprise-bench)
 endforeach()
 
 install(EXPORT reprise_targets NAMESPACE reprise:: FILE reprise-config.cmake DESTINATION ${reprise_package_directory})
-write_basic_package_version_file(reprise-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(reprise-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/reprise-config-version.cmake DESTINATION ${reprise_package_directory})
 
 file(RELATIVE_PATH reprise_lib_to_include ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
