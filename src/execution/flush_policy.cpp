@@ -62,7 +62,8 @@ int FlushPolicy::get_carrier_factor(const PendingFrame& frame, Conditions condit
 }
 
 Duration FlushPolicy::flush_by_rank(Duration now, Duration task_duration, bool is_idle) {
-  const Conditions conditions{frame_flush_.cost * static_cast<int>(messenger_.get_pending_frame_count()), task_duration, is_idle};
+  const Conditions conditions{frame_flush_.cost * static_cast<int>(messenger_.get_pending_frame_count()), task_duration,
+                              is_idle};
   Duration timeout = max_hold_duration;
   std::optional<Duration> start;
   int frame_count = 0;

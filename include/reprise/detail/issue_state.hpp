@@ -112,7 +112,7 @@ struct IssueState {
   /// For each field key, its live handle, or a value that is no handle. Several subset handles may share one key.
   const std::uint64_t* field_handles = nullptr;
   KeyTable subsets;
-  std::uint64_t argument_digest = 0;  ///< The part of the logical digest that tokens leave out.
+  std::uint64_t argument_digest = 0;                  ///< The part of the logical digest that tokens leave out.
   std::uint64_t local_action_mask = action_is_local;  ///< 0 while fast-forwarding, when no task needs a record.
   std::byte* arena_cursor = nullptr;
   std::byte* arena_end = nullptr;
