@@ -126,5 +126,30 @@ TEST(Segments, DescribeAColumnAsOneAndKeepTheOrderOfAnyList) {
   check_list({5, 9, 13, 50, 2}, 5);
 }
 
+// The index lists of the random programs are irregular, so they seldom contain a strided segment.
+TEST(Segments, OfColumnsGiveTheSequentialResultWithEveryPrivilege) {
+  constexpr std::size_t side = 24;
+  const Program program = [](Node& node) {
+    Runtime& runtime = node.runtime;
+    const Ring ring(node, 4, side * side / 4);
+    const auto sums = runtime.create_field<double>("sums", ring.tiles);
+    for (std::size_t step = 0; step < 2 * side; ++step) {
+      std::vector<std::size_t> indices;
+      for (std::size_t row = step % 8; row < side; ++row) {
+        for (std::size_t offset = 0; offset <= step % 3; ++offset) indices.push_back(row * side + step % 20 + offset);
+      }
+      if (step % 2 == 1) std::ranges::reverse(indices);
+      const Subset columns = runtime.create_subset(indices);
+      const Subset tile = ring.tiles[step % 4];
+      runtime.launch<copy_tile>(ring.fields[0][columns], ring.fields[1][tile], node.create_id());
+      runtime.launch<copy_part>(ring.fields[1][tile], ring.fields[0][columns], node.create_id());
+      runtime.launch<update_tile>(ring.fields[1][columns], node.create_id());
+      runtime.launch<scatter_sums>(ring.fields[0][tile], sums[columns], node.create_id());
+    }
+    node.observe_checksum();
+  };
+  for (const std::uint32_t node_count : {1, 2, 4}) check_against_sequential(create_config(node_count, 2), program);
+}
+
 }  // namespace
 }  // namespace reprise::testing

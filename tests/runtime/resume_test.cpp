@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "runtime/costly_frames.hpp"
 #include "runtime/memory_checkpoints.hpp"
 #include "runtime/ring.hpp"
 #include "runtime/script.hpp"
@@ -51,6 +52,33 @@ TEST(Checkpoint, AtEveryPositionOfAPartlyMatchedFragment) {
     ASSERT_EQ(store.count_acknowledged(), 1U);
     EXPECT_EQ(store.get_checkpoint(0).point.id.task_count, 40 * step_length + position);
     check_resume(store.get_checkpoint(0), create_config(1 + position % 5), program, expected);
+  }
+}
+
+// The 16th collective changes the tree, so the later ones can overtake those that are still open on the old tree.
+TEST(Checkpoint, AroundAChangeOfTheCollectiveTree) {
+  constexpr std::uint32_t node_count = 20;
+  for (std::size_t checkpoint_step = 13; checkpoint_step <= 16 && !HasFailure(); ++checkpoint_step) {
+    const Program program = [&](Node& node) {
+      const Ring ring(node, node_count);
+      std::vector<Future<double>> sums;
+      for (std::size_t step = 0; step < 36; ++step) {
+        ring.issue_steps(1);
+        sums.push_back(ring.issue_sum());
+        if (step == checkpoint_step) node.runtime.request_checkpoint();
+      }
+      for (const Future<double>& sum : sums) node.observe(node.runtime.wait(sum));
+      node.observe_checksum();
+    };
+    ClusterConfig config = create_config(node_count);
+    config.seed = checkpoint_step;
+    config.max_message_delay = std::chrono::milliseconds(1);
+    make_frames_costly(config);
+    const ClusterResult expected = run_cluster(create_sequential_config(), program);
+    MemoryCheckpointStore store;
+    expect_equal_results(expected, store.run(config, program));
+    ASSERT_EQ(store.count_acknowledged(), 1U);
+    check_resume(store.get_checkpoint(0), config, program, expected);
   }
 }
 
