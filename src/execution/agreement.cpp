@@ -26,11 +26,13 @@ Agreement::Agreement(NodeLayout layout, Duration stall_interval, Messenger& mess
     compare_mark(source, probe.mark);
     Probe reply = create_probe(probe.position);
     reply.has_passed = has_passed(probe.position) ? 1 : 0;
+    reply.relayed_frame_count = messenger_.get_relay_counts(source).sent;
     messenger_.send_control(source, Control::probe_reply, view_bytes(reply));
   });
   messenger_.set_control_handler(Control::probe_reply, [this](std::uint32_t source, std::string_view payload) {
     const auto reply = parse_payload<Probe>(payload);
     compare_mark(source, reply.mark);
+    if (messenger_.get_relay_counts(source).received < reply.relayed_frame_count) return;
     const auto expectations = messenger_.list_expectations();
     const auto oldest = expectations.find(source);
     if (reply.has_passed != 0 && oldest != expectations.end() && oldest->second <= reply.position) {

@@ -24,7 +24,8 @@ class Agreement {
   struct Probe {
     std::uint64_t position = 0;  ///< Of the message that the sender waits for.
     StreamMark mark;
-    std::uint64_t has_passed = 0;  ///< In a reply: every message up to `position` was sent before it.
+    std::uint64_t has_passed = 0;           ///< In a reply: every message up to `position` was sent before it.
+    std::uint64_t relayed_frame_count = 0;  ///< In a reply: the frames that it may have overtaken.
   };
 
   [[nodiscard]] const StreamMark& get_mark(std::uint64_t index) const { return marks_[index & (marks_.size() - 1)]; }

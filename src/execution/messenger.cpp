@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "analysis/recording.hpp"
 
 namespace reprise {
@@ -9,6 +11,24 @@ namespace {
 
 constexpr int source_shift = 40;
 constexpr std::size_t deferred_overhead_bytes = 128;  ///< A map node and a string.
+
+/// A node that sends more frames than this at once, such as the home of a field that all nodes read, uses relays.
+constexpr std::size_t max_direct_frame_count = 32;
+/// The cost of a larger frame is in its bytes, which a relay would double.
+constexpr std::size_t max_relayed_frame_bytes = 2048;
+
+/// Starts the payload of Control::relay. The messages follow.
+struct RelayHeader {
+  std::uint32_t source;
+  std::uint32_t destination;
+};
+
+/// The nodes form groups of about the square root of their number, and each source has its own relay in each group.
+std::uint32_t choose_relay(NodeLayout layout, std::uint32_t destination) {
+  const auto group_size = static_cast<std::uint32_t>(std::ceil(std::sqrt(layout.node_count)));
+  const std::uint32_t first = destination - destination % group_size;
+  return first + layout.node_index % group_size % std::min(group_size, layout.node_count - first);
+}
 
 /// Frames carry a byte stream of these headers, each followed by its payload.
 struct MessageHeader {
@@ -142,6 +162,46 @@ void Messenger::answer_credit_requests() {
   });
 }
 
+void Messenger::send_due_frames() {
+  if (due_frames_.size() > max_direct_frame_count) relay_small_frames();
+  for (const PendingFrame& frame : due_frames_) flush_peer(frame.peer);
+  due_frames_.clear();
+}
+
+void Messenger::relay_small_frames() {
+  std::vector<PendingFrame> direct_frames;
+  std::map<std::uint32_t, std::vector<PendingFrame>> frames_by_relay;
+  for (const PendingFrame& frame : due_frames_) {
+    // An urgent frame may hold control messages, which must stay in order.
+    const bool is_small =
+        frame.urgency != Urgency::urgent && peers_[frame.peer]->outgoing.size() <= max_relayed_frame_bytes;
+    const std::uint32_t relay = choose_relay(layout_, frame.peer);
+    (is_small && relay != frame.peer && relay != layout_.node_index ? frames_by_relay[relay] : direct_frames)
+        .push_back(frame);
+  }
+  due_frames_ = std::move(direct_frames);
+  for (const auto& [relay, frames] : frames_by_relay) {
+    if (frames.size() == 1) {
+      due_frames_.push_back(frames.front());
+      continue;
+    }
+    // A frame that is held for the relay leaves now.
+    const auto is_for_relay = [relay = relay](const PendingFrame& frame) { return frame.peer == relay; };
+    std::erase_if(pending_frames_, is_for_relay);
+    if (std::ranges::none_of(due_frames_, is_for_relay)) due_frames_.push_back({{}, relay});
+    for (const PendingFrame& frame : frames) {
+      Peer& peer = *peers_[frame.peer];
+      const RelayHeader header{layout_.node_index, frame.peer};
+      append_message(get_peer(relay).outgoing, get_control_key(Control::relay),
+                     std::string(view_bytes(header)) + peer.outgoing);
+      ++peer.relay_counts.sent;
+      finish_frame(frame.peer, profiler_ != nullptr ? profiler_->get_time() : 0);
+    }
+  }
+  for (std::size_t index = 0; index < pending_frames_.size(); ++index)
+    peers_[pending_frames_[index].peer]->frame_index = index;
+}
+
 void Messenger::flush_peer(std::uint32_t node) {
   const std::int64_t start_time = profiler_ != nullptr ? profiler_->get_time() : 0;
   Peer& peer = *peers_[node];
@@ -149,6 +209,11 @@ void Messenger::flush_peer(std::uint32_t node) {
   for (std::size_t offset = 0; offset < peer.outgoing.size(); offset += max_frame_bytes) {
     transport_.send(node, std::string_view(peer.outgoing).substr(offset, max_frame_bytes));
   }
+  finish_frame(node, start_time);
+}
+
+void Messenger::finish_frame(std::uint32_t node, std::int64_t start_time) {
+  Peer& peer = *peers_[node];
   if (profiler_ != nullptr) profiler_->record_flush(start_time, node, peer.outgoing.size());
   reset_buffer(peer.outgoing);
   peer.is_early_group_open = false;
@@ -164,7 +229,18 @@ void Messenger::receive_frame(std::uint32_t source, std::string_view frame) {
   ++frame_count_;
   std::string& incoming = get_peer(source).incoming;
   const bool is_continuation = !incoming.empty();
-  std::string_view stream = is_continuation ? std::string_view(incoming.append(frame)) : frame;
+  const std::string_view stream =
+      receive_messages(source, is_continuation ? std::string_view(incoming.append(frame)) : frame, false);
+  if (!is_continuation) {
+    incoming = stream;
+  } else if (stream.empty()) {
+    reset_buffer(incoming);
+  } else {
+    incoming.erase(0, incoming.size() - stream.size());
+  }
+}
+
+std::string_view Messenger::receive_messages(std::uint32_t source, std::string_view stream, bool is_relayed) {
   while (stream.size() >= sizeof(MessageHeader)) {
     const auto header = parse_payload<MessageHeader>(stream);
     if (stream.size() - sizeof(header) < header.size) break;
@@ -175,23 +251,31 @@ void Messenger::receive_frame(std::uint32_t source, std::string_view frame) {
         profiler_->record_message(EventKind::message_arrived, source, header.key.position, header.key.tag,
                                   payload.size());
       deliver(source, header.key, payload);
-    } else if (header.key.position < control_handlers_.size()) {
+    } else if (header.key.position < control_handlers_.size() && !is_relayed) {
       receive_control(source, static_cast<Control>(header.key.position), payload);
     } else {
       throw Error(fmt::format("node {} sent the unknown control message {}", source, header.key.position));
     }
   }
-  if (!is_continuation) {
-    incoming = stream;
-  } else if (stream.empty()) {
-    reset_buffer(incoming);
-  } else {
-    incoming.erase(0, incoming.size() - stream.size());
+  return stream;
+}
+
+void Messenger::receive_relayed_frame(std::string_view payload) {
+  const auto [source, destination] = parse_payload<RelayHeader>(payload);
+  if (std::max(source, destination) >= layout_.node_count) {
+    throw Error(
+        fmt::format("a relayed frame from node {} to node {} names a node outside the run", source, destination));
+  }
+  if (destination != layout_.node_index) return send_control(destination, Control::relay, payload);
+  ++get_peer(source).relay_counts.received;
+  if (!receive_messages(source, payload.substr(sizeof(RelayHeader)), true).empty()) {
+    throw Error(fmt::format("a relayed frame from node {} is truncated", source));
   }
 }
 
 void Messenger::receive_control(std::uint32_t source, Control type, std::string_view payload) {
   if (type == Control::mark) return_credit(source, parse_payload<StreamMark>(payload).position);
+  if (type == Control::relay) receive_relayed_frame(payload);
   if (type == Control::credit_request) {
     std::uint64_t& request = peers_[source]->received_request;
     if (request == no_position) requesting_peers_.push_back(source);

@@ -41,6 +41,7 @@ enum class Control : std::uint8_t {
   checkpoint_proposal,
   checkpoint_bid,
   checkpoint_decision,
+  relay,
   count
 };
 
@@ -95,13 +96,14 @@ class Messenger {
     std::size_t held_count = 0;
     for (PendingFrame& frame : pending_frames_) {
       if (should_send(frame)) {
-        flush_peer(frame.peer);
+        due_frames_.push_back(frame);
       } else if (PendingFrame& slot = pending_frames_[held_count++]; &slot != &frame) {
         peers_[frame.peer]->frame_index = held_count - 1;
         slot = frame;
       }
     }
     pending_frames_.resize(held_count);
+    if (!due_frames_.empty()) send_due_frames();
   }
   /// Sends a frame to each peer for which a message of at least `min_urgency` waits.
   void flush(Urgency min_urgency = Urgency::none) {
@@ -114,6 +116,12 @@ class Messenger {
   [[nodiscard]] std::size_t get_backlog_bytes() const { return deferred_bytes_ + transport_.get_queued_bytes(); }
   /// The position of the oldest message that is expected or waits for credit.
   [[nodiscard]] std::optional<std::uint64_t> find_oldest_open_position() const;
+  /// The numbers of frames that went through a relay. Unlike other frames, they can be overtaken.
+  struct RelayCounts {
+    std::uint64_t sent = 0;
+    std::uint64_t received = 0;
+  };
+  RelayCounts get_relay_counts(std::uint32_t peer) { return get_peer(peer).relay_counts; }
   /// For each source, the position of the oldest message that is expected from it.
   [[nodiscard]] std::map<std::uint32_t, std::uint64_t> list_expectations() const;
 
@@ -130,6 +138,7 @@ class Messenger {
     bool is_early_group_open = false;
     std::size_t early_bytes = 0;
     std::multimap<std::uint64_t, std::string> deferred;  ///< Encoded messages that wait for credit, by position.
+    RelayCounts relay_counts;
     std::uint64_t sent_request = no_position;
     std::uint64_t received_request = no_position;  ///< The peer waits for a mark beyond this position.
   };
@@ -142,12 +151,20 @@ class Messenger {
 
   Peer& get_peer(std::uint32_t node);
   std::string& get_outgoing(std::uint32_t node, Priority priority = {});
+  void send_due_frames();
+  /// Moves the small frames among due_frames_ into the frames of relays, which it adds to due_frames_.
+  void relay_small_frames();
   void flush_peer(std::uint32_t node);
+  /// Empties the outgoing buffer, whose bytes have left since `start_time`.
+  void finish_frame(std::uint32_t node, std::int64_t start_time);
   bool take_credit(Peer& peer, std::uint64_t position, std::size_t bytes) const;
   void request_credit(std::uint32_t node);
   void return_credit(std::uint32_t node, std::uint64_t released_position);
   void answer_credit_requests();
   void receive_frame(std::uint32_t source, std::string_view frame);
+  /// Handles the complete messages at the start of `stream`, and returns the rest.
+  std::string_view receive_messages(std::uint32_t source, std::string_view stream, bool is_relayed);
+  void receive_relayed_frame(std::string_view payload);
   void receive_control(std::uint32_t source, Control type, std::string_view payload);
   void deliver(std::uint32_t source, MessageKey key, std::string_view payload);
 
@@ -159,6 +176,7 @@ class Messenger {
   std::array<ControlHandler, static_cast<int>(Control::count)> control_handlers_;
   std::vector<std::unique_ptr<Peer>> peers_;
   std::vector<PendingFrame> pending_frames_;
+  std::vector<PendingFrame> due_frames_;  ///< Empty outside of flush_if().
   std::vector<std::uint32_t> requesting_peers_;
   absl::flat_hash_map<SlotKey, Slot> slots_;
   StreamMark mark_;

@@ -4,6 +4,7 @@
 #include <deque>
 #include <numeric>
 #include <random>
+#include <thread>
 
 #include "analysis/segments.hpp"
 #include "execution/node_tree.hpp"
@@ -52,6 +53,49 @@ TEST(Frames, CarryAReductionThatOnlyTheProgramReadsLater) {
   });
   constexpr double tree_frame_count = ring_step_count * 2 * (ring_node_count - 1);
   EXPECT_LT(frame_count, min_ring_frame_count + tree_frame_count / 2);
+}
+
+constexpr std::uint32_t broadcast_node_count = 50;
+constexpr std::size_t broadcast_count = 20;
+
+/// In each step, one task rewrites a small field that a task on every node then reads.
+void issue_broadcasts(Node& node) {
+  Runtime& runtime = node.runtime;
+  const Ring ring(node, broadcast_node_count);
+  const Partition whole = runtime.create_partition(4, 1);
+  const Field<Word> forcing = runtime.create_field<Word>("forcing", whole);
+  for (std::size_t step = 0; step < broadcast_count; ++step) {
+    runtime.launch<update_tile>(forcing[whole[0]], node.create_id());
+    runtime.launch_index<copy_tile>(broadcast_node_count, forcing[whole[0]], ring.fields[0][ring.tiles],
+                                    node.create_id());
+    node.observe(runtime.wait(ring.issue_sum()));
+  }
+}
+
+TEST(Frames, OfAFieldThatAllNodesReadGoThroughRelays) {
+  std::atomic<std::uint64_t> frame_count = 0;
+  ClusterConfig config = create_config(broadcast_node_count);
+  config.configure_node = [&frame_count](NodeContext& context) {
+    if (context.options.node_index == 0)
+      context.transport = std::make_shared<CostlyTransport>(context.transport, &frame_count);
+  };
+  check_against_sequential(config, issue_broadcasts);
+  // Node 0 also sends each sum to its 7 children.
+  EXPECT_LT(frame_count, broadcast_count * broadcast_node_count * 2 / 3);
+}
+
+TEST(Frames, ThatAProbeOvertakesOnTheirWayThroughARelayAreNoDivergence) {
+  ClusterConfig config = create_config(broadcast_node_count);
+  config.options.stall_report_interval = {};
+  config.max_message_delay = std::chrono::milliseconds(1);
+  check_against_sequential(config, [](Node& node) {
+    const Ring ring(node, broadcast_node_count);
+    if (node.index == 8)
+      std::this_thread::sleep_for(std::chrono::milliseconds(500));  // Node 0's relay for nodes 9 to 15.
+    node.runtime.launch_index<copy_tile>(broadcast_node_count, ring.fields[1][ring.tiles[0]],
+                                         ring.fields[0][ring.tiles], node.create_id());
+    node.observe_checksum();
+  });
 }
 
 /// Expects a tree rooted at node 0, and returns its depth.
