@@ -12,6 +12,9 @@ namespace {
 constexpr int source_shift = 40;
 constexpr std::size_t deferred_overhead_bytes = 128;  ///< A map node and a string.
 
+/// Bounds the state for a peer that seldom replies, and so seldom returns credit.
+constexpr std::size_t max_early_group_count = 32;
+
 /// A node that sends more frames than this at once, such as the home of a field that all nodes read, uses relays.
 constexpr std::size_t max_direct_frame_count = 32;
 /// The cost of a larger frame is in its bytes, which a relay would double.
@@ -112,7 +115,9 @@ void Messenger::send_control(std::uint32_t destination, Control type, std::strin
 bool Messenger::take_credit(Peer& peer, std::uint64_t position, std::size_t bytes) const {
   if (position < peer.released_position) return true;
   if (peer.early_bytes + bytes > credit_bytes_) return false;
-  if (!std::exchange(peer.is_early_group_open, true) || peer.early_groups.empty()) peer.early_groups.emplace_back(0, 0);
+  if (peer.early_groups.empty() || peer.early_groups.back().second >= credit_bytes_ / max_early_group_count) {
+    peer.early_groups.emplace_back(0, 0);
+  }
   auto& [last_position, group_bytes] = peer.early_groups.back();
   last_position = std::max(last_position, position);
   group_bytes += bytes;
@@ -216,7 +221,6 @@ void Messenger::finish_frame(std::uint32_t node, std::int64_t start_time) {
   Peer& peer = *peers_[node];
   if (profiler_ != nullptr) profiler_->record_flush(start_time, node, peer.outgoing.size());
   reset_buffer(peer.outgoing);
-  peer.is_early_group_open = false;
 }
 
 bool Messenger::poll(Duration timeout) {

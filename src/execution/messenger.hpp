@@ -133,9 +133,8 @@ class Messenger {
     std::size_t frame_index = 0;  ///< In pending_frames_, unless `outgoing` is empty.
     std::string incoming;         ///< The start of a message that spans frames.
     std::uint64_t released_position = 0;
-    /// Bytes sent ahead of released_position, grouped by frame: (last position, bytes).
+    /// Bytes sent ahead of released_position, in groups: (last position, bytes).
     std::deque<std::pair<std::uint64_t, std::size_t>> early_groups;
-    bool is_early_group_open = false;
     std::size_t early_bytes = 0;
     std::multimap<std::uint64_t, std::string> deferred;  ///< Encoded messages that wait for credit, by position.
     RelayCounts relay_counts;
