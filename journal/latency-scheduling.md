@@ -186,3 +186,22 @@ Another 805 machines, none with more than 1.34 times the mean busy time. Three a
 The gain is 23% here and 11% on 64 machines. The guess that issuing explained the gap at 800 was mostly wrong: it takes
 about 0.5 ms of a step of 31 ms, so the third of the critical path in the earlier, very short profile was not typical. On 196 machines `--launch index` was no faster than single launches (33.6 against 35.6 steps/s, one run each).
 The runs followed each other with no delay, so the agents that missed the outcome did not recur in these 21.
+
+## A field that every node reads
+
+In that series Reprise's median step equaled the hand-tuned one, but its 99th percentile was 60 to 102 ms against 46 to 65,
+and a dump step took 2.3 times the median. The dump was the wrong suspect. Every 100th step, and so every dump step too, one
+task rewrites the forcing, and its home sent it to 799 nodes, one frame each. The hand-written code computes it on every node.
+
+| Option | Verdict |
+| --- | --- |
+| Holders supply copies, in a tree that the analysis derives | Not built. Relays would have to analyze other nodes' tasks, and "only homes supply data" keeps validity simple |
+| Route through the reduction tree | Not built. Its root would carry every byte of an all-to-all exchange |
+| Always use one route for a pair, so that frames stay in order | Not built. A neighbour that is first reached in such a burst would keep the detour for its halos |
+| One relay for each source in each group of √nodes nodes, for bursts of more than 32 small frames | Chosen |
+
+Messages may arrive in any order, so only the probe of a blocked node was affected: its reply could overtake a relayed frame,
+and the missing message then looked like a divergence. The reply now counts the relayed frames.
+
+Reading that path showed a leak too. The home recorded each frame until its peer returned credit, and a node that only
+reads the forcing never replies: 25 MB on node 0 by step 200,000. The records are now merged into at most 33 for each peer.
