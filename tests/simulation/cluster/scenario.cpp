@@ -6,7 +6,7 @@
 #include <map>
 #include <stdexcept>
 
-#include "cluster/state_file.hpp"
+#include "simulation/cluster/absent_nodes.hpp"
 #include "simulation/cluster/fault_injector.hpp"
 #include "simulation/cluster/slow_workers.hpp"
 #include "simulation/cluster/staged_faults.hpp"
@@ -21,6 +21,8 @@ constexpr int max_restart_count = 4;
 constexpr Duration fault_free_duration = 20s;
 /// After the last fault has healed. A run on one node takes up to 12 times fault_free_duration.
 constexpr Duration completion_timeout = 15min;
+/// A candidate repeats its status every 20 s. An older one is left over from an earlier wait.
+constexpr Duration max_status_age = 1min;
 
 cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   constexpr std::array node_counts{1, 2, 3, 3, 4, 4, 5, 5, 5, 6, 7, 12};
@@ -212,30 +214,18 @@ class Scenario {
     return true;
   }
 
-  /// Restarted agents with empty disks cannot know what a missing node has acknowledged. Unless a majority has its
-  /// state, they wait for that node or its replacement. If they are no quorum without one disk, which may have been
-  /// rolled back, they also wait, until the user sets a start-up timeout.
+  /// The user sets a start-up timeout if a majority has its state, and otherwise replaces the destroyed nodes.
   bool resolve_destroyed_nodes() {
-    std::size_t destroyed_count = 0;
-    std::size_t intact_count = 0;
-    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
-      if (cluster_.get_node(node).is_destroyed) {
-        ++destroyed_count;
-      } else if (cluster::load_state(cluster_.get_machine(node).get_disk(), config_).last_epoch != 0) {
-        ++intact_count;
-      }
-    }
-    if (destroyed_count == 0) return false;
-    if (2 * intact_count > cluster_.get_node_count()) {
-      auto& startup_timeout = cluster_.get_config().startup_timeout;
-      if (startup_timeout || 2 * (intact_count - 1) > cluster_.get_node_count()) return false;
-      cluster_.expect_status({"waiting for nodes", "--startup-timeout"});
+    const Survivors survivors = find_survivors(cluster_);
+    if (!may_wait_for_destroyed_nodes(cluster_.get_config(), survivors)) return false;
+    if (2 * survivors.with_state.size() > cluster_.get_node_count()) {
+      cluster_.expect_status({"waiting for nodes", "--startup-timeout"}, max_status_age);
       cluster_.log("the user sets --startup-timeout");
-      startup_timeout = 30s;
+      cluster_.get_config().startup_timeout = 30s;
       start_run(true);
       return true;
     }
-    cluster_.expect_status({"waiting for nodes"});
+    cluster_.expect_status({"waiting for nodes"}, max_status_age);
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
       if (!std::exchange(cluster_.get_node(node).is_destroyed, false)) continue;
       cluster_.log(fmt::format("node {} is replaced by a machine with an empty disk", node));

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "cluster/agent.hpp"
+#include "cluster/state_file.hpp"
 #include "simulation/cluster/epoch_checking_transport.hpp"
 
 namespace reprise::simulation {
@@ -89,6 +90,16 @@ class ProgramPipes final : public AgentLink {
     pipes->exit_with_status(1);
   }
   pipes->exit_with_status(0);
+}
+
+/// Reads from a copy, because a read from the machine's disk would change the seed's random numbers.
+cluster::NodeState read_initial_state(Simulation& simulation, Machine& machine, const cluster::AgentConfig& config) {
+  DiskSnapshot snapshot = machine.get_disk().get_visible_snapshot();
+  snapshot.merge(simulation.get_shared_disk().get_visible_snapshot());
+  Scheduler scheduler(0);
+  SimulatedDisk disk(scheduler);
+  disk.restore_snapshot(snapshot);
+  return cluster::load_state(disk, config);
 }
 
 class StoreMemberProcess final : public cluster::StoreProcess {
@@ -198,8 +209,10 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
     if (const auto* message = std::get_if<cluster::LogMessage>(&event)) {
       cluster_.log(fmt::format("node {} logs: {}", node_, message->text));
     }
-    if (const auto* status = std::get_if<cluster::RunStatus>(&event))
+    if (const auto* status = std::get_if<cluster::RunStatus>(&event)) {
       cluster_.nodes_[node_].status_message = status->message;
+      cluster_.nodes_[node_].status_time = cluster_.simulation_.get_scheduler().get_time();
+    }
     const auto* outcome = std::get_if<cluster::Outcome>(&event);
     if (outcome == nullptr || cluster_.outcome_) return;
     cluster_.log(fmt::format("node {} ends the run with status {}: {}", node_, outcome->exit_status, outcome->message));
@@ -253,6 +266,8 @@ void SimulatedCluster::start_agent(NodeId node, bool is_restart) {
   log(fmt::format("node {} starts its agent{}{}", node, is_restart ? " again" : "",
                   config.is_resume ? " with --resume" : ""));
   nodes_[node].is_termination_requested = false;
+  nodes_[node].is_restart = is_restart;
+  nodes_[node].initial_state = read_initial_state(simulation_, *machines_[node], config);
   nodes_[node].status_message.clear();
   nodes_[node].agent = &machines_[node]->start_process([this, config](Process& platform) {
     NodeHost host(*this, config.id, platform);
@@ -266,12 +281,13 @@ bool SimulatedCluster::wait_for_stage(Stage stage, Duration timeout) {
   return get_stage_count(stage) != count;
 }
 
-void SimulatedCluster::expect_status(const std::vector<std::string>& texts) const {
+void SimulatedCluster::expect_status(const std::vector<std::string>& texts, Duration max_age) const {
   const bool is_found = std::ranges::any_of(nodes_, [&](const Node& node) {
     const auto is_contained = [&](const std::string& text) {
       return node.status_message.find(text) != std::string::npos;
     };
-    return node.agent != nullptr && node.agent->is_running() && std::ranges::all_of(texts, is_contained);
+    return node.agent != nullptr && node.agent->is_running() && std::ranges::all_of(texts, is_contained) &&
+           simulation_.get_scheduler().get_time() - node.status_time <= max_age;
   });
   if (!is_found) throw std::runtime_error(fmt::format("liveness: the run waits, but no status contains {}", texts));
 }

@@ -27,8 +27,11 @@ class SimulatedCluster {
     Process* program = nullptr;
     bool is_termination_requested = false;
     bool is_destroyed = false;
-    int slowdown = 1;            ///< Of the tasks of programs that start from now on.
-    std::string status_message;  ///< As `reprise status` would show it.
+    bool is_restart = false;           ///< The launcher has started the agent again.
+    cluster::NodeState initial_state;  ///< What the agent found on its disk and in the shared directory.
+    int slowdown = 1;                  ///< Of the tasks of programs that start from now on.
+    std::string status_message;        ///< As `reprise status` would show it.
+    Duration status_time{};
   };
 
   SimulatedCluster(Simulation& simulation, cluster::AgentConfig config, const Workload& workload, bool is_verbose);
@@ -47,8 +50,8 @@ class SimulatedCluster {
   [[nodiscard]] std::uint64_t get_stage_count(Stage stage) { return stage_counts_[stage]; }
   /// Returns false if the run ends or `timeout` passes before `stage` occurs again.
   bool wait_for_stage(Stage stage, Duration timeout);
-  /// Throws unless the status of some running agent contains all of `texts`.
-  void expect_status(const std::vector<std::string>& texts) const;
+  /// Throws unless some running agent has a status that contains all of `texts` and is at most `max_age` old.
+  void expect_status(const std::vector<std::string>& texts, Duration max_age = no_timeout) const;
   [[nodiscard]] const Workload& get_workload() const { return workload_; }
   /// Prints `message` with the simulated time, if verbose.
   void log(std::string_view message);
