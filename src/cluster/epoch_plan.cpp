@@ -98,8 +98,18 @@ bool is_silence_mutual(const Presences& promises, NodeId node) {
   });
 }
 
+/// The nodes that a cut of `suspect` also affects: those on its host, unless no other host is present.
+std::vector<NodeId> list_cut_nodes(const AgentConfig& config, const Presences& promises, NodeId suspect) {
+  std::vector<NodeId> nodes;
+  for (const auto& entry : promises) {
+    if (config.nodes[entry.first].host == config.nodes[suspect].host) nodes.push_back(entry.first);
+  }
+  return nodes.size() == promises.size() ? std::vector{suspect} : nodes;
+}
+
 /// Returns the message that ends the run if `failure` has recurred too often.
-std::optional<std::string> count_failure(const Failure& failure, const Presences& promises, RunHistory& history) {
+std::optional<std::string> count_failure(const AgentConfig& config, const Failure& failure, const Presences& promises,
+                                         RunHistory& history) {
   using Kind = Failure::Kind;
   if (failure.kind == Kind::rejoin) history.excluded_nodes.clear();
   // A silent node that answers the candidate may be cut off from its neighbour in the tree alone.
@@ -109,7 +119,10 @@ std::optional<std::string> count_failure(const Failure& failure, const Presences
   if (is_link_failure) {
     // A closed connection or a pause may be a single event. A cut that has lasted for a timeout is likely to persist.
     const bool is_cut = failure.kind == Kind::link_silent || is_silence_mutual(promises, failure.suspect);
-    if (++history.link_failure_count >= link_failures_before_exclusion || is_cut) {
+    ++history.link_failure_count;
+    if (is_cut) {
+      std::ranges::copy(list_cut_nodes(config, promises, failure.suspect), std::back_inserter(history.excluded_nodes));
+    } else if (history.link_failure_count >= link_failures_before_exclusion) {
       history.excluded_nodes.push_back(failure.suspect);
     }
   }
@@ -233,7 +246,7 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
       history.crash_count = history.kill_count = history.link_failure_count = 0;
     }
     if (const auto failure = find_failure(promises, last_state.last_epoch)) {
-      if (const auto message = count_failure(*failure, promises, history)) {
+      if (const auto message = count_failure(config, *failure, promises, history)) {
         return create_failure_outcome(proposal.epoch, *message, history.recoveries);
       }
       recovery.cause = failure->message.substr(0, failure->message.find(';'));  // Without the standard error text.

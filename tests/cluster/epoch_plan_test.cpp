@@ -194,6 +194,16 @@ TEST(EpochPlan, ALastingCutExcludesANodeAtOnceButAClosedConnectionOrAPauseDoesNo
   EXPECT_THAT(plan_workers(Failure::Kind::node_silent), ElementsAre(0, 1, 3));
 }
 
+TEST(EpochPlan, ACutExcludesEveryNodeOnTheHostOfTheSuspect) {
+  AgentConfig config = create_config(5, 1);
+  for (NodeId id = 0; id < 6; ++id) config.nodes[id].host = std::to_string(id % 3);
+  Presences promises = create_members(config, {0, 1, 2, 3, 4, 5});
+  promises[1].failure = Failure{4, Failure::Kind::link_silent, 2, "cause"};
+  const auto start = std::get<EpochStart>(plan_epoch(config, proposal, promises));
+  EXPECT_THAT(get_node_ids(start.workers), ElementsAre(0, 1, 4, 3));
+  EXPECT_THAT(get_node_ids(start.state.spares), ElementsAre(2, 5));
+}
+
 TEST(EpochPlan, WarnsIfOneRolledBackDiskCouldHideTheNewestRecord) {
   const AgentConfig config = create_config(5, 0);
   const auto plan_cause = [&](const std::vector<NodeId>& restarted, const std::vector<NodeId>& current = {},

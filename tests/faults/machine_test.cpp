@@ -225,6 +225,23 @@ TEST(MachineRun, RunsAroundACutBetweenTwoWorkers) {
   EXPECT_EQ(count_causes(recoveries, "cannot reach"), 1) << recoveries;
 }
 
+TEST(MachineRun, RunsAroundACutBetweenTwoMachinesWithTwoNodesEach) {
+  if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
+  BridgedNetwork network(4);
+  Arguments hosts = network.hosts;
+  std::vector<Arguments> wrappers = network.wrappers;
+  for (int machine = 0; machine < 4; ++machine) {
+    hosts.push_back(network.hosts[machine] + ":7410");
+    wrappers.push_back(network.wrappers[machine]);
+  }
+  MachineRun run(Workload::dunmere, 8, 1, hosts, wrappers);
+  run.start_all_nodes();
+  run.wait_for(has_checkpoint);
+  for (const int machine : {1, 2}) network.isolate(machine);
+  const Json recoveries = run.finish();
+  EXPECT_EQ(recoveries.size(), 1) << recoveries;
+}
+
 TEST(MachineRun, CheckpointsContinueDuringACutBetweenTwoOfThreeNodes) {
   if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
   BridgedNetwork network(3);
