@@ -35,6 +35,16 @@ The same count shortens the wait. A quorum that can spare two restarted nodes wa
 a late node can still join at a checkpoint. With 14 of 16 local nodes resuming after an outage, tasks ran again after 4.6
 to 4.8 s (three runs, busy machine); on separate machines the old rule had taken 30.3 s.
 
+## The simulator's liveness check
+
+The first check for this rule let the simulated user act whenever a node was destroyed, the others were a majority
+without a node to spare, and some status named `--startup-timeout`. A second review found that too weak. The status comes
+from the rule under test and could be left over from an earlier wait, and the check ignored four cases in which the run
+must not wait: a quorum of agents that never restarted, half of the nodes with a trusted node 0, a checkpoint in the site's
+etcd, and a first start with a node to spare. `absent_nodes.cpp` now restates the rule from the state files. All 757 waits in
+10,000 seeds pass it, so nothing had been hidden. `wait-despite-site-etcd.patch` fails at seed 190, which passed the first
+check. One case stays lenient: a restarted spare that rejoins the epoch of its state file still counts as untrusted.
+
 ## A second way to lose it, without a warning
 
 A restarted node counted as caught up once any coordinator had admitted it. A deposed coordinator that was paused and

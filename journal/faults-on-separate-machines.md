@@ -92,3 +92,46 @@ On 2200965, the recorder ran on 16 machines through a power loss of the coordina
 between two workers and a destroyed machine. All 10 checks passed: 717,931 tasks, 9 epochs, 66 output files, and each of
 250 lines once. An earlier run of the same plan passed 9; its output files could not be checked, because the record of the
 last coordinator was not collected.
+
+## Version 0.2.0
+
+11cd960 ran on 19 one-core machines, 3 of them spares, with default timeouts and `--checkpoint-interval 2`. The last run
+is 012e6d6, with two nodes on each of 20 machines. Every record passed all 10 checks, only the third with `--lost-records`.
+
+| Recorder | Tasks | Epochs | Lines, each printed once |
+| --- | ---: | ---: | ---: |
+| With loop state: the faults marked * below | 1,436,197 | 11 | 500 |
+| With fast-forward, beside `coastal`: two power losses, a partition and a pause | 631,683 | 5 | 220 |
+| Two workers and a spare destroyed | 345,227 | 3 | 120 |
+| 36 workers and 4 spares: two power losses, a pause, a cut and a partition | 483,996 | 7 | 150 |
+
+Times are single measurements on 16 workers. Those marked * run from the fault or the command until the last program of
+the next epoch has started, and the others are from the report.
+
+| Fault | Seconds |
+| --- | ---: |
+| Worker killed | 1.4* |
+| Power loss of a worker, and of the coordinator | 1.6*, 2.6* |
+| Worker paused | 5.5*, 6.0, 6.4 |
+| Worker destroyed | 5.7, 5.7 |
+| One-way partition of a worker | 5.6* |
+| Cut between two workers | 6.1* |
+| Minority of 5 | 7.1* |
+| Coordinator cut off with one other node | 6.7, 7.0 |
+| Power loss of all, `--resume` with two disks wiped | 0.4, 1.0 |
+| The same with two further machines absent | 5.1* |
+| Slow worker, from the start of six competing processes; the restart took 0.3 | 11.3* |
+
+`coastal --refine 2 --tiles 32 --steps 4000` gave the checksum, the standard output and the 29 files of `--sequential`,
+both in the second run and with a slow worker. With one competing process on one machine, `dunmere` replaced that machine
+and two slower ones in 0.14 s, and went from about 39 to 57 steps/s with the right checksum. The recorder on 36 nodes sends
+no frame through a relay, so `dunmere --tiles 36`, which does, also ran through a power loss and a pause, with the
+sequential checksum.
+
+**A cut between two machines with two nodes each took 14 s (fixed).** A restart excluded one node, so the next
+epoch met the same cut, and machines with more nodes would have needed more restarts. A cut now excludes all nodes on the
+suspect's host. On network namespaces, that takes one restart instead of two; it was not repeated on separate machines.
+
+**A replacement can come after the last task (open).** In the `coastal` run, the checkpoint that a replacement waited for
+was the last position of the program. The restart cost 0.3 s and changed no result, but the summary line, which covers the
+last epoch, then gave 0 steps/s.
