@@ -135,7 +135,7 @@ class Runtime {
   T wait(const Future<T>& future, CallSite site = CallSite::get_current()) {
     return detail::decode_result<T>(wait_dynamic(future, site));
   }
-  /// Folds the values in list order, without blocking. `T` is a scalar or a std::array of scalars.
+  /// Folds the values in list order, without waiting for them. `T` is a scalar or a std::array of scalars.
   template <class T>
   Future<T> reduce(Reduction reduction, const std::vector<Future<T>>& futures,
                    CallSite site = CallSite::get_current()) {
@@ -145,7 +145,7 @@ class Runtime {
   Future<T> reduce(Reduction reduction, const FutureList<T>& futures, CallSite site = CallSite::get_current()) {
     return Future<T>(combine_futures(reduction, {futures.get_header()}, site));
   }
-  /// Concatenates the values in list order, without blocking.
+  /// Concatenates the values in list order, without waiting for them.
   template <class T>
   auto gather(const std::vector<Future<T>>& futures, CallSite site = CallSite::get_current()) {
     return Future<detail::Gathered<T>>(combine_futures(std::nullopt, detail::get_headers(futures), site));
