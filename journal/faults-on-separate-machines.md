@@ -82,9 +82,9 @@ network namespaces of one busy machine, with the recorder and default timeouts, 
 **Three copies do not survive every minority.** Copies are on consecutive machines, so a minority that contains three
 consecutive ones stops the majority until the heal. The run named the file and its holders, as documented.
 
-**The issue window bounds the checkpoint rate (open).** A checkpoint is placed after the last issued task. Here `coastal`
+**The issue window bounded the checkpoint rate.** A checkpoint is placed after the last issued task. Here `coastal`
 issued about 60,000 tasks ahead, so its checkpoints were 5 to 10 s apart instead of 2. With a restart every 3 to 13 s it
-acknowledged nothing for 81 s, while `dunmere` advanced. A window that is also bounded in time would prevent this.
+acknowledged nothing for 81 s, while `dunmere` advanced. The window is now also bounded to a second of work.
 
 ## After the last fixes
 

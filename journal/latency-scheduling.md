@@ -185,7 +185,7 @@ Another 805 machines, none with more than 1.34 times the mean busy time. Three a
 
 The gain is 23% here and 11% on 64 machines. The guess that issuing explained the gap at 800 was mostly wrong: it takes
 about 0.5 ms of a step of 31 ms, so the third of the critical path in the earlier, very short profile was not typical. On 196 machines `--launch index` was no faster than single launches (33.6 against 35.6 steps/s, one run each).
-The runs followed each other with no delay, so the agents that missed the outcome did not recur in these 21.
+The runs followed each other with no delay, so the agents that missed the outcome did not recur in any of them.
 
 ## A field that every node reads
 
@@ -205,3 +205,14 @@ and the missing message then looked like a divergence. The reply now counts the 
 
 Reading that path showed a leak too. The home recorded each frame until its peer returned credit, and a node that only
 reads the forcing never replies: 25 MB on node 0 by step 200,000. The records are now merged into at most 33 for each peer.
+
+A third set of 805 machines had a slow one, which every run replaced, so each rate covers only the last 110 to 180 steps:
+
+| | Steps/s | 99th percentile, ms |
+| --- | --- | --- |
+| Without relays | 42.0, 39.6, 37.6 | 140, 253, 139 |
+| With relays | 42.5, 41.5, 45.9, 43.2 | 66, 69, 81, 106 |
+
+The slow steps shrank, but I had expected the relays to close the whole gap to the hand-tuned code, and they did not. With
+the slow machine as a spare for both, three pairs of runs gave 42.3, 40.0 and 40.8 steps/s against 44.9, 42.2 and 42.6.
+With it as a worker for both, they gave 32.8, 34.1 and 32.2 against 38.2, 31.1 and 36.8.

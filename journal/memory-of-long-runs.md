@@ -81,3 +81,18 @@ About 0.4 MB for the checkpoint writer's buffers, 0.25 MB for the log's tail on 
 the benchmark's timer first gathers its marks. Buffers also follow the longest stall so far. The manifest gains one pack
 for each 256 KiB of log, which is 11,000 steps. etcd goes from about 30 to 50 MB in the first two minutes; I did not
 tune its garbage collector.
+
+## The full runs
+
+200,000 steps with default settings. All gave the sequential checksum. The machines had other load, and so did the hosts.
+
+| Nodes | Machine | Node 0 at step 2,000 and at the end, MB | Ratio | Milliseconds for a step, early and late |
+| --- | --- | --- | --- | --- |
+| 6 | 8 cores | 37.0, 38.3 | 1.035 | 6.29, 7.29 |
+| 8 | 8 cores | 31.9, 33.6 | 1.052 | 5.64, 4.74 |
+| 8 | 8 of 32 cores | 32.3, 33.7 | 1.045 | 5.30, 4.40 |
+| 8 | 8 of 32 cores | 32.6, 33.7 | 1.037 | 8.90, 6.40 |
+| 16 | 16 of 32 cores | 27.7, 28.8 | 1.040 | 4.43, 2.97 |
+
+Samples of the third run show no growth between the 220th and the 560th second. In a run with a checkpoint every 15 s,
+the heap in use stayed between 8.9 and 9.1 MB from the first checkpoint on, for 5 minutes.
