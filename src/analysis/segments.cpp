@@ -44,7 +44,7 @@ Segment find_segment(std::span<const std::span<std::byte>> blocks) {
 }  // namespace
 
 Segments create_segments(std::span<const std::span<std::byte>> blocks) {
-  absl::InlinedVector<std::span<std::byte>, 1> joined;
+  Blocks joined;
   for (const std::span<std::byte> block : blocks) {
     if (!joined.empty() && joined.back().data() + joined.back().size() == block.data()) {
       joined.back() = {joined.back().data(), joined.back().size() + block.size()};

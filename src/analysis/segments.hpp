@@ -20,6 +20,9 @@ struct Segment {
 /// Memory in view order.
 using Segments = absl::InlinedVector<Segment, 1>;
 
+/// The same, with one entry for each block.
+using Blocks = absl::InlinedVector<std::span<std::byte>, 1>;
+
 /// Calls `visit(std::span<std::byte>)` for each block.
 template <class Visitor>
 void for_each_block(const Segments& segments, const Visitor& visit) {

@@ -9,8 +9,6 @@ namespace {
 
 constexpr std::size_t cache_line_bytes = 64;
 
-using Blocks = absl::InlinedVector<std::span<std::byte>, 1>;
-
 void allocate_copies(AccessPlan& plan) {
   std::size_t byte_count = 0;
   for (const Piece& piece : plan.pieces) byte_count += piece.segments.empty() ? piece.byte_count : 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string_view>
 
 #include "reprise/detail/values.hpp"
@@ -9,6 +10,13 @@ namespace reprise {
 template <class T>
 std::string_view view_bytes(const T& value) {
   return {reinterpret_cast<const char*>(&value), sizeof(T)};
+}
+
+/// The bytes of the elements of a contiguous range.
+template <class Range>
+std::string_view view_elements(const Range& range) {
+  const std::span elements(range);
+  return {reinterpret_cast<const char*>(elements.data()), elements.size_bytes()};
 }
 
 /// Reads a value from the start of `payload`.

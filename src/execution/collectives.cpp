@@ -21,10 +21,6 @@ Nodes list_frequent_peers(const std::vector<std::uint64_t>& send_counts) {
   return peers;
 }
 
-std::string_view view_nodes(const Nodes& nodes) {
-  return {reinterpret_cast<const char*>(nodes.data()), nodes.size() * sizeof(std::uint32_t)};
-}
-
 }  // namespace
 
 Collectives::Collectives(NodeLayout layout, Messenger& messenger, Executor& executor)
@@ -39,13 +35,13 @@ void Collectives::update_tree(StreamMark mark) {
   Request request{.purpose = Purpose::survey};
   request.contribute = [this, peers = list_frequent_peers(executor_.take_send_counts())] {
     std::string entry;
-    append_entry(entry, layout_.node_index, view_nodes(peers));
+    append_entry(entry, layout_.node_index, view_elements(peers));
     return entry;
   };
   request.finish = [](const std::string& entries) {
     std::vector<Nodes> peers;
     for (const ValueEntry& entry : parse_entries(entries)) peers.push_back(detail::decode_result<Nodes>(entry.value));
-    return std::string(view_nodes(choose_parents(peers)));
+    return std::string(view_elements(choose_parents(peers)));
   };
   request.on_result = [this](const std::string& parents) {
     tree_ = std::make_shared<NodeTree>(layout_.node_index, detail::decode_result<Nodes>(parents));

@@ -104,7 +104,7 @@ FutureReference::~FutureReference() {
 
 void append_entry(std::string& entries, std::uint64_t key, std::string_view value) {
   const std::array<std::uint64_t, 2> header{key, value.size()};
-  entries.append(reinterpret_cast<const char*>(header.data()), sizeof(header)).append(value);
+  entries.append(view_bytes(header)).append(value);
 }
 
 std::vector<ValueEntry> parse_entries(std::string_view entries) {
@@ -136,8 +136,6 @@ std::span<const std::byte> TaskContext::get_future_value(std::size_t index) cons
   return std::as_bytes(std::span(get_state(record->get_futures()[index]).value));
 }
 
-void TaskContext::set_result(std::span<const std::byte> bytes) const {
-  result->assign(reinterpret_cast<const char*>(bytes.data()), bytes.size());
-}
+void TaskContext::set_result(std::span<const std::byte> bytes) const { result->assign(view_elements(bytes)); }
 
 }  // namespace reprise

@@ -53,7 +53,7 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
     case OperationKind::snapshot: {
       TileKey key{plan.piece->tile->field->slot, plan.piece->tile->index};
       for_each_block(plan.piece->segments, [&](std::span<std::byte> tile) {
-        options_.checkpoints->save_tile(key, {reinterpret_cast<const char*>(tile.data()), tile.size()});
+        options_.checkpoints->save_tile(key, view_elements(tile));
         ++key.tile;
       });
       return;

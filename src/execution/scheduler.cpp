@@ -19,8 +19,6 @@ std::int32_t get_rank(const Operation& operation) {
   return operation.plan->kind == OperationKind::task ? operation.rank.load(std::memory_order_relaxed) : transfer_rank;
 }
 
-std::chrono::nanoseconds get_steady_time() { return std::chrono::steady_clock::now().time_since_epoch(); }
-
 /// After long tasks, little of an operation is still in the cache. This overlaps the misses that running it would take.
 void prefetch_inputs(const Operation& operation) {
   const OperationPlan& plan = *operation.plan;
@@ -329,10 +327,10 @@ void Scheduler::run_worker(std::size_t worker_index) {
       if (Operation* operation = find_operation(worker_index)) {
         run_operation<true>(*operation, worker);
       } else {
-        const auto offset = worker.idle_time.load(std::memory_order_relaxed) - get_steady_time();
+        const auto offset = worker.idle_time.load(std::memory_order_relaxed) - get_system_clock().get_time();
         worker.idle_time.store(offset, std::memory_order_relaxed);
         wait_for_work(worker);
-        worker.idle_time.store(offset + get_steady_time(), std::memory_order_relaxed);
+        worker.idle_time.store(offset + get_system_clock().get_time(), std::memory_order_relaxed);
       }
     }
   } catch (const std::exception&) {
@@ -347,7 +345,7 @@ std::chrono::nanoseconds Scheduler::get_total_idle_time() const {
   std::chrono::nanoseconds total{};
   for (const Worker& worker : workers_) {
     const auto idle_time = worker.idle_time.load(std::memory_order_relaxed);
-    total += idle_time.count() < 0 ? idle_time + get_steady_time() : idle_time;
+    total += idle_time.count() < 0 ? idle_time + get_system_clock().get_time() : idle_time;
   }
   return total;
 }

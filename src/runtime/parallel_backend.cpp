@@ -141,10 +141,7 @@ class ParallelBackend final : public Backend {
   }
 
   std::vector<double> collect_times() override {
-    const auto contribute = [this] {
-      const std::vector<double> times = std::exchange(times_, {});
-      return std::string(reinterpret_cast<const char*>(times.data()), times.size() * sizeof(double));
-    };
+    const auto contribute = [this] { return std::string(view_elements(std::exchange(times_, {}))); };
     return detail::decode_result<std::vector<double>>(call_collective(
         Call::collect_times,
         {.is_fence = true, .contribute = contribute, .merge = create_fold(Reduction::max, ScalarType::float64)}));

@@ -173,9 +173,8 @@ class SequentialBackend final : public Backend {
   void save_checkpoint() {
     CheckpointService& service = *stream_.context.checkpoints;
     service.begin_checkpoint({stream_.position, stream_.report.task_position});
-    resumer_.for_each_local_tile([&](TileKey key, std::span<std::byte> memory) {
-      service.save_tile(key, {reinterpret_cast<const char*>(memory.data()), memory.size()});
-    });
+    resumer_.for_each_local_tile(
+        [&](TileKey key, std::span<std::byte> memory) { service.save_tile(key, view_elements(memory)); });
     CheckpointMetadata metadata = resumer_.create_metadata();
     for (const FutureState& future : stream_.live_futures)
       future.append_entries(metadata.future_values, future.position);

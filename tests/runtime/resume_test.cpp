@@ -363,13 +363,7 @@ TEST(Checkpoint, HandlesRequestsWithNoLaunchBetweenThem) {
     node.observe_checksum();
     node.runtime.request_checkpoint();
   };
-  const ClusterResult expected = run_cluster(create_sequential_config(), program);
-  MemoryCheckpointStore store;
-  expect_equal_results(expected, store.run(create_config(3), program));
-  ASSERT_GE(store.count_acknowledged(), 2U);
-  for (std::size_t index = 0; index < store.count_acknowledged(); ++index) {
-    check_resume(store.get_checkpoint(index), create_config(2), program, expected);
-  }
+  check_all_resumes(program);
 }
 
 }  // namespace
