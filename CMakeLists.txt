@@ -38,7 +38,8 @@ target_link_libraries(reprise_internal INTERFACE Threads::Threads fmt::fmt nlohm
                       absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash)
 
 # Everything that runs inside a program's process.
-set(reprise_directories platform network checkpoint data analysis tracing diagnostics execution runtime)
+set(reprise_directories platform encoding network checkpoint output data placement analysis tracing diagnostics stream
+                        messaging execution engine supervision runtime)
 list(TRANSFORM reprise_directories REPLACE "(.+)" "src/\\1/*.cpp" OUTPUT_VARIABLE reprise_patterns)
 file(GLOB reprise_sources CONFIGURE_DEPENDS ${reprise_patterns})
 add_library(reprise SHARED ${reprise_sources})

@@ -3,7 +3,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-layers=(platform network checkpoint data analysis tracing diagnostics execution runtime explain cluster cli)
+layers=(platform encoding network checkpoint data placement analysis tracing diagnostics stream messaging execution
+  engine supervision runtime explain cluster cli)
 
 status=0
 allowed=reprise

@@ -7,8 +7,8 @@
 #include <span>
 #include <vector>
 
-#include "data/placement.hpp"
-#include "runtime/node_context.hpp"
+#include "placement/placement.hpp"
+#include "stream/node_context.hpp"
 
 namespace bench {
 

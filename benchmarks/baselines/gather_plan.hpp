@@ -12,7 +12,7 @@ namespace bench::dunmere {
 
 /// One node's tiles of a field.
 struct LocalField {
-  reprise::Run tiles{};
+  reprise::IndexRange tiles{};
   std::size_t tile_size = 0;
   std::vector<double> values;
 
@@ -32,7 +32,7 @@ class GatherPlan {
   GatherPlan(Communicator& communicator, Channel channel, std::uint32_t tile_count, std::uint32_t reader_count,
              const std::function<Segments(std::uint32_t)>& get_segments);
 
-  [[nodiscard]] reprise::Run get_local_readers() const { return readers_; }
+  [[nodiscard]] reprise::IndexRange get_local_readers() const { return readers_; }
   [[nodiscard]] bool has_remote_cells(std::size_t reader) const { return has_remote_cells_[reader - readers_.begin]; }
   [[nodiscard]] std::vector<double> create_buffer() const { return std::vector<double>(offsets_.back()); }
   [[nodiscard]] std::span<const double> get_cells(const std::vector<double>& buffer, std::size_t reader) const;
@@ -50,7 +50,7 @@ class GatherPlan {
 
   Communicator& communicator_;
   Channel channel_;
-  reprise::Run readers_;
+  reprise::IndexRange readers_;
   std::vector<std::size_t> offsets_{0};
   std::vector<bool> has_remote_cells_;
   std::vector<Copy> local_copies_;

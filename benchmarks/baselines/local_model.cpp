@@ -53,7 +53,7 @@ LocalModel::LocalModel(const Options& options, const Grid& grid, Communicator& c
 }
 
 LocalField* LocalModel::create_field(std::size_t tile_count, std::size_t tile_size) {
-  const reprise::Run tiles = communicator_.get_layout().get_local_tiles(tile_count);
+  const reprise::IndexRange tiles = communicator_.get_layout().get_local_tiles(tile_count);
   return &storage_.emplace_back(LocalField{tiles, tile_size, std::vector<double>(tiles.get_size() * tile_size)});
 }
 
@@ -153,7 +153,7 @@ void LocalModel::finish_output() {
   }
   if (const auto salt = std::exchange(output_salt_, std::nullopt)) {
     output_plan_.finish_gathers();
-    const reprise::Run writers = output_plan_.get_local_readers();
+    const reprise::IndexRange writers = output_plan_.get_local_readers();
     for (std::uint32_t writer = writers.begin; writer < writers.end; ++writer) {
       run_task<write_stripe>({writer, phases::output, *salt}, output_plan_.get_cells(stripes_, writer), fields_.output);
     }

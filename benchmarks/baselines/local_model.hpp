@@ -75,7 +75,7 @@ class LocalModel {
 
   const Options& options_;
   Communicator& communicator_;
-  reprise::Run tiles_;
+  reprise::IndexRange tiles_;
   std::deque<LocalField> storage_;
   Fields<LocalField*> fields_;
   LocalField solver_flux_;

@@ -1,5 +1,5 @@
 #include "detectors/detector.hpp"
-#include "runtime/node_context.hpp"
+#include "stream/node_context.hpp"
 #include "tracing/tracer.hpp"
 
 namespace bench {

@@ -5,8 +5,8 @@
 
 #include "common/options.hpp"
 #include "detectors/evaluation.hpp"
-#include "runtime/node_context.hpp"
-#include "runtime/serialization.hpp"
+#include "encoding/serialization.hpp"
+#include "stream/node_context.hpp"
 
 namespace bench {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evaluation, task_count, replayed_fraction, steady_replayed_fraction,

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "common/summary.hpp"
-#include "data/placement.hpp"
+#include "placement/placement.hpp"
 
 namespace bench::dunmere {
 namespace {

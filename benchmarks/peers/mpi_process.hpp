@@ -2,8 +2,8 @@
 
 #include <mpi.h>
 
-#include "data/placement.hpp"
 #include "peers/peer.hpp"
+#include "placement/placement.hpp"
 
 namespace bench {
 
@@ -16,7 +16,7 @@ inline reprise::NodeLayout get_mpi_layout() {
 }
 
 /// Rank 0 prints the summary, with the checksum of every rank's `tiles`.
-inline void print_mpi_summary(const Peer& peer, reprise::Run tiles, std::uint32_t cores_per_rank) {
+inline void print_mpi_summary(const Peer& peer, reprise::IndexRange tiles, std::uint32_t cores_per_rank) {
   std::array<std::uint64_t, 2> hashes = peer.hash_tiles(tiles.begin, tiles.end);
   MPI_Allreduce(MPI_IN_PLACE, hashes.data(), hashes.size(), MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
   const auto [rank, size] = get_mpi_layout();

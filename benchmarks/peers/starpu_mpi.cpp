@@ -30,8 +30,9 @@ int main(int argc, char** argv) {
 
   const std::uint32_t tile_count = peer.get_options().tile_count;
   const std::uint32_t last_rank = layout.node_count - 1;
-  const reprise::Run tiles = is_remote_only ? reprise::Run{0, layout.node_index == last_rank ? tile_count : 0}
-                                            : layout.get_local_tiles(tile_count);
+  const reprise::IndexRange tiles = is_remote_only
+                                        ? reprise::IndexRange{0, layout.node_index == last_rank ? tile_count : 0}
+                                        : layout.get_local_tiles(tile_count);
   bench::StarpuStencil stencil(peer, bench::StarpuStencil::run_task<unpack_key>, tiles.begin, tiles.end);
   for (std::uint32_t tag = 0; tag < 2 * tile_count; ++tag) {
     const std::uint32_t rank = is_remote_only ? last_rank : layout.get_home(tag / 2, tile_count);

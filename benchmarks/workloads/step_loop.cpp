@@ -5,7 +5,7 @@
 
 #include "common/summary.hpp"
 #include "common/task_model.hpp"
-#include "runtime/node_context.hpp"
+#include "stream/node_context.hpp"
 
 namespace bench {
 namespace {

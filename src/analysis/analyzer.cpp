@@ -19,7 +19,7 @@ void Analyzer::reset() {
   draft_.coherence.preconditions.clear();
   draft_.coherence.invalidations.clear();
   draft_.coherence.valid_copies.clear();
-  draft_.coherence.watch_version = share_.get_watch_version();
+  draft_.coherence.watch_version = local_data_.get_watch_version();
   draft_.operations.clear();
   draft_.views.clear();
   draft_.access_types.clear();
@@ -33,7 +33,7 @@ void Analyzer::reset() {
 
 std::shared_ptr<Recording> Analyzer::finish() {
   for (const CopyUse& use : copy_uses_) {
-    if (!is_overwritten(*use.copy->piece, use.write_count)) draft_.coherence.valid_copies.push_back(use.copy);
+    if (!is_overwritten(*use.copy->slice, use.write_count)) draft_.coherence.valid_copies.push_back(use.copy);
   }
   auto recording = std::make_shared<Recording>(draft_);
   recording->id = ++recording_count_;
@@ -58,7 +58,7 @@ std::shared_ptr<Recording> Analyzer::analyze(std::span<const std::uint64_t> word
         analyze_point(launch, point, record_index);
       if (launch.get_action().is_local()) ++record_index;
     });
-  } while (draft_.coherence.watch_version != share_.get_watch_version());
+  } while (draft_.coherence.watch_version != local_data_.get_watch_version());
   return finish();
 }
 
@@ -70,7 +70,7 @@ void Analyzer::refresh_invalidations(std::span<const std::uint64_t> words, Coher
       for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) {
         const AccessPlan* plan = find_relevant_plan(launch.get_access(index), point, false);
         if (plan == nullptr) continue;
-        for (const Piece& piece : plan->pieces) log_write(piece);
+        for (const TileSlice& slice : plan->slices) log_write(slice);
       }
     }
   });
@@ -78,34 +78,34 @@ void Analyzer::refresh_invalidations(std::span<const std::uint64_t> words, Coher
   coherence.watch_version = draft_.coherence.watch_version;
 }
 
-const Links& Analyzer::compose_links(std::span<const Recording* const> recordings) {
+const DependenceGraph& Analyzer::compose_links(std::span<const Recording* const> recordings) {
   links_.reset();
   for (const Recording* recording : recordings) links_.append_links(recording->links);
   return links_.finish();
 }
 
-std::shared_ptr<Recording> Analyzer::plan_snapshot(const AccessPlan& plan, std::deque<Piece>& groups) {
+std::shared_ptr<Recording> Analyzer::plan_snapshot(const AccessPlan& plan, std::deque<TileSlice>& groups) {
   reset();
   const auto tile_count = static_cast<std::uint32_t>(plan.field->entry->get_tile_count());
-  for (auto piece = plan.pieces.begin(); piece != plan.pieces.end();) {
-    Piece& group = groups.emplace_back();
-    group.tile = piece->tile;
-    const std::uint16_t worker = choose_worker({piece->tile->index, tile_count});
+  for (auto slice = plan.slices.begin(); slice != plan.slices.end();) {
+    TileSlice& group = groups.emplace_back();
+    group.tile = slice->tile;
+    const std::uint16_t worker = choose_worker({slice->tile->index, tile_count});
     do {
-      group.segments.push_back(piece->segments.front());
-      group.byte_count += piece->byte_count;
-      add_piece_use(*piece, false);
-    } while (++piece != plan.pieces.end() && group.byte_count + piece->byte_count <= max_snapshot_group_bytes &&
-             piece->tile->index == group.tile->index + group.segments.size() &&
-             choose_worker({piece->tile->index, tile_count}) == worker);
-    draft_.operations.push_back({.kind = OperationKind::snapshot, .worker = worker, .piece = &group});
+      group.segments.push_back(slice->segments.front());
+      group.byte_count += slice->byte_count;
+      add_slice_use(*slice, false);
+    } while (++slice != plan.slices.end() && group.byte_count + slice->byte_count <= max_snapshot_group_bytes &&
+             slice->tile->index == group.tile->index + group.segments.size() &&
+             choose_worker({slice->tile->index, tile_count}) == worker);
+    draft_.operations.push_back({.kind = OperationKind::snapshot, .worker = worker, .slice = &group});
     links_.finish_operation();
   }
   return finish();
 }
 
 AccessPlan* Analyzer::find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task) {
-  FieldShare& field = share_.get_field(access.get_field_key());
+  LocalField& field = local_data_.get_field(access.get_field_key());
   const std::uint32_t key = registry_.resolve_point(access.get_subset_key(), point);
   if (!is_local_task) {
     const IndexSet& indices = registry_.get_subset(key).indices;
@@ -114,7 +114,7 @@ AccessPlan* Analyzer::find_relevant_plan(AccessWord access, std::uint64_t point,
       return nullptr;
     }
   }
-  return &share_.get_plan(field, key);
+  return &local_data_.get_plan(field, key);
 }
 
 void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::uint32_t record_index) {
@@ -131,26 +131,26 @@ void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::
     const AccessWord access = launch.get_access(index);
     AccessPlan* plan = point_plans_.emplace_back(find_relevant_plan(access, point_index, is_local));
     // A write fetches too, so that elements which the task does not assign keep their values.
-    if (plan != nullptr && !is_reduction(access.get_privilege())) fetch_pieces(point, index, *plan);
+    if (plan != nullptr && !is_reduction(access.get_privilege())) fetch_slices(point, index, *plan);
   }
   if (is_local) add_task(launch, point, placement, record_index);
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
     const AccessWord access = launch.get_access(index);
     if (point_plans_[index] != nullptr && !access.is_read_only()) {
-      update_pieces(point, index, access.get_privilege(), *point_plans_[index]);
+      update_slices(point, index, access.get_privilege(), *point_plans_[index]);
     }
   }
 }
 
-void Analyzer::fetch_pieces(const Point& point, std::size_t access_index, AccessPlan& plan) {
+void Analyzer::fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan) {
   const bool is_local = point.owner == layout_.node_index;
   if (is_local && plan.is_local) return;
-  for (Piece& piece : plan.pieces) {
-    const std::uint32_t home = piece.tile->home;
-    if (is_local == (home == layout_.node_index) || use_copy(share_.get_copy(piece, point.owner))) continue;
-    const std::uint64_t tag = make_tag(MessageKind::fetch, access_index, &piece - plan.pieces.data());
+  for (TileSlice& slice : plan.slices) {
+    const std::uint32_t home = slice.tile->home;
+    if (is_local == (home == layout_.node_index) || use_copy(local_data_.get_copy(slice, point.owner))) continue;
+    const std::uint64_t tag = make_tag(MessageKind::fetch, access_index, &slice - plan.slices.data());
     add_transfer(is_local ? OperationKind::receive : OperationKind::send, point, tag, is_local ? home : point.owner,
-                 piece);
+                 slice);
   }
 }
 
@@ -164,8 +164,8 @@ void Analyzer::add_task(LaunchView launch, const Point& point, Placement placeme
     if (is_reduction(privilege)) {
       draft_.transfer_bytes += plan.element_count * plan.field->type.size;
     } else {
-      for (const Piece& piece : plan.pieces) add_piece_use(piece, privilege != Privilege::read);
-      const Segments& segments = Share::get_view_segments(plan);
+      for (const TileSlice& slice : plan.slices) add_slice_use(slice, privilege != Privilege::read);
+      const Segments& segments = LocalData::get_view_segments(plan);
       if (segments.size() == 1 && segments[0].count == 1) direct_memory = segments[0].data;
     }
     const bool is_staged = direct_memory == nullptr && plan.element_count != 0;
@@ -187,61 +187,61 @@ void Analyzer::add_task(LaunchView launch, const Point& point, Placement placeme
   if (!task.is_internal) ++draft_.task_count;
 }
 
-void Analyzer::update_pieces(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan) {
+void Analyzer::update_slices(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan) {
   const bool is_local = point.owner == layout_.node_index;
-  for (Piece& piece : plan.pieces) {
-    log_write(piece);
-    const bool is_home = piece.tile->home == layout_.node_index;
-    const std::uint64_t tag = make_tag(MessageKind::update, access_index, &piece - plan.pieces.data());
+  for (TileSlice& slice : plan.slices) {
+    log_write(slice);
+    const bool is_home = slice.tile->home == layout_.node_index;
+    const std::uint64_t tag = make_tag(MessageKind::update, access_index, &slice - plan.slices.data());
     if (is_reduction(privilege)) {
       if (is_home)
-        add_transfer(OperationKind::fold, point, tag, point.owner, piece).reduction = get_reduction(privilege);
+        add_transfer(OperationKind::fold, point, tag, point.owner, slice).reduction = get_reduction(privilege);
     } else if (is_local != is_home) {
       // The task wrote its copy, which therefore stays valid.
-      Copy& copy = share_.get_copy(piece, point.owner);
+      Copy& copy = local_data_.get_copy(slice, point.owner);
       copy_uses_[copy.analyzer_index].write_count = static_cast<std::uint32_t>(previous_writes_.size());
       add_transfer(is_local ? OperationKind::send : OperationKind::receive, point, tag,
-                   is_local ? piece.tile->home : point.owner, piece);
+                   is_local ? slice.tile->home : point.owner, slice);
     }
   }
 }
 
 OperationPlan& Analyzer::add_transfer(OperationKind kind, const Point& point, std::uint64_t tag, std::uint32_t peer,
-                                      Piece& piece) {
-  add_piece_use(piece, kind != OperationKind::send);
+                                      TileSlice& slice) {
+  add_slice_use(slice, kind != OperationKind::send);
   links_.finish_operation();
-  draft_.transfer_bytes += piece.byte_count;
+  draft_.transfer_bytes += slice.byte_count;
   return draft_.operations.emplace_back(
-      OperationPlan{.kind = kind, .position_offset = point.position_offset, .piece = &piece, .tag = tag, .peer = peer});
+      OperationPlan{.kind = kind, .position_offset = point.position_offset, .slice = &slice, .tag = tag, .peer = peer});
 }
 
-void Analyzer::add_piece_use(const Piece& piece, bool is_write) {
-  if (piece.tile->home == layout_.node_index) {
-    links_.add_use(*piece.tile, piece.get_elements(), is_write);
+void Analyzer::add_slice_use(const TileSlice& slice, bool is_write) {
+  if (slice.tile->home == layout_.node_index) {
+    links_.add_use(*slice.tile, slice.get_elements(), is_write);
   } else {
-    links_.add_use(*piece.copies.find(layout_.node_index)->second, nullptr, is_write);
+    links_.add_use(*slice.copies.find(layout_.node_index)->second, nullptr, is_write);
   }
 }
 
 std::uint16_t Analyzer::choose_worker(Placement placement) const {
   if (worker_count_ == 1) return 0;
-  const Run tiles = layout_.get_local_tiles(placement.tile_count);
+  const IndexRange tiles = layout_.get_local_tiles(placement.tile_count);
   return static_cast<std::uint16_t>((placement.tile - tiles.begin) * worker_count_ / tiles.get_size());
 }
 
-void Analyzer::log_write(const Piece& piece) {
-  if (!piece.tile->is_watched) return;
+void Analyzer::log_write(const TileSlice& slice) {
+  if (!slice.tile->has_remote_copies) return;
   std::vector<Coherence::Invalidation>& writes = draft_.coherence.invalidations;
-  previous_writes_.push_back(find_last_write(writes, *piece.tile));
-  piece.tile->analyzer_index = static_cast<std::uint32_t>(writes.size());
-  writes.push_back({piece.tile, piece.get_elements()});
+  previous_writes_.push_back(find_last_write(writes, *slice.tile));
+  slice.tile->analyzer_index = static_cast<std::uint32_t>(writes.size());
+  writes.push_back({slice.tile, slice.get_elements()});
 }
 
-bool Analyzer::is_overwritten(const Piece& piece, std::uint32_t since_write_count) const {
+bool Analyzer::is_overwritten(const TileSlice& slice, std::uint32_t since_write_count) const {
   const std::vector<Coherence::Invalidation>& writes = draft_.coherence.invalidations;
-  for (std::uint32_t write = find_last_write(writes, *piece.tile); write > since_write_count;
+  for (std::uint32_t write = find_last_write(writes, *slice.tile); write > since_write_count;
        write = previous_writes_[write - 1]) {
-    if (overlaps(writes[write - 1].elements, piece.get_elements())) return true;
+    if (overlaps(writes[write - 1].elements, slice.get_elements())) return true;
   }
   return false;
 }
@@ -253,7 +253,7 @@ bool Analyzer::use_copy(Copy& copy) {
     copy_uses_.push_back({&copy, 0});
   }
   const auto write_count = static_cast<std::uint32_t>(previous_writes_.size());
-  if (is_overwritten(*copy.piece, std::exchange(copy_uses_[copy.analyzer_index].write_count, write_count)))
+  if (is_overwritten(*copy.slice, std::exchange(copy_uses_[copy.analyzer_index].write_count, write_count)))
     return false;
   if (!is_first_use) return true;
   draft_.coherence.preconditions.push_back({&copy, copy.is_valid});

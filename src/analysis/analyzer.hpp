@@ -13,19 +13,23 @@ namespace reprise {
 /// releasing a Recording does, in the same way whether it is fresh or replayed.
 class Analyzer {
  public:
-  Analyzer(const Registry& registry, Share& share, NodeLayout layout, std::uint32_t worker_count,
+  Analyzer(const Registry& registry, LocalData& local_data, NodeLayout layout, std::uint32_t worker_count,
            std::uint32_t window_size)
-      : registry_(registry), share_(share), layout_(layout), worker_count_(worker_count), links_(window_size) {}
+      : registry_(registry),
+        local_data_(local_data),
+        layout_(layout),
+        worker_count_(worker_count),
+        links_(window_size) {}
 
   /// Analyzes the launches of `words` for the current validity of copies.
   std::shared_ptr<Recording> analyze(std::span<const std::uint64_t> words);
   /// Completes the invalidations of a recording of `words` after more tiles have become watched.
   void refresh_invalidations(std::span<const std::uint64_t> words, Coherence& coherence);
   /// The links of `recordings` in sequence. The result is valid until the next call.
-  const Links& compose_links(std::span<const Recording* const> recordings);
-  /// Snapshot operations for the pieces of `plan`, which must be whole local tiles. They refer to elements that this
+  const DependenceGraph& compose_links(std::span<const Recording* const> recordings);
+  /// Snapshot operations for the slices of `plan`, which must be whole local tiles. They refer to elements that this
   /// call appends to `groups`, and not to `plan`.
-  std::shared_ptr<Recording> plan_snapshot(const AccessPlan& plan, std::deque<Piece>& groups);
+  std::shared_ptr<Recording> plan_snapshot(const AccessPlan& plan, std::deque<TileSlice>& groups);
 
  private:
   struct Point {
@@ -43,28 +47,28 @@ class Analyzer {
   void analyze_point(LaunchView launch, std::uint64_t point_index, std::uint32_t record_index);
   /// Returns null if the access is outside this node's share.
   AccessPlan* find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task);
-  void fetch_pieces(const Point& point, std::size_t access_index, AccessPlan& plan);
+  void fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan);
   void add_task(LaunchView launch, const Point& point, Placement placement, std::uint32_t record_index);
-  void update_pieces(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan);
+  void update_slices(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan);
   OperationPlan& add_transfer(OperationKind kind, const Point& point, std::uint64_t tag, std::uint32_t peer,
-                              Piece& piece);
-  void add_piece_use(const Piece& piece, bool is_write);
+                              TileSlice& slice);
+  void add_slice_use(const TileSlice& slice, bool is_write);
   [[nodiscard]] std::uint16_t choose_worker(Placement placement) const;
 
-  void log_write(const Piece& piece);
-  [[nodiscard]] bool is_overwritten(const Piece& piece, std::uint32_t since_write_count) const;
+  void log_write(const TileSlice& slice);
+  [[nodiscard]] bool is_overwritten(const TileSlice& slice, std::uint32_t since_write_count) const;
   /// Notes that `copy` is valid from here on, and returns whether it was before.
   bool use_copy(Copy& copy);
 
   const Registry& registry_;
-  Share& share_;
+  LocalData& local_data_;
   NodeLayout layout_;
   std::uint32_t worker_count_;
   std::uint64_t recording_count_ = 0;
 
   // State of the analysis in progress.
   Recording draft_;
-  LinkBuilder links_;
+  DependenceGraphBuilder links_;
   std::vector<AccessPlan*> point_plans_;
   std::vector<CopyUse> copy_uses_;
   std::vector<std::uint32_t> previous_writes_;  ///< For each invalidation, 1 + the tile's previous one, or 0.

@@ -99,7 +99,7 @@ class History {
 /// A local tile, or a local copy of remote elements.
 struct Resource {
   History history;
-  std::uint32_t builder_index = 0;  ///< Where LinkBuilder last put this resource; it verifies the entry.
+  std::uint32_t builder_index = 0;  ///< Where DependenceGraphBuilder last put this resource; it verifies the entry.
 };
 
 }  // namespace reprise

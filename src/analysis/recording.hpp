@@ -5,24 +5,24 @@
 #include <cstdint>
 #include <vector>
 
-#include "analysis/links.hpp"
-#include "analysis/share.hpp"
+#include "analysis/dependence_graph.hpp"
+#include "analysis/local_data.hpp"
 
 namespace reprise {
 
 /// With a stream position and a source node, a tag names a message.
 enum class MessageKind : std::uint8_t { fetch, update, future, gather, broadcast, control };
 
-constexpr std::uint64_t make_tag(MessageKind kind, std::uint64_t access = 0, std::uint64_t piece = 0) {
-  return static_cast<std::uint64_t>(kind) | access << 3 | piece << 16;
+constexpr std::uint64_t make_tag(MessageKind kind, std::uint64_t access = 0, std::uint64_t slice = 0) {
+  return static_cast<std::uint64_t>(kind) | access << 3 | slice << 16;
 }
 
 enum class OperationKind : std::uint8_t {
   task,
-  send,      ///< Sends `piece` to `peer`.
-  receive,   ///< Overwrites `piece` with a message from `peer`.
-  fold,      ///< Folds a message from `peer`, which may be this node, into `piece`.
-  snapshot,  ///< Saves each segment of `piece` as one tile, numbered from `piece->tile`.
+  send,      ///< Sends `slice` to `peer`.
+  receive,   ///< Overwrites `slice` with a message from `peer`.
+  fold,      ///< Folds a message from `peer`, which may be this node, into `slice`.
+  snapshot,  ///< Saves each segment of `slice` as one tile, numbered from `slice->tile`.
 };
 
 struct OperationPlan {
@@ -44,7 +44,7 @@ struct OperationPlan {
   const AccessPlan* const* staged_plans = nullptr;  ///< Null where the view points to the elements directly.
 
   // For the other kinds.
-  const Piece* piece = nullptr;
+  const TileSlice* slice = nullptr;
   std::uint64_t tag = 0;
   std::uint32_t peer = 0;
 };
@@ -80,7 +80,7 @@ struct Recording {
   std::vector<OperationPlan> operations;
   std::uint64_t task_count = 0;  ///< The program's tasks among `operations`.
   std::size_t transfer_bytes = 0;
-  Links links;
+  DependenceGraph links;
   std::vector<DynamicView> views;
   std::vector<AccessType> access_types;
   std::vector<const AccessPlan*> staged_plans;
@@ -96,8 +96,8 @@ struct Recording {
 /// A recording, and the links to release it with.
 struct Release {
   const Recording* recording = nullptr;
-  const Links* links = nullptr;  ///< The recording's own, or those of a trace that it is part of.
-  std::size_t link_offset = 0;   ///< The index in `links` of the recording's first operation.
+  const DependenceGraph* links = nullptr;  ///< The recording's own, or those of a trace that it is part of.
+  std::size_t link_offset = 0;             ///< The index in `links` of the recording's first operation.
   bool is_replayed = false;
 };
 

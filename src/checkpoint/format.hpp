@@ -16,8 +16,8 @@
 #include <utility>
 #include <vector>
 
-#include "checkpoint/document.hpp"
 #include "checkpoint/storage.hpp"
+#include "encoding/document.hpp"
 
 struct XXH3_state_s;
 

@@ -14,7 +14,7 @@
 
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
-#include "runtime/line_stream.hpp"
+#include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
 namespace {

@@ -12,8 +12,8 @@
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
 #include "cluster/system/child_process.hpp"
-#include "runtime/agent_link.hpp"
-#include "runtime/line_stream.hpp"
+#include "supervision/agent_link.hpp"
+#include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "runtime/serialization.hpp"
+#include "encoding/serialization.hpp"
 
 namespace reprise::cli {
 

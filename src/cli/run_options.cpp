@@ -8,7 +8,7 @@
 
 #include "cli/run_directory.hpp"
 #include "cluster/system/child_process.hpp"
-#include "runtime/agent_link_serialization.hpp"
+#include "supervision/agent_link_serialization.hpp"
 
 namespace reprise::cli {
 namespace {

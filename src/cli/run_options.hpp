@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cluster/process_config.hpp"
-#include "runtime/agent_link.hpp"
+#include "supervision/agent_link.hpp"
 
 namespace reprise::cli {
 

@@ -10,7 +10,7 @@
 
 #include "cli/run_directory.hpp"
 #include "cluster/system/child_process.hpp"
-#include "runtime/line_stream.hpp"
+#include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include "cluster/system/child_process.hpp"
-#include "runtime/line_stream.hpp"
+#include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
 

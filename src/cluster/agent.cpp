@@ -58,7 +58,7 @@ class Agent {
   }
 
   void dispatch(NodeId peer, const Message& message) {
-    if (const auto* farewell = std::get_if<Farewell>(&message)) return handle_farewell(peer, *farewell);
+    if (const auto* farewell = std::get_if<OutcomeAck>(&message)) return handle_farewell(peer, *farewell);
     if (const auto* outcome = std::get_if<Outcome>(&message)) return handle_outcome(peer, *outcome);
     if (outcome_) {
       const bool is_uninformed = std::holds_alternative<Join>(message) || std::holds_alternative<Probe>(message);
@@ -77,7 +77,7 @@ class Agent {
         align_tick();
     }
     if (!election_) return;
-    if (const auto* presence = std::get_if<Presence>(&message)) election_->handle_presence(peer, *presence);
+    if (const auto* presence = std::get_if<ProbeResponse>(&message)) election_->handle_presence(peer, *presence);
     if (const auto* promise = std::get_if<Promise>(&message)) election_->handle_promise(peer, *promise);
   }
 
@@ -138,7 +138,7 @@ class Agent {
     if (std::exchange(coordinator_, redirect.coordinator) != redirect.coordinator || was_candidate) send_join();
   }
 
-  [[nodiscard]] Presence create_presence() const {
+  [[nodiscard]] ProbeResponse create_presence() const {
     return {node_.incarnation,
             is_current_,
             config_.is_resume,
@@ -160,8 +160,8 @@ class Agent {
     if (election_ && peer != config_.id) {
       if (!election_->is_probing()) return;
       if (config_.id < peer && election_->is_viable()) return election_->send_probe(peer);
-      const bool is_inferior = probe.is_viable || (peer < config_.id && config_.id >= independent_candidate_count);
-      if (is_inferior) election_.reset();
+      const bool should_yield = probe.is_viable || (peer < config_.id && config_.id >= independent_candidate_count);
+      if (should_yield) election_.reset();
     }
     if (probe.is_viable || config_.id >= independent_candidate_count) postpone_election(config_.failure_timeout);
     if (peer != config_.id) probe_expiry_time_ = node_.get_time() + config_.failure_timeout * 3 / 4;
@@ -303,10 +303,10 @@ class Agent {
       if (member_) member_->forward_end(outcome);
       finish(outcome);
     }
-    node_.peers.send(peer, Farewell{false});
+    node_.peers.send(peer, OutcomeAck{false});
   }
 
-  void handle_farewell(NodeId peer, const Farewell& farewell) {
+  void handle_farewell(NodeId peer, const OutcomeAck& farewell) {
     if (farewell.is_reply) is_done_ = outcome_.has_value();
     if (awaited_farewells_) awaited_farewells_->erase(peer);
   }
@@ -330,7 +330,7 @@ class Agent {
     if (member_ && member_->get_failure()) leave_epoch(Failure(*member_->get_failure()));
     if (is_idle()) advance_election();
     if (outcome_ && (node_.get_time() >= exit_time_ || (awaited_farewells_ && awaited_farewells_->empty()))) {
-      if (awaited_farewells_) node_.peers.send(get_other_nodes(), Farewell{true});
+      if (awaited_farewells_) node_.peers.send(get_other_nodes(), OutcomeAck{true});
       is_done_ = true;
     }
   }

@@ -2,7 +2,7 @@
 
 #include "cluster/events.hpp"
 #include "cluster/process_config.hpp"
-#include "runtime/agent_link_serialization.hpp"
+#include "supervision/agent_link_serialization.hpp"
 
 namespace reprise::cluster {
 
@@ -16,7 +16,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacedWorker, node, rank, busy_ratio, slowd
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replacement, epoch, workers, tasks_per_hour, estimated_cost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowNode, slowdown, run_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacementHistory, run_time, pending, slow_nodes, work_ratios, wasted_time,
-                                   useless_count, backoff_end_time)
+                                   ineffective_replacement_count, backoff_end_time)
 // The state files of release 0.1.0 lack `replacements`.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
                                                 kill_count, link_failure_count, excluded_nodes, replacements)
@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, mess
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Presence, incarnation, is_current, is_resume, is_restart, state, store,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, store,
                                    is_store_member_running, failure, silent_neighbours)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, presence)
@@ -40,13 +40,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_a
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, workers, printed_line_count, state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
                                    task_position)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Milestones, saved_sequence, join_count, is_all_running, is_all_exited, has_runtime,
-                                   has_exit_without_runtime, has_stopped, terminating_count, failed_store_members,
-                                   storage_status)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
+                                   has_runtime, has_exit_without_runtime, has_stopped, terminating_count,
+                                   failed_store_members, storage_status)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, milestones, report, load)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Farewell, is_reply)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeAck, is_reply)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputLines, first_index, lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, is_shown, text)

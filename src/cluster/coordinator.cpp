@@ -60,9 +60,9 @@ void Coordinator::handle_join(NodeId peer, const Join& join) {
       fail(Failure::Kind::node_lost, peer, node_.describe(peer) + " restarted");
   } else if (std::ranges::count(state_.spares, Member{peer, join.incarnation}) != 0) {
     send_start({peer});
-  } else if (!applicants_.contains(peer) || applicants_[peer].incarnation != join.incarnation) {
+  } else if (!pending_joins_.contains(peer) || pending_joins_[peer].incarnation != join.incarnation) {
     EpochState state = state_;
-    applicants_[peer] = {join.incarnation, ++state.join_count};
+    pending_joins_[peer] = {join.incarnation, ++state.join_count};
     children_.erase(peer);
     std::erase_if(state.spares, [&](const Member& member) { return member.node == peer; });
     apply_state(std::move(state));
@@ -75,12 +75,12 @@ void Coordinator::send_start(const std::vector<NodeId>& spares) {
 
 // A node with a rolled-back disk has forgotten its promises, and would take a deposed coordinator's state for current.
 // So it is admitted only after a quorum, without it, has confirmed this epoch since its request.
-void Coordinator::admit_spares(const Milestones& milestones) {
-  if (applicants_.empty()) return;
+void Coordinator::admit_spares(const SubtreeProgress& milestones) {
+  if (pending_joins_.empty()) return;
   EpochState state = state_;
   std::vector<NodeId> admitted_nodes;
-  for (const auto& [node, applicant] : applicants_) {
-    if (milestones.join_count < applicant.join_count || !has_quorum(&Milestones::join_count, applicant.join_count))
+  for (const auto& [node, applicant] : pending_joins_) {
+    if (milestones.join_count < applicant.join_count || !has_quorum(&SubtreeProgress::join_count, applicant.join_count))
       continue;
     admitted_nodes.push_back(node);
     state.spares.push_back({node, applicant.incarnation});
@@ -90,7 +90,7 @@ void Coordinator::admit_spares(const Milestones& milestones) {
   send_start(admitted_nodes);
   for (const NodeId node : admitted_nodes) {
     node_.log(node_.describe(node) + " has joined as a spare");
-    applicants_.erase(node);
+    pending_joins_.erase(node);
     children_[node].is_spare = true;
   }
 }
@@ -165,7 +165,7 @@ void Coordinator::print_output(bool is_urgent) {
   }
 }
 
-bool Coordinator::has_quorum(std::uint64_t Milestones::*counter, std::uint64_t minimum) const {
+bool Coordinator::has_quorum(std::uint64_t SubtreeProgress::*counter, std::uint64_t minimum) const {
   std::size_t count = start_.workers.size();
   bool has_node_zero = std::ranges::count(start_.workers, 0U, &Member::node) != 0;
   for (const auto& [id, child] : children_) {
@@ -180,7 +180,7 @@ void Coordinator::handle_tick() {
   EpochMember::handle_tick();
   send_heartbeat(true, false);
   save_line_count();
-  no_quorum_tick_count_ = has_quorum(&Milestones::saved_sequence, 0) ? 0 : no_quorum_tick_count_ + 1;
+  no_quorum_tick_count_ = has_quorum(&SubtreeProgress::saved_sequence, 0) ? 0 : no_quorum_tick_count_ + 1;
   if (no_quorum_tick_count_ > heartbeats_per_timeout) {
     fail(Failure::Kind::node_lost, node_.config.id, "the workers and the remaining spares are no longer a majority");
   }
@@ -189,7 +189,7 @@ void Coordinator::handle_tick() {
   node_.host.emit_event(Progress{report.task_position, report.is_fast_forwarding, aggregate_subtree().report});
 }
 
-void Coordinator::drive_store(const Milestones& milestones) {
+void Coordinator::drive_store(const SubtreeProgress& milestones) {
   const Duration delay = std::min(store_start_delay, node_.config.checkpoint_interval / 2);
   const bool is_needed = !state_.store.members.empty() || next_checkpoint_ || state_.sequence > 1 ||
                          state_.is_stopping || (delay.count() != 0 && node_.get_time() - start_time_ >= delay);
@@ -256,7 +256,7 @@ void Coordinator::complete_recovery() {
 }
 
 void Coordinator::check_end(const SubtreeState& total) {
-  const Milestones& milestones = total.milestones;
+  const SubtreeProgress& milestones = total.milestones;
   std::optional<Outcome> outcome = program_->get_error();
   // The same error usually reaches rank 0, whose output explains it.
   if (!outcome && relayed_error_ && node_.get_time() - relayed_error_->second > node_.config.failure_timeout / 4) {
@@ -285,9 +285,9 @@ void Coordinator::advance() {
   EpochMember::advance();
   if (get_failure()) return;
   const SubtreeState total = aggregate_subtree();
-  const Milestones& milestones = total.milestones;
+  const SubtreeProgress& milestones = total.milestones;
   if (!state_.is_acknowledged && milestones.saved_sequence == state_.sequence &&
-      has_quorum(&Milestones::saved_sequence, state_.sequence)) {
+      has_quorum(&SubtreeProgress::saved_sequence, state_.sequence)) {
     acknowledge_checkpoint();
   }
   admit_spares(milestones);

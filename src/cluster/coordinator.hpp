@@ -29,19 +29,19 @@ class Coordinator final : public EpochMember {
   [[nodiscard]] bool is_output_blocked() const override;
 
   /// Whether the workers and the spares whose `counter` has reached `minimum` are a quorum.
-  [[nodiscard]] bool has_quorum(std::uint64_t Milestones::*counter, std::uint64_t minimum) const;
+  [[nodiscard]] bool has_quorum(std::uint64_t SubtreeProgress::*counter, std::uint64_t minimum) const;
   void send_start(const std::vector<NodeId>& spares);
-  void admit_spares(const Milestones& milestones);
+  void admit_spares(const SubtreeProgress& milestones);
   [[nodiscard]] bool is_printed(std::uint64_t line_count) const;
   void save_line_count();
   void print_output(bool is_urgent);
-  void drive_store(const Milestones& milestones);
+  void drive_store(const SubtreeProgress& milestones);
   void acknowledge_checkpoint();
   void complete_recovery();
   void check_end(const SubtreeState& total);
 
   Duration start_time_;
-  std::map<NodeId, Applicant> applicants_;
+  std::map<NodeId, Applicant> pending_joins_;
   OutputTracker output_;
   SlowWorkerMonitor slow_workers_{node_, start_, state_, program_.value()};
   Duration reply_request_time_{0};

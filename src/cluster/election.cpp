@@ -41,7 +41,7 @@ void Election::send_probe(NodeId peer) {
   if (is_probing()) node_.peers.send(peer, Probe{probe_.failed_epoch, is_viable()});
 }
 
-void Election::handle_presence(NodeId peer, const Presence& presence) {
+void Election::handle_presence(NodeId peer, const ProbeResponse& presence) {
   if (!is_probing()) return;
   if (presences_.insert_or_assign(peer, presence).second) progress_time_ = node_.get_time();
   // The start-up timeout does not run out while further nodes keep arriving.
@@ -114,7 +114,7 @@ bool Election::is_probing_complete() const {
 }
 
 void Election::start_claim() {
-  const Presence& best = get_best_informed(node_.config, presences_);
+  const ProbeResponse& best = find_latest_state(node_.config, presences_);
   proposal_.claim_token = fmt::format("{:016x}", node_.generate_random_number());
   proposal_.run_id = best.state.history.run_id.empty() ? proposal_.claim_token : best.state.history.run_id;
   proposal_.epoch = node_.highest_claimed_epoch + 1;

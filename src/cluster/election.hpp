@@ -18,7 +18,7 @@ class Election {
   Election& operator=(const Election&) = delete;
 
   void send_probe(NodeId peer);
-  void handle_presence(NodeId peer, const Presence& presence);
+  void handle_presence(NodeId peer, const ProbeResponse& presence);
   void handle_promise(NodeId peer, const Promise& promise);
   void handle_lost_peer(NodeId peer);
   /// Call once in each heartbeat interval.

@@ -13,8 +13,8 @@ constexpr std::size_t max_pending_event_count = 256;
 constexpr std::uint32_t line_count_copy_count = 3;
 
 void merge_subtree(SubtreeState& total, const SubtreeState& part) {
-  Milestones& milestones = total.milestones;
-  const Milestones& other = part.milestones;
+  SubtreeProgress& milestones = total.milestones;
+  const SubtreeProgress& other = part.milestones;
   milestones.saved_sequence = std::min(milestones.saved_sequence, other.saved_sequence);
   milestones.join_count = std::min(milestones.join_count, other.join_count);
   milestones.is_all_running &= other.is_all_running;

@@ -76,7 +76,7 @@ class EpochMember {
   std::optional<NodeId> parent_;
   std::uint32_t parent_silent_tick_count_ = 0;
   Duration parent_heartbeat_time_{0};
-  std::optional<Milestones> reported_milestones_;
+  std::optional<SubtreeProgress> reported_milestones_;
   ProcessIds process_ids_;
   std::size_t awaited_process_id_count_ = 1;  ///< One list from this node and one from each child.
   std::uint64_t saved_sequence_ = 0;

@@ -30,7 +30,7 @@ bool has_quorum(const AgentConfig& config, const Presences& presences, const Pre
   return config.is_quorum(count, presences.contains(0) && std::invoke(predicate, presences.at(0)));
 }
 
-bool has_state(const Presence& presence) { return presence.state.last_epoch != 0; }
+bool has_state(const ProbeResponse& presence) { return presence.state.last_epoch != 0; }
 
 /// The run id of a quorum of current nodes. Only that proves a disk with another id to be left over from another run:
 /// two attempts to form the first epoch also choose different ids.
@@ -38,7 +38,7 @@ std::optional<std::string> find_certain_run_id(const AgentConfig& config, const 
   std::set<std::string> run_ids;
   for (const auto& entry : presences) run_ids.insert(entry.second.state.history.run_id);
   for (const std::string& run_id : run_ids) {
-    const auto is_witness = [&](const Presence& presence) {
+    const auto is_witness = [&](const ProbeResponse& presence) {
       return presence.is_current && presence.state.history.run_id == run_id;
     };
     if (has_quorum(config, presences, is_witness)) return run_id;
@@ -174,22 +174,22 @@ Outcome create_failure_outcome(std::uint64_t epoch, std::string message, std::ve
 }  // namespace
 
 bool can_form_epoch(const AgentConfig& config, const Presences& presences, Duration wait_time) {
-  if (presences.size() == config.nodes.size() || has_quorum(config, presences, &Presence::is_current)) return true;
+  if (presences.size() == config.nodes.size() || has_quorum(config, presences, &ProbeResponse::is_current)) return true;
   // Empty disks count only if there are no others. The run then starts for the first time, or --resume is refused.
-  const bool is_first_start = !has_any(presences, has_state) &&
-                              (!has_any(presences, &Presence::is_restart) || has_any(presences, &Presence::is_resume));
+  const bool is_first_start = !has_any(presences, has_state) && (!has_any(presences, &ProbeResponse::is_restart) ||
+                                                                 has_any(presences, &ProbeResponse::is_resume));
   const auto tolerates_damage = [&](std::size_t damaged_count) {
-    const auto is_witness = [&](const Presence& presence) { return is_first_start || has_state(presence); };
+    const auto is_witness = [&](const ProbeResponse& presence) { return is_first_start || has_state(presence); };
     return has_intact_quorum(config, presences, is_witness, damaged_count);
   };
   if (config.startup_timeout) return wait_time >= *config.startup_timeout && tolerates_damage(0);
   if (!is_first_start && wait_time >= config.failure_timeout && tolerates_damage(2)) return true;
   if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
   // The site's etcd holds the newest record, under the run id of any earlier one.
-  return tolerates_damage(1) || (config.is_store_external && get_best_informed(config, presences).state.checkpoint);
+  return tolerates_damage(1) || (config.is_store_external && find_latest_state(config, presences).state.checkpoint);
 }
 
-const Presence& get_best_informed(const AgentConfig& config, const Presences& presences) {
+const ProbeResponse& find_latest_state(const AgentConfig& config, const Presences& presences) {
   const auto run_id = find_certain_run_id(config, presences);
   const auto get_key = [&](const auto& entry) {
     const NodeState& state = entry.second.state;
@@ -200,7 +200,7 @@ const Presence& get_best_informed(const AgentConfig& config, const Presences& pr
 
 std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const EpochProposal& proposal,
                                              const Presences& promises) {
-  const NodeState& last_state = get_best_informed(config, promises).state;
+  const NodeState& last_state = find_latest_state(config, promises).state;
   const auto certain_run_id = find_certain_run_id(config, promises);
   EpochStart start;
   start.claim_token = proposal.claim_token;
@@ -222,9 +222,10 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
     }
   }
 
-  const bool is_in_progress = has_any(promises, &Presence::is_current) || has_any(promises, &Presence::is_restart);
-  const bool is_resume = has_any(promises, &Presence::is_resume);
-  if (is_resume && !state.checkpoint && !has_any(promises, &Presence::is_current)) {
+  const bool is_in_progress =
+      has_any(promises, &ProbeResponse::is_current) || has_any(promises, &ProbeResponse::is_restart);
+  const bool is_resume = has_any(promises, &ProbeResponse::is_resume);
+  if (is_resume && !state.checkpoint && !has_any(promises, &ProbeResponse::is_current)) {
     return create_failure_outcome(0, "cannot resume: the run directory holds no acknowledged checkpoint");
   }
   if (!is_in_progress && !is_resume && state.checkpoint) {

@@ -8,7 +8,7 @@
 
 namespace reprise::cluster {
 
-using Presences = std::map<NodeId, Presence>;
+using Presences = std::map<NodeId, ProbeResponse>;
 
 /// A message names at most this many missing nodes.
 inline constexpr std::size_t max_listed_nodes = 8;
@@ -18,7 +18,7 @@ inline constexpr std::size_t max_listed_nodes = 8;
 bool can_form_epoch(const AgentConfig& config, const Presences& presences, Duration wait_time);
 
 /// The node that knows most about the last epoch. `presences` must not be empty.
-const Presence& get_best_informed(const AgentConfig& config, const Presences& presences);
+const ProbeResponse& find_latest_state(const AgentConfig& config, const Presences& presences);
 
 struct EpochProposal {
   std::uint64_t epoch = 0;

@@ -6,7 +6,7 @@
 #include <map>
 #include <vector>
 
-#include "runtime/node_context.hpp"
+#include "stream/node_context.hpp"
 
 namespace reprise::cluster {
 

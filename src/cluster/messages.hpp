@@ -12,7 +12,7 @@
 #include <vector>
 
 #include "cluster/slow_worker_policy.hpp"
-#include "runtime/agent_link.hpp"
+#include "supervision/agent_link.hpp"
 
 namespace reprise::cluster {
 
@@ -141,7 +141,7 @@ struct Probe {
   bool is_viable = true;           ///< False once the sender has failed to reach enough nodes for a failure timeout.
 };
 /// The answer to a Probe.
-struct Presence {
+struct ProbeResponse {
   std::uint64_t incarnation = 0;
   bool is_current = false;  ///< The agent has been in an epoch since it started, so `state` cannot be rolled back.
   bool is_resume = false;
@@ -158,7 +158,7 @@ struct Prepare {
 /// The answer to a Prepare. `presence` is empty if the agent refuses.
 struct Promise {
   std::uint64_t epoch = 0;
-  std::optional<Presence> presence;
+  std::optional<ProbeResponse> presence;
 };
 
 // Within an epoch
@@ -191,7 +191,7 @@ struct Heartbeat {
   std::uint64_t task_position = 0;
 };
 /// The part of a SubtreeState whose changes are sent at once.
-struct Milestones {
+struct SubtreeProgress {
   std::uint64_t saved_sequence = 0;  ///< All nodes have fsynced the checkpoint with this sequence number.
   std::uint64_t join_count = 0;      ///< All nodes have received this EpochState::join_count.
   bool is_all_running = false;       ///< All programs have finished fast-forwarding.
@@ -202,13 +202,13 @@ struct Milestones {
   std::uint32_t terminating_count = 0;  ///< Agents that have received SIGTERM.
   std::vector<std::string> failed_store_members;
   std::string storage_status;
-  bool operator==(const Milestones&) const = default;
+  bool operator==(const SubtreeProgress&) const = default;
 };
 /// Sent up the tree as the heartbeat of a child.
 struct SubtreeState {
   std::uint64_t epoch = 0;
   Duration heartbeat_time{0};  ///< Of the parent's last Heartbeat.
-  Milestones milestones;
+  SubtreeProgress milestones;
   RunReport report;
   LoadSummary load{};
 };
@@ -222,12 +222,12 @@ struct Relay {
   std::variant<ProcessIds, Outcome, Diagnostics> content;
 };
 
-// After an Outcome, each agent answers with Farewell, and exits when it receives Farewell in return.
-struct Farewell {
+// After an Outcome, each agent answers with OutcomeAck, and exits when it receives OutcomeAck in return.
+struct OutcomeAck {
   bool is_reply = false;
 };
 
-using Message = std::variant<Join, Redirect, Probe, Presence, Prepare, Promise, EpochStart, EpochState, Heartbeat,
-                             SubtreeState, Relay, Failure, Outcome, Farewell>;
+using Message = std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
+                             SubtreeState, Relay, Failure, Outcome, OutcomeAck>;
 
 }  // namespace reprise::cluster

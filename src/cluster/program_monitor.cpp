@@ -155,7 +155,7 @@ RunReport ProgramMonitor::get_run_report() const {
   return {report_.tasks_analyzed, report_.tasks_replayed, exit_ ? exit_->peak_rss_bytes : 0};
 }
 
-void ProgramMonitor::fill_milestones(Milestones& milestones) const {
+void ProgramMonitor::fill_milestones(SubtreeProgress& milestones) const {
   milestones.is_all_exited = exit_ && !error_ && !failure_;
   milestones.is_all_running = is_running_ || milestones.is_all_exited;
   milestones.has_runtime = has_runtime_;

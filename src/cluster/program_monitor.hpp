@@ -25,7 +25,7 @@ class ProgramMonitor {
   [[nodiscard]] const LoadMeter& get_load_meter() const { return load_meter_; }
   [[nodiscard]] RunReport get_run_report() const;
   /// Sets the members of `milestones` that describe programs.
-  void fill_milestones(Milestones& milestones) const;
+  void fill_milestones(SubtreeProgress& milestones) const;
   /// Set if the epoch must end.
   [[nodiscard]] const std::optional<Failure>& get_failure() const { return failure_; }
   /// Set if the run must end with an error.

@@ -46,7 +46,7 @@ void SlowWorkerPolicy::observe(const Observation& observation) {
   const Duration interval = history_.run_time - previous_time;
   due_replacement_.reset();
   if (count_workers(observation.load.busy_histogram) != observation.workers.size()) return;
-  if (history_.pending) judge_replacement(observation);
+  if (history_.pending) evaluate_replacement(observation);
 
   Plan plan = create_plan(observation);
   if (plan.workers.empty()) {
@@ -80,7 +80,7 @@ bool SlowWorkerPolicy::begin_replacement(std::uint64_t epoch) {
   return true;
 }
 
-void SlowWorkerPolicy::judge_replacement(const Observation& observation) {
+void SlowWorkerPolicy::evaluate_replacement(const Observation& observation) {
   const Replacement replacement = std::exchange(history_.pending, std::nullopt).value();
   const LoadSummary& load = observation.load;
   const bool is_run_slower = min_slowdown * observation.tasks_per_hour < 100 * replacement.tasks_per_hour;
@@ -101,12 +101,13 @@ void SlowWorkerPolicy::judge_replacement(const Observation& observation) {
     }
   }
   if (has_improved_rank && 100 * observation.tasks_per_hour >= min_speedup * replacement.tasks_per_hour) {
-    history_.useless_count = 0;
+    history_.ineffective_replacement_count = 0;
     return;
   }
   history_.wasted_time += std::max(replacement.estimated_cost, observation.recovery_time);
   history_.backoff_end_time =
-      history_.run_time + initial_backoff * (1 << std::min(history_.useless_count++, max_backoff_exponent));
+      history_.run_time +
+      initial_backoff * (1 << std::min(history_.ineffective_replacement_count++, max_backoff_exponent));
 }
 
 SlowWorkerPolicy::Plan SlowWorkerPolicy::create_plan(const Observation& observation) const {

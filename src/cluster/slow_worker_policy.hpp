@@ -33,12 +33,12 @@ struct SlowNode {
 /// What the policy passes on to later epochs.
 struct ReplacementHistory {
   Duration run_time{0};
-  std::optional<Replacement> pending;            ///< The last replacement, until its outcome is known.
-  std::map<NodeId, SlowNode> slow_nodes;         ///< They are the last spares to get a rank.
-  std::map<std::uint32_t, Percent> work_ratios;  ///< By rank: a busy ratio that stayed on another machine.
-  Duration wasted_time{0};                       ///< The cost of all useless replacements.
-  std::uint32_t useless_count = 0;               ///< Since the last useful one.
-  Duration backoff_end_time{0};                  ///< A value of `run_time`.
+  std::optional<Replacement> pending;               ///< The last replacement, until its outcome is known.
+  std::map<NodeId, SlowNode> slow_nodes;            ///< They are the last spares to get a rank.
+  std::map<std::uint32_t, Percent> work_ratios;     ///< By rank: a busy ratio that stayed on another machine.
+  Duration wasted_time{0};                          ///< The cost of all useless replacements.
+  std::uint32_t ineffective_replacement_count = 0;  ///< Since the last useful one.
+  Duration backoff_end_time{0};                     ///< A value of `run_time`.
 
   /// 0 unless `node` has been replaced.
   [[nodiscard]] Percent get_slowdown(NodeId node) const;
@@ -76,7 +76,7 @@ class SlowWorkerPolicy {
     double gain = 0;  ///< The share of wall time that it is expected to save; 0 if `workers` is empty.
   };
 
-  void judge_replacement(const Observation& observation);
+  void evaluate_replacement(const Observation& observation);
   [[nodiscard]] Plan create_plan(const Observation& observation) const;
 
   ReplacementHistory history_;

@@ -51,7 +51,7 @@ StoreDriver::~StoreDriver() {
 }
 
 void StoreDriver::set_goal(const Goal& goal, const StoreConfig& store) {
-  if (!thread_) thread_ = platform_.start_thread([this] { pursue_goals(); });
+  if (!thread_) thread_ = platform_.start_thread([this] { run_reconciliation_loop(); });
   const std::scoped_lock lock(*monitor_);
   if (goal_ == goal) return;
   if (!goal_ || goal_->claim != goal.claim) result_ = {std::nullopt, store, ""};
@@ -72,7 +72,7 @@ StoreDriver::Result StoreDriver::get_result() {
   return result_;
 }
 
-void StoreDriver::pursue_goals() {
+void StoreDriver::run_reconciliation_loop() {
   Clock& clock = platform_.get_clock();
   std::unique_lock lock(*monitor_);
   MetadataStore::Claim previous_claim;

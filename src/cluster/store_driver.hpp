@@ -37,7 +37,7 @@ class StoreDriver {
   Result get_result();
 
  private:
-  void pursue_goals();
+  void run_reconciliation_loop();
   /// Returns whether the goal is reached.
   bool advance(const Goal& goal, Result& result);
   bool repair_membership(const Goal& goal, StoreConfig& store);

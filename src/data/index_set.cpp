@@ -8,13 +8,14 @@ namespace reprise {
 namespace {
 
 /// The runs of ascending `runs` that end after `index`.
-std::span<const Run> skip_runs_before(std::span<const Run> runs, std::size_t index) {
-  return {std::partition_point(runs.begin(), runs.end(), [index](Run run) { return run.end <= index; }), runs.end()};
+std::span<const IndexRange> skip_runs_before(std::span<const IndexRange> runs, std::size_t index) {
+  return {std::partition_point(runs.begin(), runs.end(), [index](IndexRange run) { return run.end <= index; }),
+          runs.end()};
 }
 
 }  // namespace
 
-void append_run(std::vector<Run>& runs, Run run) {
+void append_run(std::vector<IndexRange>& runs, IndexRange run) {
   if (run.begin == run.end) return;
   if (!runs.empty() && runs.back().end == run.begin) {
     runs.back().end = run.end;
@@ -23,15 +24,15 @@ void append_run(std::vector<Run>& runs, Run run) {
   }
 }
 
-IndexSet::IndexSet(std::vector<Run> runs) : runs_(std::move(runs)) {
+IndexSet::IndexSet(std::vector<IndexRange> runs) : runs_(std::move(runs)) {
   if (runs_.empty()) return;
   runs_.shrink_to_fit();
-  for (const Run run : runs_) size_ += run.get_size();
-  const auto is_unordered = [](Run left, Run right) { return left.end > right.begin; };
+  for (const IndexRange run : runs_) size_ += run.get_size();
+  const auto is_unordered = [](IndexRange left, IndexRange right) { return left.end > right.begin; };
   if (std::adjacent_find(runs_.begin(), runs_.end(), is_unordered) != runs_.end()) {
-    std::vector<Run> sorted = runs_;
-    std::sort(sorted.begin(), sorted.end(), [](Run left, Run right) { return left.begin < right.begin; });
-    for (Run run : sorted) {
+    std::vector<IndexRange> sorted = runs_;
+    std::sort(sorted.begin(), sorted.end(), [](IndexRange left, IndexRange right) { return left.begin < right.begin; });
+    for (IndexRange run : sorted) {
       if (!sorted_runs_.empty() && run.begin < sorted_runs_.back().end) {
         if (!duplicate_) duplicate_ = run.begin;
         run.begin = std::min(run.end, sorted_runs_.back().end);
@@ -42,15 +43,15 @@ IndexSet::IndexSet(std::vector<Run> runs) : runs_(std::move(runs)) {
   bounds_ = {get_sorted_runs().front().begin, get_sorted_runs().back().end};
 }
 
-bool IndexSet::search_intersection(Run run) const {
-  const std::span<const Run> rest = skip_runs_before(get_sorted_runs(), run.begin);
+bool IndexSet::search_intersection(IndexRange run) const {
+  const std::span<const IndexRange> rest = skip_runs_before(get_sorted_runs(), run.begin);
   return run.begin < run.end && !rest.empty() && rest.front().begin < run.end;
 }
 
 std::optional<std::size_t> IndexSet::find_common_index(const IndexSet& other) const {
   if (other.bounds_.begin >= bounds_.end || bounds_.begin >= other.bounds_.end) return std::nullopt;
-  std::span<const Run> left = get_sorted_runs();
-  std::span<const Run> right = other.get_sorted_runs();
+  std::span<const IndexRange> left = get_sorted_runs();
+  std::span<const IndexRange> right = other.get_sorted_runs();
   while (!right.empty()) {
     left = skip_runs_before(left, right.front().begin);
     if (left.empty()) break;
@@ -61,8 +62,8 @@ std::optional<std::size_t> IndexSet::find_common_index(const IndexSet& other) co
 }
 
 bool IndexSet::contains_all(const IndexSet& other) const {
-  std::span<const Run> rest = get_sorted_runs();
-  for (const Run run : other.get_sorted_runs()) {
+  std::span<const IndexRange> rest = get_sorted_runs();
+  for (const IndexRange run : other.get_sorted_runs()) {
     rest = skip_runs_before(rest, run.begin);
     if (rest.empty() || rest.front().begin > run.begin || rest.front().end < run.end) return false;
   }
@@ -78,7 +79,7 @@ std::vector<TilePart> split_by_tile(const IndexSet& indices, std::span<const std
   absl::flat_hash_map<std::uint32_t, std::size_t> part_indices;
   TilePart* part = nullptr;
   std::size_t ordinal = 0;
-  for (Run run : indices.get_runs()) {
+  for (IndexRange run : indices.get_runs()) {
     while (run.begin < run.end) {
       if (part == nullptr || run.begin < offsets[part->tile] || run.begin >= offsets[part->tile + 1]) {
         const std::uint32_t tile = find_tile(offsets, run.begin);

@@ -9,30 +9,30 @@
 namespace reprise {
 
 /// The indices [begin, end).
-struct Run {
+struct IndexRange {
   std::size_t begin = 0;
   std::size_t end = 0;
   [[nodiscard]] std::size_t get_size() const { return end - begin; }
-  bool operator==(const Run&) const = default;
+  bool operator==(const IndexRange&) const = default;
 };
 
 /// Appends `run`, merging it into the last run if it continues that one.
-void append_run(std::vector<Run>& runs, Run run);
+void append_run(std::vector<IndexRange>& runs, IndexRange run);
 
 /// An immutable, ordered list of indices, stored as runs of consecutive indices.
 class IndexSet {
  public:
   IndexSet() = default;
   /// `runs` must have been built by append_run.
-  explicit IndexSet(std::vector<Run> runs);
+  explicit IndexSet(std::vector<IndexRange> runs);
 
-  [[nodiscard]] std::span<const Run> get_runs() const { return runs_; }
+  [[nodiscard]] std::span<const IndexRange> get_runs() const { return runs_; }
   [[nodiscard]] std::size_t get_size() const { return size_; }
   /// The smallest run that holds every index.
-  [[nodiscard]] Run get_bounds() const { return bounds_; }
+  [[nodiscard]] IndexRange get_bounds() const { return bounds_; }
   [[nodiscard]] std::optional<std::size_t> get_duplicate() const { return duplicate_; }
 
-  [[nodiscard]] bool intersects(Run run) const {
+  [[nodiscard]] bool intersects(IndexRange run) const {
     return run.begin < bounds_.end && bounds_.begin < run.end && search_intersection(run);
   }
   [[nodiscard]] std::optional<std::size_t> find_common_index(const IndexSet& other) const;
@@ -40,21 +40,23 @@ class IndexSet {
   bool operator==(const IndexSet& other) const { return runs_ == other.runs_; }
 
  private:
-  [[nodiscard]] std::span<const Run> get_sorted_runs() const { return sorted_runs_.empty() ? runs_ : sorted_runs_; }
-  [[nodiscard]] bool search_intersection(Run run) const;
+  [[nodiscard]] std::span<const IndexRange> get_sorted_runs() const {
+    return sorted_runs_.empty() ? runs_ : sorted_runs_;
+  }
+  [[nodiscard]] bool search_intersection(IndexRange run) const;
 
-  std::vector<Run> runs_;
-  std::vector<Run> sorted_runs_;  ///< Ascending and disjoint; empty if runs_ already is.
+  std::vector<IndexRange> runs_;
+  std::vector<IndexRange> sorted_runs_;  ///< Ascending and disjoint; empty if runs_ already is.
   std::size_t size_ = 0;
-  Run bounds_;
+  IndexRange bounds_;
   std::optional<std::size_t> duplicate_;
 };
 
 /// The indices of an IndexSet that lie in one tile, in their original order.
 struct TilePart {
   std::uint32_t tile = 0;
-  std::vector<Run> elements;
-  std::vector<Run> ordinals;  ///< Their ordinals within the IndexSet.
+  std::vector<IndexRange> elements;
+  std::vector<IndexRange> ordinals;  ///< Their ordinals within the IndexSet.
 };
 
 /// The tile that holds `index`. `offsets` has each tile's first index, then the element count.

@@ -7,7 +7,7 @@
 #include <span>
 #include <stdexcept>
 
-#include "checkpoint/document.hpp"
+#include "encoding/document.hpp"
 
 namespace reprise {
 

@@ -26,7 +26,7 @@ std::string describe_subset(const Registry& registry, AccessWord access) {
   if (!registry.has_subset(access.get_subset_key())) return "a destroyed subset";
   const SubsetEntry& subset = registry.get_subset(access.get_subset_key());
   if (subset.is_list) return fmt::format("a list of {} subsets", subset.members.size());
-  const Run bounds = subset.indices.get_bounds();
+  const IndexRange bounds = subset.indices.get_bounds();
   const std::string range = fmt::format("[{}, {})", bounds.begin, bounds.end);
   if (subset.indices.get_runs().size() == 1) return "the range " + range;
   return fmt::format("{} indices in {}", subset.indices.get_size(), range);

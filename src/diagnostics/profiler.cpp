@@ -39,7 +39,7 @@ void Profiler::record_issue(std::uint64_t index, const OperationPlan& plan, cons
   } else {
     slot.event.tag = plan.tag;
     slot.event.peer = plan.peer;
-    slot.event.byte_count = saturate_size(plan.piece->byte_count);
+    slot.event.byte_count = saturate_size(plan.slice->byte_count);
   }
   slot.distances.assign(distances.begin(), distances.end());
   slot.is_finished.store(false, std::memory_order_relaxed);

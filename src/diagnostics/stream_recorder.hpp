@@ -7,8 +7,8 @@
 #include <optional>
 #include <vector>
 
-#include "data/placement.hpp"
 #include "diagnostics/site_table.hpp"
+#include "placement/placement.hpp"
 #include "platform/clock.hpp"
 #include "tracing/fragment.hpp"
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "execution/executor.hpp"
-#include "execution/node_tree.hpp"
+#include "messaging/node_tree.hpp"
 
 namespace reprise {
 

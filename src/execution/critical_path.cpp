@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "execution/future_state.hpp"
+#include "stream/future_state.hpp"
 
 namespace reprise {
 namespace {
@@ -47,17 +47,17 @@ void CriticalPath::rank_operations(std::optional<std::uint64_t> awaited_position
     Operation& operation = scheduler_.get_operation(first + offset);
     if (operation.is_finished()) continue;
     std::int32_t rank = scratch_[offset].rank;
-    const FieldShare* sent_field = nullptr;
+    const LocalField* sent_field = nullptr;
     if (operation.plan->kind == OperationKind::task) {
       rank = rank_task(operation, scratch_[offset]);
     } else if (operation.plan->kind == OperationKind::send) {
-      sent_field = operation.plan->piece->tile->field;
+      sent_field = operation.plan->slice->tile->field;
       // What overwrites the data waits only for the send to be packed, not for its delivery.
       const std::int32_t send_rank = find_rank(receive_ranks_, sent_field, message_length);
       sends_.push_back({send_rank, operation.index});
       raise_rank(rank, send_rank);
     } else if (operation.plan->kind != OperationKind::snapshot) {
-      raise_rank(receive_ranks_[operation.plan->piece->tile->field], rank);
+      raise_rank(receive_ranks_[operation.plan->slice->tile->field], rank);
     }
     operation.rank.store(rank, std::memory_order_relaxed);
     for (const std::uint32_t distance : operation.get_distances()) {

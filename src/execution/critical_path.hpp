@@ -48,7 +48,7 @@ class CriticalPath {
 
   struct Scratch {
     std::int32_t rank = 0;
-    const FieldShare* sent_field = nullptr;  ///< Set if a send of this field waits for the operation.
+    const LocalField* sent_field = nullptr;  ///< Set if a send of this field waits for the operation.
     std::int32_t send_rank = 0;              ///< The rank of that send.
   };
 
@@ -62,7 +62,7 @@ class CriticalPath {
 
   Scheduler& scheduler_;
   std::vector<Scratch> scratch_;  ///< For each operation in flight.
-  absl::flat_hash_map<const FieldShare*, std::int32_t> receive_ranks_;
+  absl::flat_hash_map<const LocalField*, std::int32_t> receive_ranks_;
   absl::flat_hash_map<std::uint64_t, std::int32_t> future_ranks_;     ///< By position.
   std::vector<Send> sends_;                                           ///< By ascending rank.
   absl::flat_hash_map<std::uint32_t, std::vector<Send>> peer_sends_;  ///< The same for each peer.

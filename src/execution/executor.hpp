@@ -7,10 +7,10 @@
 
 #include "execution/critical_path.hpp"
 #include "execution/flush_policy.hpp"
-#include "execution/future_state.hpp"
 #include "execution/issue_limit.hpp"
-#include "execution/messenger.hpp"
 #include "execution/scheduler.hpp"
+#include "messaging/messenger.hpp"
+#include "stream/future_state.hpp"
 
 namespace reprise {
 

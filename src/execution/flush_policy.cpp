@@ -1,6 +1,6 @@
 #include "execution/flush_policy.hpp"
 
-#include "execution/future_state.hpp"
+#include "stream/future_state.hpp"
 
 namespace reprise {
 namespace {

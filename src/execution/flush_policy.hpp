@@ -1,8 +1,8 @@
 #pragma once
 
 #include "execution/critical_path.hpp"
-#include "execution/messenger.hpp"
 #include "execution/paced_action.hpp"
+#include "messaging/messenger.hpp"
 
 namespace reprise {
 

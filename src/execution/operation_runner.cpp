@@ -1,7 +1,7 @@
 #include "execution/operation_runner.hpp"
 
 #include "data/reduction.hpp"
-#include "execution/future_state.hpp"
+#include "stream/future_state.hpp"
 
 namespace reprise {
 namespace {
@@ -46,25 +46,25 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
       run_task(input, scratch);
       return;
     case OperationKind::send:
-      scratch.bytes.resize(plan.piece->byte_count);
-      gather_segments(plan.piece->segments, scratch.bytes.data());
+      scratch.bytes.resize(plan.slice->byte_count);
+      gather_segments(plan.slice->segments, scratch.bytes.data());
       post_result({nullptr, plan.peer, {input.position, plan.tag}}, scratch);
       return;
     case OperationKind::snapshot: {
-      TileKey key{plan.piece->tile->field->slot, plan.piece->tile->index};
-      for_each_block(plan.piece->segments, [&](std::span<std::byte> tile) {
+      TileKey key{plan.slice->tile->field->slot, plan.slice->tile->index};
+      for_each_block(plan.slice->segments, [&](std::span<std::byte> tile) {
         options_.checkpoints->save_tile(key, view_elements(tile));
         ++key.tile;
       });
       return;
     }
     case OperationKind::receive:
-      scatter_segments(plan.piece->segments, message.data());
+      scatter_segments(plan.slice->segments, message.data());
       break;
     case OperationKind::fold: {
       const char* operands = message.data();
-      for_each_block(plan.piece->segments, [&](std::span<std::byte> block) {
-        fold_values(plan.reduction, plan.piece->tile->field->type.scalar, block, operands);
+      for_each_block(plan.slice->segments, [&](std::span<std::byte> block) {
+        fold_values(plan.reduction, plan.slice->tile->field->type.scalar, block, operands);
         operands += block.size();
       });
       break;
@@ -100,13 +100,13 @@ void OperationRunner::send_reduction(const OperationInput& input, std::size_t ac
   const AccessPlan& plan = *input.plan->staged_plans[access];
   const auto* buffer = static_cast<const char*>(scratch.views[access].data);
   const std::size_t element_size = plan.field->type.size;
-  for (std::size_t index = 0; index < plan.pieces.size(); ++index) {
+  for (std::size_t index = 0; index < plan.slices.size(); ++index) {
     scratch.bytes.clear();
-    for (const Run run : plan.pieces[index].ordinals) {
+    for (const IndexRange run : plan.slices[index].ordinals) {
       scratch.bytes.append(buffer + run.begin * element_size, run.get_size() * element_size);
     }
     post_result(
-        {nullptr, plan.pieces[index].tile->home, {input.position, make_tag(MessageKind::update, access, index)}},
+        {nullptr, plan.slices[index].tile->home, {input.position, make_tag(MessageKind::update, access, index)}},
         scratch);
   }
 }

@@ -9,7 +9,7 @@
 #include "analysis/recording.hpp"
 #include "checkpoint/checkpoint_service.hpp"
 #include "execution/invocation.hpp"
-#include "execution/messenger.hpp"
+#include "messaging/messenger.hpp"
 
 namespace reprise {
 

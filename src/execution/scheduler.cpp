@@ -22,7 +22,7 @@ std::int32_t get_rank(const Operation& operation) {
 /// After long tasks, little of an operation is still in the cache. This overlaps the misses that running it would take.
 void prefetch_inputs(const Operation& operation) {
   const OperationPlan& plan = *operation.plan;
-  if (plan.kind != OperationKind::task) return __builtin_prefetch(plan.piece);
+  if (plan.kind != OperationKind::task) return __builtin_prefetch(plan.slice);
   __builtin_prefetch(operation.record);
   __builtin_prefetch(plan.views);
   __builtin_prefetch(plan.access_types);

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "reprise/runtime.hpp"
-#include "runtime/stream.hpp"
+#include "stream/stream.hpp"
 
 namespace reprise {
 

@@ -2,7 +2,8 @@
 #include <algorithm>
 
 #include "data/reduction.hpp"
-#include "runtime/checkpointer.hpp"
+#include "engine/checkpointer.hpp"
+#include "runtime/backend.hpp"
 
 namespace reprise {
 namespace {
@@ -23,51 +24,53 @@ class ParallelBackend final : public Backend {
  public:
   explicit ParallelBackend(Stream& stream)
       : stream_(stream),
-        pipeline_(stream, [this](Duration now, Duration idle_duration) { on_tick(now, idle_duration); }),
-        resumer_(stream, [this](std::uint32_t key,
-                                Run elements) { return pipeline_.share.get_field(key).get_memory(elements); }),
-        checkpointer_(pipeline_, resumer_) {
-    pipeline_.messenger.set_control_handler(
+        engine_(stream, [this](Duration now, Duration idle_duration) { on_tick(now, idle_duration); }),
+        resumer_(stream,
+                 [this](std::uint32_t key, IndexRange elements) {
+                   return engine_.local_data.get_field(key).get_memory(elements);
+                 }),
+        checkpointer_(engine_, resumer_) {
+    engine_.messenger.set_control_handler(
         Control::abort, [](std::uint32_t, std::string_view message) { throw Error(std::string(message)); });
-    if (!is_fast_forwarding()) pipeline_.publish_mark();
+    if (!is_fast_forwarding()) engine_.publish_mark();
     stream_.report_progress();
   }
-  ~ParallelBackend() override { pipeline_.executor.stop(); }
+  ~ParallelBackend() override { engine_.executor.stop(); }
 
-  void grow_arena(std::size_t size) override { pipeline_.executor.grow_arena(size); }
-  void hold_futures(const detail::LaunchRecord& record) override { pipeline_.executor.hold_futures(record); }
+  void grow_arena(std::size_t size) override { engine_.executor.grow_arena(size); }
+  void hold_futures(const detail::LaunchRecord& record) override { engine_.executor.hold_futures(record); }
 
   std::uint64_t append_launch(LaunchView launch, CallSite site) override {
-    const std::uint64_t position_count = pipeline_.tracer.count_unreleased_positions() + launch.get_position_count();
-    const Action action = pipeline_.tracer.append_launch(launch, position_count >= resumer_.get_remaining_positions());
+    const std::uint64_t position_count = engine_.tracer.count_unreleased_positions() + launch.get_position_count();
+    const Action action = engine_.tracer.append_launch(launch, position_count >= resumer_.get_remaining_positions());
     stream_.diagnostics.get_recorder().record_launch(launch, site);
     return action.word;
   }
 
   void end_fragment() override {
-    pipeline_.release_fragment();
+    engine_.release_fragment();
     pass_candidate();
   }
 
   void collect_retired_keys() override {
     release_launches();
-    pipeline_.collect_retired_keys();
+    engine_.collect_retired_keys();
     predict();
   }
 
   void route_future(FutureState& future, Action consumer, std::size_t ordinal) override {
-    const std::uint32_t node = pipeline_.layout.node_index;
+    const std::uint32_t node = engine_.layout.node_index;
     const std::uint32_t destination = consumer.get_owner();
     const MessageKey key{stream_.position + consumer.get_position_offset(), make_tag(MessageKind::future, ordinal)};
     future.record_use(key.position);
     if (future.is_replicated || future.owner == destination || future.is_restored || is_fast_forwarding()) return;
     if (destination == node && !std::exchange(future.is_expected, true)) {
-      pipeline_.messenger.expect(future.owner, key, create_setter(future));
+      engine_.messenger.expect(future.owner, key, create_setter(future));
     } else if (future.owner == node &&
                std::count(future.destinations.begin(), future.destinations.end(), destination) == 0) {
       future.destinations.push_back(destination);
       future.call_when_ready(
-          [this, &future, destination, key] { pipeline_.messenger.send(destination, key, future.value); });
+          [this, &future, destination, key] { engine_.messenger.send(destination, key, future.value); });
     }
   }
 
@@ -84,9 +87,9 @@ class ParallelBackend final : public Backend {
     if (is_fast_forwarding()) {
       future.value = resumer_.read_wait_result();
     } else {
-      pipeline_.executor.set_awaited_future(future.position);
+      engine_.executor.set_awaited_future(future.position);
       block_until([&] { return future.is_ready && replicating_count_ == 0; });
-      pipeline_.executor.set_awaited_future(std::nullopt);
+      engine_.executor.set_awaited_future(std::nullopt);
       resumer_.append_wait_result(future.value);
     }
     pass_candidate();
@@ -99,7 +102,7 @@ class ParallelBackend final : public Backend {
     for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
       FutureState& future = get_state(futures[ordinal]);
 
-      if (future.is_list || future.owner == pipeline_.layout.node_index) request.futures.emplace_back(ordinal, future);
+      if (future.is_list || future.owner == engine_.layout.node_index) request.futures.emplace_back(ordinal, future);
     }
     begin_call(Call::combine, hash_combination(reduction, futures));
     DynamicFuture result = stream_.create_call_result(result_type);
@@ -108,7 +111,7 @@ class ParallelBackend final : public Backend {
       request.result = &get_state(result.get_header());
       request.finish = [=](const std::string& entries) { return combine_entries(reduction, result_type, entries); };
       request.on_result = create_setter(get_state(result.get_header()));
-      pipeline_.collectives.start(pipeline_.mark, std::move(request));
+      engine_.collectives.start(engine_.mark, std::move(request));
     }
     pass_candidate();
     return result;
@@ -133,7 +136,7 @@ class ParallelBackend final : public Backend {
   void mark_time() override {
     begin_call(Call::mark_time);
     if (!is_fast_forwarding()) {
-      pipeline_.executor.call_when_retired(
+      engine_.executor.call_when_retired(
           [this] { times_.push_back(std::chrono::duration<double>(stream_.context.clock->get_time()).count()); },
           sizeof(std::function<void()>));
     }
@@ -163,35 +166,35 @@ class ParallelBackend final : public Backend {
     if (is_fast_forwarding()) resumer_.refuse_changed_program("it ends before that position");
     checkpointer_.wait_for_request();
     // Every other collective finishes first, so that no node exits while another still needs it.
-    block_until([this] { return pipeline_.collectives.is_idle(); });
-    pipeline_.collectives.start(pipeline_.mark, {.is_fence = true});
-    block_until([this] { return pipeline_.collectives.is_idle(); });
+    block_until([this] { return engine_.collectives.is_idle(); });
+    engine_.collectives.start(engine_.mark, {.is_fence = true});
+    block_until([this] { return engine_.collectives.is_idle(); });
     drain_messages(drain_timeout);
-    pipeline_.executor.stop();
+    engine_.executor.stop();
     stream_.finish();
   }
 
   void abort_run(const std::string& message) override {
-    const NodeTree& tree = pipeline_.collectives.get_control_tree();
-    if (tree.parent) pipeline_.messenger.send_control(*tree.parent, Control::abort, message);
+    const NodeTree& tree = engine_.collectives.get_control_tree();
+    if (tree.parent) engine_.messenger.send_control(*tree.parent, Control::abort, message);
     for (const NodeTree::Child child : tree.children)
-      pipeline_.messenger.send_control(child.node, Control::abort, message);
+      engine_.messenger.send_control(child.node, Control::abort, message);
     drain_messages(abort_drain_timeout);
-    pipeline_.executor.stop();
+    engine_.executor.stop();
   }
 
  private:
   [[nodiscard]] bool is_fast_forwarding() const { return stream_.report.is_fast_forwarding; }
-  void predict() { pipeline_.tracer.predict(resumer_.get_remaining_positions()); }
+  void predict() { engine_.tracer.predict(resumer_.get_remaining_positions()); }
 
   void release_launches() {
-    if (pipeline_.tracer.has_unreleased_launches()) pipeline_.release_fragment();
+    if (engine_.tracer.has_unreleased_launches()) engine_.release_fragment();
   }
 
   void begin_call(Call call, std::uint64_t argument = 0) {
     release_launches();
     stream_.add_call(call, argument);
-    if (!is_fast_forwarding()) pipeline_.publish_mark();
+    if (!is_fast_forwarding()) engine_.publish_mark();
   }
 
   /// Ends a call or a fragment at which an automatic checkpoint may be taken.
@@ -202,18 +205,18 @@ class ParallelBackend final : public Backend {
 
   void end_call_without_candidate() {
     if (is_fast_forwarding()) {
-      if (resumer_.restore_if_reached()) pipeline_.publish_mark();
+      if (resumer_.restore_if_reached()) engine_.publish_mark();
       if (++skipped_count_ % 1024 == 0) stream_.report_periodically(stream_.context.clock->get_time());
     } else {
-      pipeline_.executor.make_progress();
+      engine_.executor.make_progress();
     }
     predict();
   }
 
   template <class Predicate>
   void block_until(const Predicate& is_done) {
-    pipeline_.executor.run_until(is_done);
-    pipeline_.executor.flush_before_return();
+    engine_.executor.run_until(is_done);
+    engine_.executor.flush_before_return();
   }
 
   /// Blocks for the result, which is empty while fast-forwarding.
@@ -222,7 +225,7 @@ class ParallelBackend final : public Backend {
     std::optional<std::string> result;
     if (!is_fast_forwarding()) {
       request.on_result = [&result](std::string total) { result = std::move(total); };
-      pipeline_.collectives.start(pipeline_.mark, std::move(request));
+      engine_.collectives.start(engine_.mark, std::move(request));
       block_until([&] { return result.has_value(); });
     }
     pass_candidate();
@@ -241,7 +244,7 @@ class ParallelBackend final : public Backend {
   void start_replication(FutureState& future) {
     if (std::exchange(future.is_replicated, true) || future.is_restored || is_fast_forwarding()) return;
     Collectives::Request request;
-    if (future.owner == pipeline_.layout.node_index) request.futures.emplace_back(0, future);
+    if (future.owner == engine_.layout.node_index) request.futures.emplace_back(0, future);
     request.finish = [](const std::string& entries) { return combine_entries(std::nullopt, {}, entries); };
     // The owner has the value early, but the program sees it only after the nodes have compared their digests.
     ++replicating_count_;
@@ -249,11 +252,11 @@ class ParallelBackend final : public Backend {
       --replicating_count_;
       set_value(std::move(value));
     };
-    pipeline_.collectives.start(pipeline_.mark, std::move(request));
+    engine_.collectives.start(engine_.mark, std::move(request));
   }
 
   void drain_messages(Duration timeout) {
-    pipeline_.messenger.flush();
+    engine_.messenger.flush();
     Transport& transport = *stream_.context.transport;
     const Duration deadline = stream_.context.clock->get_time() + timeout;
     while (transport.get_queued_bytes() != 0 && stream_.context.clock->get_time() < deadline) {
@@ -263,7 +266,7 @@ class ParallelBackend final : public Backend {
 
   void on_tick(Duration now, Duration idle_duration) {
     checkpointer_.on_tick(idle_duration);
-    pipeline_.agreement.on_tick(now, idle_duration);
+    engine_.divergence_detector.on_tick(now, idle_duration);
     if (stream_.is_report_due(now)) update_report_times(now);
     stream_.report_periodically(now);
   }
@@ -271,14 +274,14 @@ class ParallelBackend final : public Backend {
   void update_report_times(Duration now) {
     NodeReport& report = stream_.report;
     report.elapsed_time = now - start_time_;
-    report.idle_time = pipeline_.executor.get_idle_time();
-    report.issue_time = report.elapsed_time - pipeline_.executor.get_loop_time();
+    report.idle_time = engine_.executor.get_idle_time();
+    report.issue_time = report.elapsed_time - engine_.executor.get_loop_time();
     report.loop_task_count = resumer_.get_loop_task_count();
   }
 
   Stream& stream_;
   Duration start_time_ = stream_.context.clock->get_time();
-  Pipeline pipeline_;
+  Engine engine_;
   Resumer resumer_;
   Checkpointer checkpointer_;
   std::vector<double> times_;

@@ -16,8 +16,8 @@
 #include "checkpoint/local_outputs.hpp"
 #include "execution/running_task.hpp"
 #include "network/transport_factory.hpp"
-#include "runtime/agent_link_serialization.hpp"
-#include "runtime/line_stream.hpp"
+#include "supervision/agent_link_serialization.hpp"
+#include "supervision/line_stream.hpp"
 
 namespace reprise {
 namespace {

@@ -64,7 +64,7 @@ Handle finish_subset_creation(detail::Frontend& frontend, Handle handle) {
   return handle;
 }
 
-Subset create_subset_from_runs(detail::Frontend& frontend, std::vector<Run> runs) {
+Subset create_subset_from_runs(detail::Frontend& frontend, std::vector<IndexRange> runs) {
   frontend.check_usable();
   return {finish_subset_creation(frontend, frontend.registry.create_subset(IndexSet(std::move(runs))))};
 }
@@ -129,13 +129,13 @@ Subset Runtime::create_range(std::size_t begin, std::size_t end, CallSite site) 
     refuse("create_range", site, "begin {} and end {} do not satisfy 0 <= begin <= end <= {}",
            static_cast<std::int64_t>(begin), static_cast<std::int64_t>(end), max_element_count);
   }
-  std::vector<Run> runs;
+  std::vector<IndexRange> runs;
   append_run(runs, {begin, end});
   return create_subset_from_runs(*frontend_, std::move(runs));
 }
 
 Subset Runtime::create_subset(std::span<const std::size_t> indices, CallSite site) {
-  std::vector<Run> runs;
+  std::vector<IndexRange> runs;
   for (const std::size_t index : indices) {
     if (index >= max_element_count) {
       refuse("create_subset", site, "index {} is out of range: the limit is {}", static_cast<std::int64_t>(index),
@@ -221,7 +221,7 @@ void Runtime::write_dynamic(Handle field, Handle subset, std::span<const std::by
   std::vector<std::byte> arguments;
   for (TilePart& part : split_by_tile(indices, entry.offsets)) {
     arguments.clear();
-    for (const Run run : part.ordinals) {
+    for (const IndexRange run : part.ordinals) {
       const auto values = bytes.subspan(run.begin * element_size, run.get_size() * element_size);
       arguments.insert(arguments.end(), values.begin(), values.end());
     }

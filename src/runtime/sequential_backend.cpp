@@ -7,7 +7,7 @@
 #include "diagnostics/token_file.hpp"
 #include "execution/invocation.hpp"
 #include "runtime/backend.hpp"
-#include "runtime/resumer.hpp"
+#include "stream/resumer.hpp"
 
 namespace reprise {
 namespace {
@@ -18,7 +18,7 @@ class SequentialBackend final : public Backend {
  public:
   explicit SequentialBackend(Stream& stream)
       : stream_(stream),
-        resumer_(stream, [this](std::uint32_t key, Run elements) { return get_memory(key, elements); }) {
+        resumer_(stream, [this](std::uint32_t key, IndexRange elements) { return get_memory(key, elements); }) {
     stream_.state.record_cursor = &record_;
     if (!stream_.context.options.token_path.empty()) tokens_.emplace(stream_.context.options.token_path);
     stream_.report_progress();
@@ -148,7 +148,7 @@ class SequentialBackend final : public Backend {
     return result;
   }
 
-  std::span<std::byte> get_memory(std::uint32_t key, Run elements) {
+  std::span<std::byte> get_memory(std::uint32_t key, IndexRange elements) {
     const FieldEntry& entry = stream_.registry.get_field(key);
     if (key >= fields_.size()) fields_.resize(key + 1);
     fields_[key].resize(entry.offsets.back() * entry.type.size);
@@ -194,7 +194,7 @@ class SequentialBackend final : public Backend {
     template <class Visitor>
     void for_each_run(const Visitor& visit) {
       std::byte* counterpart = buffer.data();
-      for (const Run run : indices->get_runs()) {
+      for (const IndexRange run : indices->get_runs()) {
         visit(std::span(field + run.begin * type.size, run.get_size() * type.size), counterpart);
         counterpart += run.get_size() * type.size;
       }

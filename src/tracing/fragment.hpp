@@ -41,7 +41,7 @@ struct Fragment : DictionaryEntry, LaunchTotals {
 /// The dependences among consecutive recordings, resolved once.
 struct TraceLinks {
   std::vector<std::uint64_t> recording_ids;
-  Links links;
+  DependenceGraph links;
 };
 
 /// A long sequence of fragments. It predicts each next fragment, and its links replace most look-ups in the histories.

@@ -18,7 +18,7 @@ Recording* Replayer::find_recording(Fragment& fragment) {
     if (!(*recording)->coherence.is_satisfied()) continue;
     std::rotate(fragment.compiled.begin(), recording, recording + 1);
     Coherence& coherence = fragment.compiled.front()->coherence;
-    if (coherence.watch_version != share_.get_watch_version())
+    if (coherence.watch_version != local_data_.get_watch_version())
       analyzer_.refresh_invalidations(fragment.get_launches(), coherence);
     Recording& found = *fragment.compiled.front();
     if (found.operations.empty() && coherence.preconditions.empty() && coherence.invalidations.empty() &&
@@ -150,7 +150,7 @@ void Replayer::discard_links(Trace& trace) {
 }
 
 void Replayer::evict_compiled_shares(Tracer& tracer) {
-  // Links save less for each byte than recordings do.
+  // DependenceGraph save less for each byte than recordings do.
   for (Trace& trace : tracer.get_traces()) discard_links(trace);
   std::deque<Fragment>& fragments = tracer.get_fragments();
   while (compiled_bytes_ > options_.cache_bytes / 8 * 7)

@@ -20,12 +20,12 @@ class Replayer {
     std::function<std::uint64_t()> get_first_pending;
   };
 
-  Replayer(Analyzer& analyzer, const Share& share, Options options)
-      : analyzer_(analyzer), share_(share), options_(std::move(options)) {}
+  Replayer(Analyzer& analyzer, const LocalData& local_data, Options options)
+      : analyzer_(analyzer), local_data_(local_data), options_(std::move(options)) {}
 
   /// Whether `occurrence` needs neither begin_fragment nor end_fragment. On many nodes, nearly all need none.
   [[nodiscard]] bool has_no_effect(const Tracer::Occurrence& occurrence) const {
-    return occurrence.fragment->no_effect_version == share_.get_watch_version() && !occurrence.starts_trace &&
+    return occurrence.fragment->no_effect_version == local_data_.get_watch_version() && !occurrence.starts_trace &&
            !occurrence.ends_trace && occurrence.predicted_trace == nullptr;
   }
   /// Returns what to release for `occurrence`, whose first operation will have the index `first_operation`.
@@ -48,7 +48,7 @@ class Replayer {
   void evict_compiled_shares(Tracer& tracer);
 
   Analyzer& analyzer_;
-  const Share& share_;
+  const LocalData& local_data_;
   Options options_;
   std::size_t compiled_bytes_ = 0;
   std::uint64_t clock_hand_ = 0;

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "data/placement.hpp"
+#include "placement/placement.hpp"
 #include "tracing/chunker.hpp"
 #include "tracing/fragment.hpp"
 

@@ -29,7 +29,7 @@ Checkpoint create_checkpoint(std::uint64_t epoch, std::uint64_t position) {
 Presences create_members(const AgentConfig& config, const std::vector<NodeId>& ids) {
   Presences presences;
   for (const NodeId id : ids) {
-    Presence& presence = presences[id];
+    ProbeResponse& presence = presences[id];
     presence.is_current = true;
     presence.state.last_epoch = 4;
     presence.state.history.run_id = "run";

@@ -9,7 +9,7 @@
 
 #include "common/record_reader.hpp"
 #include "model.hpp"
-#include "runtime/node_context.hpp"
+#include "stream/node_context.hpp"
 
 /// The ADCIRC sample meshes have no licence for redistribution, so they are outside the repository.
 #define SKIP_WITHOUT_SAMPLE_MESH(name)                                                     \

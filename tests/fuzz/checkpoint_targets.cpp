@@ -5,10 +5,10 @@
 #include "checkpoint/protocol.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/state_file.hpp"
-#include "execution/future_state.hpp"
 #include "fuzz/targets.hpp"
 #include "reprise/error.hpp"
-#include "runtime/checkpoint_metadata.hpp"
+#include "stream/checkpoint_metadata.hpp"
+#include "stream/future_state.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace reprise::fuzzing {

@@ -3,7 +3,7 @@
 #include "fuzz/targets.hpp"
 #include "io/forcing.hpp"
 #include "mesh/mesh.hpp"
-#include "runtime/node_context.hpp"
+#include "stream/node_context.hpp"
 
 namespace reprise::fuzzing {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "checkpoint/document.hpp"
+#include "encoding/document.hpp"
 #include "fuzz/targets.hpp"
 
 namespace reprise::fuzzing {

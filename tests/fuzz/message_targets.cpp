@@ -1,9 +1,9 @@
 // Messages between authenticated programs, between agents, and between a program and its agent.
 #include "cluster/codec.hpp"
 #include "cluster/events.hpp"
-#include "execution/messenger.hpp"
+#include "encoding/serialization.hpp"
 #include "fuzz/targets.hpp"
-#include "runtime/serialization.hpp"
+#include "messaging/messenger.hpp"
 
 namespace reprise::fuzzing {
 namespace {
@@ -90,7 +90,7 @@ std::vector<std::string> create_agent_messages(std::index_sequence<Indices...> /
   start.state.history.recoveries.emplace_back();
   start.state.store.members.emplace_back();
   return {cluster::encode(cluster::Message(std::in_place_index<Indices>))..., cluster::encode(cluster::Message(start)),
-          cluster::encode(cluster::Message(cluster::Promise{1, cluster::Presence{}})),
+          cluster::encode(cluster::Message(cluster::Promise{1, cluster::ProbeResponse{}})),
           decode_base64(cluster::encode_line(cluster::Event(cluster::OutputLines{1, {"line"}}))),
           serialize(nlohmann::json::array({4, {{"node_index", 1}, {"name", "stream"}, {"content", "text"}}}))};
 }

@@ -5,8 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "runtime/node_context.hpp"
 #include "runtime/tasks.hpp"
+#include "stream/node_context.hpp"
 
 namespace reprise::testing {
 

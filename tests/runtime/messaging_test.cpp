@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "analysis/segments.hpp"
-#include "execution/node_tree.hpp"
+#include "messaging/node_tree.hpp"
 #include "runtime/costly_frames.hpp"
 #include "runtime/ring.hpp"
 

@@ -13,7 +13,7 @@
 #include <filesystem>
 #include <system_error>
 
-#include "runtime/line_stream.hpp"
+#include "supervision/line_stream.hpp"
 
 namespace reprise::cluster {
 namespace {

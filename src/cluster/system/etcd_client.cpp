@@ -3,7 +3,7 @@
 #include <httplib.h>
 
 #include "cluster/system/etcd.hpp"
-#include "runtime/serialization.hpp"
+#include "encoding/serialization.hpp"
 
 namespace reprise::cluster {
 namespace {

@@ -13,7 +13,7 @@
 
 #include "cluster/codec.hpp"
 #include "cluster/system/child_process.hpp"
-#include "runtime/line_stream.hpp"
+#include "supervision/line_stream.hpp"
 
 namespace reprise::cluster {
 namespace {

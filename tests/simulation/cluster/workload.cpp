@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "execution/invocation.hpp"
-#include "runtime/node_context.hpp"
+#include "stream/node_context.hpp"
 
 namespace reprise::simulation {
 namespace {

@@ -8,10 +8,10 @@ namespace reprise {
 
 /// Turns a program that differs between nodes into an error. It compares the marks that arrive with frames against
 /// this node's recent ones, and a node that stays blocked asks the peers that it waits for.
-class Agreement {
+class DivergenceDetector {
  public:
-  Agreement(NodeLayout layout, Duration stall_interval, Messenger& messenger, Executor& executor,
-            const Collectives& collectives);
+  DivergenceDetector(NodeLayout layout, Duration stall_interval, Messenger& messenger, Executor& executor,
+                     const Collectives& collectives);
 
   /// Blocks if the mark would displace one that an unfinished operation may need.
   void add_mark(StreamMark mark) {

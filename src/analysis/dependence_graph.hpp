@@ -16,7 +16,7 @@ struct ResourceUse {
   bool is_write;
 };
 
-struct Links {
+struct DependenceGraph {
   /// Where one operation's entries start in `distances` and `entry_uses`. The next operation's give their ends.
   struct Offsets {
     std::uint32_t distance = 0;
@@ -51,20 +51,20 @@ struct Links {
   }
 };
 
-/// Builds Links against private histories, so the result does not depend on timing.
-class LinkBuilder {
+/// Builds DependenceGraph against private histories, so the result does not depend on timing.
+class DependenceGraphBuilder {
  public:
   /// Edges of at least `window_size` are left out: the predecessor finishes before the successor is issued.
-  explicit LinkBuilder(std::uint32_t window_size) : window_size_(window_size) {}
+  explicit DependenceGraphBuilder(std::uint32_t window_size) : window_size_(window_size) {}
 
   void reset();
   /// Adds an access to the current operation.
   void add_use(Resource& resource, const IndexSet* elements, bool is_write);
   void finish_operation();
   /// Appends a recorded sequence, turning its entry uses into edges where this sequence satisfies them.
-  void append_links(const Links& links);
+  void append_links(const DependenceGraph& links);
   /// The result is valid until reset().
-  const Links& finish();
+  const DependenceGraph& finish();
 
  private:
   History& get_history(Resource& resource);
@@ -72,7 +72,7 @@ class LinkBuilder {
   void link_use(Resource& resource, const IndexSet* elements, bool is_write);
 
   std::uint32_t window_size_;
-  Links links_;
+  DependenceGraph links_;
   std::vector<ResourceUse> current_uses_;
   std::vector<Resource*> resources_;
   std::vector<History> histories_;  ///< Parallel to resources_, and never shrunk, to reuse their memory.

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "runtime/agent_link.hpp"
-#include "runtime/serialization.hpp"
+#include "encoding/serialization.hpp"
+#include "supervision/agent_link.hpp"
 
 namespace reprise {
 

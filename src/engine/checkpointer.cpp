@@ -1,4 +1,4 @@
-#include "runtime/checkpointer.hpp"
+#include "engine/checkpointer.hpp"
 
 namespace reprise {
 namespace {
@@ -8,9 +8,9 @@ constexpr Duration max_busy_idle_duration = std::chrono::milliseconds(50);
 
 }  // namespace
 
-Checkpointer::Checkpointer(Pipeline& pipeline, const Resumer& resumer)
-    : pipeline_(pipeline), resumer_(resumer), service_(pipeline.stream.context.checkpoints.get()) {
-  Messenger& messenger = pipeline_.messenger;
+Checkpointer::Checkpointer(Engine& engine, const Resumer& resumer)
+    : engine_(engine), resumer_(resumer), service_(engine.stream.context.checkpoints.get()) {
+  Messenger& messenger = engine_.messenger;
   messenger.set_control_handler(Control::checkpoint_proposal, [this](std::uint32_t, std::string_view payload) {
     propose(parse_payload<Choice>(payload));
   });
@@ -25,28 +25,28 @@ Checkpointer::Checkpointer(Pipeline& pipeline, const Resumer& resumer)
 void Checkpointer::on_tick(Duration idle_duration) {
   if (service_ == nullptr) return;
   const bool is_busy = unacknowledged_position_ && !should_stop_ && idle_duration < max_busy_idle_duration;
-  service_->set_busy_worker_count(is_busy ? pipeline_.stream.context.options.worker_count : 0);
+  service_->set_busy_worker_count(is_busy ? engine_.stream.context.options.worker_count : 0);
   if (unacknowledged_position_ && service_->get_acknowledged_position() >= *unacknowledged_position_) {
     unacknowledged_position_.reset();
-    if (Profiler* profiler = pipeline_.stream.diagnostics.get_profiler()) profiler->record_checkpoint_acknowledgement();
-    if (should_stop_ && pipeline_.stream.context.supervisor) {
-      pipeline_.executor.stop();
-      pipeline_.stream.diagnostics.save_final_state(RunState::stopped);
-      pipeline_.stream.context.supervisor->stop_run();
+    if (Profiler* profiler = engine_.stream.diagnostics.get_profiler()) profiler->record_checkpoint_acknowledgement();
+    if (should_stop_ && engine_.stream.context.supervisor) {
+      engine_.executor.stop();
+      engine_.stream.diagnostics.save_final_state(RunState::stopped);
+      engine_.stream.context.supervisor->stop_run();
     }
     if (acknowledgement_) (*acknowledgement_)->set_ready();
     acknowledgement_.reset();
   }
-  if (pipeline_.layout.node_index != 0 || choice_ || unacknowledged_position_) return;
+  if (engine_.layout.node_index != 0 || choice_ || unacknowledged_position_) return;
   if (const auto request = service_->poll_request(); request != CheckpointService::Request::none) {
     propose({.should_stop = request == CheckpointService::Request::checkpoint_and_stop ? 1U : 0U});
   }
 }
 
 void Checkpointer::propose(Choice choice) {
-  const NodeTree& tree = pipeline_.collectives.get_control_tree();
+  const NodeTree& tree = engine_.collectives.get_control_tree();
   for (const NodeTree::Child child : tree.children)
-    pipeline_.messenger.send_control(child.node, Control::checkpoint_proposal, view_bytes(choice));
+    engine_.messenger.send_control(child.node, Control::checkpoint_proposal, view_bytes(choice));
   choice_ = choice;
   is_decided_ = false;
   missing_bid_count_ = tree.children.size() + 1;
@@ -58,26 +58,26 @@ void Checkpointer::add_bid(std::uint64_t candidate) {
   choice.candidate = std::max({choice.candidate, candidate, candidate_count_});
   if (--missing_bid_count_ != 0) return;
   pending_candidate_ = choice.candidate;
-  if (const auto parent = pipeline_.collectives.get_control_tree().parent) {
-    pipeline_.messenger.send_control(*parent, Control::checkpoint_bid, view_bytes(choice.candidate));
+  if (const auto parent = engine_.collectives.get_control_tree().parent) {
+    engine_.messenger.send_control(*parent, Control::checkpoint_bid, view_bytes(choice.candidate));
   } else {
     decide(choice);
   }
 }
 
 void Checkpointer::decide(Choice choice) {
-  for (const NodeTree::Child child : pipeline_.collectives.get_control_tree().children) {
-    pipeline_.messenger.send_control(child.node, Control::checkpoint_decision, view_bytes(choice));
+  for (const NodeTree::Child child : engine_.collectives.get_control_tree().children) {
+    engine_.messenger.send_control(child.node, Control::checkpoint_decision, view_bytes(choice));
   }
   pending_candidate_ = choice.candidate;
   is_decided_ = true;
 }
 
 void Checkpointer::stop_at_candidate() {
-  pipeline_.executor.run_until([this] { return is_decided_; });
+  engine_.executor.run_until([this] { return is_decided_; });
   if (candidate_count_++ != pending_candidate_) return;
   pending_candidate_ = no_candidate;
-  pipeline_.executor.run_until([this] { return !unacknowledged_position_; });
+  engine_.executor.run_until([this] { return !unacknowledged_position_; });
   should_stop_ = std::exchange(choice_, std::nullopt).value().should_stop != 0;
   start_checkpoint(nullptr);
 }
@@ -87,33 +87,33 @@ void Checkpointer::request_checkpoint(FutureState& acknowledgement) {
     acknowledgement.set_ready();
     return;
   }
-  pipeline_.executor.run_until([this] { return !unacknowledged_position_; });
+  engine_.executor.run_until([this] { return !unacknowledged_position_; });
   acknowledgement_.emplace(acknowledgement);
   start_checkpoint(&acknowledgement);
 }
 
 void Checkpointer::wait_for_request() {
   // If one node stopped while the others finished, they would wait for it forever.
-  pipeline_.executor.run_until([this] { return !acknowledgement_ && !(should_stop_ && unacknowledged_position_); });
+  engine_.executor.run_until([this] { return !acknowledgement_ && !(should_stop_ && unacknowledged_position_); });
 }
 
 void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
-  const std::uint64_t position = pipeline_.stream.position;
+  const std::uint64_t position = engine_.stream.position;
   unacknowledged_position_ = position;
-  if (Profiler* profiler = pipeline_.stream.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
-  service_->begin_checkpoint({position, pipeline_.stream.report.task_position});
-  pipeline_.replayer.leave_trace();
-  const Registry& registry = pipeline_.stream.registry;
+  if (Profiler* profiler = engine_.stream.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
+  service_->begin_checkpoint({position, engine_.stream.report.task_position});
+  engine_.replayer.leave_trace();
+  const Registry& registry = engine_.stream.registry;
   for (const Handle handle : registry.list_live_fields()) {
-    release_snapshot(pipeline_.share.get_field(registry.find_field_key(handle)));
+    release_snapshot(engine_.local_data.get_field(registry.find_field_key(handle)));
   }
 
   Collectives::Request request{.purpose = Collectives::Purpose::checkpoint, .is_fence = true};
   auto metadata = std::make_shared<CheckpointMetadata>(resumer_.create_metadata());
-  for (FutureState& future : pipeline_.stream.live_futures) {
+  for (FutureState& future : engine_.stream.live_futures) {
     if (&future == acknowledgement) {
       append_entry(metadata->future_values, future.position, future.value);
-    } else if (future.is_list || future.owner == pipeline_.layout.node_index) {
+    } else if (future.is_list || future.owner == engine_.layout.node_index) {
       request.futures.emplace_back(future.position, future);
     }
   }
@@ -122,28 +122,28 @@ void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
     return std::string();
   };
   request.on_result = [this, position, metadata](const std::string&) {
-    pipeline_.stream.confirm_outputs(position);
-    service_->finish_checkpoint(pipeline_.layout.node_index == 0 ? encode_metadata(*metadata) : std::string());
+    engine_.stream.confirm_outputs(position);
+    service_->finish_checkpoint(engine_.layout.node_index == 0 ? encode_metadata(*metadata) : std::string());
   };
-  pipeline_.collectives.start(pipeline_.mark, std::move(request));
+  engine_.collectives.start(engine_.mark, std::move(request));
 }
 
-void Checkpointer::release_snapshot(FieldShare& field) {
+void Checkpointer::release_snapshot(LocalField& field) {
   struct Snapshot {
-    std::deque<Piece> groups;
+    std::deque<TileSlice> groups;
     std::shared_ptr<Recording> recording;
   };
   auto snapshot = std::make_shared<Snapshot>();
-  std::vector<Run> runs;
+  std::vector<IndexRange> runs;
   append_run(runs, field.local_elements);
-  snapshot->recording = pipeline_.analyzer.plan_snapshot(*pipeline_.share.create_plan(field, IndexSet(std::move(runs))),
-                                                         snapshot->groups);
+  snapshot->recording = engine_.analyzer.plan_snapshot(
+      *engine_.local_data.create_plan(field, IndexSet(std::move(runs))), snapshot->groups);
   // The operations do not depend on each other, so they keep no pointer into the links.
-  const Links links = std::move(snapshot->recording->links);
-  Executor& executor = pipeline_.executor;
+  const DependenceGraph links = std::move(snapshot->recording->links);
+  Executor& executor = engine_.executor;
   const std::uint64_t first_operation = executor.get_issued_count();
-  executor.begin_release(pipeline_.stream.position - 1);
-  executor.release({snapshot->recording.get(), &links}, pipeline_.stream.position - 1);
+  executor.begin_release(engine_.stream.position - 1);
+  executor.release({snapshot->recording.get(), &links}, engine_.stream.position - 1);
   links.apply_exit(first_operation, executor.get_first_pending());
   executor.retain(std::move(snapshot));
 }

@@ -1,4 +1,4 @@
-#include "checkpoint/document.hpp"
+#include "encoding/document.hpp"
 
 namespace reprise {
 namespace {

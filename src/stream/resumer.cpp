@@ -1,4 +1,4 @@
-#include "runtime/resumer.hpp"
+#include "stream/resumer.hpp"
 
 #include <fmt/format.h>
 
@@ -81,9 +81,9 @@ void Resumer::for_each_local_tile(const std::function<void(TileKey, std::span<st
   for (const Handle handle : stream_.registry.list_live_fields()) {
     const std::uint32_t key = stream_.registry.find_field_key(handle);
     const FieldEntry& field = stream_.registry.get_field(key);
-    const Run tiles = stream_.layout.get_local_tiles(field.get_tile_count());
+    const IndexRange tiles = stream_.layout.get_local_tiles(field.get_tile_count());
     for (auto tile = static_cast<std::uint32_t>(tiles.begin); tile < tiles.end; ++tile) {
-      const Run elements{field.offsets[tile], field.offsets[tile + 1]};
+      const IndexRange elements{field.offsets[tile], field.offsets[tile + 1]};
       if (elements.get_size() != 0) visit({field.slot, tile}, get_memory_(key, elements));
     }
   }

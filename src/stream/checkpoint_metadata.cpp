@@ -1,10 +1,10 @@
-#include "runtime/checkpoint_metadata.hpp"
+#include "stream/checkpoint_metadata.hpp"
 
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
-#include "checkpoint/document.hpp"
+#include "encoding/document.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise {

@@ -1,4 +1,4 @@
-#include "runtime/agent_link.hpp"
+#include "supervision/agent_link.hpp"
 
 #include <utility>
 

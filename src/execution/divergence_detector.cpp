@@ -1,4 +1,4 @@
-#include "execution/agreement.hpp"
+#include "execution/divergence_detector.hpp"
 
 namespace reprise {
 namespace {
@@ -10,8 +10,8 @@ constexpr std::uint64_t frame_check_interval = 16;
 
 }  // namespace
 
-Agreement::Agreement(NodeLayout layout, Duration stall_interval, Messenger& messenger, Executor& executor,
-                     const Collectives& collectives)
+DivergenceDetector::DivergenceDetector(NodeLayout layout, Duration stall_interval, Messenger& messenger,
+                                       Executor& executor, const Collectives& collectives)
     : layout_(layout),
       stall_interval_(stall_interval),
       messenger_(messenger),
@@ -41,7 +41,7 @@ Agreement::Agreement(NodeLayout layout, Duration stall_interval, Messenger& mess
   });
 }
 
-void Agreement::store_mark(StreamMark mark) {
+void DivergenceDetector::store_mark(StreamMark mark) {
   if (mark_count_ % ring_check_interval == 0 && mark_count_ >= ring_size) {
     const std::uint64_t displaced_position = get_mark(mark_count_ + ring_check_interval).position;
     executor_.run_until([&] { return has_passed(displaced_position - 1); });
@@ -49,7 +49,7 @@ void Agreement::store_mark(StreamMark mark) {
   marks_[mark_count_++ % ring_size] = mark;
 }
 
-std::uint64_t Agreement::find_mark(std::uint64_t position) const {
+std::uint64_t DivergenceDetector::find_mark(std::uint64_t position) const {
   std::uint64_t low = mark_count_ - std::min(mark_count_, ring_size);
   for (std::uint64_t high = mark_count_; low < high;) {
     const std::uint64_t middle = low + (high - low) / 2;
@@ -62,11 +62,11 @@ std::uint64_t Agreement::find_mark(std::uint64_t position) const {
   return low;
 }
 
-Agreement::Probe Agreement::create_probe(std::uint64_t position) const {
+DivergenceDetector::Probe DivergenceDetector::create_probe(std::uint64_t position) const {
   return {position, mark_count_ == 0 ? StreamMark{} : get_mark(std::min(find_mark(position + 1), mark_count_ - 1))};
 }
 
-void Agreement::compare_mark(std::uint32_t peer, StreamMark mark) const {
+void DivergenceDetector::compare_mark(std::uint32_t peer, StreamMark mark) const {
   const std::uint64_t index = find_mark(mark.position);
   if (index == mark_count_) return;
   const StreamMark& own = get_mark(index);
@@ -76,14 +76,14 @@ void Agreement::compare_mark(std::uint32_t peer, StreamMark mark) const {
   }
 }
 
-bool Agreement::has_passed(std::uint64_t position) const {
+bool DivergenceDetector::has_passed(std::uint64_t position) const {
   // A collective at the position before the newest mark may still start: the node can block in between.
   return mark_count_ != 0 && get_mark(mark_count_ - 1).position > position + 1 &&
          executor_.get_oldest_position() > position && collectives_.get_oldest_position() > position &&
          messenger_.find_oldest_open_position().value_or(position + 1) > position;
 }
 
-void Agreement::on_tick(Duration now, Duration idle_duration) {
+void DivergenceDetector::on_tick(Duration now, Duration idle_duration) {
   if (idle_duration < stall_interval_ || now < next_probe_time_) return;
   next_probe_time_ = now + stall_interval_;
   for (const auto& [source, position] : messenger_.list_expectations()) {

@@ -10,7 +10,7 @@
 #include <string_view>
 #include <variant>
 
-#include "checkpoint/document.hpp"
+#include "encoding/document.hpp"
 #include "platform/clock.hpp"
 
 namespace nlohmann {

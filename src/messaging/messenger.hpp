@@ -13,9 +13,9 @@
 #include <vector>
 
 #include "data/bytes.hpp"
-#include "data/placement.hpp"
 #include "diagnostics/profiler.hpp"
 #include "network/transport.hpp"
+#include "placement/placement.hpp"
 
 namespace reprise {
 

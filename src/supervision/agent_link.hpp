@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "checkpoint/storage.hpp"
-#include "runtime/node_context.hpp"
+#include "stream/node_context.hpp"
 
 namespace reprise {
 

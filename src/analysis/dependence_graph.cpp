@@ -1,10 +1,10 @@
-#include "analysis/links.hpp"
+#include "analysis/dependence_graph.hpp"
 
 #include <algorithm>
 
 namespace reprise {
 
-void LinkBuilder::reset() {
+void DependenceGraphBuilder::reset() {
   links_.offsets.assign(1, {});
   links_.distances.clear();
   links_.entry_uses.clear();
@@ -12,7 +12,7 @@ void LinkBuilder::reset() {
   resources_.clear();
 }
 
-History& LinkBuilder::get_history(Resource& resource) {
+History& DependenceGraphBuilder::get_history(Resource& resource) {
   if (resource.builder_index >= resources_.size() || resources_[resource.builder_index] != &resource) {
     resource.builder_index = static_cast<std::uint32_t>(resources_.size());
     resources_.push_back(&resource);
@@ -22,7 +22,7 @@ History& LinkBuilder::get_history(Resource& resource) {
   return histories_[resource.builder_index];
 }
 
-void LinkBuilder::link_use(Resource& resource, const IndexSet* elements, bool is_write) {
+void DependenceGraphBuilder::link_use(Resource& resource, const IndexSet* elements, bool is_write) {
   const std::uint32_t operation = get_operation();
   const bool is_covered = get_history(resource).find_conflicts(elements, is_write, 0, [&](std::uint64_t predecessor) {
     if (operation - predecessor < window_size_)
@@ -31,12 +31,12 @@ void LinkBuilder::link_use(Resource& resource, const IndexSet* elements, bool is
   if (!is_covered) links_.entry_uses.push_back({&resource, elements, operation, is_write});
 }
 
-void LinkBuilder::add_use(Resource& resource, const IndexSet* elements, bool is_write) {
+void DependenceGraphBuilder::add_use(Resource& resource, const IndexSet* elements, bool is_write) {
   link_use(resource, elements, is_write);
   current_uses_.push_back({&resource, elements, get_operation(), is_write});
 }
 
-void LinkBuilder::finish_operation() {
+void DependenceGraphBuilder::finish_operation() {
   for (const ResourceUse& use : current_uses_) {
     get_history(*use.resource).add_use({use.elements, use.operation}, use.is_write, 0);
   }
@@ -49,7 +49,7 @@ void LinkBuilder::finish_operation() {
       {static_cast<std::uint32_t>(links_.distances.size()), static_cast<std::uint32_t>(links_.entry_uses.size())});
 }
 
-void LinkBuilder::append_links(const Links& links) {
+void DependenceGraphBuilder::append_links(const DependenceGraph& links) {
   const std::uint32_t first_operation = get_operation();
   for (std::size_t operation = 0; operation + 1 < links.offsets.size(); ++operation) {
     const std::span<const std::uint32_t> distances = links.get_distances(operation);
@@ -62,7 +62,7 @@ void LinkBuilder::append_links(const Links& links) {
   }
 }
 
-const Links& LinkBuilder::finish() {
+const DependenceGraph& DependenceGraphBuilder::finish() {
   for (std::size_t index = 0; index < resources_.size(); ++index) {
     // Writers come first, so that applying them does not remove this sequence's readers.
     for (const bool is_write : {true, false}) {

@@ -1,4 +1,4 @@
-#include "execution/future_state.hpp"
+#include "stream/future_state.hpp"
 
 #include <algorithm>
 #include <array>

@@ -15,7 +15,7 @@ struct NodeLayout {
     return static_cast<std::uint32_t>(tile * node_count / tile_count);
   }
   /// The tiles whose home is this node.
-  [[nodiscard]] Run get_local_tiles(std::uint64_t tile_count) const {
+  [[nodiscard]] IndexRange get_local_tiles(std::uint64_t tile_count) const {
     const auto get_first_tile = [&](std::uint64_t node) { return (node * tile_count + node_count - 1) / node_count; };
     return {get_first_tile(node_index), get_first_tile(node_index + 1)};
   }

@@ -1,4 +1,4 @@
-#include "runtime/line_stream.hpp"
+#include "supervision/line_stream.hpp"
 
 #include <poll.h>
 #include <unistd.h>

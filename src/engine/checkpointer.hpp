@@ -2,8 +2,8 @@
 
 #include <optional>
 
-#include "runtime/pipeline.hpp"
-#include "runtime/resumer.hpp"
+#include "engine/engine.hpp"
+#include "stream/resumer.hpp"
 
 namespace reprise {
 
@@ -14,7 +14,7 @@ namespace reprise {
 /// one until it knows the highest bid. So there is no traffic between checkpoints, and execution does not pause.
 class Checkpointer {
  public:
-  Checkpointer(Pipeline& pipeline, const Resumer& resumer);
+  Checkpointer(Engine& engine, const Resumer& resumer);
 
   void pass_candidate() {
     if (candidate_count_ >= pending_candidate_) [[unlikely]] {
@@ -42,9 +42,9 @@ class Checkpointer {
   void decide(Choice choice);
   void stop_at_candidate();
   void start_checkpoint(const FutureState* acknowledgement);
-  void release_snapshot(FieldShare& field);
+  void release_snapshot(LocalField& field);
 
-  Pipeline& pipeline_;
+  Engine& engine_;
   const Resumer& resumer_;
   CheckpointService* service_;
   std::uint64_t candidate_count_ = 0;

@@ -1,30 +1,30 @@
 #pragma once
 
 #include "analysis/analyzer.hpp"
-#include "execution/agreement.hpp"
 #include "execution/collectives.hpp"
+#include "execution/divergence_detector.hpp"
 #include "execution/executor.hpp"
-#include "runtime/backend.hpp"
+#include "stream/stream.hpp"
 #include "tracing/replayer.hpp"
 
 namespace reprise {
 
 /// The components of one node, and the path of a fragment through them: identify, analyze or replay, release.
-struct Pipeline {
-  Pipeline(Stream& stream, Executor::TickHandler on_tick);
+struct Engine {
+  Engine(Stream& stream, Executor::TickHandler on_tick);
 
   Stream& stream;
   NodeLayout layout;
   StreamMark mark;  ///< The latest boundary.
 
-  Share share;
+  LocalData local_data;
   Analyzer analyzer;
   Replayer replayer;
   Tracer tracer;
   Messenger messenger;
   Executor executor;
   Collectives collectives;
-  Agreement agreement;
+  DivergenceDetector divergence_detector;
 
   /// Ends the current fragment, which must have a launch.
   void release_fragment();

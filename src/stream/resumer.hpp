@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "reprise/detail/values.hpp"
-#include "runtime/checkpoint_metadata.hpp"
-#include "runtime/stream.hpp"
+#include "stream/checkpoint_metadata.hpp"
+#include "stream/stream.hpp"
 
 namespace reprise {
 
@@ -14,7 +14,7 @@ namespace reprise {
 class Resumer {
  public:
   /// Returns the memory of local `elements` of the field with `key`.
-  using MemoryLookup = std::function<std::span<std::byte>(std::uint32_t key, Run elements)>;
+  using MemoryLookup = std::function<std::span<std::byte>(std::uint32_t key, IndexRange elements)>;
 
   /// Starts to fast-forward if the epoch has a checkpoint.
   Resumer(Stream& stream, MemoryLookup get_memory);

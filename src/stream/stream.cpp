@@ -1,4 +1,4 @@
-#include "runtime/stream.hpp"
+#include "stream/stream.hpp"
 
 namespace reprise {
 

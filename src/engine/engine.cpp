@@ -1,4 +1,4 @@
-#include "runtime/pipeline.hpp"
+#include "engine/engine.hpp"
 
 #include <fmt/format.h>
 
@@ -55,13 +55,13 @@ ExecutionOptions get_execution_options(Stream& stream) {
 
 }  // namespace
 
-Pipeline::Pipeline(Stream& stream, Executor::TickHandler on_tick)
+Engine::Engine(Stream& stream, Executor::TickHandler on_tick)
     : stream(stream),
       layout(validate_context(stream.context)),
-      share(stream.registry, layout),
-      analyzer(stream.registry, share, layout, stream.context.options.worker_count,
+      local_data(stream.registry, layout),
+      analyzer(stream.registry, local_data, layout, stream.context.options.worker_count,
                get_window_size(stream.context.options)),
-      replayer(analyzer, share,
+      replayer(analyzer, local_data,
                {.is_enabled = !stream.context.options.is_replay_disabled,
                 // A launch that runs here takes about four times more memory recorded than as words.
                 .cache_bytes = 4 * stream.context.options.trace_cache_bytes,
@@ -80,9 +80,9 @@ Pipeline::Pipeline(Stream& stream, Executor::TickHandler on_tick)
                Tracer::get_max_fragment_length(get_tracer_options(stream.context.options)) + 1, *stream.context.clock,
                *stream.context.transport, messenger, std::move(on_tick)),
       collectives(layout, messenger, executor),
-      agreement(layout, stream.context.options.stall_report_interval, messenger, executor, collectives) {}
+      divergence_detector(layout, stream.context.options.stall_report_interval, messenger, executor, collectives) {}
 
-void Pipeline::release_fragment() {
+void Engine::release_fragment() {
   const Tracer::Occurrence occurrence = tracer.end_fragment();
   Fragment& fragment = *occurrence.fragment;
   NodeReport& report = stream.report;
@@ -102,7 +102,7 @@ void Pipeline::release_fragment() {
   if (ends_with_output && !report.is_fast_forwarding) start_output_confirmation();
 }
 
-void Pipeline::release_operations(const Tracer::Occurrence& occurrence) {
+void Engine::release_operations(const Tracer::Occurrence& occurrence) {
   const std::uint64_t position = stream.position - occurrence.fragment->position_count;
   NodeReport& report = stream.report;
   const Release release = replayer.begin_fragment(occurrence, executor.get_issued_count());
@@ -129,22 +129,22 @@ void Pipeline::release_operations(const Tracer::Occurrence& occurrence) {
   replayer.end_fragment(occurrence, tracer);
 }
 
-void Pipeline::start_output_confirmation() {
+void Engine::start_output_confirmation() {
   collectives.start(mark,
                     {.purpose = Collectives::Purpose::output,
                      .is_fence = true,
                      .on_result = [this, end = mark.position](const std::string&) { stream.confirm_outputs(end); }});
 }
 
-void Pipeline::publish_mark() {
+void Engine::publish_mark() {
   mark = {stream.position, detail::mix_hash(stream.get_logical_digest(), tracer.get_boundary_digest())};
-  agreement.add_mark(mark);
+  divergence_detector.add_mark(mark);
 }
 
-void Pipeline::collect_retired_keys() {
+void Engine::collect_retired_keys() {
   replayer.leave_trace();
   const RetiredKeys keys = stream.registry.collect_retired_keys();
-  executor.call_when_retired([memory = share.remove_keys(keys)] {}, keys.bytes / layout.node_count);
+  executor.call_when_retired([memory = local_data.remove_keys(keys)] {}, keys.bytes / layout.node_count);
   if (keys.are_keys_recycled) tracer.clear();
 }
 

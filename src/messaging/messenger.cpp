@@ -1,4 +1,4 @@
-#include "execution/messenger.hpp"
+#include "messaging/messenger.hpp"
 
 #include <fmt/format.h>
 

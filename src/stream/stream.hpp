@@ -3,10 +3,10 @@
 #include <cstdint>
 
 #include "data/launch.hpp"
-#include "data/placement.hpp"
 #include "diagnostics/collector.hpp"
-#include "execution/future_state.hpp"
-#include "runtime/node_context.hpp"
+#include "placement/placement.hpp"
+#include "stream/future_state.hpp"
+#include "stream/node_context.hpp"
 
 namespace reprise {
 

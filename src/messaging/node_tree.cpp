@@ -1,4 +1,4 @@
-#include "execution/node_tree.hpp"
+#include "messaging/node_tree.hpp"
 
 #include <algorithm>
 
