@@ -12,10 +12,18 @@ namespace {
 
 constexpr std::size_t tile_count = 8;
 
+/// A bijection that is not linear modulo 2. A linear step on a ring of 8 tiles is nilpotent, and erases wrong values.
+std::uint64_t mix_bits(std::uint64_t bits) {
+  const std::uint64_t product = (bits ^ (bits >> 29)) * 6364136223846793005U;
+  return product ^ (product >> 32);
+}
+
 void mix_tiles(reprise::Read<std::uint64_t> left, reprise::Read<std::uint64_t> own,
                reprise::Write<std::uint64_t> output, std::uint64_t salt) {
-  output[0] = (left[0] * 31 + own[0]) * 6364136223846793005U + salt;
+  output[0] = mix_bits(mix_bits(left[0]) + own[0] + salt);
 }
+
+void flip_bit(reprise::ReadWrite<std::uint64_t> tile) { tile[0] ^= std::uint64_t{1} << 63; }
 
 void sleep_briefly(reprise::ReadWrite<std::uint64_t> /*tile*/, int milliseconds) {
   std::this_thread::sleep_for(std::chrono::milliseconds(milliseconds));
@@ -51,6 +59,7 @@ int main(int argument_count, char** arguments) {
     const auto last_tile = current[tiles[tile_count - 1]];
     const bool is_middle = step == step_count / 2;
     runtime.launch<sleep_briefly>(last_tile, is_middle && mode == "slow-task" ? 6000 : 2);
+    if (is_middle && mode == "wrong-tile") runtime.launch<flip_bit>(current[tiles[0]]);
     if (is_middle && mode == "crash") runtime.launch<crash_always>(last_tile);
     if (is_middle && mode == "throw") runtime.launch<throw_always>(last_tile);
     if (is_middle && mode == "exit-in-task") runtime.launch<exit_always>(last_tile);

@@ -5,3 +5,4 @@ add_custom_target(fault_campaign
                   COMMAND ${CMAKE_COMMAND} -E env REPRISE_FAULT_COUNT=200 $<TARGET_FILE:fault_test>
                           --gtest_filter=*Campaign*
                   DEPENDS fault_test USES_TERMINAL)
+reprise_add_test(step_program_test SOURCES step_program_test.cpp DEPENDS step_program)
