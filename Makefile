@@ -3,7 +3,9 @@ CMAKE_FLAGS ?=
 CTEST_FLAGS ?=
 
 CONFIGURE = cmake -G Ninja --log-level=WARNING $(CMAKE_FLAGS)
-CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
+CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --output-junit results.xml $(CTEST_FLAGS)
+# With CI=true, lists the tests that CTest skipped in build directory $(1), and fails if there are any.
+check_no_skips = [ "$(CI)" != true ] || ! grep -B1 '<skipped' $(1)/results.xml
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 CXX_FILES = $(call list_files,'*.cpp' '*.hpp' '*.c' '*.h')
 SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run 'cmake/debian/*')
@@ -31,6 +33,7 @@ test-release:
 	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON
 	cmake --build build --parallel $(JOBS)
 	$(CTEST) --test-dir build
+	$(call check_no_skips,build)
 
 # Sanitizers make GCC warn falsely, so warnings are no errors here.
 # setarch turns off address randomization: GCC 12's sanitizers cannot start when vm.mmap_rnd_bits exceeds 28.
@@ -42,6 +45,7 @@ test-asan test-tsan: test-%:
 	  -DREPRISE_SANITIZERS=$(SANITIZERS) -DREPRISE_WARNINGS_AS_ERRORS=OFF
 	cmake --build build-$* --parallel $(JOBS) --target sanitize_tests
 	$(shell setarch -R echo setarch -R 2>/dev/null) $(CTEST) --test-dir build-$* --label-regex sanitize
+	$(call check_no_skips,build-$*)
 
 lint: lint-includes lint-format lint-scripts lint-tidy
 
