@@ -28,3 +28,21 @@ count as soon as it changes. That costs each of them one state file write for ea
 other lines in the place of the final summary. At first a failed run did so too. A test that stopped a run, resumed it
 with a changed program (refused), and then resumed it correctly got about 90 lines twice. Now only a run that printed
 something resets the count.
+
+## Lost and repeated lines in 0.2.0
+
+**Lost.** A local agent counted a line as printed once it was in the socket to the launcher, so checkpoints passed lines
+that a blocked launcher never wrote: 232 of 2,500 with a pipe that was not read. Only remote agents waited for the
+launcher's answer. Now all do. The launcher writes whole lines in pieces of at most `PIPE_BUF` after a `poll` that also
+watches SIGINT, so Ctrl-C works while the reader is behind and the count is exact. That also removed the launcher's buffer
+for lines that overtook others: no epoch can now start beyond an unprinted line. `reprise node` had the same fault in
+another form: it counted queued lines, and any write of the state file made that count durable.
+
+**Repeated.** A failed run reset the count, and its resume repeated 399 lines. Keeping the count is wrong too: a program
+that prints "unstable" and exits would lose the line with that number in the resumed run. The last 256 lines of a failed
+run are therefore kept as hashes, and such a line is dropped only if its text is equal.
+
+**Output of tasks.** Standard output of other ranks went to /dev/null. A descriptor cannot tell a task's line from the
+program's, so each node logs both, and only the node whose task failed shows its last lines. Comparing every node's lines
+with rank 0's was rejected: one line with a timing would make 800 nodes report. The pipe is read at most four times a
+second unless it fills, so a progress line in every step does not wake 800 agents.

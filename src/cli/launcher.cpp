@@ -14,7 +14,6 @@
 
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
-#include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -162,7 +161,10 @@ class Launcher {
       has_events = true;
       LineReader& reader = *slots_[id].reader;
       if (!reader.fill_buffer()) handle_agent_exit(id);
-      while (const auto line = reader.take_line()) recorder_.record(cluster::decode_line<cluster::Event>(*line));
+      while (const auto line = reader.take_line()) {
+        if (recorder_.record(cluster::decode_line<cluster::Event>(*line)))
+          write_all(slots_[id].channel.get(), output_acknowledgement);
+      }
     }
     handle_signals();
     return has_events;
@@ -194,12 +196,22 @@ int supervise_agents(const AgentStarter& starter, RunRecorder& recorder) {
   return recorder.finish();
 }
 
+void wait_until_printed(const cluster::Event& event, LineReader& acknowledgements) {
+  if (!std::holds_alternative<cluster::OutputLines>(event)) return;
+  // Without an acknowledgement the launcher has gone, and the process is about to exit.
+  while (!acknowledgements.read_line()) pause();
+}
+
 void run_launched_agent() {
-  const auto line = LineReader(STDIN_FILENO).read_line();
+  LineReader reader(STDIN_FILENO);
+  const auto line = reader.read_line();
   if (!line) throw std::invalid_argument("expected the agent's configuration on standard input");
   cluster::run_agent_process(
       cluster::decode_line<cluster::ProcessConfig>(*line),
-      [](const cluster::Event& event) { write_all(STDOUT_FILENO, cluster::encode_line(event)); },
+      [&](const cluster::Event& event) {
+        write_all(STDOUT_FILENO, cluster::encode_line(event));
+        wait_until_printed(event, reader);
+      },
       [](const cluster::Outcome& outcome) { return outcome.exit_status; });
 }
 

@@ -4,8 +4,13 @@
 
 #include "cli/run_recorder.hpp"
 #include "cluster/system/child_process.hpp"
+#include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
+
+/// A launcher's answer to each OutputLines event that it has printed. No checkpoint is committed before earlier output
+/// is.
+inline constexpr std::string_view output_acknowledgement = "printed\n";
 
 /// How a launcher starts its agents.
 struct AgentStarter {
@@ -24,6 +29,9 @@ Descriptor block_signals(std::initializer_list<int> signal_numbers);
 
 /// Returns 256 random bits as hexadecimal text.
 std::string generate_secret();
+
+/// In an agent, blocks for the launcher's `output_acknowledgement` if `event` is OutputLines.
+void wait_until_printed(const cluster::Event& event, LineReader& acknowledgements);
 
 /// The body of `reprise agent`: reads a ProcessConfig from standard input, and writes events to standard output.
 [[noreturn]] void run_launched_agent();

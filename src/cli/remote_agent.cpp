@@ -122,9 +122,7 @@ void run_remote_agent() {
       config,
       [&](const cluster::Event& event) {
         send_line(cluster::encode_line(event));
-        if (!std::holds_alternative<cluster::OutputLines>(event)) return;
-        // Without an acknowledgement the launcher has gone, and the process is about to exit.
-        while (!acknowledgement_reader.read_line()) pause();
+        wait_until_printed(event, acknowledgement_reader);
       },
       // The outcome is an event. srun would report any other status as an error.
       [](const cluster::Outcome& /*outcome*/) { return 0; });

@@ -142,11 +142,7 @@ class RemoteLauncher {
     line.remove_prefix(prefix_offset + agent_line_prefix.size());
     Connection& connection = *nodes_[id].connection;
     if (connection.reply) {
-      const auto event = cluster::decode_line<cluster::Event>(line);
-      recorder_.record(event);
-      if (std::holds_alternative<cluster::OutputLines>(event) && !recorder_.has_output_failed()) {
-        send(id, output_acknowledgement);
-      }
+      if (recorder_.record(cluster::decode_line<cluster::Event>(line))) send(id, output_acknowledgement);
     } else if (auto reply = deserialize_line<SetupReply>(line); reply.error.empty()) {
       connection.reply = std::move(reply);
       if (has_started_) configure(id);

@@ -15,8 +15,6 @@ namespace reprise::cli {
 inline constexpr std::string_view agent_line_prefix = "reprise-agent:";
 /// Has the effect of SIGTERM, which neither ssh nor srun forwards.
 inline constexpr std::string_view stop_command = "stop\n";
-/// Answers each OutputLines event. A checkpoint is not committed while earlier output could be lost in transit.
-inline constexpr std::string_view output_acknowledgement = "printed\n";
 
 struct SetupRequest {
   std::string version = REPRISE_VERSION;

@@ -10,6 +10,7 @@
 
 #include "cli/run_directory.hpp"
 #include "cluster/system/child_process.hpp"
+#include "cluster/system/log_file.hpp"
 #include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
@@ -28,13 +29,10 @@ std::string format_json(const Json& document) {
 }  // namespace
 
 RunRecorder::RunRecorder(RunOptions options, std::vector<Address> nodes, Path status_directory, bool is_launcher)
-    : options_(std::move(options)), nodes_(std::move(nodes)), status_directory_(std::move(status_directory)) {
-  if (is_launcher) {
-    const Path path = status_directory_ / "printed-lines";
-    std::ifstream(path) >> printed_line_count_;
-    printed_lines_file_ = cluster::open_descriptor(path, O_WRONLY | O_CREAT);
-    save_printed_line_count(printed_line_count_);
-  }
+    : options_(std::move(options)),
+      nodes_(std::move(nodes)),
+      status_directory_(std::move(status_directory)),
+      printer_(status_directory_, is_launcher) {
   std::ifstream previous_file(status_directory_ / "status.json");
   const Json previous = Json::parse(previous_file, nullptr, false);
   if (previous.is_object()) {
@@ -44,49 +42,20 @@ RunRecorder::RunRecorder(RunOptions options, std::vector<Address> nodes, Path st
   write_status();
 }
 
-void RunRecorder::record(const cluster::Event& event) {
+bool RunRecorder::record(const cluster::Event& event) {
+  const auto handle_content = [this]<class Content>(const Content& content) {
+    if constexpr (std::is_same_v<Content, cluster::OutputLines>) {
+      return printer_.print_lines(content);
+    } else {
+      handle(content);
+      return false;
+    }
+  };
   try {
-    std::visit([this](const auto& content) { handle(content); }, event);
+    return std::visit(handle_content, event);
   } catch (const std::system_error&) {
     // The status and the diagnostics are rewritten later. A full disk must not end the run.
-    return;
-  }
-}
-
-void RunRecorder::save_printed_line_count(std::uint64_t line_count) {
-  if (printed_lines_file_.get() < 0) return;
-  lseek(printed_lines_file_.get(), 0, SEEK_SET);
-  write_all(printed_lines_file_.get(), fmt::format("{:20}\n", line_count));
-}
-
-void RunRecorder::print_lines(const cluster::OutputLines& output) {
-  std::string text;
-  for (std::size_t index = 0; index < output.lines.size(); ++index) {
-    if (output.first_index + index >= printed_line_count_) text += output.lines[index];
-  }
-  // A run on separate machines outlives its terminal.
-  const bool is_written = !has_output_failed_ && write_all(STDOUT_FILENO, text);
-  const bool is_saved = (printed_lines_file_.get() < 0 || (!is_written && has_terminal_)) &&
-                        (std::ofstream(status_directory_ / "stdout", std::ios::app) << text << std::flush);
-  if (has_output_failed_) return;
-  if (!is_written && !is_saved) {
-    has_output_failed_ = true;
-    return handle(cluster::LogMessage{fmt::format("cannot write to standard output: {}", std::strerror(errno))});
-  }
-  printed_line_count_ = std::max<std::uint64_t>(printed_line_count_, output.first_index + output.lines.size());
-  save_printed_line_count(printed_line_count_);
-}
-
-void RunRecorder::handle(const cluster::OutputLines& output) {
-  if (printed_lines_file_.get() >= 0 && has_received_output_ && output.first_index > printed_line_count_) {
-    auto& held = early_output_[output.first_index];
-    if (held.lines.size() < output.lines.size()) held = output;
-    return;
-  }
-  has_received_output_ = true;
-  print_lines(output);
-  while (!early_output_.empty() && early_output_.begin()->first <= printed_line_count_) {
-    print_lines(early_output_.extract(early_output_.begin()).mapped());
+    return false;
   }
 }
 
@@ -94,8 +63,8 @@ void RunRecorder::handle(const cluster::ErrorText& error) { write_all(STDERR_FIL
 
 void RunRecorder::handle(const cluster::LogMessage& message) {
   write_all(STDERR_FILENO, "reprise: " + message.text + '\n');
-  std::ofstream(status_directory_ / "reprise.log", std::ios::app)
-      << fmt::format("{:%F %T} {}\n", fmt::localtime(time(nullptr)), message.text);
+  cluster::append_log(status_directory_ / "reprise.log",
+                      fmt::format("{:%F %T} {}\n", fmt::localtime(time(nullptr)), message.text));
 }
 
 void RunRecorder::handle(const cluster::Progress& progress) {
@@ -137,11 +106,10 @@ void RunRecorder::handle(const cluster::Outcome& outcome) {
 }
 
 int RunRecorder::finish() {
-  for (const auto& [index, output] : early_output_) print_lines(output);
+  if (has_output_failed()) handle(cluster::LogMessage{"cannot write to standard output: " + printer_.get_error()});
   const cluster::Outcome& outcome = outcome_.value();
   if (!outcome.message.empty()) handle(cluster::LogMessage{outcome.message});
-  // After a run has ended, a longer run that resumes from its last checkpoint prints different lines.
-  if (!outcome.is_stopped && has_received_output_) save_printed_line_count(0);
+  printer_.finish(outcome);
   status_.state = outcome.exit_status == 0 ? "finished" : "failed";
   if (outcome.is_stopped) status_.state = "stopped";
   status_.message = outcome.message;
@@ -152,7 +120,7 @@ int RunRecorder::finish() {
     handle(cluster::LogMessage{error.what()});
     return std::max(outcome.exit_status, 1);
   }
-  return std::max(outcome.exit_status, has_output_failed_ ? 1 : 0);
+  return std::max(outcome.exit_status, has_output_failed() ? 1 : 0);
 }
 
 void RunRecorder::write_status() {

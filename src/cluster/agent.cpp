@@ -233,7 +233,9 @@ class Agent {
     last_failure_.reset();
     silent_neighbours_.clear();
     termination_tick_count_ = 0;
-    is_current_ = true;
+    if (!std::exchange(is_current_, true))
+      node_.printed_lines = {start.printed_line_count, node_.state.failed_run_lines};
+    node_.printed_lines.raise_line_count(start.printed_line_count);
     coordinator_ = start.workers[0].node;
     if (worker == start.workers.begin()) {
       member_ = std::make_unique<Coordinator>(node_, start);
@@ -284,8 +286,9 @@ class Agent {
     node_.host.emit_event(outcome);
     if (config_.has_launcher || !is_current_) return;
     // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
-    const bool has_printed = outcome.exit_status == 0 || node_.state.printed_line_count != initial_line_count_;
-    if (!outcome.is_stopped && has_printed) node_.state.printed_line_count = 0;
+    if (outcome.exit_status == 0) node_.state.printed_line_count = 0;
+    const bool has_failed = outcome.exit_status != 0 && !outcome.is_stopped;
+    node_.state.failed_run_lines = has_failed ? node_.printed_lines.get_last_lines() : LineHashes{};
     node_.save_state();
   }
 
@@ -320,6 +323,7 @@ class Agent {
   }
 
   void advance() {
+    if (!outcome_) node_.confirm_printed_lines();
     send_promise();
     if (member_) member_->advance();
     if (member_ && member_->get_outcome()) {
@@ -341,7 +345,6 @@ class Agent {
   Duration tick_time_{};
   Duration last_tick_time_{};
   bool is_current_ = false;
-  std::uint64_t initial_line_count_ = node_.state.printed_line_count;
   std::optional<Failure> last_failure_;
   std::vector<NodeId> silent_neighbours_;
   std::string state_error_;

@@ -20,8 +20,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacementHistory, run_time, pending, slow_n
 // The state files of release 0.1.0 lack `replacements`.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
                                                 kill_count, link_failure_count, excluded_nodes, replacements)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeState, promised_epoch, last_epoch, rank, checkpoint, history, printed_line_count,
-                                   task_position)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineHashes, first_index, hashes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
+                                                printed_line_count, task_position, failed_run_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreMember, node, incarnation, name, is_founder, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
@@ -49,7 +50,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeAck, is_reply)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputLines, first_index, lines)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, is_shown, text)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogMessage, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, report)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, workers, pids, spares,

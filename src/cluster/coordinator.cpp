@@ -32,7 +32,7 @@ Outcome create_stop_outcome(const EpochState& state) {
 Coordinator::Coordinator(Node& node, EpochStart start)
     : EpochMember(node, std::move(start), 0),
       start_time_(node.get_time()),
-      output_(get_resume_position(state_), node.config.has_launcher ? 0 : printed_line_count_),
+      output_(get_resume_position(state_)),
       is_recovering_(!state_.history.recoveries.empty()) {
   const std::size_t worker_count = start_.workers.size();
   if (is_recovering_) {
@@ -137,6 +137,19 @@ void Coordinator::save_line_count() {
   if (std::exchange(saved_line_count_, printed_line_count_) != printed_line_count_) node_.save_state();
 }
 
+void Coordinator::emit_lines(OutputLines output) {
+  OutputLines batch;
+  std::uint64_t index = output.first_index;
+  for (std::string& line : output.lines) {
+    const bool is_repeat = !node_.config.has_launcher && node_.printed_lines.is_repeat(index, line);
+    if (!node_.config.has_launcher) node_.printed_lines.add_line(index, line);
+    if (batch.lines.empty()) batch.first_index = index;
+    if (!is_repeat) batch.lines.push_back(std::move(line));
+    const bool is_last = ++index == output.first_index + output.lines.size();
+    if ((is_repeat || is_last) && !batch.lines.empty()) node_.host.emit_event(std::exchange(batch, {}));
+  }
+}
+
 void Coordinator::print_output(bool is_urgent) {
   // The program treats the checkpoint that it resumes from as acknowledged, so it must not be heard until that is true.
   if (state_.sequence == 1 && !state_.is_acknowledged) return;
@@ -147,13 +160,12 @@ void Coordinator::print_output(bool is_urgent) {
     // the line arrived, and so recently that they cannot have replaced it.
     for (const auto& [id, child] : children_) confirmed_time = std::min(confirmed_time, child.subtree.heartbeat_time);
   }
-  if (now - confirmed_time < node_.config.failure_timeout / 2) {
-    OutputLines lines = output_.take_lines(confirmed_time);
-    if (!lines.lines.empty()) node_.host.emit_event(std::move(lines));
-  }
+  // While the reader is behind, lines stay in `output_`, which bounds their bytes and batches them.
+  if (now - confirmed_time < node_.config.failure_timeout / 2 && node_.host.get_pending_event_count() < 2)
+    emit_lines(output_.take_lines(confirmed_time));
   if (node_.config.has_launcher) return;
-  node_.state.printed_line_count = std::max(node_.state.printed_line_count, output_.get_taken_line_count());
-  if (node_.state.printed_line_count > printed_line_count_ && node_.host.get_pending_event_count() == 0) {
+  node_.confirm_printed_lines();
+  if (node_.state.printed_line_count > printed_line_count_) {
     printed_line_count_ = node_.state.printed_line_count;
     send_heartbeat(false, false);
     // Without children, lines are not batched by heartbeats, and the next tick saves their count.

@@ -34,6 +34,7 @@ class Coordinator final : public EpochMember {
   void admit_spares(const SubtreeProgress& milestones);
   [[nodiscard]] bool is_printed(std::uint64_t line_count) const;
   void save_line_count();
+  void emit_lines(OutputLines output);
   void print_output(bool is_urgent);
   void drive_store(const SubtreeProgress& milestones);
   void acknowledge_checkpoint();

@@ -125,6 +125,8 @@ std::optional<std::string> count_failure(const AgentConfig& config, const Failur
     } else if (history.link_failure_count >= link_failures_before_exclusion) {
       history.excluded_nodes.push_back(failure.suspect);
     }
+    const std::set distinct_nodes(history.excluded_nodes.begin(), history.excluded_nodes.end());
+    history.excluded_nodes.assign(distinct_nodes.begin(), distinct_nodes.end());
   }
   if (failure.kind == Kind::program_crashed && ++history.crash_count >= max_crash_count) {
     return fmt::format("the program crashed {} times without reaching a new checkpoint: {}", history.crash_count,
@@ -258,6 +260,8 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
     if (const auto warning = find_rollback_warning(config, promises); warning && !is_record_certain) {
       recovery.cause += "; " + *warning;
     }
+    if (history.recoveries.size() >= max_recovery_count)
+      history.recoveries.erase(history.recoveries.begin(), history.recoveries.end() - (max_recovery_count - 1));
     history.recoveries.push_back(std::move(recovery));
   }
   assign_roles(config, promises, last_state.last_epoch, start);

@@ -9,9 +9,8 @@ struct OutputLines {
   std::uint64_t first_index = 0;
   std::vector<std::string> lines;  ///< With their newlines.
 };
-/// Standard error of the program. That of rank 0 is shown, and that of other ranks is logged.
+/// Standard error of the program. Only that of rank 0 is emitted.
 struct ErrorText {
-  bool is_shown = false;
   std::string text;
 };
 struct LogMessage {

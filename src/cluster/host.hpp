@@ -31,7 +31,7 @@ class Program {
  public:
   virtual ~Program() = default;
   virtual void send_command(const ProgramCommand& command) = 0;
-  /// Does not block. OutputText and OutputMark are needed from rank 0 only.
+  /// Does not block. A ProgramFailure follows all text that the program wrote before it.
   virtual std::optional<ProgramEvent> take_event() = 0;
   virtual int get_pid() = 0;
   /// Whether a signal has stopped the process.

@@ -11,6 +11,7 @@
 #include <variant>
 #include <vector>
 
+#include "cluster/printed_lines.hpp"
 #include "cluster/slow_worker_policy.hpp"
 #include "supervision/agent_link.hpp"
 
@@ -29,6 +30,8 @@ struct Checkpoint {
   [[nodiscard]] CommitRecord get_record() const { return decode_commit_record(record).value(); }
 };
 
+inline constexpr std::size_t max_recovery_count = 100;
+
 /// One restart of the program.
 struct Recovery {
   std::uint64_t epoch = 0;
@@ -45,7 +48,7 @@ struct Recovery {
 struct RunHistory {
   std::string run_id;
   std::uint64_t acknowledged_task_count = 0;
-  std::vector<Recovery> recoveries;
+  std::vector<Recovery> recoveries;  ///< The last `max_recovery_count`.
   // Failures since the resumed position last advanced.
   std::uint32_t crash_count = 0;
   std::uint32_t kill_count = 0;
@@ -63,6 +66,7 @@ struct NodeState {
   RunHistory history;
   std::uint64_t printed_line_count = 0;
   std::uint64_t task_position = 0;
+  LineHashes failed_run_lines{};
 };
 
 /// One etcd process. It never restarts: a replacement has a new name and an empty directory.

@@ -61,6 +61,11 @@ std::string Node::describe(NodeId node) const {
   return config.is_local ? fmt::format("node {}", node) : fmt::format("node {} ({})", node, config.nodes[node].host);
 }
 
+void Node::confirm_printed_lines() {
+  if (printed_lines.get_line_count() > state.printed_line_count && host.get_pending_event_count() == 0)
+    state.printed_line_count = printed_lines.get_line_count();
+}
+
 void Node::apply_store_config(const StoreConfig& new_store) {
   store_ = new_store;
   const auto member = std::ranges::find(store_.members, config.id, &StoreMember::node);

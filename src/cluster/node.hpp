@@ -21,6 +21,8 @@ class Node {
   [[nodiscard]] std::string describe(NodeId node) const;
   void log(std::string text) { host.emit_event(LogMessage{std::move(text)}); }
   std::uint64_t save_state() { return state_file.save_state(state); }
+  /// Raises `state.printed_line_count` to the count of `printed_lines`, unless an emitted event is still pending.
+  void confirm_printed_lines();
 
   /// Starts or stops this node's member of the metadata store.
   void apply_store_config(const StoreConfig& new_store);
@@ -37,6 +39,7 @@ class Node {
   const Credentials credentials;
   const std::uint64_t incarnation;
   NodeState state;
+  PrintedLines printed_lines;               ///< Without a launcher, it includes all lines that this agent has emitted.
   std::uint64_t highest_claimed_epoch = 0;  ///< By another candidate, according to the metadata store.
   Peers peers;
   StateFile state_file;

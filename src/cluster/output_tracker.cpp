@@ -10,10 +10,8 @@ constexpr std::size_t max_line_bytes = std::size_t{16} << 10;  ///< A longer lin
 
 }  // namespace
 
-OutputTracker::OutputTracker(const std::optional<OutputPosition>& resume_position, std::uint64_t printed_line_count)
-    : position_(resume_position.value_or(OutputPosition{})),
-      is_discarding_(resume_position.has_value()),
-      printed_line_count_(printed_line_count) {}
+OutputTracker::OutputTracker(const std::optional<OutputPosition>& resume_position)
+    : position_(resume_position.value_or(OutputPosition{})), is_discarding_(resume_position.has_value()) {}
 
 void OutputTracker::append_text(std::string_view text, Duration time) {
   std::string& line = position_.partial_line;
@@ -27,7 +25,7 @@ void OutputTracker::append_text(std::string_view text, Duration time) {
 
 void OutputTracker::complete_line(Duration time) {
   std::string line = std::exchange(position_.partial_line, {});
-  if (position_.line_count++ < printed_line_count_) return;
+  ++position_.line_count;
   pending_bytes_ += line.size();
   lines_.emplace_back(time, std::move(line));
 }

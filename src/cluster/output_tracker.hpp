@@ -7,12 +7,12 @@
 
 namespace reprise::cluster {
 
-/// Numbers the lines of the program's standard output in the same way in every epoch, and drops those that an earlier
-/// epoch has printed. It counts lines and not bytes, because a repeated line may differ in a timing that it shows.
+/// Numbers the lines of the program's standard output in the same way in every epoch. It counts lines and not bytes,
+/// because a repeated line may differ in a timing that it shows.
 class OutputTracker {
  public:
   /// With `resume_position`, output is discarded up to the first mark, which corresponds to that position.
-  OutputTracker(const std::optional<OutputPosition>& resume_position, std::uint64_t printed_line_count);
+  explicit OutputTracker(const std::optional<OutputPosition>& resume_position);
 
   void append_text(std::string_view text, Duration time);
   void add_mark(std::uint64_t stream_position);
@@ -31,7 +31,6 @@ class OutputTracker {
 
   OutputPosition position_;
   bool is_discarding_;
-  std::uint64_t printed_line_count_;
   std::deque<std::pair<Duration, std::string>> lines_;
   std::size_t pending_bytes_ = 0;
   std::optional<std::pair<std::uint64_t, OutputPosition>> last_mark_;

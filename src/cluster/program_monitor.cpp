@@ -2,13 +2,25 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 
 namespace reprise::cluster {
 namespace {
 
-constexpr std::size_t kept_error_bytes = 4096;
+constexpr std::size_t max_tail_bytes = 4096;
+constexpr std::ptrdiff_t max_output_tail_line_count = 10;
+
+void append_to_tail(std::string& tail, const std::string& text) {
+  tail += text;
+  tail.erase(0, tail.size() - std::min(tail.size(), max_tail_bytes));
+}
+
+std::string format_tail(std::string_view stream_name, std::string_view tail) {
+  if (tail.empty()) return "";
+  return fmt::format("{} ends with:\n{}", stream_name, tail.substr(0, tail.find_last_not_of('\n') + 1));
+}
 
 ProgramConfig create_program_config(const Node& node, const EpochStart& start, std::uint32_t rank) {
   const AgentConfig& agent = node.config;
@@ -50,10 +62,10 @@ std::optional<ProgramEvent> ProgramMonitor::take_event() {
   if (!event) return event;
   if (const auto* message = std::get_if<ProgramMessage>(&*event)) handle_message(*message);
   if (const auto* exit = std::get_if<ProgramExit>(&*event)) handle_exit(*exit);
+  if (const auto* output = std::get_if<OutputText>(&*event)) append_to_tail(output_tail_, output->text);
   if (const auto* error = std::get_if<ErrorText>(&*event)) {
-    error_text_ += error->text;
-    error_text_.erase(0, error_text_.size() - std::min(error_text_.size(), kept_error_bytes));
-    node_.host.emit_event(ErrorText{rank_ == 0, error->text});
+    append_to_tail(error_tail_, error->text);
+    if (rank_ == 0) node_.host.emit_event(*error);
   }
   return event;
 }
@@ -66,6 +78,8 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     is_running_ = !report->is_fast_forwarding;
   } else if (const auto* failure = std::get_if<ProgramFailure>(&message)) {
     if (!reported_error_) reported_error_ = failure->message;
+    if (const std::string text = format_hidden_text(false); failure->is_from_own_task && !text.empty())
+      node_.log("a task has failed on " + node_.describe(node_.config.id) + text);
   } else if (const auto* status = std::get_if<StorageStatus>(&message)) {
     // Each waiting activity repeats its message. The first one is shown until an activity completes.
     if (status->message.empty()) {
@@ -83,17 +97,24 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
   }
 }
 
-std::string ProgramMonitor::format_hidden_error_text() const {
-  if (rank_ == 0 || error_text_.empty()) return "";
-  return "; its standard error ends with:\n" + error_text_.substr(0, error_text_.find_last_not_of('\n') + 1);
+std::string ProgramMonitor::format_hidden_text(bool has_crashed) const {
+  // The last lines of rank 0 are not printed if its crash ends the epoch.
+  std::string_view output = rank_ != 0 || has_crashed ? output_tail_ : std::string_view();
+  while (std::ranges::count(output, '\n') > max_output_tail_line_count) output.remove_prefix(output.find('\n') + 1);
+  std::string_view error = rank_ != 0 ? error_tail_ : std::string_view();
+  if (const auto offset = reported_error_ ? error.find(*reported_error_) : std::string::npos;
+      offset != std::string::npos)
+    error = error.substr(0, error.rfind('\n', offset) + 1);
+  return format_tail("; its standard output", output) +
+         format_tail(output.empty() ? "; its standard error" : "\nand its standard error", error);
 }
 
 void ProgramMonitor::set_error(int exit_status, const std::string& description) {
   std::string message;
   if (!reported_error_) {
     message =
-        fmt::format("the program {} on {}{}", description, node_.describe(node_.config.id), format_hidden_error_text());
-  } else if (rank_ != 0 || error_text_.find(*reported_error_) == std::string::npos) {
+        fmt::format("the program {} on {}{}", description, node_.describe(node_.config.id), format_hidden_text(false));
+  } else if (rank_ != 0 || error_tail_.find(*reported_error_) == std::string::npos) {
     message = *reported_error_;
   }
   error_ = Outcome{epoch_, exit_status, false, message, {}, {}};
@@ -107,11 +128,11 @@ void ProgramMonitor::handle_exit(const ProgramExit& exit) {
     if (exit.exit_status == 128 + number && has_runtime_ && !report_.is_final) signal_number = number;
   }
   if (signal_number != 0 && !reported_error_) {
-    failure_ = Failure{
-        epoch_, signal_number == SIGKILL ? Failure::Kind::program_killed : Failure::Kind::program_crashed,
-        node_.config.id,
-        fmt::format("the program received signal {} ({}) on {}{}", signal_number, strsignal(signal_number),
-                    node_.describe(node_.config.id), signal_number == SIGKILL ? "" : format_hidden_error_text())};
+    failure_ =
+        Failure{epoch_, signal_number == SIGKILL ? Failure::Kind::program_killed : Failure::Kind::program_crashed,
+                node_.config.id,
+                fmt::format("the program received signal {} ({}) on {}{}", signal_number, strsignal(signal_number),
+                            node_.describe(node_.config.id), signal_number == SIGKILL ? "" : format_hidden_text(true))};
   } else if (exit.exit_status != 0 || reported_error_) {
     set_error(exit.exit_status != 0 ? exit.exit_status : 1, fmt::format("exited with status {}", exit.exit_status));
   } else if (has_runtime_ && !report_.is_final && !is_stopped_) {

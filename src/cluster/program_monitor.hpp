@@ -36,8 +36,8 @@ class ProgramMonitor {
   void handle_message(const ProgramMessage& message);
   void handle_exit(const ProgramExit& exit);
   void set_error(int exit_status, const std::string& description);
-  /// The end of the program's standard error, unless the user has seen it.
-  [[nodiscard]] std::string format_hidden_error_text() const;
+  /// The ends of the program's standard output and standard error, unless the user has seen them.
+  [[nodiscard]] std::string format_hidden_text(bool has_crashed) const;
 
   Node& node_;
   std::uint64_t epoch_;
@@ -52,7 +52,8 @@ class ProgramMonitor {
   bool has_runtime_ = false;
   bool is_running_ = false;
   bool is_stopped_ = false;
-  std::string error_text_;
+  std::string output_tail_;
+  std::string error_tail_;
   std::string storage_status_;
   std::optional<std::string> reported_error_;
   std::optional<UnreachablePeer> unreachable_peer_;

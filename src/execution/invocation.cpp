@@ -2,9 +2,16 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
+
 #include "data/launch.hpp"
 
 namespace reprise {
+namespace {
+
+std::atomic<bool> has_any_task_failed = false;
+
+}  // namespace
 
 constinit thread_local ActiveTask active_task{};
 
@@ -13,7 +20,10 @@ RunningTask get_running_task() {
   return {active_task.type, {active_task.record->file, active_task.record->line}};
 }
 
+bool has_task_failed() { return has_any_task_failed; }
+
 void throw_task_error(const TaskType& task, const TaskContext& context, bool is_index) {
+  has_any_task_failed = true;
   active_task.type = nullptr;
   const std::string prefix = describe_task(task, {context.record->file, context.record->line}) +
                              (is_index ? fmt::format(", point {}", context.point) : "");

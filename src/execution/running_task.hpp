@@ -13,4 +13,7 @@ struct RunningTask {
 /// The task that the calling thread is running. Async-signal-safe, for naming the task that crashed.
 RunningTask get_running_task();
 
+/// Whether a task of this process has thrown an exception.
+bool has_task_failed();
+
 }  // namespace reprise

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "execution/running_task.hpp"
 #include "network/transport_factory.hpp"
 
 namespace reprise {
@@ -13,7 +14,9 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
       : link_(std::move(link)), node_index_(node_index) {}
 
   void report_progress(const NodeReport& report) override { link_->send_message(report); }
-  void report_failure(const std::string& message) override { link_->send_message(ProgramFailure{message}); }
+  void report_failure(const std::string& message) override {
+    link_->send_message(ProgramFailure{message, has_task_failed()});
+  }
   [[noreturn]] void stop_run() override {
     link_->send_message(ProgramStop{});
     link_->exit_program();

@@ -47,6 +47,7 @@ struct ProgramCommand {
 
 struct ProgramFailure {
   std::string message;
+  bool is_from_own_task = false;  ///< A task of this node has thrown. The other nodes only repeat its message.
 };
 struct CommitRequest {
   std::string record;  ///< From encode_commit_record().

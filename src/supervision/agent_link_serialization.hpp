@@ -27,7 +27,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch
                                    staging_directory, resume_record, checkpoint_interval, peer_timeout,
                                    output_mark_prefix)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, is_checkpoint_requested)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnostics, node_index, name, content)

@@ -1,8 +1,11 @@
-add_executable(step_program step_program.cpp)
-target_link_libraries(step_program PRIVATE reprise::reprise)
-set_target_properties(step_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+foreach(program step_program counter_program)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE reprise::reprise)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+endforeach()
 
 reprise_add_test(cluster_logic_test SOURCES epoch_plan_test.cpp output_tracker_test.cpp state_file_test.cpp
                  slow_worker_test.cpp LIBRARIES reprise_cluster LABEL sanitize)
 reprise_add_test(etcd_test SOURCES etcd_test.cpp LIBRARIES reprise_cluster_system)
-reprise_add_test(command_test SOURCES command_test.cpp DEPENDS reprise_cli step_program PROCESSORS 2)
+reprise_add_test(command_test SOURCES command_test.cpp standard_output_test.cpp
+                 DEPENDS reprise_cli step_program counter_program PROCESSORS 2)

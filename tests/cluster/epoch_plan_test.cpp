@@ -59,6 +59,15 @@ TEST(EpochPlan, NeedsAQuorumOfNodesWhoseStateCannotBeRolledBack) {
   EXPECT_TRUE(can_form_epoch(config, presences, 0s));
 }
 
+TEST(EpochPlan, KeepsABoundedHistoryOfRecoveries) {
+  const AgentConfig config = create_config(1, 0);
+  Presences presences = create_members(config, {0});
+  presences[0].state.history.recoveries.resize(10 * max_recovery_count);
+  const RunHistory history = std::get<EpochStart>(plan_epoch(config, proposal, presences)).state.history;
+  EXPECT_EQ(history.recoveries.size(), max_recovery_count);
+  EXPECT_EQ(history.recoveries.back().epoch, proposal.epoch);
+}
+
 Presences create_restarted_members(const AgentConfig& config, const std::vector<NodeId>& ids) {
   Presences presences = create_members(config, ids);
   for (auto& [id, presence] : presences) presence.is_current = false;

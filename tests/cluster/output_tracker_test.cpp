@@ -2,20 +2,22 @@
 
 #include <gmock/gmock.h>
 
+#include "cluster/printed_lines.hpp"
+
 namespace reprise::cluster {
 namespace {
 
 using ::testing::ElementsAre;
 
 TEST(OutputTracker, ContinuesALineThatACheckpointInterrupted) {
-  OutputTracker first(std::nullopt, 0);
+  OutputTracker first(std::nullopt);
   first.append_text("one\ntw", {});
   first.add_mark(40);
   first.append_text("o\nthree\n", {});
   EXPECT_THAT(first.take_lines({}).lines, ElementsAre("one\n", "two\n", "three\n"));
   EXPECT_FALSE(first.find_mark(41));
 
-  OutputTracker resumed(first.find_mark(40), 0);
+  OutputTracker resumed(first.find_mark(40));
   resumed.append_text("output of\nthe fast-forward", {});
   resumed.add_mark(40);
   resumed.append_text("o\n", {});
@@ -24,17 +26,27 @@ TEST(OutputTracker, ContinuesALineThatACheckpointInterrupted) {
   EXPECT_THAT(output.lines, ElementsAre("two\n"));
 }
 
-TEST(OutputTracker, DropsPrintedLinesWhateverTheirLength) {
-  OutputTracker tracker(std::nullopt, 2);
-  tracker.append_text("a\ntook 10.25 s\nb\nc", {});
-  tracker.finish({});
-  const OutputLines output = tracker.take_lines({});
-  EXPECT_EQ(output.first_index, 2);
-  EXPECT_THAT(output.lines, ElementsAre("b\n", "c"));
+TEST(PrintedLines, RepeatWhateverTheirText) {
+  PrintedLines lines;
+  lines.add_line(0, "took 9.5 s\n");
+  EXPECT_TRUE(lines.is_repeat(0, "took 10.25 s\n"));
+  EXPECT_FALSE(lines.is_repeat(1, "took 9.5 s\n"));
+}
+
+TEST(PrintedLines, AtTheEndOfAFailedRunRepeatOnlyWithEqualText) {
+  PrintedLines failed;
+  for (int index = 0; index < 1000; ++index) failed.add_line(index, std::to_string(index));
+  EXPECT_LT(failed.get_last_lines().hashes.size(), 500);
+  PrintedLines resumed(failed.get_line_count(), failed.get_last_lines());
+  EXPECT_TRUE(resumed.is_repeat(3, "other"));
+  EXPECT_TRUE(resumed.is_repeat(998, "998"));
+  EXPECT_FALSE(resumed.is_repeat(999, "other"));
+  resumed.add_line(999, "other");
+  EXPECT_TRUE(resumed.is_repeat(999, "a third text"));
 }
 
 TEST(OutputTracker, HoldsLinesThatArrivedLater) {
-  OutputTracker tracker(std::nullopt, 0);
+  OutputTracker tracker(std::nullopt);
   tracker.append_text("early\n", Duration(1));
   tracker.append_text("late\n", Duration(3));
   EXPECT_THAT(tracker.take_lines(Duration(2)).lines, ElementsAre("early\n"));
@@ -44,9 +56,9 @@ TEST(OutputTracker, HoldsLinesThatArrivedLater) {
 
 TEST(OutputTracker, SplitsLongLinesIndependentlyOfTheReads) {
   const std::string text = std::string(100000, 'x') + '\n';
-  OutputTracker whole(std::nullopt, 0);
+  OutputTracker whole(std::nullopt);
   whole.append_text(text, {});
-  OutputTracker pieces(std::nullopt, 0);
+  OutputTracker pieces(std::nullopt);
   for (std::size_t offset = 0; offset < text.size(); offset += 777) pieces.append_text(text.substr(offset, 777), {});
   const auto lines = whole.take_lines({}).lines;
   EXPECT_GT(lines.size(), 1);

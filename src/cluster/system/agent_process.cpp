@@ -9,8 +9,7 @@
 #include <array>
 #include <atomic>
 #include <condition_variable>
-#include <deque>
-#include <fstream>
+#include <list>
 #include <mutex>
 #include <thread>
 
@@ -23,18 +22,17 @@
 namespace reprise::cluster {
 namespace {
 
-constexpr std::uintmax_t max_program_log_bytes = std::uintmax_t{16} << 20;
-constexpr std::size_t max_merged_line_count = 256;
+/// Log messages are dropped while this many events wait for a reader that is behind.
+constexpr std::size_t max_queued_event_count = 4096;
 
-/// Merges consecutive output, since each event costs a round trip to a remote launcher. Returns whether it did.
-bool append_lines(Event& queued_event, Event& event) {
-  auto* queued = std::get_if<OutputLines>(&queued_event);
-  auto* output = std::get_if<OutputLines>(&event);
-  if (queued == nullptr || output == nullptr || queued->lines.size() >= max_merged_line_count ||
-      queued->first_index + queued->lines.size() != output->first_index)
-    return false;
-  std::ranges::move(output->lines, std::back_inserter(queued->lines));
-  return true;
+/// Whether delivering `event` makes the delivery of `queued_event` unnecessary.
+bool is_superseded(const Event& queued_event, const Event& event) {
+  if (queued_event.index() != event.index()) return false;
+  const auto* diagnostics = std::get_if<Diagnostics>(&event);
+  if (diagnostics == nullptr)
+    return std::holds_alternative<RunStatus>(event) || std::holds_alternative<Progress>(event);
+  const auto& queued = std::get<Diagnostics>(queued_event);
+  return queued.node_index == diagnostics->node_index && queued.name == diagnostics->name;
 }
 
 class SystemHost final : public Host {
@@ -57,7 +55,8 @@ class SystemHost final : public Host {
   }
 
   std::unique_ptr<Program> start_program(const ProgramConfig& config) override {
-    auto program = start_system_program(config_.command, config, [this] { wake_agent(); });
+    auto program = start_system_program(config_.command, config, Path(config_.agent.directory) / "program.log",
+                                        [this] { wake_agent(); });
     program_pid_ = program->get_pid();
     return program;
   }
@@ -87,8 +86,8 @@ class SystemHost final : public Host {
 
   void emit_event(Event event) override {
     const std::scoped_lock lock(mutex_);
-    if (std::holds_alternative<Progress>(event) && !events_.empty()) return;
-    if (events_.size() > 1 && append_lines(events_.back(), event)) return;
+    events_.remove_if([&](const Event& queued) { return &queued != &events_.front() && is_superseded(queued, event); });
+    if (std::holds_alternative<LogMessage>(event) && events_.size() >= max_queued_event_count) return;
     events_.push_back(std::move(event));
     has_changed_.notify_all();
   }
@@ -122,7 +121,7 @@ class SystemHost final : public Host {
 
   void watch_signals(int signal_descriptor) {
     std::array<pollfd, 2> sources{pollfd{signal_descriptor, POLLIN, 0},
-                                  pollfd{config_.agent.has_launcher ? STDIN_FILENO : -1, POLLIN, 0}};
+                                  pollfd{config_.agent.has_launcher ? STDIN_FILENO : -1, POLLRDHUP, 0}};
     while (true) {
       if (poll(sources.data(), sources.size(), -1) < 0) continue;
       signalfd_siginfo received{};
@@ -141,22 +140,13 @@ class SystemHost final : public Host {
     std::_Exit(sources[1].revents != 0 ? 0 : 128 + SIGINT);
   }
 
-  void append_program_log(const std::string& text) const {
-    const Path path = Path(config_.agent.directory) / "program.log";
-    std::error_code error;
-    const std::uintmax_t size = file_size(path, error);
-    if (!error && size > max_program_log_bytes) std::filesystem::rename(path, Path(path) += ".old", error);
-    std::ofstream(path, std::ios::app) << text;
-  }
-
   void deliver_events() {
     std::unique_lock lock(mutex_);
     while (true) {
       has_changed_.wait(lock, [&] { return !events_.empty(); });
       const Event& event = events_.front();
       lock.unlock();
-      const auto* error_text = std::get_if<ErrorText>(&event);
-      error_text != nullptr && !error_text->is_shown ? append_program_log(error_text->text) : deliver_event_(event);
+      deliver_event_(event);
       lock.lock();
       events_.pop_front();
       has_changed_.notify_all();
@@ -174,7 +164,7 @@ class SystemHost final : public Host {
   TlsFiles tls_files_;
   std::mutex mutex_;
   std::condition_variable has_changed_;
-  std::deque<Event> events_;
+  std::list<Event> events_;  ///< The first one is being delivered.
 };
 
 }  // namespace

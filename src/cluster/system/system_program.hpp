@@ -7,8 +7,9 @@
 
 namespace reprise::cluster {
 
-/// Starts `command` as a child process. `wake` is called from a background thread when an event is available.
+/// Starts `command` as a child process, whose standard output and standard error are also appended to `log_path`.
+/// `wake` is called from a background thread when an event is available.
 std::unique_ptr<Program> start_system_program(const std::vector<std::string>& command, const ProgramConfig& config,
-                                              std::function<void()> wake);
+                                              Path log_path, std::function<void()> wake);
 
 }  // namespace reprise::cluster

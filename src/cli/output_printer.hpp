@@ -1,0 +1,37 @@
+#pragma once
+
+#include <unistd.h>
+
+#include "cluster/events.hpp"
+#include "cluster/printed_lines.hpp"
+#include "platform/descriptor.hpp"
+
+namespace reprise::cli {
+
+/// Writes the program's lines to standard output. That of a launcher also drops repeated lines, and records in the
+/// file "printed-lines" which lines standard output has accepted.
+class OutputPrinter {
+ public:
+  OutputPrinter(const Path& directory, bool is_launcher);
+
+  /// Blocks while the reader of standard output is behind. Returns false if a line is left unprinted, because of an
+  /// error or because SIGINT is pending.
+  bool print_lines(const cluster::OutputLines& output);
+  /// Prepares "printed-lines" for a resume.
+  void finish(const cluster::Outcome& outcome);
+  /// Why standard output has failed, or an empty string.
+  [[nodiscard]] const std::string& get_error() const { return error_; }
+
+ private:
+  bool write_text(const std::string& text);
+  void save_line_count(std::uint64_t line_count);
+
+  Path copy_path_;
+  Descriptor state_file_;        ///< Open in a launcher only.
+  Descriptor interrupt_signal_;  ///< Readable while SIGINT is blocked and pending. Open in a launcher only.
+  cluster::PrintedLines printed_lines_;
+  bool has_terminal_ = isatty(STDOUT_FILENO) != 0;
+  std::string error_;
+};
+
+}  // namespace reprise::cli
