@@ -42,8 +42,7 @@ void print_error(std::string_view message) {
 /// Runs during exit(), on the thread that called it.
 void check_exiting_thread() {
   if (const RunningTask task = get_running_task(); task.type != nullptr)
-    fail_during_exit(fmt::format("task {}, launched at {}, ended the process with STOP or exit()", task.type->name,
-                                 format_site(task.site)));
+    fail_during_exit(fmt::format("{} ended the process with STOP or exit()", describe_running_task(task)));
 }
 
 void refuse_unfinished_exit() {
@@ -87,7 +86,7 @@ void report_current_error(std::string_view operation) {
   } catch (const std::exception& error) {
     message = error.what();
     // The runtime numbers these from 0, which would mislead a Fortran programmer.
-    if (active_task.type == nullptr && mentions_index(message)) message += " (counting from 0)";
+    if (active_task.type == nullptr && !has_task_failed() && mentions_index(message)) message += " (counting from 0)";
   }
   if (active_task.type != nullptr) throw Error(message);
   print_error(message);

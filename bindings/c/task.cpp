@@ -18,14 +18,18 @@ void call_task_function(const TaskContext& context) {
 }
 
 const reprise_task_type* define_task(std::string_view operation, const char* name, reprise_task_function function,
-                                     std::optional<reprise_type> result_type, std::size_t result_length) {
+                                     std::optional<reprise_type> result_type, std::size_t result_length,
+                                     std::uint8_t first_point = 0) {
   return report_errors(operation, [&] {
     BindingState& state = get_binding_state();
     if (name == nullptr || function == nullptr) throw UsageError("name and function must not be null");
-    std::optional<ElementType> result;
-    if (result_type) result = create_element_type(*result_type, result_length);
-    return reinterpret_cast<const reprise_task_type*>(
-        &state.runtime.define_task(name, call_task_function, reinterpret_cast<void*>(function), result));
+    const TaskType task{.name = name,
+                        .invoke = call_task_function,
+                        .user_data = reinterpret_cast<void*>(function),
+                        .has_result = result_type.has_value(),
+                        .result_type = result_type ? create_element_type(*result_type, result_length) : ElementType{},
+                        .first_point = first_point};
+    return reinterpret_cast<const reprise_task_type*>(&state.frontend.define_task(name, task));
   });
 }
 
@@ -59,6 +63,13 @@ const reprise_task_type* reprise_define_task(const char* name, reprise_task_func
 const reprise_task_type* reprise_define_task_with_result(const char* name, reprise_task_function function,
                                                          reprise_type result_type, size_t result_length) {
   return define_task(__func__, name, function, result_type, result_length);
+}
+
+/// `result_type` is null for a task without a result.
+extern "C" const reprise_task_type* reprise_fortran_define_task(const char* name, reprise_task_function function,
+                                                                const reprise_type* result_type, size_t result_length) {
+  return define_task("reprise_define_task", name, function,
+                     result_type != nullptr ? std::optional(*result_type) : std::nullopt, result_length, 1);
 }
 
 size_t reprise_get_view_count(const reprise_task* task) { return task->context->views.size(); }

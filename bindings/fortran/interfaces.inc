@@ -190,18 +190,12 @@ interface
     integer(c_size_t), value :: component_count
   end function
 
-  type(c_ptr) function c_define_task(name, task_procedure) bind(c, name='reprise_define_task')
+  type(c_ptr) function c_define_task(name, task_procedure, result_type, result_length) &
+    bind(c, name='reprise_fortran_define_task')
     import
     character(kind=c_char), intent(in) :: name(*)
     type(c_funptr), value :: task_procedure
-  end function
-
-  type(c_ptr) function c_define_task_with_result(name, task_procedure, result_type, result_length) &
-    bind(c, name='reprise_define_task_with_result')
-    import
-    character(kind=c_char), intent(in) :: name(*)
-    type(c_funptr), value :: task_procedure
-    integer(c_int), value :: result_type
+    integer(c_int), intent(in), optional :: result_type
     integer(c_size_t), value :: result_length
   end function
 

@@ -186,12 +186,8 @@ contains
     integer(c_int), intent(in), optional :: result_type
     integer, intent(in), optional :: result_length
     type(reprise_task_type) :: task_type
-    if (present(result_type)) then
-      task_type%address = c_define_task_with_result(trim(name)//c_null_char, c_funloc(task_procedure), result_type, &
-                                                    get_count(result_length))
-    else
-      task_type%address = c_define_task(trim(name)//c_null_char, c_funloc(task_procedure))
-    end if
+    task_type%address = c_define_task(trim(name)//c_null_char, c_funloc(task_procedure), result_type, &
+                                      get_count(result_length))
   end function
 
   ! The path at which the task creates its output file. The runtime then publishes the file atomically.

@@ -106,6 +106,7 @@ struct TaskType {
   ElementType result_type;                     ///< Size 0 for a result of variable length.
   bool is_internal = false;                    ///< Issued by the runtime itself, and left out of the task counts.
   const ElementType* element_types = nullptr;  ///< One for each access, if the signature fixes them.
+  std::uint8_t first_point = 0;  ///< The number that messages give to the first point: 1 for a Fortran task.
 };
 
 }  // namespace reprise

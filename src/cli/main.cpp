@@ -7,6 +7,7 @@
 #include "cli/launcher.hpp"
 #include "cli/remote_protocol.hpp"
 #include "cli/remote_run.hpp"
+#include "execution/worker_thread.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -182,6 +183,7 @@ int run_command_line(int argument_count, char** arguments) {
 }  // namespace reprise::cli
 
 int main(int argument_count, char** arguments) {
+  reprise::limit_default_stack_size();
   try {
     return reprise::cli::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {

@@ -92,6 +92,12 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     node_.host.emit_event(*diagnostics);
   } else if (const auto* peer = std::get_if<UnreachablePeer>(&message)) {
     unreachable_peer_ = *peer;
+  } else if (const auto* task = std::get_if<LongTask>(&message)) {
+    task_status_ = task->description.empty() ? "" : node_.describe(node_.config.id) + ": " + task->description;
+    if (task->is_blocking_stop) {
+      error_ =
+          Outcome{epoch_, stopped_exit_status, true, "stopped without a final checkpoint; " + task_status_, {}, {}};
+    }
   } else if (std::holds_alternative<ProgramStop>(message)) {
     is_stopped_ = true;
   }
@@ -182,7 +188,7 @@ void ProgramMonitor::fill_milestones(SubtreeProgress& milestones) const {
   milestones.has_runtime = has_runtime_;
   milestones.has_exit_without_runtime = milestones.is_all_exited && !has_runtime_;
   milestones.has_stopped = is_stopped_;
-  milestones.storage_status = storage_status_;
+  milestones.storage_status = storage_status_.empty() ? task_status_ : storage_status_;
 }
 
 }  // namespace reprise::cluster

@@ -55,6 +55,7 @@ class ProgramMonitor {
   std::string output_tail_;
   std::string error_tail_;
   std::string storage_status_;
+  std::string task_status_;
   std::optional<std::string> reported_error_;
   std::optional<UnreachablePeer> unreachable_peer_;
   std::uint32_t suspended_tick_count_ = 0;

@@ -149,7 +149,8 @@ void Executor::gate_operation(Operation& operation) {
     ++operation.gate_count;
     messenger_.expect(plan.peer, {operation.position, plan.tag}, [this, index](std::string payload) {
       const Operation& receiver = scheduler_.get_operation(index);
-      if (payload.size() != receiver.plan->slice->byte_count) {
+      const std::size_t trailer_bytes = receiver.plan->kind == OperationKind::fold ? sizeof(FloatEnvironment) : 0;
+      if (payload.size() != receiver.plan->slice->byte_count + trailer_bytes) {
         throw_divergence(options_.layout.node_index, receiver.plan->peer, receiver.position);
       }
       scheduler_.get_message(index) = std::move(payload);

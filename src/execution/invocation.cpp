@@ -15,18 +15,20 @@ std::atomic<bool> has_any_task_failed = false;
 
 constinit thread_local ActiveTask active_task{};
 
-RunningTask get_running_task() {
-  if (active_task.type == nullptr) return {};
-  return {active_task.type, {active_task.record->file, active_task.record->line}};
+RunningTask get_running_task() { return active_task; }
+
+std::string describe_running_task(const RunningTask& task) {
+  return describe_task(*task.type, task.site) +
+         (task.point != RunningTask::no_point ? fmt::format(", point {}", task.point + task.type->first_point) : "");
 }
 
 bool has_task_failed() { return has_any_task_failed; }
 
 void throw_task_error(const TaskType& task, const TaskContext& context, bool is_index) {
   has_any_task_failed = true;
-  active_task.type = nullptr;
-  const std::string prefix = describe_task(task, {context.record->file, context.record->line}) +
-                             (is_index ? fmt::format(", point {}", context.point) : "");
+  store_atomically(active_task.type, nullptr);
+  const std::string prefix = describe_running_task(
+      {&task, {context.record->file, context.record->line}, is_index ? context.point : RunningTask::no_point});
   try {
     throw;
   } catch (const std::exception& exception) {

@@ -1,28 +1,43 @@
 // Calls a task function. The sequential mode and the workers share this, so that their errors are equal.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 
 #include "checkpoint/output_service.hpp"
+#include "data/float_environment.hpp"
 #include "diagnostics/checked_call.hpp"
 #include "execution/running_task.hpp"
 #include "reprise/detail/issue_state.hpp"
 
 namespace reprise {
 
-struct ActiveTask {
-  const TaskType* type;
-  const detail::LaunchRecord* record;
+/// The watchdog thread reads this, so its own thread writes it with store_atomically().
+struct ActiveTask : RunningTask {
+  std::uint64_t start_count = 0;
+  const void* caller_frame = nullptr;  ///< The task's stack frames are below this address.
 };
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local ActiveTask active_task;
+
+template <class T>
+void store_atomically(T& variable, std::type_identity_t<T> value) {
+  std::atomic_ref(variable).store(value, std::memory_order_release);
+}
 
 /// Rethrows the current exception as an Error that names the task.
 [[noreturn]] void throw_task_error(const TaskType& task, const TaskContext& context, bool is_index);
 void check_result_size(const TaskType& task, const TaskContext& context);
 
+/// Changes the thread's floating-point environment; the program's thread needs a FloatEnvironmentScope.
 inline void invoke_task(const TaskType& task, TaskContext& context, bool is_index, bool is_checked = false) {
   context.user_data = task.user_data;
-  active_task = {&task, context.record};
+  store_atomically(active_task.start_count, active_task.start_count + 1);
+  store_atomically(active_task.site.file, context.record->file);
+  store_atomically(active_task.site.line, context.record->line);
+  store_atomically(active_task.point, is_index ? context.point : RunningTask::no_point);
+  store_atomically(active_task.type, &task);
+  active_task.caller_frame = __builtin_dwarf_cfa();
+  apply_float_environment(context.record->float_environment);
   try {
     if (task.has_result) context.result->clear();
     is_checked ? invoke_checked(task, context) : task.invoke(context);
@@ -30,7 +45,7 @@ inline void invoke_task(const TaskType& task, TaskContext& context, bool is_inde
   } catch (...) {
     throw_task_error(task, context, is_index);
   }
-  active_task.type = nullptr;
+  store_atomically(active_task.type, nullptr);
 }
 
 /// As invoke_task, for the task at stream `position` that declares an output file.

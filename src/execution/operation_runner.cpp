@@ -63,6 +63,7 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
       break;
     case OperationKind::fold: {
       const char* operands = message.data();
+      const FloatEnvironmentScope scope(detail::load_value<FloatEnvironment>(operands + plan.slice->byte_count));
       for_each_block(plan.slice->segments, [&](std::span<std::byte> block) {
         fold_values(plan.reduction, plan.slice->tile->field->type.scalar, block, operands);
         operands += block.size();
@@ -105,6 +106,7 @@ void OperationRunner::send_reduction(const OperationInput& input, std::size_t ac
     for (const IndexRange run : plan.slices[index].ordinals) {
       scratch.bytes.append(buffer + run.begin * element_size, run.get_size() * element_size);
     }
+    scratch.bytes.append(view_bytes(input.record->float_environment));
     post_result(
         {nullptr, plan.slices[index].tile->home, {input.position, make_tag(MessageKind::update, access, index)}},
         scratch);

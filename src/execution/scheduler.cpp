@@ -4,6 +4,8 @@
 #include <chrono>
 #include <limits>
 
+#include "execution/task_watchdog.hpp"
+
 namespace reprise {
 namespace {
 
@@ -74,8 +76,13 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, s
       spin_policy_(options.may_spin, options.worker_count) {
   workers_[0].scratch.is_issuer = true;
   for (Worker& worker : workers_) worker.queue = std::vector<std::atomic<std::uint32_t>>(window_size_);
-  for (std::size_t index = 1; index < workers_.size(); ++index) {
-    workers_[index].thread = std::thread([this, index] { run_worker(index); });
+  try {
+    for (std::size_t index = 1; index < workers_.size(); ++index) {
+      workers_[index].thread.emplace(workers_.size(), [this, index] { run_worker(index); });
+    }
+  } catch (const Error&) {
+    stop();
+    throw;
   }
 }
 
@@ -83,7 +90,7 @@ void Scheduler::stop() {
   is_stopping_.store(true);
   for (std::size_t index = 1; index < workers_.size(); ++index) {
     wake_worker(index);
-    if (workers_[index].thread.joinable()) workers_[index].thread.join();
+    workers_[index].thread.reset();
   }
 }
 
@@ -239,6 +246,7 @@ std::size_t Scheduler::run_on_issuer(std::size_t limit) {
 }
 
 std::size_t Scheduler::run_operations(std::size_t limit) {
+  const FloatEnvironmentScope scope;
   return is_concurrent_ ? run_on_issuer<true>(limit) : run_on_issuer<false>(limit);
 }
 
@@ -322,6 +330,7 @@ void Scheduler::wait_for_work(Worker& worker) {
 
 void Scheduler::run_worker(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
+  register_task_thread();
   try {
     while (!is_stopping_.load(std::memory_order_relaxed)) {
       if (Operation* operation = find_operation(worker_index)) {

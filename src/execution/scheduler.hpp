@@ -14,6 +14,7 @@
 #include "analysis/recording.hpp"
 #include "execution/operation_runner.hpp"
 #include "execution/spin_policy.hpp"
+#include "execution/worker_thread.hpp"
 
 namespace reprise {
 
@@ -136,7 +137,7 @@ class Scheduler {
     /// During a wait, the time at which it began is subtracted, which makes the value negative.
     alignas(64) std::atomic<std::chrono::nanoseconds> idle_time{};
     WorkerScratch scratch;
-    std::thread thread;
+    std::optional<WorkerThread> thread;
   };
 
   [[nodiscard]] std::uint32_t get_slot(const Operation& operation) const {

@@ -109,7 +109,10 @@ class ParallelBackend final : public Backend {
     if (!is_fast_forwarding()) {
       for (const auto& [ordinal, future] : request.futures) future->combined_position = result.get_header()->position;
       request.result = &get_state(result.get_header());
-      request.finish = [=](const std::string& entries) { return combine_entries(reduction, result_type, entries); };
+      request.finish = [=, environment = get_float_environment()](const std::string& entries) {
+        const FloatEnvironmentScope scope(environment);
+        return combine_entries(reduction, result_type, entries);
+      };
       request.on_result = create_setter(get_state(result.get_header()));
       engine_.collectives.start(engine_.mark, std::move(request));
     }

@@ -1,10 +1,12 @@
 // Binds a Runtime to its process: the inherited link to an agent, uncaught exceptions and fatal signals.
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sched.h>
 #include <unistd.h>
 
 #include <array>
-#include <charconv>
+#include <atomic>
+#include <bit>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -14,8 +16,11 @@
 #include <thread>
 
 #include "checkpoint/local_outputs.hpp"
-#include "execution/running_task.hpp"
+#include "execution/task_watchdog.hpp"
+#include "execution/worker_thread.hpp"
 #include "network/transport_factory.hpp"
+#include "reprise/error.hpp"
+#include "runtime/signal_handlers.hpp"
 #include "supervision/agent_link_serialization.hpp"
 #include "supervision/line_stream.hpp"
 
@@ -64,38 +69,31 @@ class ProcessAgentLink final : public AgentLink {
   std::_Exit(1);
 }
 
-std::array<struct sigaction, NSIG> previous_actions;
-
-/// Names the running task on standard error, then passes the signal to its previous handler.
-void report_crash(int signal_number, siginfo_t* information, void* /*context*/) {
-  const RunningTask task = get_running_task();
-  if (task.type != nullptr) {
-    std::array<char, 16> digits{};
-    const std::string_view line(digits.data(), std::to_chars(digits.begin(), digits.end(), task.site.line).ptr);
-    for (const std::string_view part : std::initializer_list<std::string_view>{
-             "reprise: task ", task.type->name, " launched at ", task.site.file, ":", line, " crashed\n"}) {
-      write_all(STDERR_FILENO, part);
-    }
-  }
-  sigaction(signal_number, &previous_actions[signal_number], nullptr);
-  // A hardware fault recurs when this handler returns.
-  if (information->si_code <= 0) std::raise(signal_number);
+void prepare_process() {
+  std::set_terminate(report_uncaught_exception);
+  install_crash_handlers();
+  limit_default_stack_size();
 }
 
-void install_failure_handlers() {
-  std::set_terminate(report_uncaught_exception);
-  stack_t current_stack{};
-  sigaltstack(nullptr, &current_stack);
-  if ((current_stack.ss_flags & SS_DISABLE) != 0) {
-    static std::array<char, std::size_t{64} << 10> memory;
-    const stack_t stack{memory.data(), 0, memory.size()};
-    sigaltstack(&stack, nullptr);
-  }
-  struct sigaction action {};
-  action.sa_sigaction = report_crash;
-  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
-  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) {
-    sigaction(signal_number, &action, &previous_actions[signal_number]);
+std::atomic<bool> is_stop_requested = false;
+
+/// Reports a task that has run for 5 times `stall_interval`, and one that delays a stop for 10 times that.
+[[noreturn]] void watch_tasks(const std::shared_ptr<AgentLink>& link, Duration stall_interval) {
+  Clock& clock = get_system_clock();
+  LongTask reported_task;
+  for (Duration stop_time = clock.get_time();;) {
+    clock.sleep_for(stall_interval / 2);
+    const Duration now = clock.get_time();
+    if (!is_stop_requested) stop_time = now;
+    LongTask task;
+    if (const auto sample = sample_longest_task(now); sample && sample->duration >= 5 * stall_interval) {
+      // The message changes, and so is logged again, each time that the duration has doubled.
+      const std::chrono::duration<double> duration =
+          5 * stall_interval * std::bit_floor<std::uint64_t>(sample->duration / (5 * stall_interval));
+      task = {fmt::format("{} has not returned after {:g} s", sample->description, duration.count()),
+              std::min(sample->duration, now - stop_time) >= 10 * stall_interval};
+    }
+    if (std::exchange(reported_task, task) != task) link->send_message(task);
   }
 }
 
@@ -112,9 +110,16 @@ NodeContext join_run() {
   const auto link = std::make_shared<ProcessAgentLink>(config.output_mark_prefix);
   SupervisedNode node = create_supervised_node(get_system_platform(), config, link);
   std::thread([reader = std::move(reader), handle_command = std::move(node.handle_command)]() mutable {
-    while (const auto line = reader.read_line()) handle_command(deserialize_line<ProgramCommand>(*line));
+    while (const auto line = reader.read_line()) {
+      const auto command = deserialize_line<ProgramCommand>(*line);
+      is_stop_requested = command.is_stop_requested;
+      handle_command(command);
+    }
     std::_Exit(1);  // The agent has died, and a wrapper script kept its parent-death signal from this process.
   }).detach();
+  std::thread(watch_tasks, link,
+              std::max<Duration>(config.options.stall_report_interval, std::chrono::milliseconds(100)))
+      .detach();
   return std::move(node.context);
 }
 
@@ -133,7 +138,9 @@ std::uint32_t get_allowed_core_count() {
 
 NodeContext create_process_context() {
   static std::once_flag once;
-  std::call_once(once, install_failure_handlers);
+  std::call_once(once, prepare_process);
+  install_signal_stack();
+  register_task_thread();
   static bool has_joined = false;
   if (has_joined) throw Error("a program that is started by the reprise command can create only one Runtime");
   if (std::getenv(agent_link_variable) != nullptr) {

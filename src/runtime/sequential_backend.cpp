@@ -232,7 +232,7 @@ class SequentialBackend final : public Backend {
     }
     TaskContext context{
         .views = views_, .access_types = access_types_.data(), .record = record_, .point = point, .result = &result_};
-    if (launch.has_output()) {
+    if (const FloatEnvironmentScope scope; launch.has_output()) {
       invoke_output_task(launch.get_task(), context, launch.is_index(), stream_.context.outputs.get(),
                          stream_.position + point, stream_.context.options.is_checked);
     } else {

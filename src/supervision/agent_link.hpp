@@ -77,8 +77,14 @@ struct RestoreTime {
 struct SnapshotEnd {
   bool is_ended = true;
 };
+/// The task that has run longest, if that is unusually long. An empty description withdraws the previous one.
+struct LongTask {
+  std::string description;
+  bool is_blocking_stop = false;  ///< The requested stop has waited too long for it.
+  bool operator==(const LongTask&) const = default;
+};
 using ProgramMessage = std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop,
-                                    UnreachablePeer, RestoreTime, SnapshotEnd>;
+                                    UnreachablePeer, RestoreTime, SnapshotEnd, LongTask>;
 
 class AgentLink {
  public:

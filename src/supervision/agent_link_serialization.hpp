@@ -35,5 +35,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramStop, is_stopped)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnreachablePeer, node_index, is_timed_out)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreTime, duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotEnd, is_ended)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LongTask, description, is_blocking_stop)
 
 }  // namespace reprise

@@ -11,6 +11,7 @@
 #include <type_traits>
 
 #include "reprise/data.hpp"
+#include "reprise/detail/float_environment.hpp"
 #include "reprise/detail/values.hpp"
 #include "reprise/error.hpp"
 #include "reprise/future.hpp"
@@ -95,6 +96,7 @@ struct LaunchRecord {
   FutureHeader* result;
   std::uint64_t future_mask;  ///< Bit `i` is set if by-value parameter `i` of a typed task is a future.
   std::size_t argument_size;
+  FloatEnvironment float_environment = get_float_environment();
 
   [[nodiscard]] std::span<FutureHeader* const> get_futures() const {
     return {reinterpret_cast<FutureHeader* const*>(this + 1), future_count};

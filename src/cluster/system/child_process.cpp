@@ -35,7 +35,7 @@ std::vector<char*> get_pointers(std::vector<std::string>& strings) {
   if (getppid() != parent) _exit(1);
   for (auto& [source, target] : options.descriptors) source = fcntl(source, F_DUPFD_CLOEXEC, first_scratch_descriptor);
   for (const auto& [source, target] : options.descriptors) dup2(source, target);
-  for (const int signal_number : {SIGPIPE, SIGINT, SIGHUP, SIGTERM}) std::signal(signal_number, SIG_DFL);
+  for (int signal_number = 1; signal_number < NSIG; ++signal_number) std::signal(signal_number, SIG_DFL);
   if (options.is_sigterm_ignored) std::signal(SIGTERM, SIG_IGN);
   sigset_t no_signals;
   sigemptyset(&no_signals);

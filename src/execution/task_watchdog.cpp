@@ -1,0 +1,71 @@
+#include "execution/task_watchdog.hpp"
+
+#include <list>
+#include <mutex>
+
+#include "execution/invocation.hpp"
+
+namespace reprise {
+namespace {
+
+struct WatchedThread {
+  ActiveTask* task = &active_task;
+  std::uint64_t sampled_start_count = 0;
+  Duration first_sample_time{};
+};
+
+struct ThreadRegistry {
+  std::mutex mutex;
+  std::list<WatchedThread> threads;
+};
+
+ThreadRegistry& get_registry() {
+  static auto& registry = *new ThreadRegistry;  // Other threads use it during exit().
+  return registry;
+}
+
+class Registration {
+ public:
+  Registration() {
+    const std::scoped_lock lock(registry_.mutex);
+    entry_ = registry_.threads.emplace(registry_.threads.end());
+  }
+  ~Registration() {
+    const std::scoped_lock lock(registry_.mutex);
+    registry_.threads.erase(entry_);
+  }
+
+ private:
+  ThreadRegistry& registry_ = get_registry();
+  std::list<WatchedThread>::iterator entry_;
+};
+
+template <class T>
+T load_atomically(T& variable) {
+  return std::atomic_ref(variable).load(std::memory_order_acquire);
+}
+
+}  // namespace
+
+void register_task_thread() { thread_local const Registration registration; }
+
+std::optional<TaskSample> sample_longest_task(Duration now) {
+  ThreadRegistry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  std::optional<TaskSample> longest;
+  for (WatchedThread& thread : registry.threads) {
+    ActiveTask& active = *thread.task;
+    const RunningTask task{load_atomically(active.type),
+                           {load_atomically(active.site.file), load_atomically(active.site.line)},
+                           load_atomically(active.point)};
+    const std::uint64_t start_count = load_atomically(active.start_count);
+    if (std::exchange(thread.sampled_start_count, start_count) != start_count || task.type == nullptr) {
+      thread.first_sample_time = now;
+    } else if (const Duration duration = now - thread.first_sample_time; !longest || duration > longest->duration) {
+      longest = {describe_running_task(task), duration};
+    }
+  }
+  return longest;
+}
+
+}  // namespace reprise

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "platform/clock.hpp"
+
+namespace reprise {
+
+/// Makes the tasks of the calling thread visible to sample_longest_task(), until the thread ends.
+void register_task_thread();
+
+struct TaskSample {
+  std::string description;  ///< The task's name, call site and point.
+  Duration duration;        ///< Since the first sample that saw this invocation.
+};
+
+/// Samples all registered threads, and returns the task that has run longest, if an earlier sample saw it too. Tasks
+/// thus need no clock read. Thread-safe.
+std::optional<TaskSample> sample_longest_task(Duration now);
+
+}  // namespace reprise

@@ -1,0 +1,9 @@
+add_executable(task_fault_program task_fault_program.cpp)
+target_link_libraries(task_fault_program PRIVATE reprise::reprise)
+add_executable(point_fault_program point_fault_program.f90)
+target_link_libraries(point_fault_program PRIVATE reprise::reprise)
+set_target_properties(task_fault_program point_fault_program PROPERTIES
+                      RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+
+reprise_add_test(task_fault_test SOURCES task_fault_test.cpp DEPENDS reprise_cli task_fault_program point_fault_program)
+reprise_add_test(execution_test SOURCES float_environment_test.cpp LIBRARIES runtime_test_harness LABEL sanitize)
