@@ -8,7 +8,8 @@ namespace reprise::cluster {
 
 Peers::Peers(Platform& platform, const AgentConfig& config, const Credentials& credentials)
     : config_(config),
-      endpoint_(platform, credentials, platform.get_network().listen(config.get_listen_address(Service::agent))) {}
+      endpoint_(platform, credentials, platform.get_network().listen(config.get_listen_address(Service::agent)),
+                {.is_encrypted = true}) {}
 
 void Peers::send(NodeId peer, const Message& message) { send(std::vector{peer}, message); }
 

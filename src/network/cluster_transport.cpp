@@ -53,7 +53,8 @@ class ClusterTransport final : public Transport {
   ClusterTransport(Platform& platform, std::unique_ptr<Listener> listener, TransportOptions options)
       : clock_(platform.get_clock()),
         options_(std::move(options)),
-        // Once our proof is sent, a busy peer may select the connection at any later time, so we must keep it open.
+        // Once our TLS handshake has ended, a busy peer may select the connection at any later time, so we must keep it
+        // open.
         endpoint_(platform, options_.credentials, std::move(listener), {.confirmation_timeout = no_timeout}),
         peers_(options_.addresses.size()) {
     if (!options_.is_shared_memory_enabled) return;
@@ -74,13 +75,14 @@ class ClusterTransport final : public Transport {
       throw std::out_of_range(fmt::format("node {} of {} cannot send to node {}", options_.credentials.node_index,
                                           peers_.size(), destination));
     }
+    check_frame_size(frame.size());
     Peer& peer = peers_[destination];
     if (peer.state == Peer::State::connected) {
       if (!channels_ || !channels_->send(destination, frame)) endpoint_.send(peer.connection, frame);
       return;
     }
     if (peer.state == Peer::State::closed) return;
-    pending_bytes_ += FrameHeader({data_frame, frame}).get_bytes().size() + frame.size();
+    pending_bytes_ += sizeof(FrameHeader) + frame.size();
     peer.pending_frames.emplace_back(frame);
     if (peer.state == Peer::State::idle) connect(destination);
   }

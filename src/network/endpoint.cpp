@@ -1,7 +1,5 @@
 #include "network/endpoint.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <atomic>
 #include <deque>
@@ -11,7 +9,7 @@
 #include <utility>
 
 #include "network/framing.hpp"
-#include "network/handshake.hpp"
+#include "network/tls_session.hpp"
 
 namespace reprise {
 namespace {
@@ -23,16 +21,22 @@ constexpr std::uint64_t wake_source_key = std::uint64_t{1} << 62;
 constexpr int max_accepts_per_event = 64;
 
 struct Connection {
+  explicit Connection(BufferPool& pool) : reader(pool), queue(pool) {}
+  [[nodiscard]] std::size_t get_queued_bytes() const { return is_open ? queue.get_size() : early_frame_bytes; }
+
   ConnectionId id = 0;
   std::unique_ptr<Socket> socket;
   std::uint32_t peer_index = any_node;
-  std::unique_ptr<Handshake> handshake;  ///< Null once the peer is authenticated.
-  std::string handshake_input;
   Duration deadline{};
   bool is_incoming = false;
+  bool is_open = false;           ///< The peer is authenticated.
   bool has_write_failed = false;  ///< The frames that arrived before the failure are still delivered.
+  FrameEncoder encoder;
   FrameReader reader;
-  SendQueue queue;
+  ByteQueue queue;
+  std::unique_ptr<TlsSession> session;  ///< Ends with the handshake, unless the endpoint is encrypted.
+  std::vector<std::pair<std::uint8_t, std::string>> early_frames;  ///< Sent before the checksum key was known.
+  std::size_t early_frame_bytes = 0;
   std::string close_reason;
 };
 
@@ -40,10 +44,10 @@ struct Connection {
 
 class Endpoint::State {
  public:
-  State(Platform& platform, Credentials credentials, std::unique_ptr<Listener> listener, EndpointLimits limits)
+  State(Platform& platform, Credentials credentials, std::unique_ptr<Listener> listener, EndpointOptions options)
       : platform_(platform),
         credentials_(std::move(credentials)),
-        limits_(limits),
+        options_(options),
         poller_(platform.get_network().create_poller()),
         listener_(std::move(listener)) {
     if (credentials_.secret.empty()) throw std::invalid_argument("credentials.secret must not be empty");
@@ -51,24 +55,27 @@ class Endpoint::State {
   }
 
   ConnectionId connect(const Address& address, std::uint32_t peer_index) {
-    return add_connection(platform_.get_network().connect(address), Handshake::Role::client, peer_index).id;
+    Connection& connection =
+        add_connection(platform_.get_network().connect(address), TlsSession::Role::client, peer_index);
+    poller_->set_write_interest(*connection.socket, connection.id, true);  // The client speaks first, once connected.
+    return connection.id;
   }
 
   void send(ConnectionId id, Frame frame) {
-    const FrameHeader header(frame);
+    check_frame_size(frame.data.size());
     Connection* connection = find_connection(id);
     if (connection == nullptr || connection->has_write_failed) return;
-    const std::size_t size = header.get_bytes().size() + frame.data.size();
-    std::size_t written_bytes = 0;
-    if (!connection->handshake && connection->queue.get_size() == 0) {
-      const IoResult result = connection->socket->write(header.get_bytes(), frame.data);
-      connection->has_write_failed = static_cast<bool>(result.error);
-      written_bytes = result.byte_count;
-      if (result.error || written_bytes == size) return;
-      poller_->set_write_interest(*connection->socket, id, true);
+    const std::size_t previous_bytes = connection->get_queued_bytes();
+    if (!connection->is_open) {
+      connection->early_frames.emplace_back(frame.type, frame.data);
+      connection->early_frame_bytes += sizeof(FrameHeader) + frame.data.size();
+    } else if (previous_bytes > 0) {
+      enqueue_frame(*connection, frame);
+    } else {
+      write_frame(*connection, frame);
+      if (connection->queue.get_size() > 0) poller_->set_write_interest(*connection->socket, id, true);
     }
-    connection->queue.append(header.get_bytes(), frame.data, written_bytes);
-    queued_bytes_ += size - written_bytes;
+    queued_bytes_ += connection->get_queued_bytes() - previous_bytes;
   }
 
   void close(ConnectionId id) {
@@ -76,7 +83,8 @@ class Endpoint::State {
     if (entry == connections_.end()) return;
     Connection& connection = *entry->second;
     end_handshake(connection);
-    queued_bytes_ -= connection.queue.get_size();
+    queued_bytes_ -= connection.get_queued_bytes();
+    connection.session.reset();
     connection.socket.reset();
     if (reading_connection_ == &connection) reading_connection_ = nullptr;
     closed_connections_.push_back(std::move(entry->second));
@@ -122,7 +130,7 @@ class Endpoint::State {
 
   [[nodiscard]] std::size_t get_queued_bytes(ConnectionId id) const {
     const Connection* connection = find_connection(id);
-    return connection == nullptr ? 0 : connection->queue.get_size();
+    return connection == nullptr ? 0 : connection->get_queued_bytes();
   }
 
   [[nodiscard]] std::size_t get_queued_bytes() const { return queued_bytes_; }
@@ -130,8 +138,8 @@ class Endpoint::State {
   void linger(Duration timeout) {
     const auto has_unacknowledged_bytes = [](const auto& entry) {
       const Connection& connection = *entry.second;
-      return connection.queue.get_size() > 0 ||
-             (!connection.handshake && connection.socket->get_unacknowledged_bytes() > 0);
+      return connection.get_queued_bytes() > 0 ||
+             (connection.is_open && connection.socket->get_unacknowledged_bytes() > 0);
     };
     const Duration deadline = get_time() + timeout;
     while (std::any_of(connections_.begin(), connections_.end(), has_unacknowledged_bytes) && get_time() < deadline) {
@@ -147,15 +155,16 @@ class Endpoint::State {
     return entry == connections_.end() ? nullptr : entry->second.get();
   }
 
-  Connection& add_connection(std::unique_ptr<Socket> socket, Handshake::Role role, std::uint32_t peer_index) {
-    auto connection = std::make_unique<Connection>();
+  Connection& add_connection(std::unique_ptr<Socket> socket, TlsSession::Role role, std::uint32_t peer_index) {
+    auto connection = std::make_unique<Connection>(pool_);
     const ConnectionId id = connection->id = ++last_id_;
     connection->socket = std::move(socket);
     connection->peer_index = peer_index;
-    connection->handshake = std::make_unique<Handshake>(platform_, credentials_, role, peer_index);
-    connection->is_incoming = role == Handshake::Role::server;
+    connection->session =
+        std::make_unique<TlsSession>(credentials_, role, peer_index, *connection->socket, connection->queue);
+    connection->is_incoming = role == TlsSession::Role::server;
     poller_->add(*connection->socket, id);
-    set_deadline(*connection, limits_.handshake_timeout);
+    set_deadline(*connection, options_.handshake_timeout);
     return *(connections_[id] = std::move(connection));
   }
 
@@ -168,13 +177,44 @@ class Endpoint::State {
   void end_handshake(Connection& connection) {
     deadlines_.erase({connection.deadline, connection.id});
     unauthenticated_ids_.erase(connection.id);
-    connection.handshake.reset();
+  }
+
+  static void enqueue_frame(Connection& connection, Frame frame) {
+    const FrameHeader header = connection.encoder.create_header(frame);
+    if (connection.session) return connection.session->write(std::string(header.get_bytes()).append(frame.data));
+    connection.queue.append(header.get_bytes());
+    connection.queue.append(frame.data);
+  }
+
+  /// Requires an empty queue, and leaves there what the socket does not accept.
+  static void write_frame(Connection& connection, Frame frame) {
+    if (connection.session) {
+      enqueue_frame(connection, frame);
+      write_queue(connection);
+      return;
+    }
+    const FrameHeader header = connection.encoder.create_header(frame);
+    const IoResult result = connection.socket->write(header.get_bytes(), frame.data);
+    connection.has_write_failed = static_cast<bool>(result.error);
+    if (result.error || result.byte_count == sizeof header + frame.data.size()) return;
+    const std::size_t header_byte_count = std::min(result.byte_count, sizeof header);
+    connection.queue.append(header.get_bytes().substr(header_byte_count));
+    connection.queue.append(frame.data.substr(result.byte_count - header_byte_count));
+  }
+
+  /// An error discards the queue.
+  static std::error_code write_queue(Connection& connection) {
+    const IoResult result = connection.socket->write(connection.queue.get_bytes(), {});
+    connection.has_write_failed = static_cast<bool>(result.error);
+    connection.queue.consume(result.error ? connection.queue.get_size() : result.byte_count);
+    connection.queue.release_if_empty();
+    return result.error;
   }
 
   /// The owner never learns of an incoming connection that fails before it is authenticated.
   std::optional<ConnectionEvent> fail_connection(Connection& connection, std::string reason,
                                                  std::error_code error = {}) {
-    const bool is_known = !connection.is_incoming || !connection.handshake;
+    const bool is_known = !connection.is_incoming || connection.is_open;
     connection.close_reason = std::move(reason);
     close(connection.id);
     if (!is_known) return std::nullopt;
@@ -207,14 +247,18 @@ class Endpoint::State {
       return ConnectionEvent{Kind::frame, connection.id, connection.peer_index, frame->data, frame->type};
     }
     reading_connection_ = nullptr;
-    if (!connection.reader.is_oversized()) return std::nullopt;
-    return fail_connection(connection, fmt::format("the peer sent a frame of more than {} bytes", max_frame_bytes));
+    if (connection.reader.get_error().empty()) return std::nullopt;
+    return fail_connection(connection, connection.reader.get_error());
   }
 
   std::optional<ConnectionEvent> serve_ready_socket() {
     Poller::Event& pending = ready_sockets_.front();
     Connection* connection = find_connection(pending.key);
-    if (connection != nullptr && std::exchange(pending.is_writable, false)) return flush_queue(*connection);
+    if (connection != nullptr && std::exchange(pending.is_writable, false)) {
+      if (connection->is_open) return flush_queue(*connection);
+      poller_->set_write_interest(*connection->socket, connection->id, false);
+      return continue_handshake(*connection);
+    }
     const Poller::Event event = pending;
     ready_sockets_.pop_front();
     if (event.key == listener_key) accept_connections();
@@ -223,8 +267,10 @@ class Endpoint::State {
       is_woken_ = true;
     }
     if (connection == nullptr || !event.is_readable) return std::nullopt;
-    if (connection->handshake) return continue_handshake(*connection);
-    const IoResult result = connection->socket->read(connection->reader.prepare_buffer());
+    if (!connection->is_open) return continue_handshake(*connection);
+    const IoResult result =
+        connection->session ? connection->session->read(connection->reader.prepare_buffer(TlsSession::max_record_bytes))
+                            : connection->socket->read(connection->reader.prepare_buffer());
     if (result.error) return fail_connection(*connection, result.error.message(), result.error);
     connection->reader.commit(result.byte_count);
     reading_connection_ = connection;
@@ -232,14 +278,12 @@ class Endpoint::State {
   }
 
   std::optional<ConnectionEvent> flush_queue(Connection& connection) {
-    const IoResult result = connection.socket->write(connection.queue.get_bytes(), {});
-    connection.has_write_failed = static_cast<bool>(result.error);
-    const std::size_t byte_count = result.error ? connection.queue.get_size() : result.byte_count;
-    connection.queue.consume(byte_count);
-    queued_bytes_ -= byte_count;
+    queued_bytes_ -= connection.queue.get_size();
+    const std::error_code error = write_queue(connection);
+    queued_bytes_ += connection.queue.get_size();
     if (connection.queue.get_size() > 0) return std::nullopt;
     poller_->set_write_interest(*connection.socket, connection.id, false);
-    if (result.error) return std::nullopt;
+    if (error) return std::nullopt;
     return ConnectionEvent{Kind::drained, connection.id, connection.peer_index, {}};
   }
 
@@ -247,44 +291,44 @@ class Endpoint::State {
     for (int count = 0; count < max_accepts_per_event; ++count) {
       auto socket = listener_->accept();
       if (!socket) return;
-      Connection& connection = add_connection(std::move(socket), Handshake::Role::server, any_node);
-      unauthenticated_ids_.insert(connection.id);
-      if (!write_handshake_message(connection, connection.handshake->get_challenge())) close(connection.id);
-      if (unauthenticated_ids_.size() > limits_.max_unauthenticated_connections) close(*unauthenticated_ids_.begin());
+      unauthenticated_ids_.insert(add_connection(std::move(socket), TlsSession::Role::server, any_node).id);
+      if (unauthenticated_ids_.size() > options_.max_unauthenticated_connections) close(*unauthenticated_ids_.begin());
     }
   }
 
-  /// The whole handshake fits in the smallest socket buffer, so a partial write is a failure.
-  static bool write_handshake_message(Connection& connection, std::string_view message) {
-    return message.empty() || connection.socket->write(message, {}).byte_count == message.size();
-  }
-
-  /// Never reads beyond the expected handshake message.
   std::optional<ConnectionEvent> continue_handshake(Connection& connection) {
-    Handshake& handshake = *connection.handshake;
-    std::string& input = connection.handshake_input;
-    std::string buffer(handshake.get_expected_size() - input.size(), '\0');
-    const IoResult result = connection.socket->read(buffer);
-    if (result.error) return fail_connection(connection, result.error.message(), result.error);
-    input.append(buffer, 0, result.byte_count);
-    if (input.size() < handshake.get_expected_size()) return std::nullopt;
-
-    Handshake::Step step = handshake.process_message(std::exchange(input, {}));
-    if (!write_handshake_message(connection, step.reply)) step.error = "the peer disconnected during the handshake";
-    if (!step.error.empty()) return fail_connection(connection, std::move(step.error));
-    if (handshake.get_stage() != Handshake::Stage::finished) {
-      set_deadline(connection, limits_.confirmation_timeout);
-      return std::nullopt;
+    TlsSession& session = *connection.session;
+    const TlsSession::Stage previous_stage = session.get_stage();
+    std::string reason = session.continue_handshake();
+    const std::error_code write_error = connection.queue.get_size() > 0 ? write_queue(connection) : std::error_code();
+    if (!reason.empty()) return fail_connection(connection, std::move(reason), session.get_socket_error());
+    // The whole handshake fits in the smallest socket buffer, so a partial write is a failure.
+    if (write_error || connection.queue.get_size() > 0) {
+      return fail_connection(connection, "the peer disconnected during the handshake", write_error);
     }
-    connection.peer_index = handshake.get_peer_index();
+    if (session.get_stage() == TlsSession::Stage::open) return open_connection(connection);
+    if (session.get_stage() != previous_stage) set_deadline(connection, options_.confirmation_timeout);
+    return std::nullopt;
+  }
+
+  ConnectionEvent open_connection(Connection& connection) {
+    const ChecksumKeys keys = connection.session->export_checksum_keys();
+    connection.encoder = FrameEncoder(keys.send_key);
+    connection.reader = FrameReader(pool_, keys.receive_key);
+    connection.peer_index = connection.session->get_peer_index();
+    connection.is_open = true;
+    if (!options_.is_encrypted) connection.session.reset();
     end_handshake(connection);
+    for (const auto& [type, data] : std::exchange(connection.early_frames, {})) enqueue_frame(connection, {type, data});
+    queued_bytes_ += connection.queue.get_size() - connection.early_frame_bytes;
     if (connection.queue.get_size() > 0) poller_->set_write_interest(*connection.socket, connection.id, true);
-    return ConnectionEvent{Kind::opened, connection.id, connection.peer_index, {}};
+    return {Kind::opened, connection.id, connection.peer_index, {}};
   }
 
   Platform& platform_;
   Credentials credentials_;
-  EndpointLimits limits_;
+  EndpointOptions options_;
+  BufferPool pool_;
   std::unique_ptr<Poller> poller_;
   std::unique_ptr<Listener> listener_;
   std::function<void()> clear_wake_source_;
@@ -303,8 +347,8 @@ class Endpoint::State {
 };
 
 Endpoint::Endpoint(Platform& platform, Credentials credentials, std::unique_ptr<Listener> listener,
-                   EndpointLimits limits)
-    : state_(std::make_unique<State>(platform, std::move(credentials), std::move(listener), limits)) {}
+                   EndpointOptions options)
+    : state_(std::make_unique<State>(platform, std::move(credentials), std::move(listener), options)) {}
 Endpoint::~Endpoint() = default;
 
 ConnectionId Endpoint::connect(const Address& address, std::uint32_t peer_index) {

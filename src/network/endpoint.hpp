@@ -31,20 +31,23 @@ struct ConnectionEvent {
   std::error_code error{};  ///< Set if a socket error closed the connection.
 };
 
-struct EndpointLimits {
-  Duration handshake_timeout = std::chrono::seconds(30);     ///< From connect or accept until the client's proof.
-  Duration confirmation_timeout = std::chrono::seconds(30);  ///< From a client's proof until the server's.
+struct EndpointOptions {
+  /// Frames travel in TLS records. Otherwise TLS only authenticates the peers and yields the keys of the checksums.
+  /// Both ends must agree.
+  bool is_encrypted = false;
+  Duration handshake_timeout = std::chrono::seconds(30);     ///< From connect or accept until the TLS handshake ends.
+  Duration confirmation_timeout = std::chrono::seconds(30);  ///< From then until a client has the server's index.
   std::size_t max_unauthenticated_connections = 1024;        ///< Incoming ones. A further one evicts the oldest.
 };
 
 /// A set of authenticated connections that carry frames of at most max_frame_bytes, as a client, a server or both.
 /// All progress happens inside its calls, so its owner must keep calling receive(). It does not detect a silent peer.
-/// Only wake() is thread-safe.
+/// A corrupt frame is never delivered, and closes its connection. Only wake() is thread-safe.
 class Endpoint {
  public:
   /// Accepts connections from `listener`, unless that is null.
   Endpoint(Platform& platform, Credentials credentials, std::unique_ptr<Listener> listener = nullptr,
-           EndpointLimits limits = {});
+           EndpointOptions options = {});
   ~Endpoint();
 
   /// Makes one attempt, whose failure is a `closed` event. The peer must prove `peer_index`, unless that is any_node.

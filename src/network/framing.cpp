@@ -1,6 +1,7 @@
 #include "network/framing.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <bit>
@@ -12,69 +13,67 @@
 namespace reprise {
 namespace {
 
-constexpr std::size_t header_bytes = sizeof(std::uint32_t);
 constexpr unsigned type_shift = 24;
 constexpr std::uint32_t size_mask = (1U << type_shift) - 1;
-constexpr std::size_t min_buffer_bytes = std::size_t{16} << 10;
-constexpr std::size_t max_retained_bytes = std::size_t{256} << 10;
+constexpr std::size_t read_ahead_bytes = std::size_t{64} << 10;
 static_assert(max_frame_bytes <= size_mask);
+static_assert(std::endian::native == std::endian::little, "The wire format is little-endian");
+
+/// The low half is the header's checksum, and the whole is the seed of the data's.
+std::uint64_t hash_header(std::uint32_t size_and_type, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(&size_and_type, sizeof size_and_type, seed);
+}
+
+std::uint64_t hash_data(std::string_view data, std::uint64_t header_hash) {
+  return XXH3_64bits_withSeed(data.data(), data.size(), header_hash);
+}
 
 }  // namespace
 
-FrameHeader::FrameHeader(Frame frame) {
-  if (frame.data.size() > max_frame_bytes) {
-    throw std::length_error(
-        fmt::format("a frame of {} bytes exceeds max_frame_bytes ({})", frame.data.size(), max_frame_bytes));
+void check_frame_size(std::size_t size) {
+  if (size > max_frame_bytes) {
+    throw std::length_error(fmt::format("a frame of {} bytes exceeds max_frame_bytes ({})", size, max_frame_bytes));
   }
-  bytes_ = std::bit_cast<decltype(bytes_)>(static_cast<std::uint32_t>(frame.data.size()) | std::uint32_t{frame.type}
-                                                                                               << type_shift);
 }
 
-void SendQueue::append(std::string_view head, std::string_view tail, std::size_t skip_count) {
-  const std::size_t head_skip_count = std::min(skip_count, head.size());
-  bytes_.append(head.substr(head_skip_count)).append(tail.substr(skip_count - head_skip_count));
+FrameHeader FrameEncoder::create_header(Frame frame) {
+  const auto size_and_type = static_cast<std::uint32_t>(frame.data.size()) | std::uint32_t{frame.type} << type_shift;
+  const std::uint64_t header_hash = hash_header(size_and_type, seed_++);
+  return {size_and_type, static_cast<std::uint32_t>(header_hash), hash_data(frame.data, header_hash)};
 }
 
-void SendQueue::consume(std::size_t byte_count) {
-  start_ += byte_count;
-  if (start_ < get_size()) return;
-  bytes_.erase(0, start_);
-  start_ = 0;
-  if (bytes_.empty() && bytes_.capacity() > max_retained_bytes) bytes_.shrink_to_fit();
-}
-
-std::span<char> FrameReader::prepare_buffer(bool should_read_ahead) {
-  const std::size_t pending_bytes = end_ - start_;
-  const std::size_t preferred_capacity = std::clamp(should_read_ahead && end_ == capacity_ ? 2 * capacity_ : capacity_,
-                                                    min_buffer_bytes, max_retained_bytes);
-  const std::size_t capacity = std::max(preferred_capacity, header_bytes + (get_header() & size_mask));
-  if (capacity != capacity_) {
-    auto buffer = std::make_unique_for_overwrite<char[]>(capacity);
-    std::copy_n(buffer_.get() + start_, pending_bytes, buffer.get());
-    buffer_ = std::move(buffer);
-    capacity_ = capacity;
-  } else if (start_ != 0) {
-    std::memmove(buffer_.get(), buffer_.get() + start_, pending_bytes);
-  }
-  start_ = 0;
-  end_ = pending_bytes;
-  return {buffer_.get() + end_, capacity_ - end_};
+std::span<char> FrameReader::prepare_buffer(std::size_t min_size) {
+  // A read stops at the end of a large frame, so that the next one starts in an empty buffer and is not moved.
+  const bool is_large = incomplete_frame_bytes_ > read_ahead_bytes;
+  return bytes_.reserve(std::max(min_size, is_large ? incomplete_frame_bytes_ - bytes_.get_size() : read_ahead_bytes));
 }
 
 std::optional<Frame> FrameReader::pop_frame() {
-  const std::uint32_t header = get_header();
-  const std::size_t size = header & size_mask;
-  if (end_ - start_ < header_bytes + size) return std::nullopt;
-  start_ += header_bytes + size;
-  return Frame{static_cast<std::uint8_t>(header >> type_shift), {buffer_.get() + start_ - size, size}};
-}
-
-bool FrameReader::is_oversized() const { return (get_header() & size_mask) > max_frame_bytes; }
-
-std::uint32_t FrameReader::get_header() const {
-  std::uint32_t header = 0;
-  if (end_ - start_ >= header_bytes) std::memcpy(&header, buffer_.get() + start_, header_bytes);
-  return header;
+  const std::string_view bytes = bytes_.get_bytes();
+  FrameHeader header;
+  if (bytes.size() < sizeof header) {
+    bytes_.release_if_empty();
+    return std::nullopt;
+  }
+  std::memcpy(&header, bytes.data(), sizeof header);
+  const std::uint64_t header_hash = hash_header(header.size_and_type, seed_);
+  const std::size_t size = header.size_and_type & size_mask;
+  const std::string_view data = bytes.substr(sizeof header, size);
+  if (static_cast<std::uint32_t>(header_hash) != header.header_checksum) {
+    error_ = "checksum mismatch in the header of a frame";
+  } else if (size > max_frame_bytes) {
+    error_ = fmt::format("the peer sent a frame of more than {} bytes", max_frame_bytes);
+  } else if (data.size() < size) {
+    incomplete_frame_bytes_ = sizeof header + size;
+  } else if (hash_data(data, header_hash) != header.data_checksum) {
+    error_ = fmt::format("checksum mismatch in a frame of {} bytes", size);
+  } else {
+    ++seed_;
+    incomplete_frame_bytes_ = 0;
+    bytes_.consume(sizeof header + size);
+    return Frame{static_cast<std::uint8_t>(header.size_and_type >> type_shift), data};
+  }
+  return std::nullopt;
 }
 
 }  // namespace reprise

@@ -1,14 +1,14 @@
-// Frames in a byte stream. Each has a 32-bit header: its size in the low 24 bits and its type in the high 8.
+// Frames with keyed checksums in a byte stream. docs/network.md describes the format.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
-#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+
+#include "network/byte_queue.hpp"
 
 namespace reprise {
 
@@ -17,50 +17,48 @@ struct Frame {
   std::string_view data;
 };
 
-class FrameHeader {
- public:
-  /// Throws std::length_error if `frame` exceeds max_frame_bytes.
-  explicit FrameHeader(Frame frame);
-  [[nodiscard]] std::string_view get_bytes() const { return {bytes_.data(), bytes_.size()}; }
+struct FrameHeader {
+  std::uint32_t size_and_type = 0;  ///< The size of the data in the low 24 bits.
+  /// Covers `size_and_type`, so that a reader never waits for the bytes that a corrupt size announces.
+  std::uint32_t header_checksum = 0;
+  std::uint64_t data_checksum = 0;
 
- private:
-  std::array<char, sizeof(std::uint32_t)> bytes_{};
+  [[nodiscard]] std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
 };
 
-/// Bytes that a stream has not accepted yet.
-class SendQueue {
+/// Throws std::length_error if `size` exceeds max_frame_bytes.
+void check_frame_size(std::size_t size);
+
+/// Creates the headers of one direction of a connection. Each checksum depends on `key` and the frame's sequence
+/// number.
+class FrameEncoder {
  public:
-  /// Appends the concatenation of `head` and `tail`, without its first `skip_count` bytes.
-  void append(std::string_view head, std::string_view tail, std::size_t skip_count = 0);
-  void consume(std::size_t byte_count);
-  [[nodiscard]] std::string_view get_bytes() const { return std::string_view(bytes_).substr(start_); }
-  [[nodiscard]] std::size_t get_size() const { return bytes_.size() - start_; }
+  explicit FrameEncoder(std::uint64_t key = 0) : seed_(key) {}
+  FrameHeader create_header(Frame frame);
 
  private:
-  std::string bytes_;
-  std::size_t start_ = 0;
+  std::uint64_t seed_;  ///< The key plus the number of earlier frames.
 };
 
-/// Reassembles frames. Its memory is one frame plus a constant.
+/// Reassembles and verifies frames. It holds a buffer only while it has undelivered bytes.
 class FrameReader {
  public:
-  /// Returns space for the next bytes, and invalidates earlier frames. Requires that pop_frame() returned nothing.
-  /// With `should_read_ahead`, a buffer that the last read filled grows, which saves system calls.
-  std::span<char> prepare_buffer(bool should_read_ahead = true);
-  void commit(std::size_t byte_count) { end_ += byte_count; }
-  /// Returns nothing if the next frame is incomplete or oversized.
+  explicit FrameReader(BufferPool& pool, std::uint64_t key = 0) : bytes_(pool), seed_(key) {}
+
+  /// Returns at least `min_size` bytes of space, and invalidates earlier frames. Requires that pop_frame() has returned
+  /// nothing, without an error.
+  std::span<char> prepare_buffer(std::size_t min_size = 1);
+  void commit(std::size_t byte_count) { bytes_.commit(byte_count); }
+  /// Returns nothing, and invalidates earlier frames, if the next frame is incomplete or invalid.
   std::optional<Frame> pop_frame();
-  /// The next header announces more than max_frame_bytes.
-  [[nodiscard]] bool is_oversized() const;
+  /// Empty until pop_frame() finds an invalid frame.
+  [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
-  /// 0 if the header is incomplete.
-  [[nodiscard]] std::uint32_t get_header() const;
-
-  std::unique_ptr<char[]> buffer_;  ///< Uninitialized, so that unused pages cost no memory.
-  std::size_t capacity_ = 0;
-  std::size_t start_ = 0;
-  std::size_t end_ = 0;
+  ByteQueue bytes_;
+  std::uint64_t seed_;
+  std::size_t incomplete_frame_bytes_ = 0;  ///< The size of the first frame with its header, or 0 if it is unknown.
+  std::string error_;
 };
 
 }  // namespace reprise

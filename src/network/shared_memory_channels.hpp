@@ -35,7 +35,8 @@ class SharedMemoryChannels {
  private:
   struct Output {
     std::unique_ptr<RingWriter> ring;
-    SendQueue queue;
+    ByteQueue queue;
+    FrameEncoder encoder;
   };
   struct Input {
     std::uint32_t source;
@@ -45,6 +46,7 @@ class SharedMemoryChannels {
 
   void flush_queues();
 
+  BufferPool pool_;
   SharedInbox inbox_;
   std::function<void(std::uint32_t)> wake_writer_;
   std::vector<Output> outputs_;  ///< By node index.

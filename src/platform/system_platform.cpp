@@ -1,10 +1,10 @@
-#include <openssl/rand.h>
+#include <sys/random.h>
 
 #include <condition_variable>
 #include <mutex>
-#include <stdexcept>
 #include <thread>
 
+#include "platform/descriptor.hpp"
 #include "platform/platform.hpp"
 
 namespace reprise {
@@ -43,8 +43,9 @@ class SystemPlatform final : public Platform {
   std::unique_ptr<Monitor> create_monitor() override { return std::make_unique<SystemMonitor>(); }
   std::string generate_random_bytes(std::size_t size) override {
     std::string bytes(size, '\0');
-    if (RAND_bytes(reinterpret_cast<unsigned char*>(bytes.data()), static_cast<int>(size)) != 1) {
-      throw std::runtime_error("RAND_bytes failed");
+    for (std::size_t offset = 0; offset < size;) {
+      offset +=
+          check_system_call(TEMP_FAILURE_RETRY(::getrandom(&bytes[offset], size - offset, 0)), "getrandom failed");
     }
     return bytes;
   }

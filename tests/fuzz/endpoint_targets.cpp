@@ -1,4 +1,4 @@
-// A real Endpoint on an in-memory connection whose peer sends the input.
+// A real Endpoint on an in-memory connection whose peer sends the input, and the parser of frames.
 #include <algorithm>
 #include <cstring>
 #include <utility>
@@ -6,7 +6,7 @@
 #include "fuzz/targets.hpp"
 #include "network/endpoint.hpp"
 #include "network/framing.hpp"
-#include "network/handshake.hpp"
+#include "network/tls_session.hpp"
 
 namespace reprise::fuzzing {
 namespace {
@@ -17,6 +17,7 @@ struct Script {
   std::string_view unread_bytes;
   std::size_t segment_size = 1;
   bool is_closed = false;
+  bool is_complete = true;  ///< The stream ends after `unread_bytes`.
 };
 
 class ScriptedSocket final : public Socket {
@@ -27,7 +28,8 @@ class ScriptedSocket final : public Socket {
   ~ScriptedSocket() override { script_.is_closed = true; }
   [[nodiscard]] int get_descriptor() const override { return 1; }
   IoResult read(std::span<char> buffer) override {
-    if (script_.unread_bytes.empty()) return {0, std::make_error_code(std::errc::connection_reset)};
+    if (script_.unread_bytes.empty() && script_.is_complete)
+      return {0, std::make_error_code(std::errc::connection_reset)};
     require_property(!buffer.empty(), "a read has space for at least one byte");
     const std::size_t size = script_.unread_bytes.copy(buffer.data(), std::min(buffer.size(), script_.segment_size));
     script_.unread_bytes.remove_prefix(size);
@@ -63,7 +65,6 @@ class AlwaysReadablePoller final : public Poller {
   std::vector<Event> events_;
 };
 
-/// Its nonces are constant, so that a valid proof can be computed in advance.
 class ScriptedPlatform final : public Platform, Network {
  public:
   Clock& get_clock() override { return get_system_clock(); }
@@ -93,81 +94,92 @@ struct Transcript {
   std::string from_server;
 };
 
-Transcript create_handshake(const Credentials& credentials) {
-  ScriptedPlatform platform;
-  Handshake server(platform, credentials, Handshake::Role::server, any_node);
-  Handshake client(platform, credentials, Handshake::Role::client, any_node);
-  const std::string proof = client.process_message(server.get_challenge()).reply;
-  return {proof, server.get_challenge() + server.process_message(proof).reply};
-}
-
-struct Outcome {
-  bool has_opened = false;
-  std::string frames;  ///< With their headers.
-  std::size_t read_bytes = 0;
-};
-
-Outcome run_endpoint(Handshake::Role role, std::string_view stream) {
-  ScriptedPlatform platform;
-  // Long inputs arrive in large segments, to keep their run short.
-  platform.script = {stream, 1 + stream.size() % 61 * (1 + stream.size() / 256)};
-  const bool is_server = role == Handshake::Role::server;
-  Endpoint endpoint(platform, create_credentials(), is_server ? platform.listen({}) : nullptr);
-  if (!is_server) endpoint.connect({});
-  Outcome outcome;
-  while (!platform.script.is_closed) {
-    const auto event = endpoint.receive(Duration::zero());
-    if (event && event->kind == Kind::opened) outcome.has_opened = true;
-    if (!event || event->kind != Kind::frame) continue;
-    outcome.frames.append(FrameHeader({event->frame_type, event->data}).get_bytes()).append(event->data);
+Transcript record_handshake(const Credentials& credentials) {
+  BufferPool pool;
+  ByteQueue client_output(pool);
+  ByteQueue server_output(pool);
+  Script script{.unread_bytes = {}, .segment_size = max_frame_bytes, .is_complete = false};
+  ScriptedSocket socket(script);
+  TlsSession client(credentials, TlsSession::Role::client, any_node, socket, client_output);
+  TlsSession server(credentials, TlsSession::Role::server, any_node, socket, server_output);
+  for (bool is_client_turn = true; client.get_stage() != TlsSession::Stage::open; is_client_turn = !is_client_turn) {
+    const ByteQueue& output = is_client_turn ? client_output : server_output;
+    const std::size_t previous_size = output.get_size();
+    require_property((is_client_turn ? client : server).continue_handshake().empty(),
+                     "a peer with the secret is accepted");
+    script.unread_bytes = output.get_bytes().substr(previous_size);
   }
-  outcome.read_bytes = stream.size() - platform.script.unread_bytes.size();
-  return outcome;
+  return {std::string(client_output.get_bytes()), std::string(server_output.get_bytes())};
 }
+
+/// Long inputs arrive in large segments, to keep their run short.
+std::size_t get_segment_size(std::string_view stream) { return 1 + stream.size() % 61 * (1 + stream.size() / 256); }
 
 void parse_unauthenticated_stream(std::string_view input) {
-  static const Transcript valid = create_handshake(create_credentials());
-  for (const auto& [role, handshake_bytes] : {std::pair(Handshake::Role::server, valid.from_client.size()),
-                                              std::pair(Handshake::Role::client, valid.from_server.size())}) {
-    const Outcome outcome = run_endpoint(role, input);
-    require_property(!outcome.has_opened && outcome.frames.empty(), "a peer without the secret is refused");
-    require_property(outcome.read_bytes <= handshake_bytes, "nothing after a refused handshake is read");
+  for (const bool is_server : {true, false}) {
+    ScriptedPlatform platform;
+    platform.script = {input, get_segment_size(input)};
+    Endpoint endpoint(platform, create_credentials(), is_server ? platform.listen({}) : nullptr);
+    if (!is_server) endpoint.connect({});
+    while (!platform.script.is_closed) {
+      const auto event = endpoint.receive(Duration::zero());
+      require_property(!event || event->kind == Kind::closed, "a peer without the secret is refused");
+    }
+    require_property(input.size() - platform.script.unread_bytes.size() <= 4096,
+                     "at most 4,096 bytes are read from an unauthenticated peer");
   }
 }
 
-std::string_view get_complete_frames(std::string_view stream) {
+void append_frame(std::string& stream, FrameEncoder& encoder, Frame frame) {
+  stream.append(encoder.create_header(frame).get_bytes()).append(frame.data);
+}
+
+std::string_view get_intact_frames(std::string_view stream) {
+  FrameEncoder encoder;
   std::size_t end = 0;
-  while (stream.size() - end >= 4) {
+  while (stream.size() - end >= sizeof(FrameHeader)) {
     std::uint32_t size = 0;
     std::memcpy(&size, &stream[end], 3);
-    if (size > max_frame_bytes || size > stream.size() - end - 4) break;
-    end += 4 + size;
+    const Frame frame{static_cast<std::uint8_t>(stream[end + 3]), stream.substr(end + sizeof(FrameHeader), size)};
+    if (size > max_frame_bytes || !stream.substr(end).starts_with(encoder.create_header(frame).get_bytes())) break;
+    end += sizeof(FrameHeader) + size;
   }
   return stream.substr(0, end);
 }
 
 void parse_frames(std::string_view input) {
-  static const Transcript valid = create_handshake(create_credentials());
-  const Outcome outcome = input.size() % 2 == 0
-                              ? run_endpoint(Handshake::Role::server, valid.from_client + std::string(input))
-                              : run_endpoint(Handshake::Role::client, valid.from_server + std::string(input));
-  require_property(outcome.has_opened, "a peer with the secret is accepted");
-  require_property(outcome.frames == get_complete_frames(input), "exactly the complete frames are delivered");
+  BufferPool pool;
+  FrameReader reader(pool);
+  FrameEncoder encoder;
+  std::string delivered_frames;
+  for (std::size_t offset = 0; offset < input.size() && reader.get_error().empty();) {
+    const std::span<char> buffer = reader.prepare_buffer();
+    const std::size_t size = input.copy(buffer.data(), std::min(buffer.size(), get_segment_size(input)), offset);
+    require_property(size > 0, "a read has space for at least one byte");
+    reader.commit(size);
+    offset += size;
+    while (const auto frame = reader.pop_frame()) append_frame(delivered_frames, encoder, *frame);
+  }
+  require_property(delivered_frames == get_intact_frames(input), "exactly the frames before an invalid one arrive");
 }
 
-std::string encode_frame(std::size_t size) {
-  const std::string data(size, 'x');
-  return std::string(FrameHeader({7, data}).get_bytes()) + data;
+std::string encode_frames(std::initializer_list<std::size_t> sizes) {
+  FrameEncoder encoder;
+  std::string stream;
+  for (const std::size_t size : sizes) append_frame(stream, encoder, {7, std::string(size, 'x')});
+  return stream;
 }
 
 }  // namespace
 
 std::vector<Target> list_endpoint_targets() {
-  const std::string frames = encode_frame(5) + encode_frame(0) + encode_frame(300);
-  const Transcript foreign = create_handshake(create_credentials("another secret"));
-  return {
-      {"handshake", parse_unauthenticated_stream, {foreign.from_client + frames, foreign.from_server + frames, frames}},
-      {"frames", parse_frames, {frames, frames + encode_frame(16380) + encode_frame(40000) + frames}}};
+  const std::string frames = encode_frames({5, 0, 300});
+  const Transcript recorded = record_handshake(create_credentials());
+  const Transcript foreign = record_handshake(create_credentials("another secret"));
+  return {{"handshake",
+           parse_unauthenticated_stream,
+           {foreign.from_client + frames, foreign.from_server + frames, recorded.from_client + frames, frames}},
+          {"frames", parse_frames, {frames, encode_frames({5, 0, 300, 16380, 70000, 5, 0, 300})}}};
 }
 
 }  // namespace reprise::fuzzing

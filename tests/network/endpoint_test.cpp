@@ -3,7 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "network/handshake.hpp"
+#include "network/framing.hpp"
+#include "network/tls_session.hpp"
 
 namespace reprise {
 namespace {
@@ -23,10 +24,10 @@ class EndpointTest : public ::testing::Test {
     bool operator==(const Event&) const = default;
   };
 
-  void start_server(EndpointLimits limits = {}) {
+  void start_server(EndpointOptions options = {}) {
     auto listener = get_system_network().listen({"127.0.0.1", 0});
     address_ = {"127.0.0.1", listener->get_port()};
-    server_.emplace(get_system_platform(), create_credentials(3), std::move(listener), limits);
+    server_.emplace(get_system_platform(), create_credentials(3), std::move(listener), options);
   }
 
   void stop_server() { server_.reset(); }
@@ -66,15 +67,55 @@ class EndpointTest : public ::testing::Test {
     return bytes;
   }
 
-  /// Opens a connection without an Endpoint. Returns the socket and the proof that it sent.
-  std::pair<std::unique_ptr<Socket>, std::string> authenticate_socket() {
-    auto socket = get_system_network().connect(address_);
-    const Credentials credentials = create_credentials(5);
-    Handshake handshake(get_system_platform(), credentials, Handshake::Role::client, 3);
-    const std::string proof = handshake.process_message(read_bytes(*socket, handshake.get_expected_size())).reply;
-    socket->write(proof, {});
-    EXPECT_EQ(handshake.process_message(read_bytes(*socket, handshake.get_expected_size())).error, "");
-    return {std::move(socket), proof};
+  /// A connection without an Endpoint.
+  struct RawClient {
+    Credentials credentials = create_credentials(5);
+    BufferPool pool;
+    ByteQueue output{pool};
+    std::unique_ptr<Socket> socket;
+    std::optional<TlsSession> session;
+    FrameEncoder encoder;
+    std::string handshake_bytes;
+
+    std::string take_output() {
+      std::string bytes(output.get_bytes());
+      output.consume(bytes.size());
+      return bytes;
+    }
+    std::string encode_frame(std::string_view data, bool is_encrypted = false) {
+      std::string bytes = std::string(encoder.create_header({0, data}).get_bytes()).append(data);
+      if (!is_encrypted) return bytes;
+      session->write(bytes);
+      return take_output();
+    }
+  };
+
+  std::unique_ptr<RawClient> connect_raw_client() {
+    auto client = std::make_unique<RawClient>();
+    client->socket = get_system_network().connect(address_);
+    TlsSession& session =
+        client->session.emplace(client->credentials, TlsSession::Role::client, 3, *client->socket, client->output);
+    while (session.get_stage() != TlsSession::Stage::open) {
+      if (const std::string error = session.continue_handshake(); !error.empty()) throw std::runtime_error(error);
+      client->handshake_bytes += client->output.get_bytes();
+      write_bytes(*client->socket, client->take_output());
+    }
+    client->encoder = FrameEncoder(session.export_checksum_keys().send_key);
+    server_events_.clear();
+    return client;
+  }
+
+  void write_bytes(Socket& socket, std::string_view bytes) {
+    while (!bytes.empty()) bytes.remove_prefix(socket.write(bytes, {}).byte_count);
+    poll_server();
+  }
+
+  /// Returns the server's events once it has closed the connection.
+  std::vector<Event> send_and_disconnect(std::unique_ptr<RawClient> client, const std::string& bytes) {
+    write_bytes(*client->socket, bytes);
+    client.reset();
+    while (server_events_.empty() || server_events_.back().kind != Kind::closed) poll_server();
+    return server_events_;
   }
 
   [[nodiscard]] const Address& get_address() const { return address_; }
@@ -85,8 +126,6 @@ class EndpointTest : public ::testing::Test {
   std::optional<Endpoint> server_;
   std::vector<Event> server_events_;
 };
-
-constexpr std::size_t challenge_bytes = 28;
 
 TEST_F(EndpointTest, ReportsOpeningFramesAndClosingInOrder) {
   start_server();
@@ -122,27 +161,74 @@ TEST_F(EndpointTest, RefusesEmptySecret) {
   EXPECT_THROW(Endpoint(get_system_platform(), Credentials{}), std::invalid_argument);
 }
 
-TEST_F(EndpointTest, RefusesProofOfEarlierConnection) {
+TEST_F(EndpointTest, RefusesHandshakeOfEarlierConnection) {
   start_server();
-  const auto [first_socket, proof] = authenticate_socket();
+  const auto client = connect_raw_client();
   const auto socket = get_system_network().connect(get_address());
-  read_bytes(*socket, challenge_bytes);
-  socket->write(proof, {});
-  EXPECT_EQ(read_bytes(*socket), std::string(32, '\0'));
-  EXPECT_EQ(get_server_events().size(), 1);
+  write_bytes(*socket, client->handshake_bytes + client->encode_frame("must not arrive"));
+  read_bytes(*socket);
+  EXPECT_TRUE(get_server_events().empty());
 }
 
 TEST_F(EndpointTest, ClosesConnectionAtOversizedHeader) {
   start_server();
-  const auto socket = authenticate_socket().first;
-  socket->write(std::string_view("\x01\x00\x40\x00", 4), {});
-  EXPECT_EQ(read_bytes(*socket), "");
+  const auto client = connect_raw_client();
+  write_bytes(*client->socket,
+              client->encode_frame(std::string(max_frame_bytes + 1, 'x')).substr(0, sizeof(FrameHeader)));
+  EXPECT_EQ(read_bytes(*client->socket), "");
   EXPECT_EQ(get_server_events().back(), (Event{Kind::closed, 5, "the peer sent a frame of more than 4194304 bytes"}));
+}
+
+TEST_F(EndpointTest, DeliversNothingFromAnyFlippedBitOnwards) {
+  for (const bool is_encrypted : {false, true}) {
+    start_server({.is_encrypted = is_encrypted});
+    for (std::size_t bit_index = 0, bit_count = 1; bit_index < bit_count; ++bit_index) {
+      auto client = connect_raw_client();
+      std::string bytes = client->encode_frame("before", is_encrypted);
+      std::string corrupt_frame = client->encode_frame("data", is_encrypted);
+      bit_count = 8 * corrupt_frame.size();
+      corrupt_frame[bit_index / 8] ^= static_cast<char>(1U << bit_index % 8);
+      bytes += corrupt_frame + client->encode_frame("after", is_encrypted);
+      const std::vector<Event> events = send_and_disconnect(std::move(client), bytes);
+      ASSERT_EQ(events.size(), 2) << "bit " << bit_index;
+      EXPECT_EQ(events.front(), (Event{Kind::frame, 5, "before"}));
+      EXPECT_TRUE(is_encrypted || events.back().data.starts_with("checksum mismatch")) << events.back().data;
+    }
+  }
+}
+
+TEST_F(EndpointTest, RefusesRepeatedMissingAndForeignFrames) {
+  start_server();
+  auto client = connect_raw_client();
+  const std::string frame = client->encode_frame("data");
+  EXPECT_EQ(send_and_disconnect(std::move(client), frame + frame).size(), 2);
+  EXPECT_EQ(send_and_disconnect(connect_raw_client(), frame).size(), 1);
+  client = connect_raw_client();
+  client->encode_frame("lost");
+  const std::string next_frame = client->encode_frame("data");
+  EXPECT_EQ(send_and_disconnect(std::move(client), next_frame).size(), 1);
+}
+
+TEST_F(EndpointTest, EncryptedConnectionCarriesFramesOfEverySize) {
+  start_server({.is_encrypted = true});
+  Endpoint client(get_system_platform(), create_credentials(5), nullptr, {.is_encrypted = true});
+  const ConnectionId connection = client.connect(get_address());
+  std::vector<Event> expected_events{{Kind::opened, 5, ""}};
+  for (const std::size_t size : {std::size_t{0}, std::size_t{16'380}, std::size_t{70'000}, max_frame_bytes}) {
+    expected_events.push_back({Kind::frame, 5, std::string(size, static_cast<char>(size))});
+    client.send(connection, expected_events.back().data);
+    while (get_server_events().size() < expected_events.size()) {
+      client.receive(0s);
+      poll_server();
+    }
+  }
+  EXPECT_TRUE(get_server_events() == expected_events);
+  EXPECT_EQ(client.get_queued_bytes(), 0);
 }
 
 TEST_F(EndpointTest, ClosesSilentConnectionAfterHandshakeTimeout) {
   start_server({.handshake_timeout = 20ms});
-  EXPECT_EQ(read_bytes(*get_system_network().connect(get_address())).size(), challenge_bytes);
+  EXPECT_EQ(read_bytes(*get_system_network().connect(get_address())), "");
   EXPECT_TRUE(get_server_events().empty());
 }
 
@@ -151,9 +237,9 @@ TEST_F(EndpointTest, EvictsOldestUnauthenticatedConnection) {
   std::vector<std::unique_ptr<Socket>> sockets;
   for (int count = 0; count < 2; ++count) {
     sockets.push_back(get_system_network().connect(get_address()));
-    read_bytes(*sockets.back(), challenge_bytes);
+    write_bytes(*sockets.back(), "\x16");  // The first byte of a TLS handshake.
   }
-  authenticate_socket();
+  connect_raw_client();
   EXPECT_EQ(read_bytes(*sockets.front()), "");
   EXPECT_FALSE(sockets.back()->write("x", {}).error);
 }

@@ -36,7 +36,7 @@ TEST_P(ClusterSimulationScheduleTest, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationScheduleTest,
-                         ::testing::Values("permanent", "rollback", "outage", "publisher"),
+                         ::testing::Values("permanent", "rollback", "outage", "publisher", "corruption"),
                          [](const auto& information) { return information.param; });
 
 TEST(ClusterSimulationSlowWorkerTest, KeepsEveryPromise) {

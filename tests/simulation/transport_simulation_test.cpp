@@ -102,6 +102,40 @@ TEST(TransportSimulationTest, ReportsBrokenAndUnreachablePeersButNotBusyOnes) {
   EXPECT_EQ(count_loss_reports(0s, [](Simulation&, Process& receiver) { receiver.kill(); }), 0);
 }
 
+/// Returns whether a node has reported a lost connection. Otherwise the exchange must complete.
+bool simulate_bit_flip(std::uint64_t seed) {
+  Simulation simulation(seed);
+  bool is_connection_lost = false;
+  std::uint32_t finished_count = 0;
+  TransportOptions options;
+  options.addresses = {{"first", 1}, {"second", 1}};
+  options.on_connection_lost = [&](std::uint32_t, std::string_view) { is_connection_lost = true; };
+  for (std::uint32_t index = 0; index < 2; ++index) {
+    options.credentials = {"secret", "run", "transport", 1, index};
+    simulation.add_machine(options.addresses[index].host).start_process([&, options, index](Process& platform) {
+      const auto transport =
+          create_transport(platform, platform.get_network().listen(options.addresses[index]), options);
+      testing::FrameExchange{2, 1 + static_cast<std::uint32_t>(seed % 3), create_frame, 1ms}.run_node(index,
+                                                                                                      *transport);
+      ++finished_count;
+      while (true) transport->poll(no_timeout, [](std::uint32_t, std::string_view) { ADD_FAILURE(); });
+    });
+  }
+  simulation.get_network().schedule_bit_flip(seed % 13);
+  EXPECT_TRUE(simulation.run_until([&] { return is_connection_lost || finished_count == 2; }, 5min));
+  return is_connection_lost;
+}
+
+TEST(TransportSimulationTest, NeitherDeliversNorWaitsForCorruptBytes) {
+  int lost_count = 0;
+  for (std::uint64_t seed = 0; seed < 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    lost_count += simulate_bit_flip(seed) ? 1 : 0;
+  }
+  EXPECT_GT(lost_count, 40);
+  EXPECT_LT(lost_count, 360);
+}
+
 TEST(TransportSimulationTest, DependsOnlyOnSeed) {
   EXPECT_EQ(simulate_exchange(1), simulate_exchange(1));
   EXPECT_NE(simulate_exchange(1), simulate_exchange(2));

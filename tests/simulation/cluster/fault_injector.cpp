@@ -51,6 +51,12 @@ void FaultInjector::inject_permanent_fault() {
   are_faults_permanent_ = false;
 }
 
+void FaultInjector::flip_bit() {
+  const std::uint64_t packet_count = random_.draw_integer(std::uint64_t{4} << random_.draw_integer(6));
+  cluster_.log(fmt::format("FAULT: a bit flips after {} packets", packet_count));
+  simulation_.get_network().schedule_bit_flip(packet_count);
+}
+
 void FaultInjector::heal_all_faults() {
   cluster_.log("all faults heal");
   for (const auto& [id, heal] : std::exchange(pending_healings_, {})) heal();

@@ -16,6 +16,8 @@ class FaultInjector {
   bool inject_fault();
   /// Injects a fault that never heals into a cluster of at least 3 nodes.
   void inject_permanent_fault();
+  /// Corrupts one of the next packets between two hosts.
+  void flip_bit();
   /// The node whose disk a permanent fault has filled.
   [[nodiscard]] std::optional<NodeId> get_full_node() const { return full_node_; }
   void heal_all_faults();

@@ -102,8 +102,9 @@ int main(int argument_count, char** arguments) {
   application.add_option("--jobs", options.job_count, "Seeds that run in parallel")->check(CLI::PositiveNumber);
   using reprise::simulation::Schedule;
   const std::map<std::string, Schedule> schedules{
-      {"mixed", Schedule::mixed},   {"permanent", Schedule::permanent}, {"rollback", Schedule::rollback},
-      {"outage", Schedule::outage}, {"publisher", Schedule::publisher}, {"slow", Schedule::slow}};
+      {"mixed", Schedule::mixed},          {"permanent", Schedule::permanent}, {"rollback", Schedule::rollback},
+      {"outage", Schedule::outage},        {"publisher", Schedule::publisher}, {"slow", Schedule::slow},
+      {"corruption", Schedule::corruption}};
   application.add_option("--schedule", options.schedule, "The kind of fault schedule [default: mixed]")
       ->transform(CLI::CheckedTransformer(schedules));
   application.add_flag("--verbose", options.is_verbose, "Print the faults and the agents' messages");

@@ -101,12 +101,23 @@ class Scenario {
     if (staged_faults.contains(schedule_)) {
       injector_.heal_all_faults();
       if (staged_faults.at(schedule_)(simulation_, random_, cluster_)) ++statistics_.fault_count;
+    } else if (schedule_ == Schedule::corruption) {
+      run_with_bit_flips();
     } else if (schedule_ == Schedule::slow) {
       run_with_slow_workers();
     } else if (schedule_ == Schedule::permanent || (config_.nodes.size() >= 3 && random_.draw_chance(0.2))) {
       run_with_permanent_fault();
     } else {
       run_with_transient_faults();
+    }
+  }
+
+  void run_with_bit_flips() {
+    injector_.heal_all_faults();
+    for (std::uint64_t count = 1 + random_.draw_integer(12); count > 0 && !cluster_.get_outcome(); --count) {
+      ++statistics_.fault_count;
+      injector_.flip_bit();
+      wait_for_fault_time();
     }
   }
 

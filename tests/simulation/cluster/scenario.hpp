@@ -5,12 +5,13 @@
 namespace reprise::simulation {
 
 enum class Schedule {
-  mixed,      ///< Random transient faults, or in one seed of five a permanent one.
-  permanent,  ///< One random fault that never heals.
-  rollback,   ///< See inject_rollback_after_partition().
-  outage,     ///< See inject_outage_after_output().
-  publisher,  ///< See inject_pause_during_publication().
-  slow        ///< Slow workers, and in most seeds random transient faults from the first replacement on.
+  mixed,       ///< Random transient faults, or in one seed of five a permanent one.
+  permanent,   ///< One random fault that never heals.
+  rollback,    ///< See inject_rollback_after_partition().
+  outage,      ///< See inject_outage_after_output().
+  publisher,   ///< See inject_pause_during_publication().
+  corruption,  ///< Flipped bits in packets, from the first handshakes on.
+  slow         ///< Slow workers, and in most seeds random transient faults from the first replacement on.
 };
 
 struct ScenarioStatistics {

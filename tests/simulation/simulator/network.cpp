@@ -292,6 +292,10 @@ bool SimulatedNetwork::transmit(Stream& stream) {
   const bool was_writable = stream.is_writable();
   std::size_t count = std::min(stream.unsent_bytes.size(), buffer_bytes_ - peer.received_bytes.size());
   if (count > 1 && scheduler_.draw_chance(0.1)) count = 1 + scheduler_.draw_integer(count);
+  if (count > 0 && stream.host != peer.host && corrupt_packet_indices_.erase(packet_index_++) != 0) {
+    const std::uint64_t bit_index = scheduler_.draw_integer(8 * count);
+    stream.unsent_bytes[bit_index / 8] ^= static_cast<char>(1U << bit_index % 8);
+  }
   peer.received_bytes.append(stream.unsent_bytes, 0, count);
   stream.unsent_bytes.erase(0, count);
   peer.has_peer_finished = stream.is_closed && stream.unsent_bytes.empty();

@@ -23,6 +23,8 @@ class SimulatedNetwork {
   void set_host_up(const std::string& host, bool is_up);
   /// Resets one random established connection between two hosts, as a middlebox might.
   void reset_random_connection();
+  /// Flips one bit in a packet between two hosts, which TCP's checksum misses, after `packet_count` intact packets.
+  void schedule_bit_flip(std::uint64_t packet_count) { corrupt_packet_indices_.insert(packet_index_ + packet_count); }
 
   [[nodiscard]] bool is_reachable(const std::string& source, const std::string& destination) const;
   Duration draw_latency();
@@ -48,6 +50,8 @@ class SimulatedNetwork {
   Scheduler& scheduler_;
   Duration max_latency_;
   std::size_t buffer_bytes_;
+  std::uint64_t packet_index_ = 0;
+  std::set<std::uint64_t> corrupt_packet_indices_;
   std::set<std::pair<std::string, std::string>> blocked_links_;
   std::set<std::string> down_hosts_;
   std::map<Address, std::shared_ptr<Backlog>> backlogs_;
