@@ -7,14 +7,25 @@ target_link_libraries(bench_common PUBLIC reprise_internal CLI11::CLI11)
 add_library(bench_grid STATIC dunmere/grid.cpp)
 target_include_directories(bench_grid PUBLIC .)
 
-add_executable(reprise-bench
+add_library(bench_commands OBJECT
   main.cpp
-  baselines/communicator.cpp baselines/gather_plan.cpp baselines/latency.cpp baselines/local_model.cpp
-  baselines/schedules.cpp
-  dunmere/bound.cpp dunmere/program.cpp
+  baselines/gather_plan.cpp baselines/latency.cpp baselines/local_model.cpp baselines/schedules.cpp
+  baselines/static_placement.cpp
+  dunmere/bound.cpp dunmere/program.cpp dunmere/storm.cpp
   workloads/library_workloads.cpp workloads/ring.cpp workloads/sequence_workloads.cpp workloads/step_loop.cpp
   workloads/sweep_workloads.cpp)
-target_link_libraries(reprise-bench PRIVATE bench_common bench_grid reprise)
+target_link_libraries(bench_commands PUBLIC bench_common bench_grid reprise)
+
+add_executable(reprise-bench baselines/transport_communicator.cpp)
+target_link_libraries(reprise-bench PRIVATE bench_commands)
+
+# The same command, whose baselines run under mpirun.
+set(MPI_CXX_SKIP_MPICXX ON)
+find_package(MPI QUIET COMPONENTS CXX)
+if(MPI_CXX_FOUND)
+  add_executable(reprise-bench-mpi baselines/mpi_communicator.cpp)
+  target_link_libraries(reprise-bench-mpi PRIVATE bench_commands MPI::MPI_CXX)
+endif()
 
 add_executable(reprise-triad triad.cpp)
 target_link_libraries(reprise-triad PRIVATE bench_common)

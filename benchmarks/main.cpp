@@ -84,9 +84,19 @@ void add_dunmere(CLI::App& application) {
       ->check(CLI::IsMember({"explicit", "implicit"}));
   command.add_option("--latency-us", options->latency_us, "One-way message latency, for the reported bound")
       ->check(CLI::Range(0.0, 1e9));
+  CLI::Option* storm =
+      command.add_flag("--storm", options->has_storm, "A flood and a moving centre make the load uneven");
+  command
+      .add_option("--storm-subcycles", options->storm_subcycle_count, "Runs of each solver iteration near the centre")
+      ->check(CLI::Range(1, 1 << 20))
+      ->needs(storm);
+  command.add_flag("--random-numbering", options->has_random_numbering, "Number the tiles randomly");
   CLI::Option* baseline = command.add_option("--baseline", options->baseline, "Run hand-written code with no runtime")
                               ->check(CLI::IsMember({"per-library", "hand-tuned"}))
                               ->excludes("--loop-state", "--checkpoint-every");
+  command.add_option("--static-placement", options->static_placement, "How a baseline assigns tiles to nodes")
+      ->check(CLI::IsMember({"blocks", "cyclic", "weighted"}))
+      ->needs(baseline);
   command.add_option("--fanout", options->tree_fanout, "Children per node in a baseline's reduction tree")
       ->check(CLI::Range(2, 1 << 20))
       ->needs(baseline);

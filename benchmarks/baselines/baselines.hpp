@@ -1,4 +1,4 @@
-// Programs that use Reprise's transport, but not its runtime. Each prints one JSON line.
+// Programs that use a Communicator, but not the runtime. Each prints one JSON line.
 #pragma once
 
 #include "dunmere/model.hpp"

@@ -1,14 +1,10 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
-#include <map>
+#include <memory>
 #include <span>
 #include <vector>
-
-#include "placement/placement.hpp"
-#include "stream/node_context.hpp"
 
 namespace bench {
 
@@ -20,60 +16,43 @@ enum class Channel : std::uint32_t { halo, dump, output, reduce, broadcast };
 /// The part of MPI that the baselines need: buffered sends, blocking receives and a non-blocking all-reduce.
 class Communicator {
  public:
-  /// Applied at each node of the tree to its own values followed by its children's, which is node order.
-  using Combine = std::function<void(Message& values, bool is_root)>;
+  /// Applied to the concatenated values of consecutive nodes. With `is_complete`, those are all nodes.
+  using Combine = std::function<void(Message& values, bool is_complete)>;
 
-  /// Joins the run that started this process. Each node of the reduction tree has up to `fanout` children.
-  explicit Communicator(std::uint32_t fanout);
+  virtual ~Communicator() = default;
 
-  [[nodiscard]] reprise::NodeLayout get_layout() const { return layout_; }
-  void send(Channel channel, std::uint32_t destination, std::span<const double> values);
-  Message receive(Channel channel, std::uint32_t source);
+  [[nodiscard]] virtual std::uint32_t get_node_index() const = 0;
+  [[nodiscard]] virtual std::uint32_t get_node_count() const = 0;
+  virtual void send(Channel channel, std::uint32_t destination, std::span<const double> values) = 0;
+  virtual Message receive(Channel channel, std::uint32_t source) = 0;
 
-  /// All nodes must start their all-reduces in the same order. Returns the argument for wait_for_allreduce().
-  std::uint64_t start_allreduce(Message values, Combine combine);
-  Message wait_for_allreduce(std::uint64_t request);
+  /// All nodes must start their all-reduces in the same order. `value_counts` has each node's size of `values`.
+  /// Returns the argument for wait_for_allreduce().
+  virtual std::uint64_t start_allreduce(Message values, const std::vector<int>& value_counts, Combine combine) = 0;
+  virtual Message wait_for_allreduce(std::uint64_t request) = 0;
   /// Folds element `i` of all nodes with `fold`. Blocks.
-  Message allreduce_elements(const Message& values, double (*fold)(double, double));
+  Message allreduce_elements(const Message& values, double (*fold)(double, double)) {
+    const std::size_t size = values.size();
+    const auto combine = [=](Message& rows, bool /*is_complete*/) {
+      for (std::size_t index = size; index < rows.size(); ++index) {
+        rows[index % size] = fold(rows[index % size], rows[index]);
+      }
+      rows.resize(size);
+    };
+    return wait_for_allreduce(start_allreduce(values, std::vector(get_node_count(), static_cast<int>(size)), combine));
+  }
   void wait_for_barrier() {
-    wait_for_allreduce(start_allreduce({}, [](Message&, bool) {}));
+    allreduce_elements({0}, [](double first, double /*other*/) { return first; });
   }
 
   /// Call between tasks. Polls only if another node may be waiting for this one to transmit.
-  void make_progress();
-  /// Waits for all nodes, and tells the agent that the program has completed.
-  void finish();
-
- private:
-  struct Inbox {
-    std::deque<Message> messages;
-    Message partial_message;
-  };
-  struct Contribution {
-    Message values;
-    Combine combine;
-  };
-
-  Inbox& get_inbox(Channel channel, std::uint32_t source) { return inboxes_[{channel, source}]; }
-  void store_frame(std::uint32_t source, std::string_view frame);
-  void poll(reprise::Duration timeout);
-  template <class Condition>
-  void poll_until(Condition condition);
-  void advance_allreduces();
-  void broadcast_result(Message result);
-
-  reprise::NodeContext context_;
-  reprise::NodeLayout layout_;
-  reprise::Transport::FrameHandler frame_handler_;
-  std::uint32_t parent_ = 0;
-  std::vector<std::uint32_t> children_;
-  std::map<std::pair<Channel, std::uint32_t>, Inbox> inboxes_;
-  std::string frame_;
-
-  std::deque<Contribution> contributions_;  ///< Not yet sent to the parent.
-  std::map<std::uint64_t, Message> results_;
-  std::uint64_t started_count_ = 0;
-  std::uint64_t completed_count_ = 0;
+  virtual void make_progress() = 0;
+  /// Waits for all nodes, and leaves the run.
+  virtual void finish() = 0;
 };
+
+/// Joins the run that started this process. A program links either Reprise's transport, whose reduction tree has up to
+/// `fanout` children at each node, or MPI.
+std::unique_ptr<Communicator> create_communicator(std::uint32_t fanout);
 
 }  // namespace bench

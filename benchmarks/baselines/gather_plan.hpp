@@ -6,36 +6,39 @@
 #include <vector>
 
 #include "baselines/communicator.hpp"
-#include "dunmere/grid.hpp"
+#include "baselines/static_placement.hpp"
 
 namespace bench::dunmere {
 
-/// One node's tiles of a field.
-struct LocalField {
-  reprise::IndexRange tiles{};
-  std::size_t tile_size = 0;
-  std::vector<double> values;
-
-  std::span<double> get_tile(std::size_t tile) { return {&values[(tile - tiles.begin) * tile_size], tile_size}; }
-};
+/// The cells of each tile of a field. The tiles of other nodes are empty.
+using LocalField = std::vector<std::vector<double>>;
 
 /// A field, and the buffer that receives its gathered cells.
 struct Gather {
   LocalField* field = nullptr;
   std::vector<double>* buffer = nullptr;
+  /// If set, only the tiles in `min_state` or above have changed since the buffer was last filled.
+  std::shared_ptr<const TileStates> states{};
+  TileState min_state = TileState::wet;
+
+  [[nodiscard]] bool has_changed(const Segment& segment) const {
+    return !states || (*states)[segment.tile] >= min_state;
+  }
 };
 
-/// Copies cells of any tile to the nodes of the tasks that read them, with one message for each peer.
+/// Copies cells of any tile to the nodes of the tasks that read them, with at most one message for each peer.
 class GatherPlan {
  public:
-  /// Reader `i` runs at the home of tile `i` of `reader_count`, and reads `get_segments(i)`.
-  GatherPlan(Communicator& communicator, Channel channel, std::uint32_t tile_count, std::uint32_t reader_count,
+  /// Reader `i` runs on node `reader_homes[i]`, and reads `get_segments(i)`.
+  GatherPlan(Communicator& communicator, Channel channel, const Homes& tile_homes, const Homes& reader_homes,
              const std::function<Segments(std::uint32_t)>& get_segments);
 
-  [[nodiscard]] reprise::IndexRange get_local_readers() const { return readers_; }
-  [[nodiscard]] bool has_remote_cells(std::size_t reader) const { return has_remote_cells_[reader - readers_.begin]; }
+  [[nodiscard]] const std::vector<std::uint32_t>& get_local_readers() const { return readers_; }
+  [[nodiscard]] bool has_remote_cells(std::size_t reader) const { return has_remote_cells_[reader]; }
   [[nodiscard]] std::vector<double> create_buffer() const { return std::vector<double>(offsets_.back()); }
-  [[nodiscard]] std::span<const double> get_cells(const std::vector<double>& buffer, std::size_t reader) const;
+  [[nodiscard]] std::span<const double> get_cells(const std::vector<double>& buffer, std::size_t reader) const {
+    return std::span(buffer).subspan(offsets_[reader], offsets_[reader + 1] - offsets_[reader]);
+  }
 
   /// Sends and copies this node's cells. The fields may change afterwards.
   void start_gathers(std::vector<Gather> gathers);
@@ -50,7 +53,7 @@ class GatherPlan {
 
   Communicator& communicator_;
   Channel channel_;
-  reprise::IndexRange readers_;
+  std::vector<std::uint32_t> readers_;
   std::vector<std::size_t> offsets_{0};
   std::vector<bool> has_remote_cells_;
   std::vector<Copy> local_copies_;

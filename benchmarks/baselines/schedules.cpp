@@ -16,23 +16,27 @@ class Schedule {
   virtual ~Schedule() = default;
 
   void run() {
-    communicator_.wait_for_barrier();
+    communicator_->wait_for_barrier();
     start_ = std::chrono::steady_clock::now();
     for (std::uint64_t step = 0; step < options_.step_count; ++step) {
       salt_ = mix_bits(salt_, step);
+      model_.begin_step(step, storm_.get_states(step));
       run_step(step);
       if (step >= budget_lag) mix_salt(pop_value(budgets_));
     }
     finish_steps();
     collect_marks();
     const std::uint64_t checksum = model_.compute_checksum();
-    communicator_.finish();
+    communicator_->finish();
+    if (communicator_->get_node_index() != 0) return;
 
     const double rate = histogram_.get_steps_per_second();
     const double iteration_count = iterations_.get_mean();
-    auto members = compute_bounds(options_, grid_, {communicator_.get_layout().node_count, 1}, iteration_count, rate);
-    add_task_figures(members, options_, rate,
-                     options_.tile_count * (phases::forcing + 3 * (iteration_count - substep_count)));
+    auto members = compute_bounds(options_, grid_, storm_, {communicator_->get_node_count(), 1}, iteration_count, rate);
+    if (!options_.has_storm) {
+      add_task_figures(members, options_, rate,
+                       options_.tile_count * (phases::forcing + 3 * (iteration_count - substep_count)));
+    }
     std::cout << histogram_.format_json(checksum, format_members(members)) << std::endl;
   }
 
@@ -54,9 +58,11 @@ class Schedule {
   }
 
   const Options& options_;
-  Grid grid_{options_.tile_count, options_.cell_count};
-  Communicator communicator_{options_.tree_fanout};
-  LocalModel model_{options_, grid_, communicator_};
+  Grid grid_{options_.tile_count, options_.cell_count, options_.get_numbering_seed()};
+  Storm storm_{options_, grid_};
+  std::unique_ptr<Communicator> communicator_ = create_communicator(options_.tree_fanout);
+  Homes homes_ = place_grid(options_, storm_, communicator_->get_node_count());
+  LocalModel model_{options_, grid_, homes_, *communicator_};
   IterationCounter iterations_{options_};
   std::uint64_t salt_ = options_.seed;
   std::deque<double> timesteps_{initial_timestep, initial_timestep};
@@ -65,7 +71,7 @@ class Schedule {
  private:
   void collect_marks() {
     const auto get_later = [](double first, double second) { return std::max(first, second); };
-    for (const double mark : communicator_.allreduce_elements(std::exchange(marks_, {}), get_later)) {
+    for (const double mark : communicator_->allreduce_elements(std::exchange(marks_, {}), get_later)) {
       histogram_.add_step(mark - std::exchange(previous_mark_, mark));
     }
   }
@@ -85,7 +91,7 @@ class PerLibrarySchedule final : public Schedule {
     model_.run_io(step, salt_);
     model_.finish_output();
 
-    model_.start_exchange({model_.get_state_halos()});
+    model_.start_exchange({model_.get_initial_state_halos(step)});
     model_.run_with_halos([&](std::uint32_t tile) { model_.run_mesh(tile, salt_); });
 
     run_solver(step);
@@ -104,12 +110,14 @@ class PerLibrarySchedule final : public Schedule {
       if (options_.is_implicit()) {
         const std::uint64_t request = model_.start_reduction({model_.get_residuals()});
         model_.start_exchange({model_.get_state_halos()});  // Speculative: it overlaps the convergence test.
-        const double residual = communicator_.wait_for_allreduce(request)[0];
+        model_.run_subcycles(iteration, timestep, salt_);
+        const double residual = communicator_->wait_for_allreduce(request)[0];
         mix_salt(residual);
         is_done = has_converged(iteration + 1, residual);
       } else {
         is_done = iteration + 1 == substep_count;
-        if (!is_done) model_.start_exchange({model_.get_state_halos()});
+        if (!is_done || options_.has_storm) model_.start_exchange({model_.get_state_halos()});
+        model_.run_subcycles(iteration, timestep, salt_);
       }
     }
     model_.finish_exchange();
@@ -131,7 +139,7 @@ class PerLibrarySchedule final : public Schedule {
     model_.finish_output();
   }
 
-  double reduce(const Column& column) { return communicator_.wait_for_allreduce(model_.start_reduction({column}))[0]; }
+  double reduce(const Column& column) { return communicator_->wait_for_allreduce(model_.start_reduction({column}))[0]; }
 };
 
 /// One exchange for each solver iteration, and nothing else waits. The mesh shares the solver's halo. The tracers lag
@@ -160,7 +168,7 @@ class HandTunedSchedule final : public Schedule {
 
   void run_solver(std::uint64_t step) {
     if (timesteps_.empty()) {
-      store_results(communicator_.wait_for_allreduce(requests_.front()));
+      store_results(communicator_->wait_for_allreduce(requests_.front()));
       requests_.pop_front();
     }
     const double timestep = pop_value(timesteps_);
@@ -177,9 +185,13 @@ class HandTunedSchedule final : public Schedule {
       }
       unsent_halos_.push_back(model_.get_state_halos());
       model_.start_exchange(std::exchange(unsent_halos_, {}));
+      // A node without hot tiles only receives during the subcycles, so it runs its tracers first.
+      const bool has_hot_tiles = model_.has_hot_tiles();
+      if (has_hot_tiles) model_.run_subcycles(iteration, timestep, salt_);
       if (step != 0 && iteration + 1 < tracer_groups.size()) run_tracer_group(iteration);
+      if (!has_hot_tiles) model_.run_subcycles(iteration, timestep, salt_);
       if (options_.is_implicit()) {
-        const Message results = communicator_.wait_for_allreduce(request);
+        const Message results = communicator_->wait_for_allreduce(request);
         store_results(std::span(results).subspan(1));
         mix_salt(results[0]);
         is_done = has_converged(iteration + 1, results[0]);

@@ -4,8 +4,8 @@
 #include <numeric>
 #include <vector>
 
+#include "baselines/static_placement.hpp"
 #include "common/summary.hpp"
-#include "placement/placement.hpp"
 
 namespace bench::dunmere {
 namespace {
@@ -15,27 +15,11 @@ using Times = std::vector<double>;
 
 double get_latest(const Times& times) { return *std::max_element(times.begin(), times.end()); }
 
-/// The work of one step on each node.
-std::vector<double> compute_node_work_us(const Options& options, Machine machine, double iteration_count) {
-  const reprise::NodeLayout layout{0, machine.node_count};
-  std::vector<double> work_us(machine.node_count);
-  for (std::uint32_t tile = 0; tile < options.tile_count; ++tile) {
-    for (std::uint32_t phase = 0; phase < phases::forcing; ++phase) {
-      double weight = 1;
-      if (options.is_implicit() && phase >= phases::solver && phase < phases::timestep) {
-        weight = phase < phases::solver + 3 ? iteration_count : 0;
-      }
-      work_us[layout.get_home(tile, options.tile_count)] += weight * get_task_us(phase, tile);
-    }
-  }
-  return work_us;
-}
-
 /// Schedules the cycle state -> mesh -> solver -> state on unlimited cores. A reduction costs two messages.
 class CriticalPath {
  public:
-  CriticalPath(const Options& options, const Grid& grid, Machine machine)
-      : options_(options), grid_(grid), layout_{0, machine.node_count}, state_(options.tile_count) {}
+  CriticalPath(const Options& options, const Grid& grid, const Homes& homes)
+      : options_(options), grid_(grid), homes_(homes), state_(options.tile_count) {}
 
   /// Time per step in the steady state.
   double compute_step_us(std::uint32_t iteration_count) {
@@ -75,15 +59,14 @@ class CriticalPath {
     for (std::uint32_t tile = 0; tile < times.size(); ++tile) times[tile] += get_task_us(phase, tile);
   }
   [[nodiscard]] double reduce(const Times& times) const {
-    return get_latest(times) + (layout_.node_count > 1 ? 2 * options_.latency_us : 0);
+    return get_latest(times) + (homes_.back() != 0 ? 2 * options_.latency_us : 0);
   }
   [[nodiscard]] Times receive_halos() const {
-    const auto get_node = [&](std::uint32_t tile) { return layout_.get_home(tile, options_.tile_count); };
     Times times = state_;
     for (std::uint32_t tile = 0; tile < options_.tile_count; ++tile) {
       times[tile] = std::max(times[tile], issue_us_);
       for (const Segment& segment : grid_.get_halo(tile)) {
-        const double latency_us = get_node(segment.tile) == get_node(tile) ? 0 : options_.latency_us;
+        const double latency_us = homes_[segment.tile] == homes_[tile] ? 0 : options_.latency_us;
         times[tile] = std::max(times[tile], state_[segment.tile] + latency_us);
       }
     }
@@ -92,7 +75,7 @@ class CriticalPath {
 
   const Options& options_;
   const Grid& grid_;
-  reprise::NodeLayout layout_;
+  const Homes& homes_;
   Times state_;
   std::array<double, 2> timesteps_{};  ///< Arrival of the timesteps of this step and the next one.
   double issue_us_ = 0;                ///< End of the program's last blocking wait.
@@ -100,20 +83,25 @@ class CriticalPath {
 
 }  // namespace
 
-nlohmann::ordered_json compute_bounds(const Options& options, const Grid& grid, Machine machine,
+nlohmann::ordered_json compute_bounds(const Options& options, const Grid& grid, const Storm& storm, Machine machine,
                                       double mean_iteration_count, double steps_per_second) {
   nlohmann::ordered_json members;
   if (options.is_implicit()) members["iterations_per_step"] = mean_iteration_count;
-  const std::vector<double> work_us = compute_node_work_us(options, machine, mean_iteration_count);
+  const std::uint64_t first_step = options.step_count > options.warmup_step_count ? options.warmup_step_count : 0;
+  const Times work_us = storm.compute_tile_work_us(first_step, mean_iteration_count);
   add_work_figures(members, steps_per_second, std::accumulate(work_us.begin(), work_us.end(), 0.0),
                    machine.node_count * machine.worker_count);
+  if (options.has_storm || options.has_random_numbering) return members;
 
-  double path_us = CriticalPath(options, grid, machine).compute_step_us(substep_count);
+  const Homes homes = place_in_blocks(options.tile_count, machine.node_count);
+  std::vector<double> node_work_us(machine.node_count);
+  for (std::uint32_t tile = 0; tile < options.tile_count; ++tile) node_work_us[homes[tile]] += work_us[tile];
+  double path_us = CriticalPath(options, grid, homes).compute_step_us(substep_count);
   if (options.is_implicit()) {  // Each iteration ends in a blocking wait, so the path is linear in their number.
-    const double iteration_us = CriticalPath(options, grid, machine).compute_step_us(substep_count + 1) - path_us;
+    const double iteration_us = CriticalPath(options, grid, homes).compute_step_us(substep_count + 1) - path_us;
     path_us += (mean_iteration_count - substep_count) * iteration_us;
   }
-  const double busiest_node_us = get_latest(work_us) / machine.worker_count;
+  const double busiest_node_us = get_latest(node_work_us) / machine.worker_count;
   if (const double bound_us = std::max(busiest_node_us, path_us); bound_us > 0) {
     members["busiest_node_ms"] = 1e-3 * busiest_node_us;
     members["critical_path_ms"] = 1e-3 * path_us;

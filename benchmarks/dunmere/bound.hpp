@@ -3,8 +3,7 @@
 #include <cstdint>
 #include <nlohmann/json.hpp>
 
-#include "dunmere/grid.hpp"
-#include "dunmere/model.hpp"
+#include "dunmere/storm.hpp"
 
 namespace bench::dunmere {
 
@@ -28,8 +27,9 @@ class IterationCounter {
 };
 
 /// The summary's work-only ideal, and its bound: the larger of the busiest node's work and the critical path with
-/// `options.latency_us` for each message. Both leave out the forcing, dump and writer tasks.
-nlohmann::ordered_json compute_bounds(const Options& options, const Grid& grid, Machine machine,
+/// `options.latency_us` for each message. Both leave out the forcing, dump and writer tasks. The bound assumes
+/// consecutive blocks of tiles, so a storm and a random numbering have none.
+nlohmann::ordered_json compute_bounds(const Options& options, const Grid& grid, const Storm& storm, Machine machine,
                                       double mean_iteration_count, double steps_per_second);
 
 }  // namespace bench::dunmere

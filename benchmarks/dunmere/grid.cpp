@@ -6,6 +6,8 @@
 #include <tuple>
 #include <utility>
 
+#include "common/task_model.hpp"
+
 namespace bench::dunmere {
 namespace {
 
@@ -26,13 +28,14 @@ std::uint64_t get_hilbert_distance(std::uint64_t x, std::uint64_t y) {
 }
 
 /// The tile number at each row-major grid position.
-std::vector<std::uint32_t> number_tiles(std::uint32_t tile_count, std::uint32_t column_count) {
+std::vector<std::uint32_t> number_tiles(std::uint32_t tile_count, std::uint32_t column_count,
+                                        std::optional<std::uint64_t> seed) {
   const std::uint32_t row_count = (tile_count + column_count - 1) / column_count;
   std::vector<std::pair<std::uint64_t, std::uint32_t>> order;
   for (std::uint32_t position = 0; position < tile_count; ++position) {
     const std::uint64_t x = (2 * (position % column_count) + 1) * curve_side / (2 * column_count);
     const std::uint64_t y = (2 * (position / column_count) + 1) * curve_side / (2 * row_count);
-    order.emplace_back(get_hilbert_distance(x, y), position);
+    order.emplace_back(seed ? mix_bits(*seed, position) : get_hilbert_distance(x, y), position);
   }
   std::sort(order.begin(), order.end());
   std::vector<std::uint32_t> tiles(tile_count);
@@ -49,13 +52,17 @@ Segment sample_tile(std::uint32_t tile, std::uint32_t cell_count, std::uint32_t 
 
 }  // namespace
 
-Grid::Grid(std::uint32_t tile_count, std::uint32_t cell_count) : cell_count_(cell_count), halos_(tile_count) {
+Grid::Grid(std::uint32_t tile_count, std::uint32_t cell_count, std::optional<std::uint64_t> numbering_seed)
+    : cell_count_(cell_count), halos_(tile_count), centers_(tile_count) {
   const auto column_count = static_cast<int>(std::ceil(std::sqrt(tile_count)));
-  const std::vector<std::uint32_t> tiles = number_tiles(tile_count, column_count);
+  const std::vector<std::uint32_t> tiles = number_tiles(tile_count, column_count, numbering_seed);
   const auto position_count = static_cast<int>(tile_count);
+  const int row_count = (position_count + column_count - 1) / column_count;
   for (int position = 0; position < position_count; ++position) {
     const int row = position / column_count;
     const int shift = row % 2;  // Odd rows lie half a tile to the right.
+    centers_[tiles[position]] = {(position % column_count + 0.25 + 0.5 * shift) / column_count,
+                                 (row + 0.5) / row_count};
     const std::array<std::pair<int, int>, 6> offsets{
         {{0, -1}, {0, 1}, {-1, shift - 1}, {-1, shift}, {1, shift - 1}, {1, shift}}};
     for (std::uint32_t side = 0; side < offsets.size(); ++side) {

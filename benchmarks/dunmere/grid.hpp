@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace bench::dunmere {
@@ -18,9 +19,17 @@ using Segments = std::vector<Segment>;
 /// Tiles on a nearly square hexagonal grid, numbered along a Hilbert curve so that any consecutive block is compact.
 class Grid {
  public:
-  Grid(std::uint32_t tile_count, std::uint32_t cell_count);
+  /// In the unit square.
+  struct Point {
+    double x = 0;
+    double y = 0;
+  };
+
+  /// With `numbering_seed`, the tiles are numbered randomly instead.
+  Grid(std::uint32_t tile_count, std::uint32_t cell_count, std::optional<std::uint64_t> numbering_seed = std::nullopt);
 
   [[nodiscard]] std::uint32_t get_tile_count() const { return static_cast<std::uint32_t>(halos_.size()); }
+  [[nodiscard]] Point get_center(std::uint32_t tile) const { return centers_[tile]; }
   /// One segment for each neighbour.
   [[nodiscard]] const Segments& get_halo(std::uint32_t tile) const { return halos_[tile]; }
   /// A few cells from each tile of the middle row.
@@ -33,6 +42,7 @@ class Grid {
  private:
   std::uint32_t cell_count_;
   std::vector<Segments> halos_;
+  std::vector<Point> centers_;
   Segments transect_;
 };
 

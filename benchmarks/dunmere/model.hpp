@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "common/digest_task.hpp"
@@ -14,10 +15,17 @@ struct Options : WorkloadOptions {
   std::uint64_t dump_interval = 500;  ///< 0 disables dumps.
   std::string solver = "explicit";
   std::string baseline;  ///< Empty to run on Reprise.
+  std::string static_placement = "blocks";
   std::uint32_t tree_fanout = 10;
+  bool has_storm = false;
+  std::uint32_t storm_subcycle_count = 4;
+  bool has_random_numbering = false;
   double latency_us = 0;
 
   [[nodiscard]] bool is_implicit() const { return solver == "implicit"; }
+  [[nodiscard]] std::optional<std::uint64_t> get_numbering_seed() const {
+    return has_random_numbering ? std::optional(seed) : std::nullopt;
+  }
 };
 
 inline constexpr std::uint32_t substep_count = 4;

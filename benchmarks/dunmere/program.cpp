@@ -16,6 +16,17 @@ using Field = reprise::Field<double>;
 
 double get_initial_timestep() { return initial_timestep; }
 
+/// The tiles in `min_state` or above.
+std::vector<TileLoop::Range> list_ranges(const TileStates& states, TileState min_state) {
+  std::vector<TileLoop::Range> ranges;
+  for (std::uint32_t tile = 0; tile < states.size(); ++tile) {
+    if (states[tile] < min_state) continue;
+    if (ranges.empty() || ranges.back().end != tile) ranges.push_back({tile, tile});
+    ++ranges.back().end;
+  }
+  return ranges;
+}
+
 class Program {
  public:
   explicit Program(const Options& options) : options_(options) {}
@@ -26,16 +37,21 @@ class Program {
     loop_.track_event("dump", options_.dump_interval);
     loop_.track_event("output", output_interval);
     loop_.run_steps([this](std::uint64_t step) { return issue_step(step); }, salt_, timesteps_, budgets_);
-    loop_.print_summary(
-        compute_bounds(options_, grid_, loop_.get_machine(), iterations_.get_mean(), loop_.get_steps_per_second()));
+    loop_.print_summary(compute_bounds(options_, grid_, storm_, loop_.get_machine(), iterations_.get_mean(),
+                                       loop_.get_steps_per_second()));
   }
 
  private:
   std::uint64_t issue_step(std::uint64_t step) {
     tile_loop_.reset(mix_bits(salt_, step));
     rare_task_count_ = 0;
+    const TileStates states = storm_.get_states(step);
+    wet_tiles_ = list_ranges(states, TileState::wet);
+    hot_tiles_ = list_ranges(states, TileState::hot);
+    tile_loop_.select_tiles({{0, options_.tile_count}});
     issue_io(step);
     issue_mesh();
+    tile_loop_.select_tiles(wet_tiles_);
     issue_solver(step);
     issue_tracers(step);
     issue_diagnostics(step);
@@ -67,24 +83,41 @@ class Program {
     tile_loop_.launch<update_metrics>(phases::mesh + 2, depth, get_tiles(fields_.metrics));
   }
 
+  void issue_tendency(std::uint32_t phase) {
+    const TileAccess flux = get_tiles(fields_.flux);
+    tile_loop_.launch<compute_flux>(phase, get_tiles(fields_.state), get_halos(fields_.state), get_tiles(fields_.mask),
+                                    flux, timesteps_.front());
+    tile_loop_.launch<compute_tendency>(phase + 1, flux, get_tiles(fields_.metrics), get_tiles(fields_.stress),
+                                        get_tiles(fields_.tendency));
+  }
+
+  void issue_iteration(std::uint32_t phase) {
+    issue_tendency(phase);
+    tile_loop_.launch<advance_state>(phase + 2, get_tiles(fields_.tendency), get_tiles(fields_.state));
+  }
+
+  void issue_subcycles(std::uint32_t phase) {
+    tile_loop_.select_tiles(hot_tiles_);
+    for (std::uint32_t subcycle = 1; subcycle < options_.storm_subcycle_count; ++subcycle) issue_iteration(phase);
+    tile_loop_.select_tiles(wet_tiles_);
+  }
+
   void issue_solver(std::uint64_t step) {
     const TileAccess state = get_tiles(fields_.state);
-    const TileAccess flux = get_tiles(fields_.flux);
-    const TileAccess tendency = get_tiles(fields_.tendency);
     std::uint32_t iteration_count = 0;
     for (bool is_done = false; !is_done;) {
       const std::uint32_t phase = get_solver_phase(options_, iteration_count++);
-      tile_loop_.launch<compute_flux>(phase, state, get_halos(fields_.state), get_tiles(fields_.mask), flux,
-                                      timesteps_.front());
-      tile_loop_.launch<compute_tendency>(phase + 1, flux, get_tiles(fields_.metrics), get_tiles(fields_.stress),
-                                          tendency);
       if (options_.is_implicit()) {
-        const double residual =
-            runtime_.wait(tile_loop_.launch_and_reduce<correct_state>(phase + 2, Reduction::sum, tendency, state));
+        issue_tendency(phase);
+        const Future<double> sum =
+            tile_loop_.launch_and_reduce<correct_state>(phase + 2, Reduction::sum, get_tiles(fields_.tendency), state);
+        issue_subcycles(phase);
+        const double residual = runtime_.wait(sum);
         tile_loop_.mix_salt(residual);
         is_done = has_converged(iteration_count, residual);
       } else {
-        tile_loop_.launch<advance_state>(phase + 2, tendency, state);
+        issue_iteration(phase);
+        issue_subcycles(phase);
         is_done = iteration_count == substep_count;
       }
     }
@@ -154,7 +187,9 @@ class Program {
   StepLoop loop_{options_};
   reprise::Runtime& runtime_ = loop_.get_runtime();
   TileLoop tile_loop_{runtime_, options_.tile_count, options_.is_index_launch};
-  Grid grid_{options_.tile_count, options_.cell_count};
+  Grid grid_{options_.tile_count, options_.cell_count, options_.get_numbering_seed()};
+  Storm storm_{options_, grid_};
+  std::vector<TileLoop::Range> wet_tiles_, hot_tiles_;
   std::map<std::pair<std::size_t, std::size_t>, reprise::Partition> partitions_;
   Fields<Field> fields_{options_, [this](const char* name, std::size_t tile_count, std::size_t tile_size) {
                           return runtime_.create_field<double>(name, get_partition(tile_count, tile_size));

@@ -46,6 +46,14 @@ class TileLoop {
   TileLoop(reprise::Runtime& runtime, std::uint32_t tile_count, bool is_index_launch)
       : runtime_(runtime), tile_count_(tile_count), is_index_launch_(is_index_launch) {}
 
+  /// The tiles [begin, end).
+  struct Range {
+    std::uint32_t begin = 0;
+    std::uint32_t end = 0;
+  };
+  /// Restricts the following loops to `ranges`, which ascend. Each range is an index launch of its own.
+  void select_tiles(const std::vector<Range>& ranges) { ranges_ = ranges; }
+
   /// Starts a step.
   void reset(std::uint64_t salt) {
     salt_ = salt;
@@ -61,39 +69,59 @@ class TileLoop {
         phase, [] {}, arguments...);
   }
 
-  /// Calls `interrupt` after half of the single launches, or after the index launch.
+  /// Calls `interrupt` before the single launch of the middle tile, or after the index launches.
   template <auto Task, class Interrupt, class... Arguments>
   void launch_interrupted(Phase phase, Interrupt interrupt, const Arguments&... arguments) {
-    task_count_ += tile_count_;
+    count_tasks();
     if (is_index_launch_) {
-      launch_index<Task>(phase, arguments...);
+      for (const Range range : ranges_) launch_index<Task>(phase, range, arguments...);
+      destroy_lists();
       return interrupt();
     }
     const std::uint32_t middle_tile = tile_count_ / 2;
-    launch_range<Task>(phase, 0, middle_tile, arguments...);
+    for (const auto [begin, end] : ranges_) launch_range<Task>(phase, begin, std::min(end, middle_tile), arguments...);
     interrupt();
-    launch_range<Task>(phase, middle_tile, tile_count_, arguments...);
+    for (const auto [begin, end] : ranges_) launch_range<Task>(phase, std::max(begin, middle_tile), end, arguments...);
   }
 
+  /// A reduction takes one index launch at most, so several ranges use single launches.
   template <auto Task, class... Arguments>
   reprise::Future<double> launch_and_reduce(Phase phase, reprise::Reduction reduction, const Arguments&... arguments) {
-    task_count_ += tile_count_;
-    if (is_index_launch_) return runtime_.reduce(reduction, launch_index<Task>(phase, arguments...), phase.site);
+    count_tasks();
+    if (is_index_launch_ && ranges_.size() == 1) {
+      const auto results = launch_index<Task>(phase, ranges_.front(), arguments...);
+      destroy_lists();
+      return runtime_.reduce(reduction, results, phase.site);
+    }
     std::vector<reprise::Future<double>> results;
     results.reserve(tile_count_);
-    for (std::uint32_t tile = 0; tile < tile_count_; ++tile) {
-      results.push_back(launch_single<Task>(runtime_, phase.site, {tile, phase.index, salt_}, arguments...));
+    for (const auto [begin, end] : ranges_) {
+      for (std::uint32_t tile = begin; tile < end; ++tile) {
+        results.push_back(launch_single<Task>(runtime_, phase.site, {tile, phase.index, salt_}, arguments...));
+      }
     }
     return runtime_.reduce(reduction, results, phase.site);
   }
 
  private:
-  static reprise::Access<double> select(const TileAccess& access) { return access.field[access.list]; }
+  void count_tasks() {
+    for (const auto [begin, end] : ranges_) task_count_ += end - begin;
+  }
+  void destroy_lists() {
+    for (const reprise::SubsetList list : range_lists_) runtime_.destroy(list);
+    range_lists_.clear();
+  }
+
+  reprise::Access<double> select(const TileAccess& access, Range range) {
+    if (range.end - range.begin == tile_count_) return access.field[access.list];
+    const std::span subsets(access.subsets + range.begin, access.subsets + range.end);
+    return access.field[range_lists_.emplace_back(runtime_.create_subset_list(subsets))];
+  }
   static reprise::Access<double> select(const TileAccess& access, std::uint32_t tile) {
     return access.field[access.subsets[tile]];
   }
-  template <class Argument>
-  static const Argument& select(const Argument& argument, std::uint32_t /*tile*/ = 0) {
+  template <class Argument, class Tiles>
+  static const Argument& select(const Argument& argument, Tiles /*tiles*/) {
     return argument;
   }
 
@@ -112,14 +140,16 @@ class TileLoop {
     }
   }
   template <auto Task, class... Arguments>
-  auto launch_index(Phase phase, const Arguments&... arguments) {
-    return runtime_.launch_index<Task>({tile_count_, phase.site}, select(arguments)..., reprise::point_index,
-                                       TaskKey{0, phase.index, salt_});
+  auto launch_index(Phase phase, Range range, const Arguments&... arguments) {
+    return runtime_.launch_index<Task>({range.end - range.begin, phase.site}, select(arguments, range)...,
+                                       reprise::point_index, TaskKey{range.begin, phase.index, salt_});
   }
 
   reprise::Runtime& runtime_;
   std::uint32_t tile_count_;
   bool is_index_launch_;
+  std::vector<Range> ranges_{{0, tile_count_}};
+  std::vector<reprise::SubsetList> range_lists_;
   std::uint64_t salt_ = 0;
   std::uint64_t task_count_ = 0;
 };

@@ -1,2 +1,3 @@
 reprise_add_test(benchmark_support_test SOURCES support_test.cpp LIBRARIES bench_common bench_grid)
-reprise_add_test(benchmark_workload_test SOURCES workload_test.cpp DEPENDS reprise-bench reprise_cli PROCESSORS 3)
+reprise_add_test(benchmark_workload_test SOURCES workload_test.cpp DEPENDS reprise-bench reprise-bench-mpi reprise_cli
+                 PROCESSORS 3)

@@ -65,6 +65,7 @@ INSTANTIATE_TEST_SUITE_P(
                       Workload{"convergence", "convergence --tiles 40 --steps 20"},
                       Workload{"scatter", "scatter --tiles 40 --phases 4 --steps 30"},
                       Workload{"dunmere", "dunmere --tiles 19 --cells 40 --steps 60 --dump-every 25 --task-us 0:0"},
+                      Workload{"dunmere_storm", "dunmere --tiles 60 --cells 40 --steps 200 --storm --task-us 0:0"},
                       Workload{"dunmere_implicit", "dunmere --tiles 19 --steps 40 --solver implicit --task-us 0:0"}),
     ::testing::PrintToStringParamName());
 
@@ -84,6 +85,28 @@ TEST_P(BaselineTest, EqualsSequentialExecution) {
   }
 }
 
+TEST_P(BaselineTest, EqualsSequentialExecutionInAStormUnderEveryPlacement) {
+  const std::string workload =
+      "dunmere --storm --storm-subcycles 3 --tiles 110 --cells 40 --steps 30 --dump-every 7 --task-us 0.1:0.3 "
+      "--solver " +
+      std::string(GetParam());
+  const nlohmann::json expected = run_workload("--sequential", workload)["checksum"];
+  for (const char* baseline : {" --baseline per-library", " --baseline hand-tuned"}) {
+    for (const char* placement : {"blocks", "cyclic", "weighted"}) {
+      EXPECT_EQ(run_workload("--nodes 5", workload + baseline + " --static-placement " + placement)["checksum"],
+                expected)
+          << baseline << ' ' << placement;
+    }
+    Arguments command =
+        split_words("mpirun --allow-run-as-root --oversubscribe --bind-to none --mca btl self,vader -n 3");
+    command.push_back(get_program_path("reprise-bench-mpi"));
+    std::ranges::copy(split_words(workload + baseline + " --static-placement weighted"), std::back_inserter(command));
+    const CommandResult result = run_command(command);
+    ASSERT_EQ(result.exit_status, 0) << result.standard_error;
+    EXPECT_EQ(nlohmann::json::parse(result.standard_output)["checksum"], expected) << baseline << " on MPI";
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Benchmarks, BaselineTest, ::testing::Values("explicit", "implicit"));
 
 TEST(Dunmere, Issues37TasksPerTileAndReportsItsBounds) {
@@ -94,6 +117,15 @@ TEST(Dunmere, Issues37TasksPerTileAndReportsItsBounds) {
   EXPECT_NEAR(summary["busiest_node_ms"], 2 * 37 * 0.01, 1e-9);
   // 4 halo rounds; the 3 mesh tasks, which overlap the first flux; and the other 11 solver tasks.
   EXPECT_NEAR(summary["critical_path_ms"], 4 + 14 * 0.01, 1e-6);
+}
+
+TEST(Dunmere, AStormSkipsDryTilesAndRepeatsTheSolverOnHotOnes) {
+  // 40 of 100 tiles are wet in the first step and 70 in the second. 2 are hot in each.
+  const double expected_task_count = 100 * 4 + 55 * 33 + 2 * 7 * 12;
+  const nlohmann::json summary =
+      run_workload("--sequential", "dunmere --storm --storm-subcycles 8 --tiles 100 --steps 2 --task-us 1:1");
+  EXPECT_EQ(summary["tasks_per_step"], expected_task_count + 0.5);  // The first step loads the forcing.
+  EXPECT_NEAR(summary["ideal_steps_per_second"], 1e6 / expected_task_count, 1e-6);
 }
 
 TEST(Dunmere, ResumesWithAndWithoutLoopState) {
