@@ -32,7 +32,7 @@ class Agent {
         delivery->message ? dispatch(delivery->peer, *delivery->message) : handle_lost_peer(delivery->peer);
       }
       if (node_.get_time() >= tick_time_) handle_tick();
-      advance();
+      process_events();
     }
     node_.peers.linger();
     return outcome_.value_or(Outcome{0, stopped_exit_status, true, "", {}, {}});
@@ -100,6 +100,7 @@ class Agent {
     node_.peers.close_unanswered_connections();
     node_.check_store_member();
     if (member_) member_->handle_tick();
+    if (coordinator_) coordinator_->handle_tick();
     if (election_) election_->handle_tick();
     const std::string error = node_.state_file.get_error();
     if (!error.empty() && state_error_.empty()) {
@@ -115,7 +116,7 @@ class Agent {
   void send_join() {
     if (!node_.state_file.get_error().empty() || node_.get_time() < std::max(promise_expiry_time_, probe_expiry_time_))
       return;
-    std::set<NodeId> targets{coordinator_};
+    std::set<NodeId> targets{coordinator_id_};
     if (config_.is_restart || node_.get_time() - idle_time_ > config_.failure_timeout / 2) {
       targets.insert(node_.generate_random_number() % config_.nodes.size());
     }
@@ -124,7 +125,8 @@ class Agent {
   }
 
   void handle_join(NodeId peer, const Join& join) {
-    if (member_) member_->handle_join(peer, join);
+    if (coordinator_) coordinator_->handle_join(peer, join);
+    if (member_ && node_.state.rank > 0U) node_.peers.send(peer, Redirect{coordinator_id_});
     if (election_ && !election_->has_presence(peer)) election_->send_probe(peer);
   }
 
@@ -134,8 +136,8 @@ class Agent {
     probe_expiry_time_ = {};
     election_.reset();
     // If this coordinator cannot be reached, the next election follows after the delay.
-    if (was_candidate || coordinator_ != redirect.coordinator) postpone_election(config_.failure_timeout);
-    if (std::exchange(coordinator_, redirect.coordinator) != redirect.coordinator || was_candidate) send_join();
+    if (was_candidate || coordinator_id_ != redirect.coordinator) postpone_election(config_.failure_timeout);
+    if (std::exchange(coordinator_id_, redirect.coordinator) != redirect.coordinator || was_candidate) send_join();
   }
 
   [[nodiscard]] ProbeResponse create_presence() const {
@@ -227,7 +229,7 @@ class Agent {
     const bool is_spare = std::ranges::count(start.state.spares, Member{config_.id, node_.incarnation}) != 0;
     if (epoch < node_.state.promised_epoch || !(is_worker || is_spare)) return;
     election_.reset();
-    member_.reset();
+    reset_member();
     promise_version_.reset();
     promise_expiry_time_ = probe_expiry_time_ = {};
     last_failure_.reset();
@@ -236,17 +238,24 @@ class Agent {
     if (!std::exchange(is_current_, true))
       node_.printed_lines = {start.printed_line_count, node_.state.failed_run_lines};
     node_.printed_lines.raise_line_count(start.printed_line_count);
-    coordinator_ = start.workers[0].node;
-    if (worker == start.workers.begin()) {
-      member_ = std::make_unique<Coordinator>(node_, start);
-    } else {
-      const auto rank = is_worker ? std::optional<std::uint32_t>(worker - start.workers.begin()) : std::nullopt;
-      member_ = std::make_unique<EpochMember>(node_, start, rank);
-    }
+    coordinator_id_ = start.workers[0].node;
+    const auto rank = is_worker ? std::optional<std::uint32_t>(worker - start.workers.begin()) : std::nullopt;
+    member_ = std::make_unique<EpochMember>(node_, start, rank);
+    if (rank == 0) coordinator_ = std::make_unique<Coordinator>(node_, *member_);
+  }
+
+  void process_member_events() {
+    member_->process_events();
+    if (coordinator_) coordinator_->process_events();
+  }
+
+  void reset_member() {
+    coordinator_.reset();
+    member_.reset();
   }
 
   void leave_epoch(NodeId peer, const std::string& cause) {
-    member_->advance();
+    process_member_events();
     leave_epoch(member_->get_failure().value_or(
         Failure{member_->get_state().epoch, Failure::Kind::node_lost, peer, node_.describe(peer) + cause}));
   }
@@ -265,7 +274,7 @@ class Agent {
     last_failure_ = failure;
     silent_neighbours_ = member_->get_silent_neighbours();
     idle_time_ = node_.get_time();
-    member_.reset();
+    reset_member();
     election_time_ = node_.get_time() + get_election_delay(node_.state.rank.value_or(config_.nodes.size()));
   }
 
@@ -282,7 +291,7 @@ class Agent {
     outcome_ = outcome;
     exit_time_ = node_.get_time() + 2 * config_.failure_timeout;
     election_.reset();
-    member_.reset();
+    reset_member();
     node_.host.emit_event(outcome);
     if (config_.has_launcher || !is_current_) return;
     // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
@@ -322,14 +331,14 @@ class Agent {
     return nodes;
   }
 
-  void advance() {
+  void process_events() {
     if (!outcome_) node_.confirm_printed_lines();
     send_promise();
-    if (member_) member_->advance();
-    if (member_ && member_->get_outcome()) {
+    if (member_) process_member_events();
+    if (coordinator_ && coordinator_->get_outcome()) {
       std::vector<NodeId> members = get_node_ids(member_->get_workers());
       for (const Member& spare : member_->get_state().spares) members.push_back(spare.node);
-      announce_outcome(Outcome(*member_->get_outcome()), members);
+      announce_outcome(Outcome(*coordinator_->get_outcome()), members);
     }
     if (member_ && member_->get_failure()) leave_epoch(Failure(*member_->get_failure()));
     if (is_idle()) advance_election();
@@ -342,6 +351,7 @@ class Agent {
   Node node_;
   const AgentConfig& config_;
   std::unique_ptr<EpochMember> member_;
+  std::unique_ptr<Coordinator> coordinator_;  ///< Set while `member_` has rank 0.
   Duration tick_time_{};
   Duration last_tick_time_{};
   bool is_current_ = false;
@@ -350,9 +360,9 @@ class Agent {
   std::string state_error_;
   std::uint32_t termination_tick_count_ = 0;
 
-  Duration idle_time_;        ///< When the agent last found itself without an epoch.
-  Duration election_time_{};  ///< When it becomes a candidate.
-  NodeId coordinator_ = 0;    ///< The last known one.
+  Duration idle_time_;         ///< When the agent last found itself without an epoch.
+  Duration election_time_{};   ///< When it becomes a candidate.
+  NodeId coordinator_id_ = 0;  ///< The last known one.
   std::set<NodeId> expected_nodes_;
   std::unique_ptr<Election> election_;
   NodeId promised_peer_ = 0;

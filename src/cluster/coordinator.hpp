@@ -1,60 +1,51 @@
 #pragma once
 
-#include "cluster/epoch_member.hpp"
-#include "cluster/output_tracker.hpp"
+#include "cluster/checkpoint_committer.hpp"
+#include "cluster/output_forwarder.hpp"
 #include "cluster/slow_worker_monitor.hpp"
+#include "cluster/spare_admission.hpp"
 
 namespace reprise::cluster {
 
-/// The member with rank 0. It commits checkpoints, prints standard output, admits spares and ends the run.
-class Coordinator final : public EpochMember {
+/// What the member with rank 0 does beyond the others. It connects commits, standard output and spares, and ends the
+/// run.
+class Coordinator final : public RootObserver {
  public:
-  Coordinator(Node& node, EpochStart start);
-  ~Coordinator() override;
+  /// `member` must outlive this object.
+  Coordinator(Node& node, EpochMember& member);
 
-  void handle_join(NodeId peer, const Join& join) override;
-  void handle_tick() override;
-  void advance() override;
+  void handle_join(NodeId peer, const Join& join) { admission_.handle_join(peer, join); }
+  /// Call after EpochMember::handle_tick().
+  void handle_tick();
+  /// Call after EpochMember::process_events().
+  void process_events();
+  /// Set once the run has ended.
+  [[nodiscard]] const std::optional<Outcome>& get_outcome() const { return outcome_; }
 
  private:
-  /// A node that has asked to join.
-  struct Applicant {
-    std::uint64_t incarnation = 0;
-    std::uint64_t join_count = 0;  ///< The first EpochState::join_count after its request.
-  };
-
   void handle_program_event(const ProgramEvent& event) override;
   void handle_relay(const Relay& relay) override;
-  void handle_lost_child(NodeId child, const std::string& cause, Duration detection_time) override;
-  [[nodiscard]] bool is_output_blocked() const override;
+  [[nodiscard]] bool is_output_blocked() const override { return output_.is_blocked(); }
 
-  /// Whether the workers and the spares whose `counter` has reached `minimum` are a quorum.
-  [[nodiscard]] bool has_quorum(std::uint64_t SubtreeProgress::*counter, std::uint64_t minimum) const;
-  void send_start(const std::vector<NodeId>& spares);
-  void admit_spares(const SubtreeProgress& milestones);
-  [[nodiscard]] bool is_printed(std::uint64_t line_count) const;
-  void save_line_count();
-  void emit_lines(OutputLines output);
-  void print_output(bool is_urgent);
-  void drive_store(const SubtreeProgress& milestones);
-  void acknowledge_checkpoint();
+  void acknowledge_checkpoint(EpochState state);
   void complete_recovery();
   void check_end(const SubtreeState& total);
 
-  Duration start_time_;
-  std::map<NodeId, Applicant> pending_joins_;
-  OutputTracker output_;
-  SlowWorkerMonitor slow_workers_{node_, start_, state_, program_.value()};
-  Duration reply_request_time_{0};
-  std::uint64_t saved_line_count_ = 0;
-  std::string requested_record_;               ///< From the program, until its output mark is known and printed.
-  std::optional<Checkpoint> next_checkpoint_;  ///< Being committed to the metadata store.
+  Node& node_;
+  EpochMember& member_;
+  const EpochState& state_ = member_.get_state();
+  ProgramMonitor& program_ = member_.get_program();
+  Duration start_time_ = node_.get_time();
+  SpareAdmission admission_{node_, member_};
+  OutputForwarder output_{node_, member_};
+  CheckpointCommitter committer_{node_, member_};
+  SlowWorkerMonitor slow_workers_{node_, member_.get_start(), state_, program_};
   Duration restore_time_{0};
-  bool is_recovering_;
+  bool is_recovering_ = !state_.history.recoveries.empty();
   std::string storage_status_;
-  std::string store_error_;
   std::uint32_t no_quorum_tick_count_ = 0;
   std::optional<std::pair<Outcome, Duration>> relayed_error_;  ///< With the time of its arrival.
+  std::optional<Outcome> outcome_;
 };
 
 }  // namespace reprise::cluster

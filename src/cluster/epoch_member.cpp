@@ -13,18 +13,18 @@ constexpr std::size_t max_pending_event_count = 256;
 constexpr std::uint32_t line_count_copy_count = 3;
 
 void merge_subtree(SubtreeState& total, const SubtreeState& part) {
-  SubtreeProgress& milestones = total.milestones;
-  const SubtreeProgress& other = part.milestones;
-  milestones.saved_sequence = std::min(milestones.saved_sequence, other.saved_sequence);
-  milestones.join_count = std::min(milestones.join_count, other.join_count);
-  milestones.is_all_running &= other.is_all_running;
-  milestones.is_all_exited &= other.is_all_exited;
-  milestones.has_runtime |= other.has_runtime;
-  milestones.has_exit_without_runtime |= other.has_exit_without_runtime;
-  milestones.has_stopped |= other.has_stopped;
-  milestones.terminating_count += other.terminating_count;
-  std::ranges::copy(other.failed_store_members, std::back_inserter(milestones.failed_store_members));
-  if (milestones.storage_status.empty()) milestones.storage_status = other.storage_status;
+  SubtreeProgress& progress = total.progress;
+  const SubtreeProgress& other = part.progress;
+  progress.saved_sequence = std::min(progress.saved_sequence, other.saved_sequence);
+  progress.join_count = std::min(progress.join_count, other.join_count);
+  progress.is_all_running &= other.is_all_running;
+  progress.is_all_exited &= other.is_all_exited;
+  progress.has_runtime |= other.has_runtime;
+  progress.has_exit_without_runtime |= other.has_exit_without_runtime;
+  progress.has_stopped |= other.has_stopped;
+  progress.terminating_count += other.terminating_count;
+  std::ranges::copy(other.failed_store_members, std::back_inserter(progress.failed_store_members));
+  if (progress.storage_status.empty()) progress.storage_status = other.storage_status;
   total.report.tasks_analyzed += part.report.tasks_analyzed;
   total.report.tasks_replayed += part.report.tasks_replayed;
   total.report.peak_rss_bytes = std::max(total.report.peak_rss_bytes, part.report.peak_rss_bytes);
@@ -156,10 +156,45 @@ void EpochMember::add_process_ids(const ProcessIds& ids) {
   }
 }
 
-void EpochMember::handle_relay(const Relay& relay) { node_.peers.send(*parent_, relay); }
+void EpochMember::handle_relay(const Relay& relay) {
+  parent_ ? node_.peers.send(*parent_, relay) : root_observer_->handle_relay(relay);
+}
 
-void EpochMember::handle_join(NodeId peer, const Join& /*join*/) {
-  if (rank_) node_.peers.send(peer, Redirect{start_.workers[0].node});
+void EpochMember::send_start(NodeId spare) {
+  node_.peers.send(spare, EpochStart{start_.claim_token, start_.workers, printed_line_count_, state_});
+}
+
+void EpochMember::add_spares(const std::vector<Member>& spares) {
+  EpochState state = state_;
+  state.spares.insert(state.spares.end(), spares.begin(), spares.end());
+  apply_state(std::move(state));
+  for (const Member& spare : spares) {
+    send_start(spare.node);
+    children_[spare.node].is_spare = true;
+  }
+}
+
+void EpochMember::remove_spare(NodeId node) {
+  EpochState state = state_;
+  if (std::erase_if(state.spares, [&](const Member& member) { return member.node == node; }) == 0) return;
+  children_.erase(node);
+  apply_state(std::move(state));
+}
+
+bool EpochMember::has_quorum(std::uint64_t SubtreeProgress::*counter, std::uint64_t minimum) const {
+  std::size_t count = start_.workers.size();
+  bool has_node_zero = std::ranges::count(start_.workers, 0U, &Member::node) != 0;
+  for (const auto& [id, child] : children_) {
+    if (!child.is_spare || child.subtree.progress.*counter < minimum) continue;
+    ++count;
+    has_node_zero |= id == 0;
+  }
+  return node_.config.is_quorum(count, has_node_zero);
+}
+
+void EpochMember::announce_printed_lines(std::uint64_t line_count) {
+  printed_line_count_ = line_count;
+  send_heartbeat(false, false);
 }
 
 void EpochMember::fail(Failure::Kind kind, NodeId suspect, std::string message, Duration detection_time) {
@@ -167,6 +202,10 @@ void EpochMember::fail(Failure::Kind kind, NodeId suspect, std::string message, 
 }
 
 void EpochMember::handle_lost_child(NodeId child, const std::string& cause, Duration detection_time) {
+  if (children_.at(child).is_spare) {
+    node_.log("the spare " + node_.describe(child) + cause);
+    return remove_spare(child);
+  }
   fail(detection_time.count() != 0 ? Failure::Kind::node_silent : Failure::Kind::node_lost, child,
        node_.describe(child) + cause, detection_time);
 }
@@ -200,19 +239,18 @@ void EpochMember::handle_tick() {
     if (++children_[child].silent_tick_count > heartbeats_per_timeout) handle_lost_child(child, cause, timeout);
   }
   if (program_) program_->handle_tick();
-  if (!parent_) return;
   send_heartbeat(true, false);
-  report_to_parent(true);
+  if (parent_) report_to_parent(true);
 }
 
 SubtreeState EpochMember::aggregate_subtree() const {
   SubtreeState total{state_.epoch, parent_heartbeat_time_, {}, {}};
-  total.milestones.saved_sequence = saved_sequence_;
-  total.milestones.join_count = state_.join_count;
-  total.milestones.terminating_count = node_.host.is_termination_requested() ? 1 : 0;
-  if (const auto name = node_.get_failed_store_member()) total.milestones.failed_store_members = {*name};
+  total.progress.saved_sequence = saved_sequence_;
+  total.progress.join_count = state_.join_count;
+  total.progress.terminating_count = node_.host.is_termination_requested() ? 1 : 0;
+  if (const auto name = node_.get_failed_store_member()) total.progress.failed_store_members = {*name};
   if (program_) {
-    program_->fill_milestones(total.milestones);
+    program_->fill_progress(total.progress);
     total.report = program_->get_run_report();
   }
   for (const auto& [id, child] : children_) {
@@ -230,22 +268,23 @@ LoadSummary EpochMember::aggregate_load() const {
 
 void EpochMember::report_to_parent(bool is_forced) {
   SubtreeState subtree = aggregate_subtree();
-  if (std::exchange(reported_milestones_, subtree.milestones) != subtree.milestones || is_forced) {
+  if (std::exchange(reported_progress_, subtree.progress) != subtree.progress || is_forced) {
     subtree.load = aggregate_load();
     node_.peers.send(*parent_, subtree);
   }
 }
 
-void EpochMember::advance() {
+void EpochMember::process_events() {
   if (node_.state_file.is_saved(state_version_)) {
     saved_sequence_ = state_.sequence;
   } else if (const std::string error = node_.state_file.get_error(); !error.empty()) {
     fail(Failure::Kind::node_lost, node_.config.id, node_.describe(node_.config.id) + " cannot write: " + error);
   }
-  while (program_ && node_.host.get_pending_event_count() < max_pending_event_count && !is_output_blocked()) {
+  while (program_ && node_.host.get_pending_event_count() < max_pending_event_count &&
+         (parent_ || !root_observer_->is_output_blocked())) {
     const auto event = program_->take_event();
     if (!event) break;
-    handle_program_event(*event);
+    if (!parent_) root_observer_->handle_program_event(*event);
     if (!std::holds_alternative<ProgramExit>(*event) || !parent_ || node_.config.has_launcher) continue;
     for (const auto& [name, diagnostics] : program_->get_diagnostics()) {
       if (diagnostics.content.size() < max_frame_bytes / 2) handle_relay({state_.epoch, diagnostics});
@@ -263,7 +302,7 @@ RunStatus EpochMember::create_status() const {
   RunStatus status;
   status.epoch = state_.epoch;
   status.state = parent_ || awaited_process_id_count_ == 0 ? "running" : "starting";
-  status.message = aggregate_subtree().milestones.storage_status;
+  status.message = aggregate_subtree().progress.storage_status;
   status.last_acknowledged_position = state_.history.acknowledged_task_count;
   status.workers = get_node_ids(start_.workers);
   status.pids.resize(status.workers.size());

@@ -212,7 +212,7 @@ struct SubtreeProgress {
 struct SubtreeState {
   std::uint64_t epoch = 0;
   Duration heartbeat_time{0};  ///< Of the parent's last Heartbeat.
-  SubtreeProgress milestones;
+  SubtreeProgress progress;
   RunReport report;
   LoadSummary load{};
 };

@@ -182,13 +182,13 @@ RunReport ProgramMonitor::get_run_report() const {
   return {report_.tasks_analyzed, report_.tasks_replayed, exit_ ? exit_->peak_rss_bytes : 0};
 }
 
-void ProgramMonitor::fill_milestones(SubtreeProgress& milestones) const {
-  milestones.is_all_exited = exit_ && !error_ && !failure_;
-  milestones.is_all_running = is_running_ || milestones.is_all_exited;
-  milestones.has_runtime = has_runtime_;
-  milestones.has_exit_without_runtime = milestones.is_all_exited && !has_runtime_;
-  milestones.has_stopped = is_stopped_;
-  milestones.storage_status = storage_status_.empty() ? task_status_ : storage_status_;
+void ProgramMonitor::fill_progress(SubtreeProgress& progress) const {
+  progress.is_all_exited = exit_ && !error_ && !failure_;
+  progress.is_all_running = is_running_ || progress.is_all_exited;
+  progress.has_runtime = has_runtime_;
+  progress.has_exit_without_runtime = progress.is_all_exited && !has_runtime_;
+  progress.has_stopped = is_stopped_;
+  progress.storage_status = storage_status_.empty() ? task_status_ : storage_status_;
 }
 
 }  // namespace reprise::cluster

@@ -24,8 +24,8 @@ class ProgramMonitor {
   [[nodiscard]] const NodeReport& get_node_report() const { return report_; }
   [[nodiscard]] const LoadMeter& get_load_meter() const { return load_meter_; }
   [[nodiscard]] RunReport get_run_report() const;
-  /// Sets the members of `milestones` that describe programs.
-  void fill_milestones(SubtreeProgress& milestones) const;
+  /// Sets the members of `progress` that describe programs.
+  void fill_progress(SubtreeProgress& progress) const;
   /// Set if the epoch must end.
   [[nodiscard]] const std::optional<Failure>& get_failure() const { return failure_; }
   /// Set if the run must end with an error.

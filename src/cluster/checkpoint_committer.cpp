@@ -1,0 +1,74 @@
+#include "cluster/checkpoint_committer.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cluster/codec.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+/// A run that ends sooner, without a checkpoint, never starts etcd.
+constexpr Duration store_start_delay = std::chrono::seconds(1);
+
+}  // namespace
+
+std::optional<std::uint64_t> CheckpointCommitter::get_requested_position() const {
+  if (requested_record_.empty() || !state_.is_acknowledged) return std::nullopt;
+  return decode_commit_record(requested_record_).value().id.position;
+}
+
+void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
+  const Duration delay = std::min(store_start_delay, node_.config.checkpoint_interval / 2);
+  const bool is_needed = !state_.store.members.empty() || next_checkpoint_ || state_.sequence > 1 ||
+                         state_.is_stopping || (delay.count() != 0 && node_.get_time() - start_time_ >= delay);
+  if (!is_needed) return;
+  StoreDriver::Goal goal{state_.history.run_id,
+                         {state_.epoch, member_.get_start().claim_token},
+                         "",
+                         state_.spares,
+                         progress.failed_store_members};
+  if (const auto& checkpoint = next_checkpoint_ ? next_checkpoint_ : state_.checkpoint)
+    goal.record = encode(*checkpoint);
+  // Spares host etcd first, and then the leaves of the tree.
+  goal.hosts.insert(goal.hosts.end(), member_.get_workers().rbegin(), member_.get_workers().rend());
+  for (const auto& [id, child] : member_.get_children()) {
+    if (!child.is_spare) continue;
+    std::ranges::copy(child.subtree.progress.failed_store_members, std::back_inserter(goal.failed_members));
+  }
+  node_.store_driver.set_goal(goal, state_.store);
+
+  const StoreDriver::Result result = node_.store_driver.get_result();
+  if (store_error_.empty() && !result.error.empty()) node_.log("waiting for etcd: " + result.error);
+  store_error_ = result.error;
+  if (result.config.version != state_.store.version) {
+    EpochState state = state_;
+    state.store = result.config;
+    member_.apply_state(std::move(state));
+  }
+  if (!result.contents) return;
+  if (result.contents->claim != goal.claim) {
+    node_.highest_claimed_epoch = result.contents->claim.epoch;
+    member_.fail(Failure::Kind::rejoin, node_.config.id,
+                 fmt::format("epoch {} was claimed", result.contents->claim.epoch));
+  } else if (next_checkpoint_ && result.contents->record == goal.record) {
+    EpochState state = state_;
+    ++state.sequence;
+    state.checkpoint = std::exchange(next_checkpoint_, std::nullopt);
+    state.is_acknowledged = false;
+    member_.apply_state(std::move(state));
+  }
+}
+
+std::optional<EpochState> CheckpointCommitter::find_acknowledged_state(const SubtreeProgress& progress) const {
+  if (state_.is_acknowledged || progress.saved_sequence != state_.sequence ||
+      !member_.has_quorum(&SubtreeProgress::saved_sequence, state_.sequence))
+    return std::nullopt;
+  EpochState state = state_;
+  state.is_acknowledged = true;
+  if (state.checkpoint) state.history.acknowledged_task_count = state.checkpoint->get_record().id.task_count;
+  return state;
+}
+
+}  // namespace reprise::cluster

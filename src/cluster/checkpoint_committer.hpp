@@ -1,0 +1,37 @@
+#pragma once
+
+#include "cluster/epoch_member.hpp"
+
+namespace reprise::cluster {
+
+/// Takes a commit record from the coordinator's program to the metadata store, then to the disks of all members, and
+/// acknowledges it.
+class CheckpointCommitter {
+ public:
+  CheckpointCommitter(Node& node, EpochMember& member) : node_(node), member_(member), start_time_(node.get_time()) {}
+  ~CheckpointCommitter() { node_.store_driver.clear_goal(); }
+
+  void request_commit(std::string record) { requested_record_ = std::move(record); }
+  /// The stream position of the record that waits for begin_commit().
+  [[nodiscard]] std::optional<std::uint64_t> get_requested_position() const;
+  /// Call once standard output is printed up to `output`, the mark of the requested record.
+  void begin_commit(const OutputPosition& output) { next_checkpoint_ = {std::exchange(requested_record_, {}), output}; }
+
+  // `progress` is that of all workers.
+
+  /// Call after every event.
+  void drive_store(const SubtreeProgress& progress);
+  /// Returns the state that acknowledges the epoch's checkpoint, once enough members have saved it.
+  [[nodiscard]] std::optional<EpochState> find_acknowledged_state(const SubtreeProgress& progress) const;
+
+ private:
+  Node& node_;
+  EpochMember& member_;
+  const EpochState& state_ = member_.get_state();
+  Duration start_time_;
+  std::string requested_record_;
+  std::optional<Checkpoint> next_checkpoint_;  ///< Being committed to the metadata store.
+  std::string store_error_;
+};
+
+}  // namespace reprise::cluster

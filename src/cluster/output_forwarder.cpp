@@ -1,0 +1,92 @@
+#include "cluster/output_forwarder.hpp"
+
+#include <algorithm>
+
+namespace reprise::cluster {
+namespace {
+
+constexpr std::size_t max_pending_output_bytes = std::size_t{1} << 20;
+
+std::optional<OutputPosition> get_resume_position(const EpochState& state) {
+  return state.checkpoint ? std::optional(state.checkpoint->output) : std::nullopt;
+}
+
+}  // namespace
+
+OutputForwarder::OutputForwarder(Node& node, EpochMember& member)
+    : node_(node), member_(member), tracker_(get_resume_position(member.get_state())) {}
+
+void OutputForwarder::handle_program_event(const ProgramEvent& event) {
+  if (const auto* text = std::get_if<OutputText>(&event)) tracker_.append_text(text->text, node_.get_time());
+  if (const auto* mark = std::get_if<OutputMark>(&event)) tracker_.add_mark(mark->position);
+}
+
+bool OutputForwarder::is_blocked() const { return tracker_.get_pending_bytes() > max_pending_output_bytes; }
+
+bool OutputForwarder::is_printed(std::uint64_t line_count) const {
+  return tracker_.get_taken_line_count() >= line_count && node_.host.get_pending_event_count() == 0;
+}
+
+void OutputForwarder::save_line_count() {
+  const std::uint64_t line_count = member_.get_printed_line_count();
+  if (std::exchange(saved_line_count_, line_count) != line_count) node_.save_state();
+}
+
+void OutputForwarder::emit_lines(OutputLines output) {
+  OutputLines batch;
+  std::uint64_t index = output.first_index;
+  for (std::string& line : output.lines) {
+    const bool is_repeat = !node_.config.has_launcher && node_.printed_lines.is_repeat(index, line);
+    if (!node_.config.has_launcher) node_.printed_lines.add_line(index, line);
+    if (batch.lines.empty()) batch.first_index = index;
+    if (!is_repeat) batch.lines.push_back(std::move(line));
+    const bool is_last = ++index == output.first_index + output.lines.size();
+    if ((is_repeat || is_last) && !batch.lines.empty()) node_.host.emit_event(std::exchange(batch, {}));
+  }
+}
+
+void OutputForwarder::print_lines(bool is_urgent) {
+  // The program treats the checkpoint that it resumes from as acknowledged, so its output waits until that is true.
+  if (member_.get_state().sequence == 1 && !member_.get_state().is_acknowledged) return;
+  const Duration now = node_.get_time();
+  Duration confirmed_time = now;
+  if (!node_.config.has_launcher) {
+    // Nothing removes repeated lines later. A line is printed only if the children have followed this coordinator since
+    // the line arrived, and so recently that they cannot have replaced it.
+    for (const auto& [id, child] : member_.get_children())
+      confirmed_time = std::min(confirmed_time, child.subtree.heartbeat_time);
+  }
+  // While the reader is behind, lines stay in `tracker_`, which bounds their bytes and batches them.
+  if (now - confirmed_time < node_.config.failure_timeout / 2 && node_.host.get_pending_event_count() < 2)
+    emit_lines(tracker_.take_lines(confirmed_time));
+  if (node_.config.has_launcher) return;
+  node_.confirm_printed_lines();
+  if (node_.state.printed_line_count > member_.get_printed_line_count()) {
+    member_.announce_printed_lines(node_.state.printed_line_count);
+    // Without children, lines are not batched by heartbeats, and the next tick saves their count.
+    if (!member_.get_children().empty()) save_line_count();
+  }
+  if (is_urgent && tracker_.get_pending_bytes() != 0 && confirmed_time >= reply_request_time_) {
+    reply_request_time_ = now;
+    member_.request_replies();
+  }
+}
+
+std::optional<OutputPosition> OutputForwarder::print_until(std::optional<std::uint64_t> commit_position) {
+  const bool was_blocked = is_blocked();
+  // No epoch prints output from before the checkpoint again, so it must be out before the commit. Later lines wait, or
+  // a slow connection to the launcher would never drain.
+  auto mark = commit_position ? tracker_.find_mark(*commit_position) : std::nullopt;
+  const bool is_draining = mark && tracker_.get_taken_line_count() >= mark->line_count && node_.config.has_launcher;
+  if (!is_draining) print_lines(was_blocked || commit_position);
+  if (mark && !is_printed(mark->line_count)) mark.reset();
+  if (is_draining ? mark.has_value() : was_blocked && !is_blocked()) node_.peers.wake();
+  return mark;
+}
+
+bool OutputForwarder::flush() {
+  print_lines(true);
+  return tracker_.get_pending_bytes() == 0 && is_printed(0);
+}
+
+}  // namespace reprise::cluster

@@ -1,0 +1,27 @@
+#pragma once
+
+#include "cluster/epoch_member.hpp"
+
+namespace reprise::cluster {
+
+/// Makes the nodes that ask the coordinator to join spares of its epoch.
+class SpareAdmission {
+ public:
+  SpareAdmission(Node& node, EpochMember& member) : node_(node), member_(member) {}
+
+  void handle_join(NodeId peer, const Join& join);
+  /// Call after every event, with the progress of all workers.
+  void admit_spares(const SubtreeProgress& progress);
+
+ private:
+  struct PendingJoin {
+    std::uint64_t incarnation = 0;
+    std::uint64_t join_count = 0;  ///< The first EpochState::join_count after the request.
+  };
+
+  Node& node_;
+  EpochMember& member_;
+  std::map<NodeId, PendingJoin> pending_joins_;
+};
+
+}  // namespace reprise::cluster
