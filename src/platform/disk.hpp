@@ -25,7 +25,15 @@ class File {
   virtual void truncate(std::uint64_t size) = 0;
   /// After a failure, unsynced contents are undefined even if a later call succeeds.
   virtual void sync() = 0;
+  /// Starts the write-back without waiting for it, so that several files can be synced in about the time of one.
+  virtual void start_sync() {}
   virtual std::uint64_t get_size() = 0;
+};
+
+struct FileStatus {
+  bool is_directory = false;
+  std::uint32_t mode = 0;    ///< The permission bits.
+  std::uint64_t device = 0;  ///< Identifies the file system within this machine.
 };
 
 enum class OpenMode {
@@ -46,13 +54,26 @@ class Disk {
   /// Returns the absolute path that a write to `path` would reach through symbolic links. The file may be missing.
   /// Fails if it is a directory, a device or another special file.
   virtual Path resolve_file(const Path& path) { return ("/" / path).lexically_normal(); }
+  /// As resolve_file(), for a path of any type.
+  virtual Path resolve_path(const Path& path) { return ("/" / path).lexically_normal(); }
+  /// Follows symbolic links.
+  virtual FileStatus get_status(const Path& path) = 0;
+  virtual void set_mode(const Path& /*path*/, std::uint32_t /*mode*/) {}
+  /// The mode that the umask gives a new file.
+  virtual std::uint32_t get_default_mode() { return 0; }
   /// The parent must exist. Does nothing if the directory exists.
   virtual void create_directory(const Path& path) = 0;
+  /// As create_directory(), with mode 0700.
+  virtual void create_private_directory(const Path& path) { create_directory(path); }
   /// Returns the names of the entries in ascending order.
   virtual std::vector<std::string> list_directory(const Path& path) = 0;
   virtual void sync_directory(const Path& path) = 0;
   /// Atomically replaces `target`. Both paths must be on one file system.
   virtual void rename(const Path& source, const Path& target) = 0;
+  /// Atomically swaps two existing paths. Returns false if their file system cannot do that.
+  virtual bool exchange(const Path& source, const Path& target) = 0;
+  /// Does nothing unless `path` is an empty directory that can be removed.
+  virtual void remove_empty_directory(const Path& path) = 0;
   /// Removes a file or a directory tree. Does nothing if `path` is missing.
   virtual void remove(const Path& path) = 0;
 };

@@ -44,6 +44,8 @@ class Platform {
   virtual Disk& get_disk() = 0;
   /// An exception that escapes `body` terminates the process.
   virtual std::unique_ptr<Thread> start_thread(std::function<void()> body) = 0;
+  /// From now on, the calling thread gets little time on a core that other threads need.
+  virtual void lower_thread_priority() {}
   virtual std::unique_ptr<Monitor> create_monitor() = 0;
   /// Cryptographically secure, except in the simulator.
   virtual std::string generate_random_bytes(std::size_t size) = 0;

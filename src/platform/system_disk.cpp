@@ -3,6 +3,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <fstream>
 
 #include "platform/descriptor.hpp"
 #include "platform/disk.hpp"
@@ -44,6 +46,8 @@ class SystemFile final : public File {
 
   void sync() override { check(TEMP_FAILURE_RETRY(::fsync(descriptor_.get())), "cannot fsync"); }
 
+  void start_sync() override { ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
+
   std::uint64_t get_size() override {
     struct stat status {};
     check(::fstat(descriptor_.get(), &status), "cannot stat");
@@ -74,20 +78,47 @@ class SystemDisk final : public Disk {
 
   bool exists(const Path& path) override { return std::filesystem::exists(path); }
   std::uint64_t get_free_bytes(const Path& path) override { return std::filesystem::space(path).available; }
-  Path resolve_file(const Path& path) override {
+  Path resolve_path(const Path& path) override {
     Path target = std::filesystem::weakly_canonical(std::filesystem::absolute(path));
     // weakly_canonical() stops at a link whose target does not exist, and rename() would replace that link.
     for (int link_count = 0; is_symlink(target); ++link_count) {
       if (link_count == max_link_count) throw std::system_error(ELOOP, std::generic_category(), path.string());
       target = weakly_canonical(target.parent_path() / read_symlink(target));
     }
+    return target;
+  }
+  Path resolve_file(const Path& path) override {
+    Path target = resolve_path(path);
     if (std::filesystem::exists(target) && !std::filesystem::is_regular_file(target)) {
       throw std::system_error(std::make_error_code(std::errc::invalid_argument),
                               target.string() + " is not a regular file");
     }
     return target;
   }
+
+  FileStatus get_status(const Path& path) override {
+    struct stat status {};
+    check_system_call(::stat(path.c_str(), &status), "cannot stat", path.string());
+    return {S_ISDIR(status.st_mode), status.st_mode & 07777, status.st_dev};
+  }
+  void set_mode(const Path& path, std::uint32_t mode) override {
+    std::filesystem::permissions(path, static_cast<std::filesystem::perms>(mode));
+  }
+  std::uint32_t get_default_mode() override {
+    // umask() cannot read the mask without changing it for all threads.
+    std::ifstream status("/proc/self/status");
+    std::uint32_t mask = 0;
+    for (std::string word; status >> word && word != "Umask:";) {
+    }
+    status >> std::oct >> mask;
+    return 0666 & ~mask;
+  }
+
   void create_directory(const Path& path) override { std::filesystem::create_directory(path); }
+  void create_private_directory(const Path& path) override {
+    const int result = ::mkdir(path.c_str(), 0700);
+    if (result != 0 && errno != EEXIST) check_system_call(result, "cannot create", path.native());
+  }
 
   std::vector<std::string> list_directory(const Path& path) override {
     std::vector<std::string> names;
@@ -98,6 +129,13 @@ class SystemDisk final : public Disk {
 
   void sync_directory(const Path& path) override { SystemFile(path, O_RDONLY | O_DIRECTORY, 0).sync(); }
   void rename(const Path& source, const Path& target) override { std::filesystem::rename(source, target); }
+  bool exchange(const Path& source, const Path& target) override {
+    const int result = ::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_EXCHANGE);
+    if (result != 0 && errno == EINVAL) return false;
+    check_system_call(result, "cannot replace", target.native());
+    return true;
+  }
+  void remove_empty_directory(const Path& path) override { ::rmdir(path.c_str()); }
   void remove(const Path& path) override { std::filesystem::remove_all(path); }
 };
 

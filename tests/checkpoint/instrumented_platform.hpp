@@ -77,6 +77,11 @@ class InstrumentedPlatform final : public Platform, private Disk {
     ++counters_.sync_count;
   }
   void rename(const Path& source, const Path& target) override { begin_change(source).rename(source, target); }
+  bool exchange(const Path& source, const Path& target) override {
+    return begin_change(source).exchange(source, target);
+  }
+  void remove_empty_directory(const Path& path) override { begin_change(path).remove_empty_directory(path); }
+  FileStatus get_status(const Path& path) override { return select_disk(path).get_status(path); }
   void remove(const Path& path) override { begin_change(path).remove(path); }
 
   Platform& platform_;

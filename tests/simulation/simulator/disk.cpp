@@ -130,6 +130,29 @@ void SimulatedDisk::rename(const Path& source, const Path& target) {
   if (rename_observer_) rename_observer_(target);
 }
 
+bool SimulatedDisk::exchange(const Path& source, const Path& target) {
+  wait_for_device();
+  const auto source_inode = find_inode(source);
+  const auto target_inode = find_inode(target);
+  if (!source_inode || !target_inode) throw_error(std::errc::no_such_file_or_directory, source_inode ? target : source);
+  apply_links({create_link(source, target_inode), create_link(target, source_inode)});
+  if (rename_observer_) rename_observer_(target);
+  return true;
+}
+
+void SimulatedDisk::remove_empty_directory(const Path& path) {
+  wait_for_device();
+  const auto inode = find_inode(path);
+  if (inode && inode->is_directory && inode->entries.empty()) apply_links({create_link(path, nullptr)});
+}
+
+FileStatus SimulatedDisk::get_status(const Path& path) {
+  wait_for_device();
+  const auto inode = find_inode(path);
+  if (!inode) throw_error(std::errc::no_such_file_or_directory, path);
+  return {inode->is_directory, 0, reinterpret_cast<std::uintptr_t>(this)};
+}
+
 void SimulatedDisk::remove(const Path& path) {
   wait_for_device();
   if (find_inode(path)) apply_links({create_link(path, nullptr)});

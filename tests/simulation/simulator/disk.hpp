@@ -24,7 +24,10 @@ class SimulatedDisk final : public Disk {
   std::vector<std::string> list_directory(const Path& path) override;
   void sync_directory(const Path& path) override;
   void rename(const Path& source, const Path& target) override;
+  bool exchange(const Path& source, const Path& target) override;
+  void remove_empty_directory(const Path& path) override;
   void remove(const Path& path) override;
+  FileStatus get_status(const Path& path) override;
 
   /// What a reader would see now.
   [[nodiscard]] DiskSnapshot get_visible_snapshot() const;

@@ -18,6 +18,11 @@ class MountedDisk final : public Disk {
   std::vector<std::string> list_directory(const Path& path) override { return select_disk(path).list_directory(path); }
   void sync_directory(const Path& path) override { select_disk(path).sync_directory(path); }
   void rename(const Path& source, const Path& target) override { select_disk(source).rename(source, target); }
+  bool exchange(const Path& source, const Path& target) override {
+    return select_disk(source).exchange(source, target);
+  }
+  void remove_empty_directory(const Path& path) override { select_disk(path).remove_empty_directory(path); }
+  FileStatus get_status(const Path& path) override { return select_disk(path).get_status(path); }
   void remove(const Path& path) override { select_disk(path).remove(path); }
   std::uint64_t get_free_bytes(const Path& path) override { return select_disk(path).get_free_bytes(path); }
 
