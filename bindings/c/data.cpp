@@ -108,8 +108,9 @@ void reprise_destroy_field(reprise_field field) {
 void reprise_read_field(reprise_field field, reprise_subset subset, reprise_value values) {
   call_runtime(__func__, [&](BindingState& state, CallSite site) {
     const reprise_type type = get_c_type(state.runtime.get_element_type(get_handle(field), site));
-    const std::string bytes = state.runtime.read_dynamic(get_handle(field), get_handle(subset), site);
-    copy_values("the subset of the field", type, std::as_bytes(std::span(bytes)), values);
+    check_variable("the subset of the field", type,
+                   state.runtime.get_read_size(get_handle(field), get_handle(subset), site), values);
+    state.runtime.read_dynamic(get_handle(field), get_handle(subset), get_bytes(values), site);
   });
 }
 

@@ -38,6 +38,12 @@ void bindings::issue_general_launch(BindingState& state, const reprise_launch_op
   if (options.placement != nullptr)
     launch.placement = Placement{options.placement->tile, options.placement->tile_count};
   if (options.point_count != nullptr) launch.point_count = *options.point_count;
+  if (const reprise_predicate* predicate = options.predicate) {
+    launch.predicate.emplace(state.futures.get_future(predicate->future).future, predicate->threshold);
+    launch.default_result = get_bytes(predicate->default_result);
+    if (!launch.default_result.empty() && task.has_result)
+      check_type("the result", get_c_type(task.result_type), predicate->default_result.type);
+  }
   DynamicFuture future = state.runtime.launch_dynamic(task, launch, site);
   if (options.result != nullptr) state.futures.store_future({std::move(future), task.result_type}, *options.result);
 }
@@ -46,7 +52,7 @@ namespace {
 
 REPRISE_INLINE bool is_single_launch(const reprise_launch_options& options) {
   return options.point_count == nullptr && options.placement == nullptr && options.output_path == nullptr &&
-         options.argument_count <= ScalarArguments::capacity;
+         options.predicate == nullptr && options.argument_count <= ScalarArguments::capacity;
 }
 
 template <class Add>

@@ -26,9 +26,8 @@ class UsageError : public Error {
 [[noreturn]] void throw_invalid_type(reprise_type type);
 
 inline std::size_t get_scalar_size(reprise_type type) {
-  static constexpr std::array<std::uint8_t, REPRISE_FUTURE> sizes{1, 4, 8, 4, 8, 4, 8};
-  if (static_cast<std::size_t>(type) >= sizes.size()) throw_invalid_type(type);
-  return sizes[type];
+  if (static_cast<std::size_t>(type) >= scalar_sizes.size()) throw_invalid_type(type);
+  return scalar_sizes[type];
 }
 
 inline reprise_type get_c_type(ElementType type) { return static_cast<reprise_type>(type.scalar); }
@@ -42,11 +41,11 @@ Handle get_handle(CHandle handle) {
 
 /// The layout of `length` values of `type`.
 ElementType create_element_type(reprise_type type, std::size_t length);
-/// Such as "3 float64".
-std::string format_element_type(ElementType type);
 
 /// Throws unless the two types are equal. `subject` names the data in the message.
 void check_type(std::string_view subject, reprise_type actual, reprise_type expected);
+/// Throws unless `variable` has `type` and `byte_count` bytes.
+void check_variable(std::string_view subject, reprise_type type, std::size_t byte_count, const reprise_value& variable);
 /// Copies `bytes`, which hold values of `type`. Throws unless `destination` has that type and length.
 void copy_values(std::string_view subject, reprise_type type, std::span<const std::byte> bytes,
                  const reprise_value& destination);

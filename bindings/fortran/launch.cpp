@@ -8,11 +8,22 @@ using namespace reprise::bindings;
 
 namespace {
 
+/// The arguments that only the general launch path accepts.
+struct GeneralOptions {
+  const int* point_count;
+  const std::array<int, 2>* placement;
+  Descriptor output_path;
+  const reprise_future* predicate;
+  const double* threshold;
+  Descriptor default_result;
+
+  bool operator==(const GeneralOptions&) const = default;
+};
+
 [[gnu::noinline]] void convert_general_launch(BindingState& state, const reprise_task_type* task_type,
                                               Descriptor accesses, std::span<const Descriptor> descriptors,
-                                              reprise_future* result, const int* point_count,
-                                              const std::array<int, 2>* placement, Descriptor output_path,
-                                              CallSite site) {
+                                              reprise_future* result, const GeneralOptions& general, CallSite site) {
+  const auto [point_count, placement, output_path, predicate, threshold, default_result] = general;
   ArrayPacker packer;
   std::array<reprise_value, ScalarArguments::capacity> arguments{};
   reprise_launch_options options{};
@@ -39,14 +50,20 @@ namespace {
     tile.tile_count = check_minimum("placement%tile_count", (*placement)[1], (*placement)[0]);
     options.placement = &tile;
   }
+  reprise_predicate condition{};
+  if (predicate != nullptr) {
+    condition = {*predicate, threshold != nullptr ? *threshold : 0,
+                 default_result != nullptr ? packer.pack_value(*default_result) : reprise_value{}};
+    options.predicate = &condition;
+  } else if (threshold != nullptr || default_result != nullptr) {
+    throw UsageError("threshold and default_result require the argument predicate");
+  }
   issue_general_launch(state, options,
                        output_path == nullptr ? std::nullopt : std::optional(get_trimmed_text(*output_path)), site);
 }
 
-REPRISE_INLINE bool is_single_launch(Descriptor accesses, const void* point_count, const void* placement,
-                                     Descriptor output_path) {
-  return point_count == nullptr && placement == nullptr && output_path == nullptr && accesses != nullptr &&
-         accesses->dim[0].sm == sizeof(reprise_access);
+REPRISE_INLINE bool is_single_launch(Descriptor accesses, const GeneralOptions& general) {
+  return general == GeneralOptions{} && accesses != nullptr && accesses->dim[0].sm == sizeof(reprise_access);
 }
 
 REPRISE_INLINE std::span<const reprise_access> get_accesses(Descriptor accesses) {
@@ -65,23 +82,22 @@ REPRISE_INLINE bool add_scalars(const Add& add, Descriptor first, const Rest&...
 using ArgumentList = std::array<Descriptor, ScalarArguments::capacity>;
 
 [[gnu::noinline]] void issue_launch(const reprise_task_type* task_type, Descriptor accesses,
-                                    const ArgumentList& descriptors, reprise_future* result, const int* point_count,
-                                    const std::array<int, 2>* placement, Descriptor output_path,
-                                    const void* return_address) {
+                                    const ArgumentList& descriptors, reprise_future* result,
+                                    const GeneralOptions& general, const void* return_address) {
   try {
     BindingState& state = get_binding_state();
     const CallSite site = state.call_sites.get_call_site(return_address);
     ScalarArguments::Storage storage;
     ScalarArguments arguments(storage);
-    bool is_scalar = is_single_launch(accesses, point_count, placement, output_path) &&
-                     is_scalar_launch_valid(task_type, accesses->dim[0].extent, result);
+    bool is_scalar =
+        is_single_launch(accesses, general) && is_scalar_launch_valid(task_type, accesses->dim[0].extent, result);
     for (Descriptor argument : descriptors) {
       if (argument == nullptr || !is_scalar) break;
       is_scalar = arguments.add_scalar(state.futures, get_scalar_type(*argument), argument->base_addr);
     }
     if (is_scalar) [[likely]]
       return issue_scalar_launch(state, task_type, get_accesses(accesses), arguments, result, site);
-    convert_general_launch(state, task_type, accesses, descriptors, result, point_count, placement, output_path, site);
+    convert_general_launch(state, task_type, accesses, descriptors, result, general, site);
   } catch (...) {
     report_current_error("reprise_launch");
   }
@@ -89,20 +105,19 @@ using ArgumentList = std::array<Descriptor, ScalarArguments::capacity>;
 
 }  // namespace
 
-extern "C" [[gnu::flatten]] void reprise_fortran_launch(const reprise_task_type* const* task_type, Descriptor accesses,
-                                                        Descriptor argument1, Descriptor argument2,
-                                                        Descriptor argument3, Descriptor argument4,
-                                                        Descriptor argument5, Descriptor argument6,
-                                                        Descriptor argument7, Descriptor argument8,
-                                                        reprise_future* result, const int* point_count,
-                                                        const std::array<int, 2>* placement, Descriptor output_path) {
+extern "C" [[gnu::flatten]] void reprise_fortran_launch(
+    const reprise_task_type* const* task_type, Descriptor accesses, Descriptor argument1, Descriptor argument2,
+    Descriptor argument3, Descriptor argument4, Descriptor argument5, Descriptor argument6, Descriptor argument7,
+    Descriptor argument8, reprise_future* result, const int* point_count, const std::array<int, 2>* placement,
+    Descriptor output_path, const reprise_future* predicate, const double* threshold, Descriptor default_result) {
+  const GeneralOptions general{point_count, placement, output_path, predicate, threshold, default_result};
   const auto hash_arguments = [&](const auto& add) {
     return add_scalars(add, argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8);
   };
-  if (is_single_launch(accesses, point_count, placement, output_path) && result == nullptr &&
+  if (is_single_launch(accesses, general) && result == nullptr &&
       skip_remote_launch(*task_type, get_accesses(accesses), hash_arguments))
     return;
   issue_launch(*task_type, accesses,
                {argument1, argument2, argument3, argument4, argument5, argument6, argument7, argument8}, result,
-               point_count, placement, output_path, __builtin_return_address(0));
+               GeneralOptions(general), __builtin_return_address(0));
 }

@@ -77,6 +77,14 @@ typedef struct reprise_placement {
   uint32_t tile, tile_count;
 } reprise_placement;
 
+/// A launch's tasks are skipped if the magnitude of the first value of `future` is at most `threshold`. A skipped task
+/// changes no element, writes no file and returns `default_result`, or zero if that is left out.
+typedef struct reprise_predicate {
+  reprise_future future;
+  double threshold;
+  reprise_value default_result;
+} reprise_predicate;
+
 typedef struct reprise_task_type reprise_task_type;
 typedef struct reprise_task reprise_task;
 typedef void (*reprise_task_function)(const reprise_task* task);
@@ -94,6 +102,7 @@ typedef struct reprise_launch_options {
   const char* output_path;  ///< The file that the task writes. In an index launch, {} stands for the point.
   const char* file;         ///< The call site; a string literal.
   uint32_t line;
+  const reprise_predicate* predicate;  ///< See REPRISE_PREDICATE.
 } reprise_launch_options;
 
 typedef struct reprise_statistics {
@@ -216,6 +225,11 @@ reprise_statistics reprise_collect_statistics(void);
   .accesses = (reprise_access[]){__VA_ARGS__}, .access_count = REPRISE_COUNT(reprise_access, __VA_ARGS__)
 #define REPRISE_ARGUMENTS(...) \
   .arguments = (reprise_value[]){__VA_ARGS__}, .argument_count = REPRISE_COUNT(reprise_value, __VA_ARGS__)
+/// A future, optionally followed by `.threshold` and `.default_result`.
+#define REPRISE_PREDICATE(...)         \
+  .predicate = (reprise_predicate[]) { \
+    { .future = __VA_ARGS__ }          \
+  }
 /// Issues a task. The task type is followed by designated initializers of reprise_launch_options:
 ///
 ///     REPRISE_LAUNCH(scale_task, REPRISE_ACCESSES({depth, tiles->tiles[i], REPRISE_READ_WRITE}),

@@ -12,6 +12,7 @@
 #include "reprise/detail/signature.hpp"
 #include "reprise/error.hpp"
 #include "reprise/future.hpp"
+#include "reprise/predicate.hpp"
 #include "reprise/task.hpp"
 
 namespace reprise {
@@ -24,8 +25,10 @@ struct DynamicLaunch {
   std::span<const std::byte> arguments{};  ///< Copied. They must be equal on every node, padding included.
   std::span<const DynamicFuture> futures{};
   std::optional<Placement> placement{};
-  std::optional<std::size_t> point_count{};  ///< Set for an index launch.
-  std::string_view output_path{};            ///< Non-empty if the task writes a file.
+  std::optional<std::size_t> point_count{};     ///< Set for an index launch.
+  std::string_view output_path{};               ///< Non-empty if the task writes a file.
+  std::optional<Predicate> predicate{};         ///< See Runtime::launch_if.
+  std::span<const std::byte> default_result{};  ///< Of each task that `predicate` skips. Empty stands for zero.
 };
 
 /// Task counts of the whole run since the program last started.
@@ -80,7 +83,9 @@ class Runtime {
   /// Blocks, and returns the current values on every node.
   template <class T>
   std::vector<T> read(Access<T> access, CallSite site = CallSite::get_current()) {
-    return detail::decode_result<std::vector<T>>(read_dynamic(access.field, access.subset, site));
+    std::vector<T> values(get_read_size(access.field, access.subset, site) / sizeof(T));
+    read_dynamic(access.field, access.subset, std::as_writable_bytes(std::span(values)), site);
+    return values;
   }
   /// Assigns values that the program holds. Does not block.
   template <class T>
@@ -107,25 +112,47 @@ class Runtime {
   template <auto Function, class... Rest>
   REPRISE_INLINE auto launch(const detail::Located<typename detail::Signature<Function>::First>& first,
                              const Rest&... rest) {
-    return detail::Signature<Function>::template launch<detail::Form::single>(state_, 0, first.site, first.value,
-                                                                              rest...);
+    return detail::Signature<Function>::template launch<detail::Form::single>(state_, 0, first.site, nullptr,
+                                                                              first.value, rest...);
   }
   template <auto Function>
   auto launch(CallSite site = CallSite::get_current()) requires(detail::Signature<Function>::arity == 0) {
-    return detail::Signature<Function>::template launch<detail::Form::single>(state_, 0, site);
+    return detail::Signature<Function>::template launch<detail::Form::single>(state_, 0, site, nullptr);
   }
   /// As launch(), with a placement hint.
   template <auto Function, class... Arguments>
   REPRISE_INLINE auto launch_at(detail::Located<Placement> placement, const Arguments&... arguments) {
     return detail::Signature<Function>::template launch<detail::Form::placed>(
-        state_, detail::encode_placement(placement.value), placement.site, arguments...);
+        state_, detail::encode_placement(placement.value), placement.site, nullptr, arguments...);
   }
   /// Issues one task for each point in [0, point_count), with the meaning of the equivalent loop. Returns void or a
   /// FutureList. Points with no element to place them by are spread evenly over the nodes.
   template <auto Function, class... Arguments>
   REPRISE_INLINE auto launch_index(detail::Located<std::size_t> point_count, const Arguments&... arguments) {
     return detail::Signature<Function>::template launch<detail::Form::index>(state_, point_count.value,
-                                                                             point_count.site, arguments...);
+                                                                             point_count.site, nullptr, arguments...);
+  }
+
+  /// As launch(), but the task is skipped if `predicate` turns out to be false. The call does not wait for that.
+  /// `predicate` is a Future, a Predicate or the result of Predicate::with_default. A skipped task changes no element,
+  /// writes no file and returns the default.
+  template <auto Function, class... Arguments>
+  REPRISE_INLINE auto launch_if(const typename detail::Signature<Function>::PredicateParameter& predicate,
+                                const Arguments&... arguments) {
+    return detail::Signature<Function>::template launch<detail::Form::single>(state_, 0, predicate.site,
+                                                                              &predicate.value, arguments...);
+  }
+  template <auto Function, class... Arguments>
+  REPRISE_INLINE auto launch_at_if(const typename detail::Signature<Function>::PredicateParameter& predicate,
+                                   Placement placement, const Arguments&... arguments) {
+    return detail::Signature<Function>::template launch<detail::Form::placed>(
+        state_, detail::encode_placement(placement), predicate.site, &predicate.value, arguments...);
+  }
+  template <auto Function, class... Arguments>
+  REPRISE_INLINE auto launch_index_if(const typename detail::Signature<Function>::PredicateParameter& predicate,
+                                      std::size_t point_count, const Arguments&... arguments) {
+    return detail::Signature<Function>::template launch<detail::Form::index>(state_, point_count, predicate.site,
+                                                                             &predicate.value, arguments...);
   }
 
   // Futures
@@ -200,7 +227,11 @@ class Runtime {
   Handle create_dynamic_field(std::string_view name, ElementType type, const Partition& tiles, CallSite site);
   ElementType get_element_type(Handle field, CallSite site);
   void destroy_dynamic_field(Handle field, CallSite site);
+  /// The bytes that a read returns.
+  std::size_t get_read_size(Handle field, Handle subset, CallSite site);
   std::string read_dynamic(Handle field, Handle subset, CallSite site);
+  /// `destination` must have get_read_size() bytes.
+  void read_dynamic(Handle field, Handle subset, std::span<std::byte> destination, CallSite site);
   void write_dynamic(Handle field, Handle subset, std::span<const std::byte> bytes, CallSite site);
   /// The bytes stay valid as long as `future`.
   std::string_view wait_dynamic(const DynamicFuture& future, CallSite site);

@@ -47,6 +47,7 @@ void check_result_size(const TaskType& task, const TaskContext& context) {
 
 void invoke_output_task(const TaskType& task, TaskContext context, bool is_index, OutputService* outputs,
                         std::uint64_t position, bool is_checked) {
+  if (skip_task(task, context)) return;
   const auto call_service = [&](const auto& function) {
     try {
       return function();

@@ -7,6 +7,7 @@
 #include "checkpoint/output_service.hpp"
 #include "data/float_environment.hpp"
 #include "diagnostics/checked_call.hpp"
+#include "execution/predicate.hpp"
 #include "execution/running_task.hpp"
 #include "reprise/detail/issue_state.hpp"
 
@@ -30,6 +31,8 @@ void check_result_size(const TaskType& task, const TaskContext& context);
 
 /// Changes the thread's floating-point environment; the program's thread needs a FloatEnvironmentScope.
 inline void invoke_task(const TaskType& task, TaskContext& context, bool is_index, bool is_checked = false) {
+  if (skip_task(task, context)) [[unlikely]]
+    return;
   context.user_data = task.user_data;
   store_atomically(active_task.start_count, active_task.start_count + 1);
   store_atomically(active_task.site.file, context.record->file);

@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "data/names.hpp"
 #include "runtime/frontend.hpp"
 
 namespace reprise {
@@ -21,6 +22,22 @@ FutureState& get_checked_state(detail::FutureHeader* future, std::string_view ca
     refuse_call(call, site, "the argument is an empty future, which was destroyed or never assigned");
   get_state(future).check_usable();
   return get_state(future);
+}
+
+void check_predicate(const TaskType& task, const DynamicLaunch& launch, CallSite site) {
+  detail::FutureHeader* future = launch.predicate->future.get_header();
+  std::string cause;
+  if (future == nullptr) {
+    cause = "the predicate is an empty future, which was destroyed or never assigned";
+  } else if (!is_predicate_type(get_state(future).type)) {
+    cause = fmt::format("the predicate is a future of {}, but must be a truth value or a fixed number of numbers",
+                        format_element_type(get_state(future).type));
+  } else if (!launch.default_result.empty() && (!task.has_result || task.result_type.size != 0) &&
+             launch.default_result.size() != task.result_type.size) {
+    cause = fmt::format("default_result has {} bytes, but the task returns {}", launch.default_result.size(),
+                        task.result_type.size);
+  }
+  if (!cause.empty()) throw Error(fmt::format("{}: {}", describe_task(task, site), cause));
 }
 
 }  // namespace
@@ -72,6 +89,13 @@ DynamicFuture Runtime::launch_dynamic(const TaskType& task, const DynamicLaunch&
     options.form = detail::Form::index;
     options.form_value = *launch.point_count;
   }
+  detail::PredicateOptions predicate;
+  if (launch.predicate) {
+    check_predicate(task, launch, site);
+    futures.push_back(launch.predicate->future.get_header());
+    predicate = {launch.predicate->threshold, launch.default_result};
+    options.predicate = &predicate;
+  }
   return detail::issue_launch(state_, task, options, detail::AccessSpan{launch.accesses}, futures,
                               detail::ByteArguments{launch.arguments});
 }
@@ -96,9 +120,15 @@ DynamicFuture Runtime::combine_futures(std::optional<Reduction> reduction,
   std::uint64_t value_count = 0;
   for (detail::FutureHeader* header : futures) {
     const FutureState& future = get_checked_state(header, call, site);
-    if (future.is_list && futures.size() > 1) refuse("a future list cannot be combined with other futures");
-    if (reduction && future.type.scalar == ScalarType::none) refuse("the values are not numbers");
-    if (reduction && value_count != 0 && future.type != type) refuse("the values have different types");
+    if (future.is_list && futures.size() > 1)
+      refuse(fmt::format("a future list cannot be combined with other futures, but is the {} of {}",
+                         format_ordinal(value_count), futures.size()));
+    if (reduction && future.type.scalar == ScalarType::none)
+      refuse(fmt::format("the values are not numbers: the {} is {}", format_ordinal(value_count),
+                         format_element_type(future.type)));
+    if (reduction && value_count != 0 && future.type != type)
+      refuse(fmt::format("the values have different types: the 1st is {}, and the {} is {}", format_element_type(type),
+                         format_ordinal(value_count), format_element_type(future.type)));
     type = future.type;
     value_count += future.point_count;
   }

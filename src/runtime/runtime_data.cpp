@@ -203,10 +203,25 @@ void Runtime::destroy_dynamic_field(Handle field, CallSite site) {
   frontend_->registry.destroy_field(field);
 }
 
+std::size_t Runtime::get_read_size(Handle field, Handle subset, CallSite site) {
+  frontend_->check_usable();
+  const FieldEntry& entry = validate_access(*frontend_, read_task, {field, subset, Privilege::read}, site);
+  return frontend_->registry.get_subset(frontend_->registry.find_subset_key(subset)).indices.get_size() *
+         entry.type.size;
+}
+
 std::string Runtime::read_dynamic(Handle field, Handle subset, CallSite site) {
+  std::string bytes(get_read_size(field, subset, site), '\0');
+  read_dynamic(field, subset, std::as_writable_bytes(std::span(bytes)), site);
+  return bytes;
+}
+
+void Runtime::read_dynamic(Handle field, Handle subset, std::span<std::byte> destination, CallSite site) {
+  if (const std::size_t size = get_read_size(field, subset, site); size != destination.size())
+    refuse("read", site, "the destination has {} bytes, but the subset has {}", destination.size(), size);
   const DynamicAccess access{field, subset, Privilege::read};
   const DynamicFuture values = launch_dynamic(read_task, {.accesses = {&access, 1}}, site);
-  return std::string(wait_dynamic(values, site));
+  wait_dynamic(values, site).copy(reinterpret_cast<char*>(destination.data()), destination.size());
 }
 
 void Runtime::write_dynamic(Handle field, Handle subset, std::span<const std::byte> bytes, CallSite site) {

@@ -126,12 +126,12 @@ std::span<const std::byte> TaskContext::get_arguments() const {
   return {record->get_arguments(), record->argument_size};
 }
 
-std::size_t TaskContext::get_future_count() const { return record->future_count; }
+std::size_t TaskContext::get_future_count() const { return record->future_count - record->predicate_count; }
 
 std::span<const std::byte> TaskContext::get_future_value(std::size_t index) const {
-  if (index >= record->future_count) {
+  if (index >= get_future_count()) {
     throw Error("future index " + std::to_string(index) + " is out of range for a launch with " +
-                std::to_string(record->future_count) + " futures");
+                std::to_string(get_future_count()) + " futures");
   }
   return std::as_bytes(std::span(get_state(record->get_futures()[index]).value));
 }

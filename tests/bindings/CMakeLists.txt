@@ -8,3 +8,11 @@ target_compile_options(fortran_program PRIVATE -g -std=f2018)
 target_compile_options(c_program PRIVATE -std=c11 -Wpedantic)
 
 reprise_add_test(bindings_test SOURCES bindings_test.cpp DEPENDS reprise_cli fortran_program c_program mixed PROCESSORS 2)
+
+foreach(extension c f90)
+  add_executable(predicate_program_${extension} predicate_program.${extension})
+  target_link_libraries(predicate_program_${extension} PRIVATE reprise::reprise)
+  set_target_properties(predicate_program_${extension} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+endforeach()
+reprise_add_test(bindings_predicate_test SOURCES predicate_test.cpp
+                 DEPENDS reprise_cli predicate_program_c predicate_program_f90)

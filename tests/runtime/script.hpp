@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -80,6 +81,7 @@ struct Operation {
   bool is_gathered = false;  ///< Results are gathered, not reduced. A wait is for a gathered future.
   bool has_result = false;   ///< Of a dynamic launch.
   std::size_t tiling = 0;
+  std::optional<std::size_t> predicate_slot;  ///< Of a dynamic launch.
 };
 
 struct Script {

@@ -210,6 +210,9 @@ class ScriptGenerator {
     operation.reduction = static_cast<Reduction>(draw(2) == 0 ? 0 : draw(3));
     operation.is_gathered = draw(4) == 0;
     operation.has_result = draw(4) == 0;
+    // Derived from another draw, which leaves the other operations of each seed as they are.
+    if (operation.placement.tile_count % 3 == 0)
+      operation.predicate_slot = operation.placement.tile % future_slot_count;
 
     std::vector<Privilege> privileges = get_privileges(operation.kind);
     if (operation.kind == Kind::dynamic) privileges.resize(draw(max_operand_count + 1));

@@ -218,6 +218,11 @@ class ScriptRunner {
     DynamicLaunch launch{accesses, std::as_bytes(std::span(&arguments, 1)), futures};
     if (operation.form == Form::placed) launch.placement = operation.placement;
     if (operation.form == Form::index) launch.point_count = operation.point_count;
+    const auto default_result = static_cast<double>(node_.next_id % 2);
+    if (operation.predicate_slot) {
+      launch.predicate.emplace(scalars_[*operation.predicate_slot], 0.25);  // Near the median of convert_to_double.
+      if (operation.has_result) launch.default_result = std::as_bytes(std::span(&default_result, 1));
+    }
     return runtime_.launch_dynamic(operation.has_result ? value_task_ : void_task_, launch);
   }
 

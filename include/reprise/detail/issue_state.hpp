@@ -47,6 +47,8 @@ constexpr std::size_t round_up_to_words(std::size_t size) { return (size + 7) & 
 
 enum class Form : std::uint8_t { single, placed, index };
 inline constexpr std::size_t max_access_count = 8191, max_parameter_count = 64;
+/// A launch with larger arguments ends its fragment, since arguments count against the window only from then on.
+inline constexpr std::size_t max_buffered_argument_bytes = std::size_t{64} << 10;
 inline constexpr int form_shift = 48, output_shift = 50, access_count_shift = 51;
 static_assert(std::endian::native == std::endian::little);
 inline constexpr int field_key_shift = 32, privilege_shift = 28;
@@ -88,11 +90,22 @@ struct KeyTable {
   }
 };
 
+/// Precedes the LaunchRecord of a predicated launch in memory, and follows its default result.
+struct PredicateRecord {
+  double threshold;
+  std::size_t default_size;
+
+  [[nodiscard]] std::span<const std::byte> get_default_result() const {
+    return {reinterpret_cast<const std::byte*>(this) - round_up_to_words(default_size), default_size};
+  }
+};
+
 /// What a local task needs besides its accesses. The futures, the arguments and the output path follow it in memory.
 struct LaunchRecord {
   const char* file;
   std::uint32_t line;
-  std::uint32_t future_count;
+  std::uint16_t future_count;
+  std::uint16_t predicate_count;  ///< 1 if the last future is a predicate, and otherwise 0.
   FutureHeader* result;
   std::uint64_t future_mask;  ///< Bit `i` is set if by-value parameter `i` of a typed task is a future.
   std::size_t argument_size;
@@ -157,12 +170,31 @@ struct IssueState {
   [[nodiscard]] std::uint64_t end_fragment() const;
 };
 
+/// What a predicated launch has besides the predicate's future, which is the last of its futures.
+struct PredicateOptions {
+  double threshold = 0;
+  std::span<const std::byte> default_result{};  ///< Empty stands for a zeroed result.
+
+  void update_digest(std::uint64_t& digest) const {
+    digest = mix_hash(digest, std::bit_cast<std::uint64_t>(threshold));
+    if (!default_result.empty()) digest = mix_hash(digest, hash_bytes(default_result));
+  }
+  [[nodiscard]] std::size_t get_size() const {
+    return round_up_to_words(default_result.size()) + sizeof(PredicateRecord);
+  }
+  void copy_to(std::byte* destination) const {
+    if (!default_result.empty()) std::memcpy(destination, default_result.data(), default_result.size());
+    new (destination + round_up_to_words(default_result.size())) PredicateRecord{threshold, default_result.size()};
+  }
+};
+
 struct LaunchOptions {
   Form form = Form::single;
   std::uint64_t form_value = 0;  ///< The encoded placement, or the point count.
   bool has_output = false;
   std::string_view output_path{};
   std::uint64_t future_mask = 0;
+  const PredicateOptions* predicate = nullptr;
   CallSite site;
 };
 
@@ -210,9 +242,11 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
   }
   // Every path ends by storing the digest, so in a loop of launches the compiler carries it in a register.
   std::uint64_t digest = state.argument_digest;
-  const std::uint64_t action = match_launch(state, task, options, accesses);
+  std::uint64_t action = match_launch(state, task, options, accesses);
+  if (arguments.get_size() > max_buffered_argument_bytes) action |= action_is_last;
 
   arguments.update_digest(digest);
+  if (options.predicate != nullptr) options.predicate->update_digest(digest);
   if (options.has_output) digest = mix_hash(digest, hash_bytes(std::as_bytes(std::span(options.output_path))));
   for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
     FutureHeader& future = *futures[ordinal];
@@ -228,11 +262,17 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
   if ((action & state.local_action_mask) != 0) {
     const std::size_t argument_size = arguments.get_size();
     const std::size_t path_size = options.has_output ? round_up_to_words(options.output_path.size() + 1) : 0;
-    std::byte* memory =
-        state.allocate(sizeof(LaunchRecord) + futures.size_bytes() + round_up_to_words(argument_size) + path_size);
-    auto* record =
-        new (memory) LaunchRecord{options.site.file,   options.site.line,   static_cast<std::uint32_t>(futures.size()),
-                                  result.get_header(), options.future_mask, argument_size};
+    const std::size_t predicate_size = options.predicate != nullptr ? options.predicate->get_size() : 0;
+    std::byte* memory = state.allocate(predicate_size + sizeof(LaunchRecord) + futures.size_bytes() +
+                                       round_up_to_words(argument_size) + path_size);
+    if (options.predicate != nullptr) options.predicate->copy_to(std::exchange(memory, memory + predicate_size));
+    auto* record = new (memory) LaunchRecord{options.site.file,
+                                             options.site.line,
+                                             static_cast<std::uint16_t>(futures.size()),
+                                             options.predicate != nullptr,
+                                             result.get_header(),
+                                             options.future_mask,
+                                             argument_size};
     *state.record_cursor++ = record;
     memory += sizeof(LaunchRecord);
     for (FutureHeader* future : futures) {

@@ -8,6 +8,7 @@
 
 #include "reprise/detail/issue_state.hpp"
 #include "reprise/detail/values.hpp"
+#include "reprise/predicate.hpp"
 
 namespace reprise::detail {
 
@@ -134,6 +135,29 @@ struct OutputArgument : ArgumentBase {
   static OutputFile read(ParameterReader& reader) { return {reader.context.staging_path}; }
 };
 
+/// The predicate of a launch whose task returns `Result`.
+template <class Result>
+struct PredicateArgument {
+  FutureHeader* future;
+  double threshold;
+  std::string default_result{};
+
+  explicit PredicateArgument(const Predicate& predicate)
+      : future(predicate.future.get_header()), threshold(predicate.threshold) {}
+  template <class T>
+  explicit PredicateArgument(const PredicateWithDefault<T>& argument) : PredicateArgument(argument.predicate) {
+    static_assert(std::is_convertible_v<T, Result>, "the default of a predicate must convert to the task's result");
+    const Result& result = argument.default_result;
+    if constexpr (is_vector<Result>) {
+      const ArrayBytes<typename Result::value_type> values(result);
+      default_result.assign(reinterpret_cast<const char*>(values.get_bytes().data()), values.get_bytes().size());
+    } else {
+      default_result.resize(sizeof(Result));
+      store_value(default_result.data(), result);
+    }
+  }
+};
+
 constexpr Privilege get_privilege(Reduction reduction) {
   return static_cast<Privilege>(static_cast<int>(Privilege::sum) + static_cast<int>(reduction));
 }
@@ -209,6 +233,8 @@ struct SignatureOf {
   static constexpr std::size_t arity = sizeof...(Parameters);
   using First = typename SelectArgument<std::tuple_element_t<0, std::tuple<Parameters..., int>>>::type;
 
+  using PredicateParameter = Located<PredicateArgument<Result>>;
+
   static void invoke(const TaskContext& context) {
     [[maybe_unused]] ParameterReader reader{context};
     // Braces evaluate from left to right.
@@ -251,13 +277,15 @@ struct SignatureOf {
                                  false,
                                  element_types.data()};
 
+  /// `predicate` is null for a launch that always runs.
   template <Form LaunchForm, class... Values>
   [[gnu::flatten]] REPRISE_INLINE static auto launch(IssueState& state, std::uint64_t form_value, CallSite site,
+                                                     const PredicateArgument<Result>* predicate,
                                                      const Values&... values) {
     static_assert(sizeof...(Values) == arity, "the launch needs one argument for each parameter of the task");
     static_assert((std::is_constructible_v<typename SelectArgument<Parameters>::type, const Values&> && ...),
                   "a launch argument does not fit its task parameter; see the table in reprise/runtime.hpp");
-    DynamicFuture result = issue(state, {.form = LaunchForm, .form_value = form_value, .site = site},
+    DynamicFuture result = issue(state, {.form = LaunchForm, .form_value = form_value, .site = site}, predicate,
                                  typename SelectArgument<Parameters>::type(values)...);
     if constexpr (!std::is_void_v<Result>) {
       return std::conditional_t<LaunchForm == Form::index, FutureList<Result>, Future<Result>>(std::move(result));
@@ -265,7 +293,8 @@ struct SignatureOf {
   }
 
   template <class... Arguments>
-  REPRISE_INLINE static DynamicFuture issue(IssueState& state, LaunchOptions options, const Arguments&... arguments) {
+  REPRISE_INLINE static DynamicFuture issue(IssueState& state, LaunchOptions options,
+                                            const PredicateArgument<Result>* predicate, const Arguments&... arguments) {
     std::array<FutureHeader*, (1 + ... + !Arguments::is_access)> futures{};
     std::size_t future_count = 0;
     std::size_t value_index = 0;
@@ -279,6 +308,12 @@ struct SignatureOf {
       }
     };
     (classify(arguments), ...);
+    PredicateOptions predicate_options;
+    if (predicate != nullptr) {
+      futures[future_count++] = predicate->future;
+      predicate_options = {predicate->threshold, std::as_bytes(std::span(predicate->default_result))};
+      options.predicate = &predicate_options;
+    }
     const ArgumentList<Arguments...> list{{arguments...}};
     return issue_launch(state, task, options, list, {futures.data(), future_count}, list);
   }
