@@ -1,3 +1,4 @@
+find_package(Boost REQUIRED CONFIG)
 find_package(CLI11 REQUIRED)
 find_library(metis_library metis REQUIRED)
 pkg_check_modules(netcdf REQUIRED IMPORTED_TARGET GLOBAL netcdf)
@@ -15,9 +16,9 @@ foreach(library mesh solver tracers io diagnostics)
   target_compile_options(coastal_${library} PRIVATE -fno-math-errno -fno-trapping-math)
 endforeach()
 target_link_libraries(coastal_mesh PRIVATE ${metis_library} absl::flat_hash_map absl::flat_hash_set PkgConfig::xxhash)
-target_link_libraries(coastal_io PRIVATE PkgConfig::netcdf absl::flat_hash_map)
+target_link_libraries(coastal_io PRIVATE PkgConfig::netcdf absl::flat_hash_map absl::strings absl::time Boost::headers)
 
-add_library(coastal_model STATIC model.cpp)
+add_library(coastal_model STATIC input_check.cpp model.cpp)
 target_link_libraries(coastal_model PUBLIC coastal_mesh coastal_solver coastal_tracers coastal_io coastal_diagnostics)
 
 add_executable(coastal main.cpp)

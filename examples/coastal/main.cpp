@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
 #include <cmath>
@@ -7,6 +8,10 @@
 #include <map>
 #include <string>
 
+#include "common/record_reader.hpp"
+#include "input_check.hpp"
+#include "io/forcing_file.hpp"
+#include "io/table.hpp"
 #include "model.hpp"
 #include "step_timer.hpp"
 
@@ -66,8 +71,16 @@ void define_options(CLI::App& app, Arguments& arguments) {
   auto* tide = add_number("--tide-amplitude", model.forcing.tide_amplitude, 0, 10, "M2 amplitude in metres");
   auto* wind = add_number("--wind", model.forcing.wind, -100, 100, "Eastward and northward wind in m/s");
   wind->delimiter(',')->default_str("4,3");
-  app.add_option("--forcing", arguments.forcing_path, "File with rows of time, boundary elevation and optional wind")
+  app.add_option("--forcing", arguments.forcing_path, "CSV file with columns of time, boundary elevation and wind")
       ->excludes(tide, wind);
+  const auto set_start_date = [&model](const std::string& text) {
+    const std::vector<double> dates = io::parse_dates(std::array{io::Entry{1, text}}, "--start-date");
+    if (dates.empty()) throw CLI::ValidationError("--start-date", text + " is not a date such as 2024-03-01T06:00");
+    model.start_date = dates[0];
+  };
+  app.add_option_function<std::string>("--start-date", set_start_date,
+                                       "Date of model time 0 (default: the first date of the forcing)");
+  add_number("--cfl-interval", model.solver.cfl_interval, 1, 20, "Most steps between evaluations of the CFL condition");
   const auto add_stations = [&model](const std::vector<std::pair<double, double>>& stations) {
     for (const auto& [x, y] : stations) model.mesh.stations.push_back({x, y});
   };
@@ -82,6 +95,10 @@ void define_options(CLI::App& app, Arguments& arguments) {
   app.add_flag("--check-mesh", arguments.is_checking_mesh, "Validate the mesh, print its size as JSON and exit");
 }
 
+void print_warning(const std::string& warning) {
+  if (!warning.empty()) fmt::print(stderr, "coastal: warning: {}\n", warning);
+}
+
 void print_setup(const std::string& mesh_name, const mesh::Mesh& mesh) {
   fmt::print("{}: {} triangles in {} tiles, {} coordinates\n", mesh_name, mesh.fields.cell_tiles.get_element_count(),
              mesh.fields.tile_count, mesh.fields.is_geographic ? "geographic" : "Cartesian");
@@ -94,7 +111,7 @@ void print_setup(const std::string& mesh_name, const mesh::Mesh& mesh) {
 
 void print_progress(Model& model, std::uint64_t step) {
   const diagnostics::Totals totals = model.read_totals();
-  fmt::print("step {}: time {:.3f} h, volume {:.10g} m3, energy {:.5g} J\n", step, model.read_time() / 3600,
+  fmt::print("step {}: time {:.3f} h, volume {:.10g} m3, energy {:.5g} J\n", step, model.get_time() / 3600,
              totals[diagnostics::volume_index], totals[diagnostics::energy_index]);
   std::fflush(stdout);
 }
@@ -102,6 +119,7 @@ void print_progress(Model& model, std::uint64_t step) {
 void run_model(const mesh::MeshInput& input, const Arguments& arguments) {
   reprise::Runtime runtime;
   Model model(runtime, input, arguments.model);
+  print_warning(check_forcing_effect(input.name, model.get_mesh().fields, arguments.model.forcing));
   print_setup(input.name, model.get_mesh());
   examples::StepTimer timer(runtime, warmup_step_count);
   for (std::uint64_t step = 0; step < arguments.step_count; ++step) {
@@ -127,6 +145,16 @@ mesh::MeshInput open_mesh(const Arguments& arguments) {
   return mesh::create_mesh_input(std::move(lagoon));
 }
 
+void load_forcing(const std::string& path, Arguments& arguments) {
+  ModelOptions& model = arguments.model;
+  io::ForcingFile file = io::parse_forcing(read_text_file(path), path, model.start_date);
+  model.forcing.records = std::move(file.records);
+  model.forcing.name = path + ": the forcing";
+  model.start_date = file.start_date;
+  if (!file.ignored_columns.empty())
+    print_warning(fmt::format("{}: ignoring the columns {}", path, file.ignored_columns));
+}
+
 int run_program(int argument_count, char** argument_values) {
   CLI::App app("A depth-averaged shallow-water model on unstructured triangles", "coastal");
   Arguments arguments;
@@ -140,9 +168,7 @@ int run_program(int argument_count, char** argument_values) {
                summary.triangle_count, summary.maximum_depth);
     return 0;
   }
-  if (arguments.forcing_path) {
-    arguments.model.forcing.records = io::read_forcing(*arguments.forcing_path);
-  }
+  if (arguments.forcing_path) load_forcing(*arguments.forcing_path, arguments);
   run_model(input, arguments);
   return 0;
 }

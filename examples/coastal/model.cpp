@@ -8,16 +8,17 @@ Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const Mode
       mesh_(mesh::create_mesh(runtime, input, options.mesh)),
       solver_(runtime, mesh_.fields, options.solver),
       tracers_(runtime, mesh_.fields, get_flow()),
-      forcing_(runtime, mesh_.fields, options.forcing),
-      snapshots_(runtime, mesh_.fields, options.output_directory),
+      snapshots_(runtime, mesh_.fields, options.output_directory, options.start_date.value_or(0)),
       diagnostics_(runtime, mesh_.fields, mesh_.stations, mesh_.transect, options.output_directory) {
   diagnostics_.record_sample(0, get_flow(), get_masses());
 }
 
 void Model::advance_step() {
-  const reprise::Field<Forcing> forcing = forcing_.update_forcing(get_flow().clocks);
+  const double duration =
+      solver_.choose_step_duration(step_, io::evaluate_record(options_.forcing, get_time()).elevation);
+  const Forcing forcing = io::evaluate_forcing(options_.forcing, get_time(), duration);
   mesh::update_wet_tiles(runtime_, mesh_.fields, get_flow().flow);
-  solver_.advance_step(forcing, [this] {
+  solver_.advance_step(duration, forcing, [this] {
     if (step_ > 0 && step_ % diagnostics::dump_interval == 0) diagnostics_.dump_transect(step_, get_flow());
   });
   tracers_.advance_step(get_flow());
@@ -39,8 +40,6 @@ void Model::write_final_outputs() {
 void Model::write_snapshot() {
   if (!options_.output_directory.empty()) snapshots_.write_snapshot(step_, get_flow(), get_masses());
 }
-
-double Model::read_time() { return runtime_.read(get_flow().clocks[mesh_.fields.tile_elements[0]]).front().time; }
 
 diagnostics::Totals Model::read_totals() {
   return runtime_.wait(diagnostics_.compute_totals(get_flow(), get_masses()));

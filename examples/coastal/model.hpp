@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 
 #include "diagnostics/diagnostics.hpp"
 #include "io/forcing.hpp"
@@ -18,6 +19,7 @@ struct ModelOptions {
   io::ForcingOptions forcing{};
   std::filesystem::path output_directory{};  ///< If empty, no file is written.
   std::uint64_t snapshot_interval = 1000;
+  std::optional<double> start_date{};  ///< Of model time 0, in seconds since 1970.
 };
 
 /// Composes the five libraries. It is the only code that knows more than one of them.
@@ -29,8 +31,7 @@ class Model {
   /// Writes the outputs that the last step did not.
   void write_final_outputs();
 
-  /// Blocks.
-  double read_time();
+  [[nodiscard]] double get_time() const { return get_flow().time; }
   /// Blocks.
   diagnostics::Totals read_totals();
   [[nodiscard]] const mesh::Mesh& get_mesh() const { return mesh_; }
@@ -45,7 +46,6 @@ class Model {
   mesh::Mesh mesh_;
   solver::Solver solver_;
   tracers::Tracers tracers_;
-  io::ForcingInput forcing_;
   io::SnapshotWriter snapshots_;
   diagnostics::Diagnostics diagnostics_;
   std::uint64_t step_ = 0;

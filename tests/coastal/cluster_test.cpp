@@ -39,9 +39,9 @@ double expect_sequential_outcome(const Arguments& options, const Arguments& argu
   return actual.report.at("tasks_replayed").get<double>() / actual.report.at("tasks_issued").get<double>();
 }
 
-class Shinnecock : public ::testing::TestWithParam<std::tuple<std::string, std::string, std::string>> {};
+class Inlet : public ::testing::TestWithParam<std::tuple<std::string, std::string, std::string>> {};
 
-INSTANTIATE_TEST_SUITE_P(Coastal, Shinnecock,
+INSTANTIATE_TEST_SUITE_P(Coastal, Inlet,
                          ::testing::Combine(::testing::Values("explicit", "implicit"),
                                             ::testing::Values("1", "3", "16"), ::testing::Values("on", "off")),
                          [](const auto& info) {
@@ -49,12 +49,14 @@ INSTANTIATE_TEST_SUITE_P(Coastal, Shinnecock,
                                   std::get<2>(info.param);
                          });
 
-TEST_P(Shinnecock, EqualsSequentialExecution) {
-  SKIP_WITHOUT_SAMPLE_MESH("shinnecock_inlet.14");
+TEST_P(Inlet, EqualsSequentialExecution) {
+  const TemporaryDirectory directory;
+  write_file(directory / "inlet.14", format_inlet_mesh());
+  const char* mesh_path = std::getenv("COASTAL_TEST_MESH");
   const auto& [solver, node_count, tracing] = GetParam();
   const double replayed_fraction = expect_sequential_outcome(
       {"--nodes", node_count, "--workers", "1", "--tracing", tracing},
-      {"--mesh", get_sample_mesh_path("shinnecock_inlet.14"), "--solver", solver, "--steps", "1100"});
+      {"--mesh", mesh_path != nullptr ? mesh_path : directory / "inlet.14", "--solver", solver, "--steps", "1100"});
   if (tracing == "on") {
     EXPECT_GE(replayed_fraction, 0.95);
   } else {

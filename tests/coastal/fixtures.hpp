@@ -1,9 +1,12 @@
 #pragma once
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include <filesystem>
+#include <algorithm>
+#include <cmath>
 #include <functional>
+#include <random>
 #include <string>
 #include <vector>
 
@@ -11,17 +14,7 @@
 #include "model.hpp"
 #include "stream/node_context.hpp"
 
-/// The ADCIRC sample meshes have no licence for redistribution, so they are outside the repository.
-#define SKIP_WITHOUT_SAMPLE_MESH(name)                                                     \
-  if (!std::filesystem::exists(coastal::get_sample_mesh_path(name))) {                     \
-    GTEST_SKIP() << "sample mesh " << coastal::get_sample_mesh_path(name) << " is absent"; \
-  }
-
 namespace coastal {
-
-inline std::string get_sample_mesh_path(const std::string& name) {
-  return REPRISE_SOURCE_DIRECTORY "/../shared/meshes/" + name;
-}
 
 inline auto throws_input_error(const std::string& message) {
   return ::testing::ThrowsMessage<InputError>(::testing::HasSubstr(message));
@@ -37,6 +30,36 @@ inline mesh::SourceMesh create_grid(std::uint32_t column_count, std::uint32_t ro
     }
   }
   return mesh::triangulate_grid(std::move(nodes), column_count + 1);
+}
+
+/// A fort.14 file with the properties of a surveyed mesh: 5,760 irregular triangles in random order, which shrink
+/// towards an inlet through a dry barrier, with longitudes and latitudes, CRLF and comments.
+inline std::string format_inlet_mesh() {
+  std::mt19937 random(1);
+  const auto perturb = [&](double fraction) {
+    const double offset = 2 * fraction - 1 + (fraction == 0 || fraction == 1 ? 0 : 1e-4 * (random() % 120) - 0.006);
+    return offset * (0.15 + 0.85 * offset * offset);
+  };
+  mesh::SourceMesh source = create_grid(60, 48, [&](double column, double row) {
+    const double x = perturb(column);
+    const double y = perturb(row);
+    const double depth = y < 0 ? 4 - 50 * y : 4 - 6 * y;
+    return mesh::SourceNode{{-72.5 + 0.1 * x, 40.8 + 0.06 * y}, std::abs(y) < 0.03 && std::abs(x) > 0.04 ? -2 : depth};
+  });
+  std::ranges::shuffle(source.elements, random);
+  std::string text = fmt::format("inlet\r\n{} {} ! NE, NP\r\n", 2 * source.elements.size(), source.nodes.size());
+  for (std::size_t id = 1; const auto& [location, depth] : source.nodes) {
+    text += fmt::format("{:8} {:.10f} {:.10f} {:.7e}\r\n", id++, location.x, location.y, depth);
+  }
+  for (std::size_t id = 1; const mesh::SourceElement& element : source.elements) {
+    for (const std::size_t corner : {1, 2}) {
+      text += fmt::format("{} 3 {} {} {}\r\n", id++, element.nodes[0] + 1, element.nodes[corner] + 1,
+                          element.nodes[corner + 1] + 1);
+    }
+  }
+  text += "1 = Number of open boundaries\r\n61\r\n61\r\n";
+  for (const std::uint32_t node : source.open_segments[0].nodes) text += fmt::format("{}\r\n", node + 1);
+  return text;
 }
 
 /// The model on the sequential runtime.
@@ -55,7 +78,7 @@ struct Simulation {
     for (int step = 0; step < step_count; ++step) model.advance_step();
   }
   void advance_until(double time) {
-    while (model.read_time() < time) model.advance_step();
+    while (model.get_time() < time) model.advance_step();
   }
   template <class T>
   std::vector<T> read_cells(reprise::Field<T> field) {

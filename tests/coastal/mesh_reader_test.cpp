@@ -171,21 +171,13 @@ TEST(MeshReader, UnreadablePathIsNamed) {
   EXPECT_THAT([] { read_mesh("."); }, throws_input_error("is a directory"));
 }
 
-TEST(MeshReader, ReadsSampleMeshes) {
-  const std::vector<std::tuple<std::string, Summary, bool>> samples{
-      {"quarter_annulus.14", {63, 96, 19.05}, false},
-      {"shinnecock_inlet.14", {3070, 5780, 57.56}, true},
-      {"alaska.14", {15876, 27757, 6865}, true},
-      {"albemarle_pamlico.14", {22425, 41330, 8.18}, true}};
-  for (const auto& [name, expected, is_geographic] : samples) {
-    SKIP_WITHOUT_SAMPLE_MESH(name);
-    const SourceMesh source = read_mesh(get_sample_mesh_path(name));
-    const Summary summary = check_mesh(source, 0);
-    EXPECT_EQ(summary.node_count, expected.node_count) << name;
-    EXPECT_EQ(summary.triangle_count, expected.triangle_count) << name;
-    EXPECT_NEAR(summary.maximum_depth / expected.maximum_depth, 1, 1e-3) << name;
-    EXPECT_EQ(Surface(source).is_geographic(), is_geographic) << name;
-  }
+TEST(MeshReader, ReadsAGeographicMesh) {
+  const SourceMesh source = parse_mesh(format_inlet_mesh(), "inlet.14");
+  const Summary summary = check_mesh(source, 0);
+  EXPECT_EQ(summary.node_count, 61U * 49);
+  EXPECT_EQ(summary.triangle_count, 5760U);
+  EXPECT_EQ(summary.maximum_depth, 54);
+  EXPECT_TRUE(Surface(source).is_geographic());
 }
 
 }  // namespace

@@ -59,7 +59,7 @@ std::pair<double, double> compute_errors(solver::Method method, std::uint32_t re
   std::array<double, 2> norms{};
   for (int sample = 0; sample < 8; ++sample) {
     simulation.advance_until(2 * 86400 + sample * 45 * degree / frequency);
-    const Complex phase = std::polar(amplitude, frequency * simulation.model.read_time() - 90 * degree);
+    const Complex phase = std::polar(amplitude, frequency * simulation.model.get_time() - 90 * degree);
     const std::vector<Flow> flow = simulation.read_flow();
     for (std::size_t cell = 0; cell < flow.size(); ++cell) {
       const Complex position(centroids[cell].x, centroids[cell].y);
@@ -119,8 +119,11 @@ TEST_P(Physics, LakeWithDryLandStaysExactlyAtRest) {
 }
 
 TEST_P(Physics, LakeOnTheSphereStaysExactlyAtRest) {
-  SKIP_WITHOUT_SAMPLE_MESH("alaska.14");
-  expect_lake_at_rest(mesh::read_mesh(get_sample_mesh_path("alaska.14")), GetParam(), -20.1);
+  mesh::SourceMesh source = create_grid(90, 60, [](double x, double y) {
+    return mesh::SourceNode{{157 + 75 * x, 40 + 40 * y}, 5 + 7000 * std::max(std::sin(17 * x) * std::cos(11 * y), 0.0)};
+  });
+  source.coordinates = mesh::Coordinates::geographic;
+  expect_lake_at_rest(source, GetParam(), -20.1);
 }
 
 void expect_conservation(const mesh::SourceMesh& source, solver::Method method, int step_count) {
@@ -142,8 +145,9 @@ TEST_P(Physics, ClosedLagoonConservesWaterAndTracers) {
 }
 
 TEST_P(Physics, ClosedEstuaryConservesWaterAndTracers) {
-  SKIP_WITHOUT_SAMPLE_MESH("albemarle_pamlico.14");
-  expect_conservation(mesh::read_mesh(get_sample_mesh_path("albemarle_pamlico.14")), GetParam(), 100);
+  mesh::SourceMesh source = mesh::parse_mesh(format_inlet_mesh(), "inlet.14");
+  source.open_segments.clear();
+  expect_conservation(source, GetParam(), 100);
 }
 
 TEST_P(Physics, TideFloodsAndDrainsABeach) {
@@ -227,7 +231,7 @@ TEST_P(Physics, WindDrivesAnInertialOscillationToTheRight) {
   Simulation simulation = create_polar_basin(GetParam(), {20, 7}, 0);
   simulation.advance_until(12000);  // Before waves from the walls reach the centre.
   const double coriolis = 2 * 7.292115e-5 * std::sin(70 * degree);
-  const double angle = coriolis * simulation.model.read_time();
+  const double angle = coriolis * simulation.model.get_time();
   const double scale = polar_basin_stress / (10 * coriolis);
   const Flow flow = simulation.read_flow().at(simulation.model.get_mesh().stations[0].cell);
   EXPECT_NEAR(flow.velocity_x / scale, std::sin(angle), 0.06);

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "cluster/run_observer.hpp"
 #include "coastal/fixtures.hpp"
 #include "support/reprise_run.hpp"
 
@@ -72,6 +73,33 @@ TEST(CoastalProgram, BadInputFailsWithItsCause) {
   }
 }
 
+TEST(CoastalProgram, InputWithWhichNothingCanHappenIsReported) {
+  const TemporaryDirectory directory;
+  write_file(directory / "land.14", "title\n1 3\n1 0 0 -5\n2 900 0 -5\n3 0 900 -5\n1 3 1 2 3\n1\n2\n2\n1\n2\n");
+  write_file(directory / "closed.14", "title\n1 3\n1 0 0 5\n2 900 0 5\n3 0 900 5\n1 3 1 2 3\n");
+  const std::vector<std::tuple<Arguments, int, std::string>> cases{
+      {{"--mesh", directory / "land.14"}, 1, "land.14: the mesh has no water"},
+      {{"--mesh", directory / "land.14", "--tide-amplitude", "6"}, 0, ""},
+      {{"--mesh", directory / "closed.14", "--wind", "0,0"}, 1, "no open boundary, and there is no other forcing"},
+      {{"--mesh", directory / "closed.14"}, 0, "the tide has no effect"},
+      {{"--tide-amplitude", "0", "--wind", "0,0"}, 0, "the water stays at rest"}};
+  for (const auto& [arguments, exit_status, message] : cases) {
+    const CommandResult result = run_coastal(concatenate(arguments, {"--steps", "2"}));
+    EXPECT_EQ(result.exit_status, exit_status) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr(message));
+  }
+}
+
+TEST(CoastalProgram, SnapshotTimeCountsFromTheFirstDateOfTheForcing) {
+  const TemporaryDirectory directory;
+  write_file(directory / "gauge.csv", "Date Time, Water Level\n2024-03-01 06:00,0.1\n2024-03-01 06:06,0.2\n");
+  ASSERT_EQ(run_coastal({"--forcing", directory / "gauge.csv", "--steps", "2", "--output-directory", directory / "out"})
+                .exit_status,
+            0);
+  EXPECT_THAT(run_command({"ncdump", "-h", directory / "out/snapshot_0000002.nc"}).standard_output,
+              HasSubstr("seconds since 2024-03-01 06:00:00"));
+}
+
 TEST(CoastalProgram, RiverIsRefusedUnlessItIsClosed) {
   const TemporaryDirectory directory;
   write_file(directory / "river.14", "title\n1 3\n1 0 0 5\n2 900 0 5\n3 0 900 5\n1 3 1 2 3\n0\n0\n1\n2\n2 22\n1\n2\n");
@@ -102,7 +130,8 @@ TEST(CoastalProgram, WritesUgridSnapshotSeriesAndDump) {
 
   const std::filesystem::path snapshot = directory / "snapshot_0000530.nc";
   EXPECT_THAT(run_command({"ncdump", "-h", snapshot}).standard_output,
-              ::testing::AllOf(HasSubstr("UGRID-1.0"), HasSubstr("node = 4225"), HasSubstr("face = 8192")));
+              ::testing::AllOf(HasSubstr("UGRID-1.0"), HasSubstr("seconds since 1970-01-01 00:00:00"),
+                               HasSubstr("node = 4225"), HasSubstr("face = 8192")));
   EXPECT_NEAR(sum_face_areas(snapshot), 32e3 * 32e3, 1e-3);
   const double tide = 0.5 * std::sin(io::m2_angular_frequency * read_variable(snapshot, "time", "time").at(0));
   const std::vector<double> depths = read_variable(snapshot, "depth", "face");

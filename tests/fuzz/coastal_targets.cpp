@@ -1,7 +1,7 @@
 // The input files of the coastal model. The only permitted error is InputError.
 #include "common/record_reader.hpp"
 #include "fuzz/targets.hpp"
-#include "io/forcing.hpp"
+#include "io/forcing_file.hpp"
 #include "mesh/mesh.hpp"
 #include "stream/node_context.hpp"
 
@@ -64,7 +64,10 @@ void parse_forcing(std::string_view input) {
 
 std::vector<Target> list_coastal_targets() {
   return {{"mesh", parse_mesh, {cartesian_mesh, geographic_mesh}},
-          {"forcing", parse_forcing, {"time,elevation\n0,0.1\n60,0.2\n", "# wind\n0 0 1 2\n1.5D2 -0.5 3 4\n"}}};
+          {"forcing",
+           parse_forcing,
+           {"time,elevation\n0,0.1\n60,0.2\n", "# wind\n0 0 1 2\n1.5D2 -0.5 3 4\n",
+            "Date;Time;\"Level (ft)\";wspd;wdir\n;;;kn;deg\n2024-03-01;00:00;0,1;3;270\n13/3/2024;1:00;1,2;4;0\n"}}};
 }
 
 }  // namespace reprise::fuzzing

@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <reprise/reprise.hpp>
 #include <span>
 
@@ -99,12 +100,19 @@ struct HaloFields {
   reprise::Field<OpenSide> open_sides;  ///< Of the tile and of all layers but the last.
 };
 
+/// The greatest depths below the datum.
+struct DepthRange {
+  double maximum = 0;
+  double open_boundary_maximum = -std::numeric_limits<double>::infinity();  ///< Keeps this value in a closed basin.
+};
+
 /// A patch is a triangle of the partitioned mesh. Its refined cells and nodes are consecutive in their fields.
 struct MeshFields {
   bool is_geographic = false;
   std::size_t tile_count = 0;
   std::size_t cells_per_patch = 0;
   std::size_t nodes_per_patch = 0;
+  DepthRange depths;
 
   reprise::Partition cell_tiles;
   reprise::Partition block_tiles;    ///< One element for every `block_size` cells of a tile.
@@ -137,12 +145,6 @@ inline bool may_be_wet(const Flow& flow, const Cell& cell) {
 }
 inline double get_volume(const Flow& flow, const Cell& cell) { return (flow.elevation - cell.bed) * cell.area; }
 
-/// The current time and the duration of the step that starts at it.
-struct Clock {
-  double time = 0;
-  double step_duration = 0;
-};
-
 /// Forcing during one step.
 struct Forcing {
   double start_elevation = 0;  ///< On the open boundary.
@@ -151,12 +153,11 @@ struct Forcing {
   double stress_y = 0;
 };
 
-/// Every tile advances its own copy of the clock, so reading the time costs no message.
 struct FlowFields {
   reprise::Field<Flow> flow;
   /// Volume that left through each side during the last step. Stale in a tile that is not wet.
   reprise::Field<SideBlock<double>> transports;
-  reprise::Field<Clock> clocks;
+  double time = 0;  ///< Of `flow`.
 };
 
 struct TracerDescription {

@@ -62,14 +62,26 @@ std::string read_text_file(const std::string& path) {
   return std::move(text).str();
 }
 
+std::string_view remove_byte_order_mark(std::string_view text, std::string_view file_name) {
+  if (text.substr(0, 64).find('\0') != std::string_view::npos) {
+    throw InputError(file_name, 1, "the file is binary or UTF-16; save it as ASCII or UTF-8 text");
+  }
+  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+  return text.substr(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0);
+}
+
+std::optional<double> parse_real(std::string_view text) {
+  double value = 0;
+  const bool is_number = parse_number(text, value) || parse_number(convert_fortran_exponent(text), value);
+  return is_number && std::isfinite(value) ? std::optional(value) : std::nullopt;
+}
+
+std::string quote_text(std::string_view text) { return fmt::format("{:?}", text.substr(0, maximum_quoted_length)); }
+
 RecordReader::RecordReader(std::istream& input, std::string file_name)
     : input_(input), file_name_(std::move(file_name)) {
   read_chunk();
-  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
-  if (text_.starts_with(byte_order_mark)) text_.remove_prefix(byte_order_mark.size());
-  if (text_.substr(0, 64).find('\0') != std::string_view::npos) {
-    throw InputError(file_name_, 1, "the file is binary or UTF-16; save it as ASCII or UTF-8 text");
-  }
+  text_ = remove_byte_order_mark(text_, file_name_);
 }
 
 /// Appends to the unread text. Returns false at the end of the input.
@@ -137,18 +149,16 @@ std::int64_t RecordReader::read_integer(std::string_view description) {
   const std::string_view token = read_token(description);
   std::int64_t value = 0;
   if (!parse_number(token, value)) {
-    throw_error(fmt::format("{} {:?} is not a 64-bit integer", description, token.substr(0, maximum_quoted_length)));
+    throw_error(fmt::format("{} {} is not a 64-bit integer", description, quote_text(token)));
   }
   return value;
 }
 
 double RecordReader::read_real(std::string_view description) {
   const std::string_view token = read_token(description);
-  double value = 0;
-  if (!(parse_number(token, value) || parse_number(convert_fortran_exponent(token), value)) || !std::isfinite(value)) {
-    throw_error(fmt::format("{} {:?} is not a finite number", description, token.substr(0, maximum_quoted_length)));
-  }
-  return value;
+  const std::optional<double> value = parse_real(token);
+  if (!value) throw_error(fmt::format("{} {} is not a finite number", description, quote_text(token)));
+  return *value;
 }
 
 bool RecordReader::has_number() const {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <fstream>
 #include <istream>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -20,6 +21,13 @@ class InputError : public std::runtime_error {
 /// Both throw InputError if `path` cannot be read.
 std::ifstream open_file(const std::string& path);
 std::string read_text_file(const std::string& path);
+
+/// `text` is the start of a file. Throws InputError if it is binary or UTF-16.
+std::string_view remove_byte_order_mark(std::string_view text, std::string_view file_name);
+/// Accepts a finite number, also with a Fortran exponent.
+std::optional<double> parse_real(std::string_view text);
+/// Quotes, escapes and shortens `text` for an error message.
+std::string quote_text(std::string_view text);
 
 /// Reads one record a line, as Fortran list-directed input does: values are separated by blanks or a comma, and text
 /// after the last requested value is ignored. `description` parameters name the value in an InputError.

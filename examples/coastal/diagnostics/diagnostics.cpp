@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <fmt/os.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <iterator>
@@ -44,11 +45,11 @@ Totals sum_tile(Read<Flow> flow, Read<TracerMasses> masses, Read<Cell> cells) {
   return totals;
 }
 
-void append_row(reprise::ReadWrite<double> series, Read<Flow> stations, Read<Clock> clock, const Totals& totals,
+void append_row(reprise::ReadWrite<double> series, Read<Flow> stations, double time, const Totals& totals,
                 std::uint64_t step) {
   auto column = series.subspan(get_row_index(step) * get_column_count(stations.size())).begin();
   *column++ = static_cast<double>(step);
-  *column++ = clock[0].time;
+  *column++ = time;
   column = std::ranges::copy(totals, column).out;
   for (const Flow& flow : stations) {
     column = std::ranges::copy(std::array{flow.elevation, flow.velocity_x, flow.velocity_y}, column).out;
@@ -70,11 +71,11 @@ void write_rows(Read<double> series, reprise::OutputFile output, std::uint64_t s
   file.close();
 }
 
-std::vector<char> format_transect(Read<Flow> flow, Read<Cell> cells, Read<Clock> clock, std::span<const Probe> probes) {
+std::vector<char> format_transect(Read<Flow> flow, Read<Cell> cells, double time, std::span<const Probe> probes) {
   std::vector<char> text;
   fmt::format_to(std::back_inserter(text), "time,x,y,depth,elevation,velocity_x,velocity_y\n");
   for (std::size_t index = 0; index < probes.size(); ++index) {
-    fmt::format_to(std::back_inserter(text), "{},{:.9g},{:.9g},{},{},{},{}\n", clock[0].time, probes[index].location.x,
+    fmt::format_to(std::back_inserter(text), "{},{:.9g},{:.9g},{},{},{},{}\n", time, probes[index].location.x,
                    probes[index].location.y, -cells[index].bed, flow[index].elevation, flow[index].velocity_x,
                    flow[index].velocity_y);
   }
@@ -115,7 +116,7 @@ reprise::Future<Totals> Diagnostics::compute_totals(const FlowFields& flow, repr
 }
 
 void Diagnostics::record_sample(std::uint64_t step, const FlowFields& flow, reprise::Field<TracerMasses> masses) {
-  runtime_.launch<append_row>(series_[series_tiles_[0]], flow.flow[station_cells_], flow.clocks[mesh_.tile_elements[0]],
+  runtime_.launch<append_row>(series_[series_tiles_[0]], flow.flow[station_cells_], flow.time,
                               compute_totals(flow, masses), step);
 }
 
@@ -127,8 +128,8 @@ void Diagnostics::write_series(std::uint64_t step) {
 }
 
 void Diagnostics::dump_transect(std::uint64_t step, const FlowFields& flow) {
-  const auto text = runtime_.launch<format_transect>(flow.flow[transect_cells_], mesh_.cells[transect_cells_],
-                                                     flow.clocks[mesh_.tile_elements[0]], transect_);
+  const auto text =
+      runtime_.launch<format_transect>(flow.flow[transect_cells_], mesh_.cells[transect_cells_], flow.time, transect_);
   if (output_directory_.empty()) return;
   runtime_.launch<write_text>(text, (output_directory_ / fmt::format("dump_{:07}.csv", step)).string());
 }

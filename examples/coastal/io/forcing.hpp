@@ -1,9 +1,11 @@
 // The input half of the io library: tide and wind.
+//
+// The program evaluates the forcing and passes it to tasks as an argument. The launch stream therefore depends only on
+// the records that the run has reached, and a resume accepts a file whose later rows differ.
 #pragma once
 
 #include <array>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "common/fields.hpp"
@@ -15,35 +17,32 @@ struct ForcingRecord {
   double elevation = 0;
   double wind_x = 0;  ///< At 10 m, towards the east.
   double wind_y = 0;
+
+  bool operator==(const ForcingRecord&) const = default;
 };
 
 struct ForcingOptions {
   double tide_amplitude = 0.5;  ///< Of the M2 constituent. The elevation starts at zero and rises.
   std::array<double, 2> wind{4, 3};
-  std::vector<ForcingRecord> records{};  ///< If not empty, replaces the tide and the wind.
+  std::vector<ForcingRecord> records{};  ///< None, or at least two, which replace the tide and the wind.
+  std::string name = "the forcing";      ///< Of `records`, in errors.
 };
 
 inline constexpr double m2_angular_frequency = 1.405257e-4;
 
-/// Parses rows of time, elevation and, optionally, two wind components. Throws InputError with the line number.
-std::vector<ForcingRecord> parse_forcing(std::string_view text, const std::string& name);
-std::vector<ForcingRecord> read_forcing(const std::string& path);
+/// A Taylor series, because libm selects its implementation by processor and nodes must agree on every bit.
+double compute_sine(double angle);
 
-class ForcingInput {
- public:
-  /// `runtime` and `mesh` must outlive the input.
-  ForcingInput(reprise::Runtime& runtime, const MeshFields& mesh, const ForcingOptions& options);
+/// Both throw InputError if the records do not cover the time.
+ForcingRecord evaluate_record(const ForcingOptions& options, double time);
+Forcing evaluate_forcing(const ForcingOptions& options, double time, double step_duration);
 
-  /// Issues the evaluation for the step that starts at `clocks`, and returns its result: one element for each tile.
-  reprise::Field<Forcing> update_forcing(reprise::Field<Clock> clocks);
-
- private:
-  reprise::Runtime& runtime_;
-  const MeshFields& mesh_;
-  double tide_amplitude_;
-  reprise::Field<Forcing> forcing_;
-  reprise::Field<ForcingRecord> records_;
-  reprise::Subset all_records_;
+/// The extremes of the forcing over all times.
+struct ForcingRange {
+  double minimum_elevation = 0;
+  double maximum_elevation = 0;
+  bool has_wind = false;
 };
+ForcingRange compute_forcing_range(const ForcingOptions& options);
 
 }  // namespace coastal::io

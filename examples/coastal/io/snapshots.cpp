@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/netcdf_file.hpp"
+#include "io/table.hpp"
 
 namespace coastal::io {
 namespace {
@@ -64,16 +65,17 @@ void add_topology(NetcdfFile& file, Read<Location> nodes, Read<CornerIndices> pa
 }
 
 void write_stripe(Read<Flow> flow, Read<TracerMasses> masses, Read<Cell> cells, Read<Location> nodes,
-                  Read<CornerIndices> patch_corners, Read<Clock> clock, reprise::OutputFile output,
-                  bool is_geographic) {
+                  Read<CornerIndices> patch_corners, double time, std::string_view time_units,
+                  reprise::OutputFile output, bool is_geographic) {
   NetcdfFile file;
   file.attributes = {{"Conventions", "CF-1.8 UGRID-1.0"}, {"source", "Reprise coastal model"}};
   file.dimensions = {{"time", 0}};
   add_topology(file, nodes, patch_corners, cells.size(), is_geographic);
-  file.variables.push_back({"time",
-                            {"time"},
-                            std::vector{clock[0].time},
-                            {{"long_name", "time since the start of the run"}, {"units", "s"}}});
+  file.variables.push_back(
+      {"time",
+       {"time"},
+       std::vector{time},
+       {{"standard_name", "time"}, {"units", std::string(time_units)}, {"calendar", "proleptic_gregorian"}}});
 
   const auto add_face_variable = [&](const char* name, const char* long_name, const char* units, bool is_static,
                                      const auto& get_value) {
@@ -120,10 +122,11 @@ reprise::Partition create_stripes(reprise::Runtime& runtime, const MeshFields& m
 }  // namespace
 
 SnapshotWriter::SnapshotWriter(reprise::Runtime& runtime, const MeshFields& mesh,
-                               std::filesystem::path output_directory)
+                               std::filesystem::path output_directory, double start_date)
     : runtime_(runtime),
       mesh_(mesh),
       output_directory_(std::move(output_directory)),
+      time_units_("seconds since " + format_date(start_date)),
       cell_stripes_(create_stripes(runtime, mesh, mesh.cells_per_patch)),
       node_stripes_(create_stripes(runtime, mesh, mesh.nodes_per_patch)) {}
 
@@ -135,7 +138,7 @@ void SnapshotWriter::write_snapshot(std::uint64_t step, const FlowFields& flow, 
     const reprise::Subset cells = cell_stripes_[stripe];
     runtime_.launch<write_stripe>(flow.flow[cells], masses[cells], mesh_.cells[cells],
                                   mesh_.nodes[node_stripes_[stripe]], mesh_.patch_corners[mesh_.all_patch_corners],
-                                  flow.clocks[mesh_.tile_elements[0]], path, mesh_.is_geographic);
+                                  flow.time, time_units_, path, mesh_.is_geographic);
   }
 }
 

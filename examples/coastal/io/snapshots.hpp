@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
 
 #include "common/fields.hpp"
 
@@ -12,8 +13,9 @@ namespace coastal::io {
 /// no node holds more than one stripe for each of its workers.
 class SnapshotWriter {
  public:
-  /// `runtime` and `mesh` must outlive the writer.
-  SnapshotWriter(reprise::Runtime& runtime, const MeshFields& mesh, std::filesystem::path output_directory);
+  /// `runtime` and `mesh` must outlive the writer. `start_date` is that of model time 0, in seconds since 1970.
+  SnapshotWriter(reprise::Runtime& runtime, const MeshFields& mesh, std::filesystem::path output_directory,
+                 double start_date);
 
   /// Writes snapshot_STEP.nc or, with several stripes, snapshot_STEP_STRIPE.nc.
   void write_snapshot(std::uint64_t step, const FlowFields& flow, reprise::Field<TracerMasses> masses);
@@ -22,6 +24,7 @@ class SnapshotWriter {
   reprise::Runtime& runtime_;
   const MeshFields& mesh_;
   std::filesystem::path output_directory_;
+  std::string time_units_;
   reprise::Partition cell_stripes_;
   reprise::Partition node_stripes_;
 };

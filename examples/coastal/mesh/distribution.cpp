@@ -95,6 +95,7 @@ MeshFields distribute_mesh(reprise::Runtime& runtime, PlanService& service) {
   const Subdivision subdivision(header.level);
   MeshFields mesh;
   mesh.is_geographic = header.surface.is_geographic();
+  mesh.depths = header.depths;
   mesh.tile_count = plans.size();
   mesh.cells_per_patch = subdivision.get_child_count();
   mesh.nodes_per_patch = subdivision.get_node_count();

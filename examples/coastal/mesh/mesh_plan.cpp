@@ -27,6 +27,21 @@ std::size_t select_tile_count(std::size_t requested_count, std::size_t cell_coun
   return std::min(std::max(tile_count, minimum_default_tile_count), 1 + (cell_count - 1) / minimum_default_tile_size);
 }
 
+DepthRange find_depth_range(const TriangleMesh& mesh) {
+  DepthRange depths{-std::numeric_limits<double>::infinity()};
+  for (std::uint32_t index = 0; index < mesh.get_triangle_count(); ++index) {
+    for (const std::uint32_t node : mesh.corners[index]) {
+      const double depth = mesh.vertices[node].depth;
+      depths.maximum = std::max(depths.maximum, depth);
+      for (const Neighbor neighbor : mesh.neighbors[index]) {
+        if (neighbor.triangle != Neighbor::open_boundary) continue;
+        depths.open_boundary_maximum = std::max(depths.open_boundary_maximum, depth);
+      }
+    }
+  }
+  return depths;
+}
+
 }  // namespace
 
 std::size_t count_refined_triangles(std::size_t triangle_count, std::uint32_t refinement_level) {
@@ -44,6 +59,7 @@ std::size_t count_refined_triangles(std::size_t triangle_count, std::uint32_t re
 MeshPlan::MeshPlan(SourceMesh source, const Options& options) : surface_(source) {
   const Bounds bounds = compute_bounds(source);
   TriangleMesh triangles = connect_triangles(std::move(source), surface_);
+  depths_ = find_depth_range(triangles);
   const std::size_t cell_count = count_refined_triangles(triangles.get_triangle_count(), options.refinement_level);
   tiling_ =
       create_tiling(std::move(triangles), options.refinement_level, select_tile_count(options.tile_count, cell_count));

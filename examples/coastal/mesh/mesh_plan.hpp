@@ -16,6 +16,7 @@ std::size_t count_refined_triangles(std::size_t triangle_count, std::uint32_t re
 struct PlanHeader {
   Surface surface;
   std::uint64_t level = 0;  ///< Refinements from a patch to its cells.
+  DepthRange depths;
 };
 
 /// The sizes of a tile's fields.
@@ -30,7 +31,7 @@ class MeshPlan {
   /// Throws InputError.
   MeshPlan(SourceMesh source, const Options& options);
 
-  [[nodiscard]] PlanHeader get_header() const { return {surface_, tiling_.remaining_level}; }
+  [[nodiscard]] PlanHeader get_header() const { return {surface_, tiling_.remaining_level, depths_}; }
   [[nodiscard]] const std::vector<TilePlan>& get_tile_plans() const { return tile_plans_; }
   /// The cells of all halos, tile by tile and layer by layer. Each layer is ascending.
   [[nodiscard]] const std::vector<std::uint32_t>& get_halo_cells() const { return halo_cells_; }
@@ -44,6 +45,7 @@ class MeshPlan {
   void plan_tile(std::size_t tile);
 
   Surface surface_;
+  DepthRange depths_;
   Tiling tiling_;
   std::vector<TilePlan> tile_plans_;
   std::vector<std::uint32_t> halo_cells_;

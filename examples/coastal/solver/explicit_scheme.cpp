@@ -193,10 +193,10 @@ void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transp
                       Read<Flow> flow, Read<Flow> halo, Read<Cell> cells, Read<NeighborBlock> neighbors,
                       Read<ShapeBlock> shapes, Read<LayerOffsets> layer_offsets, Read<Cell> halo_cells,
                       Read<std::uint32_t> halo_ordinals, Read<NeighborBlock> halo_neighbors,
-                      Read<ShapeBlock> halo_shapes, Read<OpenSide> open_sides, Read<Clock> clock, Read<Forcing> forcing,
-                      Friction friction, std::uint64_t first_substep) {
+                      Read<ShapeBlock> halo_shapes, Read<OpenSide> open_sides, const Sources& step,
+                      std::uint64_t first_substep) {
   std::ranges::copy(flow, next_flow.begin());
-  if (is_wet[0] == 0 && !has_wet_surroundings(halo, cells, halo_cells, halo_ordinals, open_sides, forcing[0])) return;
+  if (is_wet[0] == 0 && !has_wet_surroundings(halo, cells, halo_cells, halo_ordinals, open_sides, step.forcing)) return;
   if (first_substep == 0 || is_wet[0] == 0) std::ranges::fill(transports, SideBlock<double>{});
   const auto cell_count = static_cast<std::uint32_t>(cells.size());
   const std::size_t state_count = cell_count + halo.size() + open_sides.size();
@@ -209,10 +209,10 @@ void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transp
   for (std::size_t index = 0; index < halo.size(); ++index) halo_flow[index] = halo[halo_ordinals[index]];
   load_states(cells, flow.data(), states);
   load_states(halo_cells, halo_flow.data(), states + cell_count);
-  const Sources sources{clock[0].step_duration / substep_count, friction, forcing[0]};
+  const Sources sources{step.duration / substep_count, step.friction, step.forcing};
   for (std::size_t substep = 0; substep < halo_depth; ++substep) {
     const std::uint32_t halo_count = layer_offsets[0][halo_depth - 1 - substep];
-    const double boundary_elevation = std::lerp(forcing[0].start_elevation, forcing[0].end_elevation,
+    const double boundary_elevation = std::lerp(step.forcing.start_elevation, step.forcing.end_elevation,
                                                 static_cast<double>(first_substep + substep) / substep_count);
     State* ghost = states + cell_count + halo.size();
     for (const OpenSide& side : open_sides)
@@ -228,12 +228,11 @@ void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transp
 
 class ExplicitScheme final : public Scheme {
  public:
-  ExplicitScheme(reprise::Runtime& runtime, const MeshFields& mesh, Friction friction)
-      : runtime_(runtime), mesh_(mesh), friction_(friction) {}
+  ExplicitScheme(reprise::Runtime& runtime, const MeshFields& mesh) : runtime_(runtime), mesh_(mesh) {}
 
   [[nodiscard]] double get_wave_courant_number() const override { return substep_count * substep_courant_number; }
 
-  void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, reprise::Field<Forcing> forcing,
+  void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, const Sources& sources,
                     const std::function<void()>& on_first_iteration) override {
     const reprise::Partition& cells = mesh_.cell_tiles;
     const reprise::Partition& blocks = mesh_.block_tiles;
@@ -245,7 +244,7 @@ class ExplicitScheme final : public Scheme {
           fields.flow[mesh_.deep_halos], mesh_.cells[cells], mesh_.neighbors[blocks], mesh_.shapes[blocks],
           halo.layer_offsets[tiles], halo.cells[halo.cell_tiles], halo.ordinals[halo.cell_tiles],
           halo.neighbors[halo.block_tiles], halo.shapes[halo.block_tiles], halo.open_sides[halo.open_side_tiles],
-          fields.clocks[tiles], forcing[tiles], friction_, substep);
+          sources, substep);
       if (substep == 0) on_first_iteration();
       std::swap(fields.flow, next_flow);
     }
@@ -254,13 +253,12 @@ class ExplicitScheme final : public Scheme {
  private:
   reprise::Runtime& runtime_;
   const MeshFields& mesh_;
-  Friction friction_;
 };
 
 }  // namespace
 
-std::unique_ptr<Scheme> create_explicit_scheme(reprise::Runtime& runtime, const MeshFields& mesh, Friction friction) {
-  return std::make_unique<ExplicitScheme>(runtime, mesh, friction);
+std::unique_ptr<Scheme> create_explicit_scheme(reprise::Runtime& runtime, const MeshFields& mesh) {
+  return std::make_unique<ExplicitScheme>(runtime, mesh);
 }
 
 }  // namespace coastal::solver

@@ -119,13 +119,13 @@ COASTAL_VECTORIZED void assemble_sides(const Stencil& __restrict stencil, Source
 void assemble_system(Write<KrylovCell> krylov, Write<double> inverse_diagonal, Write<double> residuals,
                      Write<double> preconditioned, Write<double> increments, Write<SideBlock<float>> conductances,
                      Write<SideBlock<double>> transports, Read<Flow> flow, Read<Flow> halo, Read<Cell> cells,
-                     Read<Cell> halo_cells, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<Clock> clock,
-                     Read<Forcing> forcing, Friction friction) {
+                     Read<Cell> halo_cells, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes,
+                     const Sources& sources) {
   Stencil stencil;
   for (std::size_t block = 0; block < neighbors.size(); ++block) {
-    stencil.load_block(block, {flow, halo, {forcing[0].end_elevation}}, {cells, halo_cells, open_boundary_cell},
+    stencil.load_block(block, {flow, halo, {sources.forcing.end_elevation}}, {cells, halo_cells, open_boundary_cell},
                        neighbors, shapes);
-    assemble_sides(stencil, {clock[0].step_duration, friction, forcing[0]}, conductances[block], transports[block]);
+    assemble_sides(stencil, sources, conductances[block], transports[block]);
     for (std::size_t lane = 0, cell = stencil.first_cell; lane < stencil.cell_count; ++lane, ++cell) {
       krylov[cell] = {};
       inverse_diagonal[cell] = 1 / (cells[cell].area + sum_sides(conductances[block], lane));
@@ -200,15 +200,14 @@ COASTAL_VECTORIZED void update_block(const Stencil& __restrict stencil, const Si
 void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, ReadWrite<std::uint32_t> is_wet,
                  Read<Flow> flow, Read<Flow> flow_halo, Read<double> increments, Read<double> increment_halo,
                  Read<double> fractions, Read<double> fraction_halo, Read<Cell> cells, Read<Cell> halo_cells,
-                 Read<float> sizes, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<Clock> clock,
-                 Read<Forcing> forcing, Friction friction) {
+                 Read<float> sizes, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, const Sources& sources) {
   const Neighborhood<double> all_increments{increments, increment_halo};
   const Neighborhood<double> all_fractions{fractions, fraction_halo, 1};
   Stencil stencil;
   alignas(64) SideBlock<double> differences;
   for (std::size_t block = 0; block < neighbors.size(); ++block) {
-    stencil.load_block(block, {flow, flow_halo, {forcing[0].end_elevation}}, {cells, halo_cells, open_boundary_cell},
-                       neighbors, shapes);
+    stencil.load_block(block, {flow, flow_halo, {sources.forcing.end_elevation}},
+                       {cells, halo_cells, open_boundary_cell}, neighbors, shapes);
     stencil.visit_sides([&](std::size_t lane, std::size_t side, std::uint32_t neighbor) {
       const std::uint32_t cell = block * block_size + lane;
       differences[side][lane] = all_increments[neighbor] - increments[cell];
@@ -216,17 +215,16 @@ void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, Read
       transport *= all_fractions[get_donor(cell, neighbor, transport)];
       if (neighbor >= cells.size() && transport != 0) is_wet[0] = 1;
     });
-    update_block(stencil, differences, transports[block], &sizes[stencil.first_cell],
-                 {clock[0].step_duration, friction, forcing[0]}, &next[stencil.first_cell]);
+    update_block(stencil, differences, transports[block], &sizes[stencil.first_cell], sources,
+                 &next[stencil.first_cell]);
   }
 }
 
 class ImplicitScheme final : public Scheme {
  public:
-  ImplicitScheme(reprise::Runtime& runtime, const MeshFields& mesh, Friction friction)
+  ImplicitScheme(reprise::Runtime& runtime, const MeshFields& mesh)
       : runtime_(runtime),
         mesh_(mesh),
-        friction_(friction),
         system_{runtime.create_field<SideBlock<float>>("conductances", mesh.block_tiles),
                 runtime.create_field<KrylovCell>("krylov", mesh.cell_tiles),
                 runtime.create_field<double>("inverse_diagonal", mesh.cell_tiles),
@@ -238,7 +236,7 @@ class ImplicitScheme final : public Scheme {
 
   [[nodiscard]] double get_wave_courant_number() const override { return wave_courant_number; }
 
-  void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, reprise::Field<Forcing> forcing,
+  void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, const Sources& sources,
                     const std::function<void()>& on_first_iteration) override {
     const reprise::Partition& cells = mesh_.cell_tiles;
     const reprise::Partition& blocks = mesh_.block_tiles;
@@ -249,32 +247,31 @@ class ImplicitScheme final : public Scheme {
         mesh_.tile_count, system_.krylov[cells], system_.inverse_diagonal[cells], system_.residuals[cells],
         system_.preconditioned[cells], system_.solution[cells], system_.conductances[blocks], fields.transports[blocks],
         fields.flow[cells], fields.flow[halos], mesh_.cells[cells], halo_cells, mesh_.neighbors[blocks],
-        mesh_.shapes[blocks], fields.clocks[tiles], forcing[tiles], friction_);
+        mesh_.shapes[blocks], sources);
     solve_system(runtime_, mesh_, system_, on_first_iteration);
     runtime_.launch_index<correct_transports>(mesh_.tile_count, supply_fractions_[cells], fields.transports[blocks],
                                               system_.solution[cells], system_.solution[halos],
                                               system_.conductances[blocks], fields.flow[cells], mesh_.cells[cells],
                                               mesh_.neighbors[blocks]);
-    runtime_.launch_index<update_flow>(
-        mesh_.tile_count, next_flow[cells], fields.transports[blocks], mesh_.is_tile_wet[tiles], fields.flow[cells],
-        fields.flow[halos], system_.solution[cells], system_.solution[halos], supply_fractions_[cells],
-        supply_fractions_[halos], mesh_.cells[cells], halo_cells, mesh_.cell_sizes[cells], mesh_.neighbors[blocks],
-        mesh_.shapes[blocks], fields.clocks[tiles], forcing[tiles], friction_);
+    runtime_.launch_index<update_flow>(mesh_.tile_count, next_flow[cells], fields.transports[blocks],
+                                       mesh_.is_tile_wet[tiles], fields.flow[cells], fields.flow[halos],
+                                       system_.solution[cells], system_.solution[halos], supply_fractions_[cells],
+                                       supply_fractions_[halos], mesh_.cells[cells], halo_cells,
+                                       mesh_.cell_sizes[cells], mesh_.neighbors[blocks], mesh_.shapes[blocks], sources);
     std::swap(fields.flow, next_flow);
   }
 
  private:
   reprise::Runtime& runtime_;
   const MeshFields& mesh_;
-  Friction friction_;
   LinearSystem system_;
   reprise::Field<double> supply_fractions_;
 };
 
 }  // namespace
 
-std::unique_ptr<Scheme> create_implicit_scheme(reprise::Runtime& runtime, const MeshFields& mesh, Friction friction) {
-  return std::make_unique<ImplicitScheme>(runtime, mesh, friction);
+std::unique_ptr<Scheme> create_implicit_scheme(reprise::Runtime& runtime, const MeshFields& mesh) {
+  return std::make_unique<ImplicitScheme>(runtime, mesh);
 }
 
 }  // namespace coastal::solver

@@ -11,18 +11,24 @@
 
 namespace coastal::solver {
 
+struct Sources {
+  double duration = 0;
+  Friction friction;
+  Forcing forcing;
+};
+
 class Scheme {
  public:
   virtual ~Scheme() = default;
   /// Step duration in units of a cell's area over its perimeter and wave speed.
   [[nodiscard]] virtual double get_wave_courant_number() const = 0;
   /// Replaces `fields.flow` and `fields.transports`. `next_flow` is the spare time level before and after.
-  virtual void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, reprise::Field<Forcing> forcing,
+  virtual void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, const Sources& sources,
                             const std::function<void()>& on_first_iteration) = 0;
 };
 
-std::unique_ptr<Scheme> create_explicit_scheme(reprise::Runtime& runtime, const MeshFields& mesh, Friction friction);
-std::unique_ptr<Scheme> create_implicit_scheme(reprise::Runtime& runtime, const MeshFields& mesh, Friction friction);
+std::unique_ptr<Scheme> create_explicit_scheme(reprise::Runtime& runtime, const MeshFields& mesh);
+std::unique_ptr<Scheme> create_implicit_scheme(reprise::Runtime& runtime, const MeshFields& mesh);
 
 /// Hydrostatic reconstruction: the depth over the higher of the two beds. Equal elevations give equal depths, so a
 /// lake at rest produces no flux.
@@ -31,12 +37,6 @@ inline double get_edge_depth(double elevation, double edge_bed) { return std::ma
 auto get_normal_velocity(const auto& flow, const SideShape& shape) {
   return flow.velocity_x * shape.normal_x + flow.velocity_y * shape.normal_y;
 }
-
-struct Sources {
-  double duration = 0;
-  Friction friction;
-  Forcing forcing;
-};
 
 /// Applies wind, Coriolis force, curvature and friction to the discharge (depth times velocity) that the edge fluxes
 /// left in a cell. Friction is implicit, which bounds the velocity as the depth tends to zero.

@@ -2,11 +2,11 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 
 #include "common/fields.hpp"
+#include "solver/step_control.hpp"
 
 namespace coastal::solver {
 
@@ -21,6 +21,7 @@ struct Options {
   Method method = Method::explicit_substeps;
   Friction friction{};
   double initial_elevation = 0;
+  std::uint64_t cfl_interval = 20;  ///< Limits the steps between evaluations of the CFL condition.
 };
 
 class Scheme;
@@ -33,22 +34,21 @@ class Solver {
   Solver(const Solver&) = delete;
   Solver& operator=(const Solver&) = delete;
 
+  /// Call it once before each step. `step` counts the earlier steps.
+  double choose_step_duration(std::uint64_t step, double boundary_elevation);
   /// Issues one step. Calls `on_first_iteration` from inside the substep loop or the conjugate gradient loop, at a
   /// point where get_fields() still describes the start of the step.
-  void advance_step(reprise::Field<Forcing> forcing, const std::function<void()>& on_first_iteration);
+  void advance_step(double duration, const Forcing& forcing, const std::function<void()>& on_first_iteration);
 
   /// `flow` rotates between time levels, so call this again after each step.
   [[nodiscard]] const FlowFields& get_fields() const { return fields_; }
 
  private:
-  reprise::Future<double> compute_step_duration();
-
-  reprise::Runtime& runtime_;
-  const MeshFields& mesh_;
+  Friction friction_;
   FlowFields fields_;
   reprise::Field<Flow> next_flow_;
   std::unique_ptr<Scheme> scheme_;
-  std::deque<reprise::Future<double>> step_durations_;
+  StepControl step_control_;
 };
 
 }  // namespace coastal::solver

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <string>
+
+#include "common/fields.hpp"
+#include "io/forcing.hpp"
+
+namespace coastal {
+
+/// For a start from still water at elevation 0. Throws InputError if the mesh can never hold water, or if the only
+/// forcing cannot act on it. Returns a warning if part of the forcing has no effect or there is none, else nothing.
+std::string check_forcing_effect(const std::string& mesh_name, const MeshFields& mesh,
+                                 const io::ForcingOptions& forcing);
+
+}  // namespace coastal

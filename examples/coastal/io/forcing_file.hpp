@@ -1,0 +1,22 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "io/forcing.hpp"
+
+namespace coastal::io {
+
+struct ForcingFile {
+  std::vector<ForcingRecord> records;
+  std::optional<double> start_date;  ///< Of model time 0, in seconds since 1970.
+  std::vector<std::string> ignored_columns;
+};
+
+/// Matches columns by the header. Without one they are time, elevation and, optionally, two wind components. Dates
+/// count from `start_date`, or else from the first row. Throws InputError with the line number.
+ForcingFile parse_forcing(std::string_view text, const std::string& name, std::optional<double> start_date = {});
+
+}  // namespace coastal::io

@@ -1,0 +1,38 @@
+// Delimited text as spreadsheets, data frames and web services save it.
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace coastal::io {
+
+/// In the order in which a reader should try them. A blank stands for any run of blanks and tabs.
+inline constexpr std::string_view delimiters = ";\t,| ";
+
+/// One value of a table.
+struct Entry {
+  std::size_t line_number = 0;
+  std::string text;
+};
+
+/// Accepts any line ending and a byte order mark. Throws InputError if `text` is binary or UTF-16.
+std::vector<std::string> split_lines(std::string_view text, const std::string& file_name);
+/// Removes quotes, blanks around fields, and empty fields at the end.
+std::vector<std::string> split_fields(const std::string& line, char delimiter);
+
+/// Returns ',' or '.' if one of `entries` can only be read with that decimal separator, and 0 otherwise.
+char find_decimal_separator(std::span<const Entry> entries);
+/// Accepts Fortran exponents, and thousands separators unless `decimal_separator` is 0.
+std::optional<double> parse_decimal(std::string text, char decimal_separator);
+
+/// Returns seconds since 1970, or nothing if the first entry is no date. Dates without an offset are UTC. Throws
+/// InputError if a later entry is no date, or if the order of day and month is ambiguous.
+std::vector<double> parse_dates(std::span<const Entry> entries, const std::string& file_name);
+/// Formats seconds since 1970 as YYYY-MM-DD hh:mm:ss.
+std::string format_date(double seconds);
+
+}  // namespace coastal::io
