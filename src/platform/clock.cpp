@@ -2,13 +2,18 @@
 
 #include <thread>
 
+#include "platform/background_threads.hpp"
+
 namespace reprise {
 namespace {
 
 class SystemClock final : public Clock {
  public:
   Duration get_time() override { return std::chrono::steady_clock::now().time_since_epoch(); }
-  void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
+  void sleep_for(Duration duration) override {
+    const BlockingScope scope;
+    std::this_thread::sleep_for(duration);
+  }
 };
 
 }  // namespace

@@ -20,6 +20,8 @@ namespace reprise {
 class Thread {
  public:
   virtual ~Thread() = default;
+  /// The CPU time of a running thread. It is 0 in the simulator.
+  virtual Duration get_cpu_time() { return {}; }
 };
 
 /// A non-recursive mutex with one condition variable. Works with std::unique_lock and std::scoped_lock.

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "platform/background_threads.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/platform.hpp"
 
@@ -12,7 +13,20 @@ namespace {
 
 class SystemThread final : public Thread {
  public:
-  explicit SystemThread(std::function<void()> body) : thread_(std::move(body)) {}
+  explicit SystemThread(std::function<void()> body) {
+    add_background_thread();
+    thread_ = std::jthread([body = std::move(body)] {
+      const BackgroundThreadScope scope;
+      body();
+    });
+  }
+
+  Duration get_cpu_time() override {
+    clockid_t clock = 0;
+    timespec time{};
+    if (pthread_getcpuclockid(thread_.native_handle(), &clock) == 0) clock_gettime(clock, &time);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  }
 
  private:
   std::jthread thread_;
@@ -23,6 +37,7 @@ class SystemMonitor final : public Monitor {
   void lock() override { mutex_.lock(); }
   void unlock() override { mutex_.unlock(); }
   bool wait_for(Duration timeout, const std::function<bool()>& is_ready) override {
+    const BlockingScope scope;
     return condition_.wait_for(mutex_, std::min(timeout, no_timeout), is_ready);
   }
   void notify_all() override { condition_.notify_all(); }
