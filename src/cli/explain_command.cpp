@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "cli/run_directory.hpp"
+#include "cluster/recovery_timer.hpp"
 #include "explain/report.hpp"
 #include "explain/timeline.hpp"
 
@@ -47,6 +48,9 @@ void explain_run(const ExplainOptions& options) {
   const explain::RunSummary summary(documents);
   std::vector sections = explain::create_tracing_sections(documents, summary);
   std::ranges::move(explain::create_time_sections(documents, summary), std::back_inserter(sections));
+  if (auto section = explain::create_recovery_section(
+          get_diagnostics_path(options.run_directory, cluster::recovery_document_name, 0)))
+    sections.push_back(*std::move(section));
   if (!options.html_path.empty()) {
     write_output(options.html_path, explain::format_html("reprise explain: " + options.run_directory, sections,
                                                          explain::draw_stream(documents.get_first_stream(), summary)));

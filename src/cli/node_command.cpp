@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/temporary_files.hpp"
 #include "cli/commands.hpp"
 #include "cli/host_list.hpp"
 #include "cli/node_discovery.hpp"
@@ -30,6 +31,19 @@ std::string read_secret(const std::string& path) {
   return secret;
 }
 
+/// Waits while the disk has no space for `directory` or its lock file.
+Descriptor lock_when_writable(const Path& directory) {
+  for (bool is_reported = false;; is_reported = true) {
+    try {
+      return lock_directory(directory);
+    } catch (const std::system_error& error) {
+      if (!storage::is_out_of_space(error)) throw;
+      if (!is_reported) fmt::print(stderr, "reprise: waiting for disk space: {}\n", error.what());
+    }
+    get_system_clock().sleep_for(std::chrono::seconds(1));
+  }
+}
+
 }  // namespace
 
 void run_node(const RunOptions& options, const NodeOptions& node_options) {
@@ -47,10 +61,10 @@ void run_node(const RunOptions& options, const NodeOptions& node_options) {
   config.agent.listen_host = get_listen_host(nodes[id].host);
 
   const Path directory = config.agent.directory;
-  Descriptor lock = lock_directory(directory);
+  Descriptor lock = lock_when_writable(directory);
   if (options.is_overwrite) {
     remove_all(directory);
-    lock = lock_directory(directory);
+    lock = lock_when_writable(directory);
   }
   // Two runs in one shared directory would delete each other's checkpoints.
   const bool has_shared_lock = id == 0 && !options.checkpoint_directory.empty();

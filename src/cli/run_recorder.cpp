@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/run_directory.hpp"
+#include "cluster/recovery_timer.hpp"
 #include "cluster/system/child_process.hpp"
 #include "cluster/system/log_file.hpp"
 #include "supervision/line_stream.hpp"
@@ -39,7 +40,7 @@ RunRecorder::RunRecorder(RunOptions options, std::vector<Address> nodes, Path st
     status_.last_acknowledged_position = previous.value("last_acknowledged_position", std::uint64_t{0});
   }
   status_.state = "starting";
-  write_status();
+  record(status_);
 }
 
 bool RunRecorder::record(const cluster::Event& event) {
@@ -140,20 +141,7 @@ void RunRecorder::write_status() {
 }
 
 void RunRecorder::write_report() const {
-  Json recoveries = Json::array();
-  for (const cluster::Recovery& recovery : outcome_->recoveries) {
-    const Duration total =
-        recovery.detection_time + recovery.election_time + recovery.fast_forward_time + recovery.restore_time;
-    recoveries.push_back({{"resumed_position", recovery.resumed_position},
-                          {"seconds", to_seconds(total)},
-                          {"epoch", recovery.epoch},
-                          {"detection_seconds", to_seconds(recovery.detection_time)},
-                          {"election_seconds", to_seconds(recovery.election_time)},
-                          {"fast_forward_seconds", to_seconds(recovery.fast_forward_time)},
-                          {"restore_seconds", to_seconds(recovery.restore_time)},
-                          {"redone_tasks", recovery.redone_task_count},
-                          {"cause", recovery.cause}});
-  }
+  const Json recoveries = Json::parse(cluster::format_recoveries(outcome_->recoveries));
   const cluster::RunReport& report = outcome_->report;
   const std::string text = format_json({{"tasks_issued", report.tasks_analyzed + report.tasks_replayed},
                                         {"tasks_analyzed", report.tasks_analyzed},

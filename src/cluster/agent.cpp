@@ -40,6 +40,7 @@ class Agent {
 
  private:
   [[nodiscard]] bool is_idle() const { return !member_ && !outcome_; }
+  [[nodiscard]] bool is_in_progress() const { return is_current_ || is_restart_; }
 
   /// Delays grow with `order`, so that usually only one agent becomes a candidate.
   [[nodiscard]] Duration get_election_delay(std::uint32_t order) const {
@@ -66,6 +67,7 @@ class Agent {
       return;
     }
     if (const auto* join = std::get_if<Join>(&message)) return handle_join(peer, *join);
+    if (std::holds_alternative<RunInProgress>(message)) is_restart_ = true;
     if (const auto* redirect = std::get_if<Redirect>(&message)) return handle_redirect(*redirect);
     if (const auto* probe = std::get_if<Probe>(&message)) return handle_probe(peer, *probe);
     if (const auto* prepare = std::get_if<Prepare>(&message)) return handle_prepare(peer, *prepare);
@@ -117,14 +119,22 @@ class Agent {
     if (!node_.state_file.get_error().empty() || node_.get_time() < std::max(promise_expiry_time_, probe_expiry_time_))
       return;
     std::set<NodeId> targets{coordinator_id_};
+    // During a rolling restart, an adjacent node is the likeliest to be up.
+    const std::size_t node_count = config_.nodes.size();
+    if (node_.state.last_epoch != 0 && !config_.is_resume && !is_in_progress()) {
+      for (const std::size_t distance : {std::size_t{1}, node_count - 1})
+        targets.insert((config_.id + distance) % node_count);
+    }
     if (config_.is_restart || node_.get_time() - idle_time_ > config_.failure_timeout / 2) {
-      targets.insert(node_.generate_random_number() % config_.nodes.size());
+      targets.insert(node_.generate_random_number() % node_count);
     }
     targets.erase(config_.id);
-    node_.peers.send({targets.begin(), targets.end()}, Join{node_.incarnation, node_.state.promised_epoch});
+    node_.peers.send({targets.begin(), targets.end()},
+                     Join{node_.incarnation, node_.state.promised_epoch, is_in_progress()});
   }
 
   void handle_join(NodeId peer, const Join& join) {
+    if (is_in_progress() && !join.is_in_progress) node_.peers.send(peer, RunInProgress{});
     if (coordinator_) coordinator_->handle_join(peer, join);
     if (member_ && node_.state.rank > 0U) node_.peers.send(peer, Redirect{coordinator_id_});
     if (election_ && !election_->has_presence(peer)) election_->send_probe(peer);
@@ -144,7 +154,7 @@ class Agent {
     return {node_.incarnation,
             is_current_,
             config_.is_resume,
-            config_.is_restart,
+            is_restart_,
             node_.state,
             node_.get_store_config(),
             node_.is_store_member_running(),
@@ -153,6 +163,8 @@ class Agent {
   }
 
   void handle_probe(NodeId peer, const Probe& probe) {
+    // Node 0 starts with an election instead of a Join.
+    if (is_in_progress() && peer == 0 && peer != config_.id) node_.peers.send(peer, RunInProgress{});
     if (member_ && member_->get_state().epoch > probe.failed_epoch) {
       node_.peers.send(peer, Redirect{member_->get_workers()[0].node});
       return;
@@ -355,6 +367,7 @@ class Agent {
   Duration tick_time_{};
   Duration last_tick_time_{};
   bool is_current_ = false;
+  bool is_restart_ = config_.is_restart;
   std::optional<Failure> last_failure_;
   std::vector<NodeId> silent_neighbours_;
   std::string state_error_;

@@ -8,8 +8,9 @@ namespace reprise::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputPosition, line_count, partial_line)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, record, output)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Recovery, epoch, resumed_position, redone_task_count, cause, detection_time,
-                                   election_time, fast_forward_time, restore_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_position, redone_task_count, cause,
+                                                detection_time, election_time, fast_forward_time, restore_time,
+                                                repeated_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerLoad, rank, busy_percent, task_percent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadSummary, busiest_workers, busy_histogram, task_histogram, min_issue_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacedWorker, node, rank, busy_ratio, slowdown)
@@ -29,7 +30,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, is_in_progress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, store,

@@ -49,7 +49,7 @@ void Coordinator::handle_program_event(const ProgramEvent& event) {
   const auto* message = std::get_if<ProgramMessage>(&event);
   if (message == nullptr) return;
   if (const auto* request = std::get_if<CommitRequest>(message)) committer_.request_commit(request->record);
-  if (const auto* restore = std::get_if<RestoreTime>(message)) restore_time_ += restore->duration;
+  if (const auto* restore = std::get_if<RestoreTime>(message)) recovery_timer_.add_restore_time(restore->duration);
   node_.state.task_position = program_.get_node_report().task_position;
 }
 
@@ -79,15 +79,6 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
       member_.fail(Failure::Kind::rejoin, spare.node, node_.describe(spare.node) + " rejoins the run");
     }
   }
-}
-
-void Coordinator::complete_recovery() {
-  is_recovering_ = false;
-  EpochState state = state_;
-  Recovery& recovery = state.history.recoveries.back();
-  recovery.restore_time = restore_time_;
-  recovery.fast_forward_time = node_.get_time() - start_time_ - restore_time_;
-  member_.apply_state(std::move(state));
 }
 
 void Coordinator::check_end(const SubtreeState& total) {
@@ -121,7 +112,10 @@ void Coordinator::process_events() {
   if (auto state = committer_.find_acknowledged_state(progress)) acknowledge_checkpoint(*std::move(state));
   admission_.admit_spares(progress);
   if (const auto mark = output_.print_until(committer_.get_requested_position())) committer_.begin_commit(*mark);
-  if (is_recovering_ && progress.is_all_running) complete_recovery();
+  if (progress.is_all_running) {
+    is_recovering_ = false;
+    recovery_timer_.handle_progress(program_.get_node_report().task_position);
+  }
   // SIGTERM on a minority of the nodes, as at the shutdown of one machine, is a node failure.
   if (!state_.is_stopping && 2 * progress.terminating_count > member_.get_workers().size()) {
     node_.log("received SIGTERM; stopping after a final checkpoint");

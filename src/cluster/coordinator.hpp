@@ -2,6 +2,7 @@
 
 #include "cluster/checkpoint_committer.hpp"
 #include "cluster/output_forwarder.hpp"
+#include "cluster/recovery_timer.hpp"
 #include "cluster/slow_worker_monitor.hpp"
 #include "cluster/spare_admission.hpp"
 
@@ -28,7 +29,6 @@ class Coordinator final : public RootObserver {
   [[nodiscard]] bool is_output_blocked() const override { return output_.is_blocked(); }
 
   void acknowledge_checkpoint(EpochState state);
-  void complete_recovery();
   void check_end(const SubtreeState& total);
 
   Node& node_;
@@ -40,7 +40,7 @@ class Coordinator final : public RootObserver {
   OutputForwarder output_{node_, member_};
   CheckpointCommitter committer_{node_, member_};
   SlowWorkerMonitor slow_workers_{node_, member_.get_start(), state_, program_};
-  Duration restore_time_{0};
+  RecoveryTimer recovery_timer_{node_, member_};
   bool is_recovering_ = !state_.history.recoveries.empty();
   std::string storage_status_;
   std::uint32_t no_quorum_tick_count_ = 0;

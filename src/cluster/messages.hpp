@@ -42,6 +42,7 @@ struct Recovery {
   Duration election_time{0};
   Duration fast_forward_time{0};  ///< Includes the start of the program.
   Duration restore_time{0};
+  Duration repeated_time{0};  ///< From the first task until the run had issued as many tasks as before the failure.
 };
 
 /// What one epoch passes on to the next, besides the checkpoint.
@@ -135,6 +136,11 @@ struct Outcome {
 struct Join {
   std::uint64_t incarnation = 0;
   std::uint64_t promised_epoch = 0;
+  bool is_in_progress = false;  ///< If not, an agent that knows better answers with RunInProgress.
+};
+/// Tells a newly started agent that it has restarted within a run, which it then continues without `--resume`.
+struct RunInProgress {
+  bool is_in_progress = true;
 };
 struct Redirect {
   NodeId coordinator = 0;
@@ -232,6 +238,6 @@ struct OutcomeAck {
 };
 
 using Message = std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
-                             SubtreeState, Relay, Failure, Outcome, OutcomeAck>;
+                             SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress>;
 
 }  // namespace reprise::cluster

@@ -25,6 +25,8 @@ struct Section {
 /// The overview comes first.
 std::vector<Section> create_tracing_sections(const RunDocuments& documents, const RunSummary& summary);
 std::vector<Section> create_time_sections(const RunDocuments& documents, const RunSummary& summary);
+/// `path` is the list of recoveries that the coordinator saves. Returns nothing if there is none.
+std::optional<Section> create_recovery_section(const std::filesystem::path& path);
 
 /// Prints at most `row_limit` rows of each section.
 std::string format_text(const std::vector<Section>& sections, std::size_t row_limit);

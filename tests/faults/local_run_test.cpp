@@ -69,6 +69,24 @@ TEST(LocalRun, RestartsFromTheBeginningBeforeTheFirstCheckpoint) {
   EXPECT_EQ(result.report.at("recoveries").at(0).at("resumed_position"), 0);
 }
 
+TEST(LocalRun, TheReportAndExplainGiveTheTimeLostWithRepeatedWork) {
+  const TemporaryDirectory directory;
+  BackgroundRun run(
+      {"--nodes", "2", "--workers", "1", "--checkpoint-interval", "0", "--run-directory", directory.get_path()},
+      {step_program, "1500"});
+  const Json status = wait_for_status(directory.get_path(), is_running);
+  wait_until([&] { return run.get_command().read_standard_output().find("step 500 ") != std::string::npos; });
+  send_signal(status["nodes"][1]["pid"], SIGKILL);
+  const Json recovery = run.wait().report.at("recoveries").at(0);
+  EXPECT_GT(recovery.at("repeated_seconds"), 0.5);  // The tasks of 500 steps sleep for 1 s.
+  EXPECT_NEAR(recovery.at("lost_seconds"),
+              recovery.at("seconds").get<double>() + recovery.at("repeated_seconds").get<double>(), 1e-6);
+  const std::string text =
+      run_command({get_program_path("reprise"), "explain", "--run-directory", directory.get_path()}).standard_output;
+  EXPECT_THAT(text, HasSubstr("time lost"));
+  EXPECT_THAT(text, HasSubstr("signal 9"));
+}
+
 TEST(LocalRun, ASpareReplacesAPausedNodeWhichReturnsAsASpare) {
   LocalRun run(Workload::dunmere, {"--nodes", "3", "--spares", "1"});
   const Json before = run.wait_for(has_checkpoint);

@@ -122,6 +122,21 @@ TEST(MachineRun, AMinorityWaitsUntilAMajorityReturns) {
   EXPECT_GT(run.finish().at(0).at("resumed_position"), 0);
 }
 
+TEST(MachineRun, ContinuesAfterAllAgentsRestartOneAfterAnother) {
+  MachineRun run(Workload::dunmere, 3, 1);
+  run.start_all_nodes();
+  run.wait_for(has_checkpoint);
+  // Only two agents are up at any time, one of them newly started, so no epoch forms until the end.
+  for (const int node : {1, 2}) run.signal_node(node, SIGSTOP);
+  for (const int node : {1, 2}) run.kill_node(node);
+  run.start_node(1);
+  run.wait_for(
+      [](const Json& status) { return status["message"].get<std::string>().starts_with("waiting for nodes: 2 of 3"); });
+  run.kill_node(0);
+  for (const int node : {2, 0}) run.start_node(node);
+  EXPECT_GT(run.finish().back().at("resumed_position"), 0);
+}
+
 TEST(MachineRun, ResumesAfterATotalOutageWithOneMachineDestroyed) {
   MachineRun run(Workload::dunmere, 4, 1);
   run.start_all_nodes();
@@ -284,6 +299,24 @@ TEST(MachineRun, TheOutcomeReachesAWorkerThatTheCoordinatorCannotReach) {
   for (const int node : {0, 9}) network.isolate(node);
   write_file(directory / "cut", "");
   for (const auto& node : nodes) EXPECT_EQ(node->wait(std::chrono::seconds(30)).exit_status, 0);
+}
+
+TEST(MachineRun, ANodeThatStartsWithAFullDiskWaitsForSpace) {
+  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0) {
+    GTEST_SKIP() << "needs the privilege to create a mount namespace";
+  }
+  for (const char* mount_options : {"size=4k", "size=4k,nr_inodes=2"}) {
+    MachineRun run(Workload::steps, 1, 1);
+    const fs::path disk = run.get_run_directory();
+    create_directories(disk);
+    ASSERT_EQ(mount("disk", disk.c_str(), "tmpfs", 0, mount_options), 0);
+    write_file(disk / "filler", std::string(4096, ' '));
+    run.start_all_nodes();
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    ASSERT_EQ(mount("disk", disk.c_str(), "tmpfs", MS_REMOUNT, "size=400m,nr_inodes=1000"), 0);
+    run.finish();
+    umount2(disk.c_str(), MNT_DETACH);
+  }
 }
 
 TEST(MachineRun, CheckpointsContinueWhileOneDiskIsFull) {
