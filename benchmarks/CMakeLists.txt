@@ -13,7 +13,7 @@ add_library(bench_commands OBJECT
   baselines/static_placement.cpp
   dunmere/bound.cpp dunmere/program.cpp dunmere/storm.cpp
   workloads/library_workloads.cpp workloads/ring.cpp workloads/sequence_workloads.cpp workloads/step_loop.cpp
-  workloads/sweep_workloads.cpp)
+  workloads/shape_workload.cpp workloads/sweep_workloads.cpp)
 target_link_libraries(bench_commands PUBLIC bench_common bench_grid reprise)
 
 add_executable(reprise-bench baselines/transport_communicator.cpp)

@@ -4,6 +4,7 @@
 
 #include "baselines/baselines.hpp"
 #include "dunmere/model.hpp"
+#include "workloads/shape_workload.hpp"
 #include "workloads/workloads.hpp"
 
 namespace bench {
@@ -112,6 +113,7 @@ int main(int argc, char** argv) {
   bench::add_dunmere(application);
   bench::add_sweep_workloads(application);
   bench::add_irregular_workloads(application);
+  bench::add_shape_workload(application);
   application.add_subcommand("latency", "One-way message latency between the first node and the last one")
       ->callback(bench::measure_latency);
   return bench::run_command(application, argc, argv);
