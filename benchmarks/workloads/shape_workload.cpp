@@ -67,7 +67,9 @@ class ShapeStream {
                 options.block_size);
     const auto get_halo_cell = [&](std::size_t block, std::size_t ordinal) {
       const std::size_t neighbor = (block + 1 + ordinal / options.cells_per_neighbor) % block_count_;
-      return cells[neighbor * options.block_size + (ordinal == 0 ? 0 : random_() % options.block_size)];
+      const std::size_t spacing = std::max<std::size_t>(options.block_size / options.cells_per_neighbor, 1);
+      const std::size_t offset = ordinal % options.cells_per_neighbor * spacing + random_() % spacing;
+      return cells[neighbor * options.block_size + offset % options.block_size];
     };
     for (std::size_t index = 0; index < options.variant_count * options.halo_count; ++index)
       add_subsets(get_halo_cell, options.neighbor_count * options.cells_per_neighbor);
