@@ -66,7 +66,7 @@ INSTANTIATE_TEST_SUITE_P(
         Workload{"convergence", "convergence --tiles 40 --steps 20"},
         Workload{"shape",
                  "shape --tiles 4 --blocks 60 --interleaved --shared-input --temporary --transients 2 --future-lag 2"},
-        Workload{"shape_loops", "shape --tiles 4 --reduce --variants 3 --max-repeats 20"},
+        Workload{"shape_loops", "shape --tiles 4 --reduce --variants 3 --max-repeats 20", 0.1},
         Workload{"scatter", "scatter --tiles 40 --phases 4 --steps 30"},
         Workload{"dunmere", "dunmere --tiles 19 --cells 40 --steps 60 --dump-every 25 --task-us 0:0"},
         Workload{"dunmere_storm", "dunmere --tiles 60 --cells 40 --steps 200 --storm --task-us 0:0"},
