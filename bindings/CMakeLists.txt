@@ -22,3 +22,7 @@ target_include_directories(reprise INTERFACE $<BUILD_INTERFACE:${PROJECT_BINARY_
 set(reprise_fortran_options -frecursive -fno-crossjumping -fno-tree-tail-merge)
 target_compile_options(reprise INTERFACE "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:${reprise_fortran_options}>")
 set(reprise_fortran_options ${reprise_fortran_options} PARENT_SCOPE)
+
+# With Ninja, a changed include file does not recompile the module.
+file(GLOB fortran_include_files CONFIGURE_DEPENDS fortran/*.inc)
+set_source_files_properties(fortran/reprise.f90 PROPERTIES OBJECT_DEPENDS "${fortran_include_files}")
