@@ -163,3 +163,8 @@ reprise_statistics reprise_collect_statistics() {
     return reprise_statistics{counts.tasks_issued, counts.tasks_analyzed, counts.tasks_replayed, counts.mismatch_count};
   });
 }
+
+double reprise_minimum(double left, double right) { return minimum(left, right); }
+double reprise_maximum(double left, double right) { return maximum(left, right); }
+float reprise_minimumf(float left, float right) { return minimum(left, right); }
+float reprise_maximumf(float left, float right) { return maximum(left, right); }

@@ -243,6 +243,26 @@ interface
     integer(c_size_t), intent(out) :: mark_count
   end function
 
+  pure real(c_float) function c_minimumf(left, right) bind(c, name='reprise_minimumf')
+    import
+    real(c_float), value :: left, right
+  end function
+
+  pure real(c_double) function c_minimum(left, right) bind(c, name='reprise_minimum')
+    import
+    real(c_double), value :: left, right
+  end function
+
+  pure real(c_float) function c_maximumf(left, right) bind(c, name='reprise_maximumf')
+    import
+    real(c_float), value :: left, right
+  end function
+
+  pure real(c_double) function c_maximum(left, right) bind(c, name='reprise_maximum')
+    import
+    real(c_double), value :: left, right
+  end function
+
   integer(c_size_t) function c_strlen(text) bind(c, name='strlen')
     import
     type(c_ptr), value :: text

@@ -20,6 +20,7 @@ module reprise
   public :: reprise_get_view, reprise_get_view_count, reprise_get_argument, reprise_get_argument_length
   public :: reprise_get_point, reprise_get_staging_path, reprise_set_result, reprise_fail_task
   public :: reprise_wait, reprise_get_future_length, reprise_reduce, reprise_gather
+  public :: reprise_minimum, reprise_maximum
   public :: reprise_copy_future, reprise_destroy_future
   public :: reprise_request_checkpoint, reprise_register_loop_state
   public :: reprise_mark_time, reprise_collect_times, reprise_collect_statistics
@@ -113,6 +114,15 @@ module reprise
   interface reprise_get_view
     module procedure get_byte_vector, get_real32_vector, get_real64_vector, get_int32_vector, get_int64_vector
     module procedure get_byte_matrix, get_real32_matrix, get_real64_matrix, get_int32_matrix, get_int64_matrix
+  end interface
+
+  ! The operations of reprise_min and reprise_max, for a task's own part of a reduction. Unlike MIN and MAX, they return
+  ! NaN if an operand is NaN, and take -0 as less than +0.
+  interface reprise_minimum
+    module procedure get_real32_minimum, get_real64_minimum
+  end interface
+  interface reprise_maximum
+    module procedure get_real32_maximum, get_real64_maximum
   end interface
 
   include 'interfaces.inc'
@@ -302,5 +312,25 @@ contains
     integer(c_int), parameter :: value_type = reprise_int64
     include 'get_view.inc'
   end subroutine
+
+  elemental real(c_float) function get_real32_minimum(left, right)
+    real(c_float), intent(in) :: left, right
+    get_real32_minimum = c_minimumf(left, right)
+  end function
+
+  elemental real(c_double) function get_real64_minimum(left, right)
+    real(c_double), intent(in) :: left, right
+    get_real64_minimum = c_minimum(left, right)
+  end function
+
+  elemental real(c_float) function get_real32_maximum(left, right)
+    real(c_float), intent(in) :: left, right
+    get_real32_maximum = c_maximumf(left, right)
+  end function
+
+  elemental real(c_double) function get_real64_maximum(left, right)
+    real(c_double), intent(in) :: left, right
+    get_real64_maximum = c_maximum(left, right)
+  end function
 
 end module

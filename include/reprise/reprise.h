@@ -167,6 +167,13 @@ void reprise_set_result(const reprise_task* task, reprise_value value);
 /// Ends the run on all nodes with `message`, the task's name and its call site. Does not return.
 __attribute__((noreturn)) void reprise_fail_task(const reprise_task* task, const char* message);
 
+/// The operations of REPRISE_MIN and REPRISE_MAX, for a task's own part of a reduction. Unlike fmin() and fmax(), they
+/// return NaN if an operand is NaN, and take -0 as less than +0.
+double reprise_minimum(double left, double right);
+double reprise_maximum(double left, double right);
+float reprise_minimumf(float left, float right);
+float reprise_maximumf(float left, float right);
+
 // Futures
 
 /// Blocks, and stores the value on every node.

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "reprise/data.hpp"
+#include "reprise/min_max.hpp"
 
 namespace reprise {
 
@@ -38,8 +39,8 @@ class Reduce {
   void accumulate(std::size_t index, T value) const {
     T& element = buffer_[index];
     if constexpr (Operator == Reduction::sum) element += value;
-    if constexpr (Operator == Reduction::min) element = std::min(element, value);
-    if constexpr (Operator == Reduction::max) element = std::max(element, value);
+    if constexpr (Operator == Reduction::min) element = minimum(element, value);
+    if constexpr (Operator == Reduction::max) element = maximum(element, value);
   }
 
  private:

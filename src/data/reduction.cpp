@@ -1,9 +1,9 @@
 #include "data/reduction.hpp"
 
-#include <algorithm>
 #include <limits>
 
 #include "reprise/detail/values.hpp"
+#include "reprise/min_max.hpp"
 
 namespace reprise {
 namespace {
@@ -33,8 +33,8 @@ T get_identity(Reduction reduction) {
 
 template <class T>
 T fold_scalar(Reduction reduction, T value, T operand) {
-  if (reduction == Reduction::min) return std::min(value, operand);
-  if (reduction == Reduction::max) return std::max(value, operand);
+  if (reduction == Reduction::min) return minimum(value, operand);
+  if (reduction == Reduction::max) return maximum(value, operand);
   if constexpr (std::is_integral_v<T>) {
     using Unsigned = std::make_unsigned_t<T>;
     return static_cast<T>(static_cast<Unsigned>(value) + static_cast<Unsigned>(operand));

@@ -23,6 +23,10 @@ std::string combine_entries(std::optional<Reduction> reduction, ElementType type
       throw Error(fmt::format("a reduction received values of {} and {} bytes", result.size(), entry.value.size()));
     }
   }
+  // A single NaN becomes the canonical one too.
+  if (reduction && reduction != Reduction::sum) {
+    fold_values(*reduction, type.scalar, std::as_writable_bytes(std::span(result)), result.data());
+  }
   return result;
 }
 

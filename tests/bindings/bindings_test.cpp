@@ -43,6 +43,12 @@ TEST_P(Bindings, FortranReadsWritesAndReducesFields) {
             "strided 0 5 0 4 0 3 0 0 0 0 0 0\n");
 }
 
+TEST_P(Bindings, FortranMinimumAndMaximumPropagateNan) {
+  EXPECT_EQ(run_program({fortran_program, "extremes"}).standard_output,
+            "  1.0 -0.0  NaN  2.0  0.0  NaN\n"
+            "  1.0 -0.0  NaN  2.0  0.0  NaN\n");
+}
+
 TEST_P(Bindings, FortranCombinesFutures) {
   EXPECT_EQ(run_program({fortran_program, "futures"}).standard_output,
             "gathered 3 0 12 6 strided 9\n"

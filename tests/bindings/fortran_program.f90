@@ -25,6 +25,8 @@ program fortran_program
   select case (scenario)
   case ('data')
     call test_data()
+  case ('extremes')
+    call test_extremes()
   case ('futures')
     call test_futures()
     call reprise_finish()
@@ -76,6 +78,17 @@ contains
     call reprise_read_field(depth, reprise_create_range(2, 4), grid(2, :))
     print list, 'strided', nint(grid), cells%kind
     call reprise_destroy_partition(mesh)
+  end subroutine
+
+  subroutine test_extremes()
+    real(real64) :: nan64
+    real(real32) :: nan32
+    nan64 = transfer(-1_int64, nan64)
+    nan32 = transfer(-1, nan32)
+    print '(6f5.1)', reprise_minimum([1d0, 0d0, nan64], [2d0, -0d0, 1d0]), &
+      reprise_maximum([1d0, -0d0, 1d0], [2d0, 0d0, nan64])
+    print '(6f5.1)', reprise_minimum([1.0, 0.0, nan32], [2.0, -0.0, 1.0]), &
+      reprise_maximum([1.0, -0.0, 1.0], [2.0, 0.0, nan32])
   end subroutine
 
   subroutine test_futures()
