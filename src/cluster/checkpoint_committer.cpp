@@ -42,6 +42,10 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
   const StoreDriver::Result result = node_.store_driver.get_result();
   if (store_error_.empty() && !result.error.empty()) node_.log("waiting for etcd: " + result.error);
   store_error_ = result.error;
+  if (fatal_error_.empty() && (result.is_unusable || (result.is_overdue && state_.is_stopping))) {
+    const std::string& member_error = node_.get_store_member_error();
+    fatal_error_ = "cannot use etcd: " + (member_error.empty() ? result.error : member_error);
+  }
   if (result.config.version != state_.store.version) {
     EpochState state = state_;
     state.store = result.config;

@@ -23,6 +23,8 @@ class CheckpointCommitter {
   void drive_store(const SubtreeProgress& progress);
   /// Returns the state that acknowledges the epoch's checkpoint, once enough members have saved it.
   [[nodiscard]] std::optional<EpochState> find_acknowledged_state(const SubtreeProgress& progress) const;
+  /// Why the run must end without a further checkpoint. Empty unless the metadata store is unusable.
+  [[nodiscard]] const std::string& get_fatal_error() const { return fatal_error_; }
 
  private:
   Node& node_;
@@ -32,6 +34,7 @@ class CheckpointCommitter {
   std::string requested_record_;
   std::optional<Checkpoint> next_checkpoint_;  ///< Being committed to the metadata store.
   std::string store_error_;
+  std::string fatal_error_;
 };
 
 }  // namespace reprise::cluster

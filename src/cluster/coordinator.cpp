@@ -99,6 +99,12 @@ void Coordinator::check_end(const SubtreeState& total) {
     outcome = progress.has_stopped ? create_stop_outcome(state_) : Outcome{state_.epoch, 0, false, "", {}, {}};
     if (!progress.has_stopped) output_.finish();
   }
+  if (!outcome && !committer_.get_fatal_error().empty()) {
+    outcome = create_stop_outcome(state_);
+    outcome->message = committer_.get_fatal_error() + "; " + outcome->message;
+    outcome->is_stopped = state_.is_stopping;
+    if (!state_.is_stopping) outcome->exit_status = 1;
+  }
   if (!outcome || !output_.flush()) return;
   outcome->report = total.report;
   outcome->recoveries = state_.history.recoveries;

@@ -144,7 +144,7 @@ void Election::start_claim() {
   progress_time_ = node_.get_time();
 }
 
-void Election::check_claim() {
+std::optional<Outcome> Election::check_claim() {
   const StoreDriver::Result result = node_.store_driver.get_result();
   if (result.contents && result.contents->claim.token == proposal_.claim_token) {
     if (!result.contents->record.empty()) proposal_.stored_checkpoint = decode<Checkpoint>(result.contents->record);
@@ -154,12 +154,16 @@ void Election::check_claim() {
     node_.highest_claimed_epoch = result.contents->claim.epoch;
     stage_ = Stage::lost;
   } else if (node_.config.is_store_external && !result.error.empty()) {
+    const bool has_started = std::ranges::any_of(presences_, [](const auto& entry) { return entry.second.is_current; });
+    if (result.is_overdue && !has_started) return Outcome{0, 1, false, "cannot use etcd: " + result.error, {}, {}};
+    if (node_.get_time() - progress_time_ < node_.config.failure_timeout) return std::nullopt;
     node_.log("waiting for etcd: " + result.error);
     stage_ = Stage::lost;
   } else if (!node_.config.is_store_external && node_.get_time() - progress_time_ > node_.config.failure_timeout / 2) {
     proposal_.store.members.clear();  // The coordinator founds a new cluster.
     start_prepare();
   }
+  return std::nullopt;
 }
 
 void Election::start_prepare() {
@@ -181,7 +185,9 @@ std::optional<std::variant<EpochStart, Outcome>> Election::advance() {
     }
     if (is_probing_complete()) start_claim();
   }
-  if (stage_ == Stage::claiming) check_claim();
+  if (stage_ == Stage::claiming) {
+    if (auto outcome = check_claim()) return std::move(*outcome);
+  }
   if (stage_ != Stage::preparing) return std::nullopt;
   if (!awaited_promises_.empty() && node_.get_time() - progress_time_ < node_.config.failure_timeout) {
     return std::nullopt;

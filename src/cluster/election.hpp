@@ -39,7 +39,8 @@ class Election {
   [[nodiscard]] Duration get_wait_time() const;
   void report_missing_nodes();
   void start_claim();
-  void check_claim();
+  /// Returns the outcome of a run that cannot start.
+  std::optional<Outcome> check_claim();
   void start_prepare();
 
   Node& node_;

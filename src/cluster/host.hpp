@@ -44,12 +44,20 @@ class StoreProcess {
   virtual ~StoreProcess() = default;
   /// False once it has exited or while it is suspended.
   virtual bool is_running() = 0;
+  /// What it has reported before it exited by itself. Empty otherwise.
+  virtual std::string read_exit_error() { return ""; }
 };
 
 /// A request to the metadata store has failed or timed out. It may still take effect.
 class StoreError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
+};
+
+/// The store has refused a request, and will do so until someone changes its configuration.
+class StoreRefusal : public StoreError {
+ public:
+  using StoreError::StoreError;
 };
 
 /// A linearizable store of one epoch claim and one commit record. Calls block briefly, and throw StoreError.

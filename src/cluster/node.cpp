@@ -79,7 +79,9 @@ void Node::apply_store_config(const StoreConfig& new_store) {
 }
 
 void Node::check_store_member() {
-  if (store_process_ && !store_process_->is_running()) store_process_.reset();
+  if (!store_process_ || store_process_->is_running()) return;
+  store_member_error_ = store_process_->read_exit_error();
+  store_process_.reset();
 }
 
 std::optional<std::string> Node::get_failed_store_member() const {

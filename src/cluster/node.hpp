@@ -30,6 +30,8 @@ class Node {
   void check_store_member();
   [[nodiscard]] const StoreConfig& get_store_config() const { return store_; }
   [[nodiscard]] bool is_store_member_running() const { return store_process_ != nullptr; }
+  /// Why the last member on this node exited by itself. Empty if it did not.
+  [[nodiscard]] const std::string& get_store_member_error() const { return store_member_error_; }
   /// The name of the member that this node should run but does not.
   [[nodiscard]] std::optional<std::string> get_failed_store_member() const;
 
@@ -49,6 +51,7 @@ class Node {
  private:
   StoreConfig store_;
   std::string store_member_name_;
+  std::string store_member_error_;
   std::unique_ptr<StoreProcess> store_process_;
 };
 

@@ -10,6 +10,16 @@ namespace {
 
 constexpr std::size_t max_member_count = 5;
 constexpr Duration retry_interval = std::chrono::milliseconds(25);
+/// If none of this many founders in a row serves a request, etcd cannot start. The last one runs on this node.
+constexpr std::size_t max_founder_count = 4;
+constexpr Duration min_overdue_time = std::chrono::seconds(15);
+/// How long a run continues without checkpoints, once the store has worked.
+constexpr Duration max_outage_time = std::chrono::minutes(5);
+
+/// Long enough to replace a cluster that does not answer.
+Duration get_overdue_time(const AgentConfig& config) {
+  return std::max(min_overdue_time, 5 * config.failure_timeout / 2);
+}
 
 std::size_t get_target_member_count(std::size_t host_count) {
   if (host_count < 3) return 1;
@@ -84,13 +94,21 @@ void StoreDriver::run_reconciliation_loop() {
     Result result = result_;
     lock.unlock();
 
-    if (std::exchange(previous_claim, goal.claim) != goal.claim) success_time_ = learner_start_time_ = clock.get_time();
+    const Duration start_time = clock.get_time();
+    if (std::exchange(previous_claim, goal.claim) != goal.claim) {
+      success_time_ = learner_start_time_ = start_time;
+      founder_count_ = 0;
+    }
     bool is_reached = false;
     try {
       is_reached = advance(goal, result);
     } catch (const StoreError& error) {
-      if (clock.get_time() - success_time_ > config_.failure_timeout) result.error = error.what();
+      last_error_ = error.what();
+      is_refused_ = dynamic_cast<const StoreRefusal*>(&error) != nullptr;
+      // A pause of this process is no outage of the store.
+      outage_time_ += std::min(clock.get_time() - start_time, min_overdue_time / 2) + retry_interval;
     }
+    classify_outage(result);
 
     lock.lock();
     if (goal_ && goal_->claim == goal.claim) result_ = std::move(result);
@@ -101,36 +119,51 @@ void StoreDriver::run_reconciliation_loop() {
   }
 }
 
+void StoreDriver::classify_outage(Result& result) const {
+  const bool cannot_start = !has_succeeded_ && founder_count_ > max_founder_count;
+  const Duration max_time =
+      is_refused_ ? config_.failure_timeout : std::max(max_outage_time, 8 * config_.failure_timeout);
+  result.is_unusable = cannot_start || outage_time_ > max_time;
+  result.is_overdue = result.is_unusable || outage_time_ > get_overdue_time(config_);
+  result.error = result.is_unusable || outage_time_ > config_.failure_timeout ? last_error_ : "";
+}
+
 bool StoreDriver::advance(const Goal& goal, Result& result) {
-  const Duration now = platform_.get_clock().get_time();
   const bool is_managing = !goal.hosts.empty() && !config_.is_store_external;
-  const bool is_timed_out = now - success_time_ > outage_timeout_;
+  const bool is_timed_out = platform_.get_clock().get_time() - success_time_ > outage_timeout_;
   if (is_managing && (is_timed_out || !has_healthy_majority(goal, result.config))) {
-    // A new cluster loses nothing: a quorum of agents holds the promise for this epoch and every acknowledged record.
-    if (is_timed_out) outage_timeout_ = std::min(2 * outage_timeout_, 16 * config_.failure_timeout);
-    for (const StoreMember& member : result.config.members) {
-      if (is_timed_out || !is_healthy(goal, member)) ++failure_counts_[member.node];
-      if (++replaced_member_count_ > 2 * max_member_count)
-        result.error = fmt::format("its members keep failing; see etcd.log of node {}", member.node);
-    }
-    result.config.members.clear();
-    result.contents.reset();
-    add_member(goal, result.config, choose_host(goal, result.config), true);
-    success_time_ = now;
+    found_cluster(goal, result, is_timed_out);
     return false;
   }
 
   connect(goal, result.config);
   result.contents = store_->claim_epoch(goal.claim);
   success_time_ = platform_.get_clock().get_time();
-  replaced_member_count_ = 0;
-  result.error.clear();
-  if (result.contents->claim != goal.claim) return true;
-  if (!goal.record.empty() && result.contents->record != goal.record) {
-    if (store_->commit_record(*result.contents, goal.record)) result.contents->record = goal.record;
-    return false;
+  has_succeeded_ = true;
+  const bool is_claimed = result.contents->claim == goal.claim;
+  const bool needs_commit = is_claimed && !goal.record.empty() && result.contents->record != goal.record;
+  if (needs_commit && store_->commit_record(*result.contents, goal.record)) result.contents->record = goal.record;
+  founder_count_ = 0;
+  outage_time_ = {};
+  if (!is_claimed) return true;
+  return !needs_commit && (!is_managing || repair_membership(goal, result.config));
+}
+
+// A new cluster loses nothing: a quorum of agents holds the promise for this epoch and every acknowledged record.
+void StoreDriver::found_cluster(const Goal& goal, Result& result, bool is_timed_out) {
+  if (is_timed_out) outage_timeout_ = std::min(2 * outage_timeout_, 16 * config_.failure_timeout);
+  for (const StoreMember& member : result.config.members) {
+    if (is_timed_out || !is_healthy(goal, member)) ++failure_counts_[member.node];
   }
-  return !is_managing || repair_membership(goal, result.config);
+  result.config.members.clear();
+  result.contents.reset();
+  // A short failure timeout may expire before a healthy founder serves.
+  if (!is_timed_out || outage_time_ > min_overdue_time) ++founder_count_;
+  const auto self = std::ranges::find(goal.hosts, config_.id, &Member::node);
+  const bool is_last_attempt =
+      founder_count_ % max_founder_count == 0 && founder_count_ > 0 && self != goal.hosts.end();
+  add_member(goal, result.config, is_last_attempt ? *self : choose_host(goal, result.config), true);
+  success_time_ = platform_.get_clock().get_time();
 }
 
 void StoreDriver::connect(const Goal& goal, const StoreConfig& store) {

@@ -24,7 +24,9 @@ class StoreDriver {
   struct Result {
     std::optional<MetadataStore::Contents> contents;  ///< After the last attempt to claim the epoch.
     StoreConfig config;
-    std::string error;  ///< Set while the store has been unavailable for a failure timeout.
+    std::string error;         ///< Set while the store has been unavailable for a failure timeout.
+    bool is_overdue = false;   ///< A run that is starting or stopping should not wait for the store any longer.
+    bool is_unusable = false;  ///< No run should.
   };
 
   /// `wake` is called whenever the result may have changed.
@@ -40,6 +42,8 @@ class StoreDriver {
   void run_reconciliation_loop();
   /// Returns whether the goal is reached.
   bool advance(const Goal& goal, Result& result);
+  void found_cluster(const Goal& goal, Result& result, bool is_timed_out);
+  void classify_outage(Result& result) const;
   bool repair_membership(const Goal& goal, StoreConfig& store);
   /// The first host without a member among those on which members have failed least often.
   [[nodiscard]] Member choose_host(const Goal& goal, const StoreConfig& store) const;
@@ -64,7 +68,12 @@ class StoreDriver {
   Duration learner_start_time_{0};
   Duration outage_timeout_;
   std::map<NodeId, std::uint32_t> failure_counts_;
-  std::size_t replaced_member_count_ = 0;  ///< Since the last successful request.
+  bool has_succeeded_ = false;
+  // Since the store was last up to date.
+  std::size_t founder_count_ = 0;
+  Duration outage_time_{0};  ///< Without the time in which there was no goal.
+  std::string last_error_;
+  bool is_refused_ = false;  ///< `last_error_` is a StoreRefusal.
 
   std::unique_ptr<Thread> thread_;
 };

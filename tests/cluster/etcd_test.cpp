@@ -5,11 +5,13 @@
 
 #include "cluster/run_observer.hpp"
 #include "cluster/system/certificates.hpp"
+#include "cluster/system/child_process.hpp"
 
 namespace reprise::testing {
 namespace {
 
 using cluster::MetadataStore;
+using ::testing::HasSubstr;
 
 class Etcd : public ::testing::Test {
  protected:
@@ -90,6 +92,83 @@ TEST_F(Etcd, ServesAsTheEndpointOfASite) {
   const RunResult result = run.wait();
   EXPECT_EQ(result.standard_output, run_command({step_program, "1000"}).standard_output) << result;
   EXPECT_GE(result.report["recoveries"].at(0)["resumed_position"], status["last_acknowledged_position"]);
+}
+
+/// A run of step_program on 3 nodes whose etcd is a shell script, in which $REAL_ETCD is the installed one.
+class WrappedEtcd : public ::testing::Test {
+ protected:
+  BackgroundCommand& start_run(const std::string& script, const std::string& step_count) {
+    std::ofstream(directory / "etcd") << "#!/bin/sh\n" << script << '\n';
+    permissions(directory / "etcd", std::filesystem::perms::owner_all);
+    return run.emplace(Arguments{"env", "REAL_ETCD=" + cluster::find_executable("etcd").value(),
+                                 "PATH=" + directory.get_path().string() + ':' + std::getenv("PATH"),
+                                 get_program_path("reprise"), "run", "--nodes", "3", "--workers", "1",
+                                 "--run-directory", directory / "run", "--checkpoint-interval", "0.1", "--",
+                                 step_program, step_count});
+  }
+
+  TemporaryDirectory directory;
+  std::optional<BackgroundCommand> run;
+};
+
+constexpr const char* unlimited_step_count = "100000000";
+
+TEST_F(WrappedEtcd, RunFailsWithTheErrorOfAnEtcdThatCannotStart) {
+  const CommandResult result = start_run(R"(exec "$REAL_ETCD" --removed-flag "$@")", unlimited_step_count).wait();
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error,
+              HasSubstr("cannot use etcd: it ended with status 2: flag provided but not defined: -removed-flag"));
+}
+
+TEST_F(WrappedEtcd, SigtermStopsARunWhoseEtcdNeverAnswers) {
+  start_run(R"([ "$1" = --version ] || exec sleep 1000)", unlimited_step_count);
+  wait_until([&] { return !run->read_standard_output().empty(); });
+  kill(run->get_pid(), SIGTERM);
+  const CommandResult result = run->wait();
+  EXPECT_EQ(result.exit_status, 143);
+  EXPECT_THAT(result.standard_error, HasSubstr("stopped without a checkpoint"));
+}
+
+TEST_F(WrappedEtcd, NewerVersionGetsNoExperimentalSetting) {
+  start_run(R"([ "$1" = --version ] && exec echo "etcd Version: 3.7.0"
+               (env | grep ^ETCD_; echo "$@") | grep -i experimental && exit 2
+               export ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION="${ETCD_PEER_SKIP_CLIENT_SAN_VERIFICATION:?}"
+               exec "$REAL_ETCD" "$@")",
+            unlimited_step_count);
+  EXPECT_NO_THROW(wait_for_status(directory / "run", has_checkpoint));
+}
+
+TEST_F(WrappedEtcd, SlowFsyncDoesNotPreventCheckpoints) {
+  start_run(R"(exec strace -f --seccomp-bpf -o /dev/null -e trace=fdatasync,fsync \
+               -e inject=fdatasync,fsync:delay_enter=1200000 setpriv --pdeathsig KILL "$REAL_ETCD" "$@")",
+            unlimited_step_count);
+  EXPECT_NO_THROW(wait_for_status(directory / "run", has_checkpoint));
+}
+
+/// A run with the site's etcd, which has `flag`.
+RunResult run_with_site_etcd(const std::string& flag, const std::string& step_count) {
+  const TemporaryDirectory directory;
+  const std::string host = get_private_loopback_prefix() + "1";
+  const std::string url = "http://" + host + ":7410";
+  const BackgroundCommand etcd({"etcd", flag, "--data-dir", directory / "data", "--listen-client-urls", url,
+                                "--advertise-client-urls", url, "--listen-peer-urls", "http://" + host + ":7411"});
+  wait_until([&] { return etcd.read_standard_error().find("ready to serve") != std::string::npos; });
+  return run_reprise({"--nodes", "2", "--workers", "1", "--etcd-endpoints", url + "/", "--checkpoint-interval", "0.1"},
+                     {step_program, step_count});
+}
+
+TEST(SiteEtcd, AcceptsAnEndpointWithATrailingSlash) {
+  const RunResult result = run_with_site_etcd("--enable-grpc-gateway=true", "10");
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
+TEST(SiteEtcd, RunFailsWithTheErrorOfEtcd) {
+  for (const auto& [flag, expected_error] : {std::pair("--quota-backend-bytes=1", "database space exceeded"),
+                                             std::pair("--enable-grpc-gateway=false", "no JSON gateway")}) {
+    const RunResult result = run_with_site_etcd(flag, unlimited_step_count);
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr(expected_error));
+  }
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <httplib.h>
 
+#include <regex>
+
 #include "cluster/system/etcd.hpp"
 #include "encoding/serialization.hpp"
 
@@ -9,6 +11,25 @@ namespace reprise::cluster {
 namespace {
 
 using Json = nlohmann::json;
+
+/// etcd itself gives up on a request after 7 s.
+constexpr Duration max_response_timeout = std::chrono::seconds(8);
+constexpr std::size_t max_response_bytes = std::size_t{16} << 20;
+
+/// httplib::Client parses URLs too, but version 0.11 refuses hexadecimal IPv6 addresses and a trailing slash.
+std::unique_ptr<httplib::ClientImpl> create_client(const std::string& url, const TlsFiles& tls) {
+  static const std::regex pattern(R"((?:(https?)://)?(?:\[([^\]]+)\]|([^:/\[\]]+))(?::(\d{1,5}))?/*)");
+  std::smatch match;
+  if (!std::regex_match(url, match, pattern)) throw StoreRefusal(url + " is not http[s]://HOST[:PORT]");
+  const std::string host = match.str(2) + match.str(3);
+  const bool is_secure = match[1] == "https";
+  const int port = match[4].matched ? std::stoi(match[4]) : is_secure ? 443 : 80;
+  if (!is_secure) return std::make_unique<httplib::ClientImpl>(host, port);
+  auto client = std::make_unique<httplib::SSLClient>(host, port, tls.certificate, tls.key);
+  if (!client->is_valid()) throw StoreError(fmt::format("cannot use {} with certificate {}", url, tls.certificate));
+  if (!tls.authority.empty()) client->set_ca_cert_path(tls.authority);
+  return client;
+}
 
 /// etcd compares values as bytes, so the epoch has a fixed width.
 std::string format_epoch(std::uint64_t epoch) { return fmt::format("{:020}", epoch); }
@@ -41,17 +62,15 @@ class EtcdClient final : public MetadataStore {
       : config_(config),
         claim_key_(encode_base64("reprise/" + run_id + "/epoch")),
         record_key_(encode_base64("reprise/" + run_id + "/checkpoint")),
-        urls_(urls) {
-    const auto timeout = std::chrono::duration_cast<std::chrono::microseconds>(config.failure_timeout / 4);
+        urls_(urls),
+        min_timeout_(config.failure_timeout / 4),
+        response_timeout_(min_timeout_) {
     for (const std::string& url : urls) {
-      auto& client = *clients_.emplace_back(std::make_unique<httplib::Client>(url, tls.certificate, tls.key));
-      if (!client.is_valid()) throw StoreError(fmt::format("cannot use {} with certificate {}", url, tls.certificate));
-      if (!tls.authority.empty()) client.set_ca_cert_path(tls.authority);
+      auto& client = *clients_.emplace_back(create_client(url, tls));
       client.set_keep_alive(true);
       client.set_tcp_nodelay(true);
-      client.set_connection_timeout(timeout);
-      client.set_read_timeout(timeout);
-      client.set_write_timeout(timeout);
+      client.set_connection_timeout(min_timeout_);
+      client.set_write_timeout(min_timeout_);
     }
   }
 
@@ -114,24 +133,60 @@ class EtcdClient final : public MetadataStore {
 
  private:
   /// After a failure, the next request goes to the next endpoint.
-  Json post(const std::string& path, const Json& request) {
+  Json post(const std::string& path, const Json& content) {
     if (clients_.empty()) throw StoreError("no etcd member is running");
-    const auto response = clients_[endpoint_index_]->Post("/v3/" + path, request.dump(), "application/json");
-    if (response && response->status == 200) {
-      Json body = Json::parse(response->body, nullptr, false);
-      if (body.contains("header")) return body;
-    }
+    // etcd 3.4 ends its errors with a chunked trailer, at which httplib 0.11 discards the response.
+    int status = 0;
+    std::string text;
+    httplib::Request request;
+    request.method = "POST";
+    request.path = "/v3/" + path;
+    request.body = content.dump();
+    request.set_header("Content-Type", "application/json");
+    request.response_handler = [&](const httplib::Response& response) {
+      status = response.status;
+      return true;
+    };
+    request.content_receiver = [&](const char* bytes, std::size_t size, auto /*offset*/, auto /*total_size*/) {
+      return text.append(bytes, size).size() <= max_response_bytes;
+    };
+    const httplib::Error error = send_request(request);
+    Json body = Json::parse(text, nullptr, false);
+    if (status == 200 && body.contains("header")) return body;
+
     const std::string& url = urls_[endpoint_index_];
     endpoint_index_ = (endpoint_index_ + 1) % clients_.size();
-    throw StoreError(fmt::format("{}/v3/{}: {}", url, path,
-                                 response ? response->body.substr(0, 300) : httplib::to_string(response.error())));
+    if (status == 0) throw StoreError(fmt::format("{} does not answer ({})", url, httplib::to_string(error)));
+    if (body.contains("message") && body["message"].is_string()) {
+      text = body["message"];
+    } else if (status == 404) {
+      text = "it has no JSON gateway; see the etcd option enable-grpc-gateway";
+    }
+    const std::string message =
+        fmt::format("{} answers {} with status {}: {}", url, request.path, status, text.substr(0, 300));
+    if (config_.is_store_external && status / 100 == 4 && status != 408) throw StoreRefusal(message);
+    throw StoreError(message);
+  }
+
+  /// The timeout follows the slowest recent responses, since the site's etcd may have a slow disk.
+  httplib::Error send_request(const httplib::Request& request) {
+    httplib::ClientImpl& client = *clients_[endpoint_index_];
+    client.set_read_timeout(response_timeout_);
+    const Duration start_time = get_system_clock().get_time();
+    const httplib::Error error = client.send(request).error();
+    const Duration elapsed_time = get_system_clock().get_time() - start_time;
+    response_timeout_ =
+        std::max({min_timeout_, std::min(3 * elapsed_time, max_response_timeout), response_timeout_ * 31 / 32});
+    return error;
   }
 
   const AgentConfig& config_;
   std::string claim_key_;
   std::string record_key_;
   std::vector<std::string> urls_;
-  std::vector<std::unique_ptr<httplib::Client>> clients_;
+  Duration min_timeout_;
+  Duration response_timeout_;
+  std::vector<std::unique_ptr<httplib::ClientImpl>> clients_;
   std::size_t endpoint_index_ = 0;
 };
 

@@ -1,8 +1,13 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
+#include <fstream>
 
 #include "cluster/system/child_process.hpp"
 #include "cluster/system/etcd.hpp"
@@ -21,22 +26,19 @@ std::vector<std::string> create_arguments(const AgentConfig& config, const Store
   const auto heartbeat_ms =
       std::clamp<std::int64_t>(config.failure_timeout / std::chrono::milliseconds(config.is_local ? 50 : 20), 10, 1000);
   std::vector<std::string> arguments{
-      "etcd", "--name=" + member.name, "--initial-cluster=" + fmt::to_string(fmt::join(cluster, ",")),
+      "etcd",
+      "--name=" + member.name,
+      "--initial-cluster=" + fmt::to_string(fmt::join(cluster, ",")),
       std::string("--initial-cluster-state=") + (member.is_founder ? "new" : "existing"),
       "--initial-cluster-token=" + member.name,
       "--initial-advertise-peer-urls=" + get_etcd_url(config, config.id, Service::store_peer),
       "--advertise-client-urls=" + get_etcd_url(config, config.id, Service::store_client),
       "--listen-peer-urls=https://" + format_address(config.get_listen_address(Service::store_peer)),
       "--listen-client-urls=https://" + format_address(config.get_listen_address(Service::store_client)),
-      fmt::format("--heartbeat-interval={}", heartbeat_ms), fmt::format("--election-timeout={}", 5 * heartbeat_ms),
-      "--pre-vote",
-      // Only the write-ahead log makes requests durable. The default of 100 ms interrupts a one-core worker needlessly.
-      "--backend-batch-interval=5s",
-      // The check refuses every change until all members have been connected for 5 s. A learner cannot cost the quorum.
-      "--strict-reconfig-check=false",
-      // A peer's source address need not be the one that its name resolves to. Its certificate is still verified.
-      "--experimental-peer-skip-client-san-verification", "--auto-compaction-mode=revision",
-      "--auto-compaction-retention=100", "--snapshot-count=1000", "--logger=zap", "--log-level=error"};
+      fmt::format("--heartbeat-interval={}", heartbeat_ms),
+      fmt::format("--election-timeout={}", 5 * heartbeat_ms),
+      "--logger=zap",
+      "--log-level=error"};
   for (const std::string prefix : {"--", "--peer-"}) {
     arguments.insert(arguments.end(), {prefix + "client-cert-auth", prefix + "trusted-ca-file=" + tls.authority,
                                        prefix + "cert-file=" + tls.certificate, prefix + "key-file=" + tls.key});
@@ -44,20 +46,75 @@ std::vector<std::string> create_arguments(const AgentConfig& config, const Store
   return arguments;
 }
 
+/// The major and minor version of the etcd on PATH, or zeros if it does not tell them within `timeout`.
+std::pair<int, int> query_version(Duration timeout) {
+  auto [input, output] = create_pipe();
+  ChildProcess::Options options;
+  options.arguments = {"etcd", "--version"};
+  options.descriptors = {{output.get(), STDOUT_FILENO}, {output.get(), STDERR_FILENO}};
+  options.removed_variable_prefix = "ETCD_";
+  const ChildProcess process(std::move(options));
+  output = Descriptor();
+  pollfd source{input.get(), POLLIN, 0};
+  std::array<char, 64> text{};
+  std::pair<int, int> version;
+  if (::poll(&source, 1, static_cast<int>(timeout / std::chrono::milliseconds(1))) == 1 &&
+      ::read(input.get(), text.data(), text.size() - 1) > 0) {
+    std::sscanf(text.data(), "etcd Version: %d.%d", &version.first, &version.second);
+  }
+  return version;
+}
+
+/// Settings that not every version of etcd has. It ignores an unknown variable, but refuses an unknown flag.
+std::vector<std::string> create_variables(const AgentConfig& config) {
+  static std::pair<int, int> version;
+  if (version.first == 0) version = query_version(config.failure_timeout / 4);
+  return {
+      "GOMAXPROCS=1",
+      // Keeps peer traffic away from the user's HTTP proxy.
+      "NO_PROXY=*",
+      // etcd 3.4 refuses ARM64 without it.
+      "ETCD_UNSUPPORTED_ARCH=arm64",
+      // No member restarts with its data, and the agents fsync each record themselves.
+      "ETCD_UNSAFE_NO_FSYNC=true", "ETCD_PRE_VOTE=true",
+      // The default of 100 ms interrupts a one-core worker needlessly.
+      "ETCD_BACKEND_BATCH_INTERVAL=5s",
+      // The check refuses changes until all members have been connected for 5 s. A learner cannot cost the quorum.
+      "ETCD_STRICT_RECONFIG_CHECK=false",
+      // A peer's source address need not be the one that its name resolves to. Its certificate is still verified.
+      // etcd 3.6 has both names of this setting, and refuses them together.
+      fmt::format("ETCD_{}PEER_SKIP_CLIENT_SAN_VERIFICATION=true", version < std::pair(3, 6) ? "EXPERIMENTAL_" : ""),
+      "ETCD_AUTO_COMPACTION_MODE=revision", "ETCD_AUTO_COMPACTION_RETENTION=100", "ETCD_SNAPSHOT_COUNT=1000"};
+}
+
+/// The first error of a log, or a later one that etcd marks as fatal.
+std::string find_log_error(const Path& path) {
+  std::ifstream log(path);
+  std::string error;
+  for (std::string line; std::getline(log, line);) {
+    const auto has_text = [&](const char* text) { return line.find(text) != std::string::npos; };
+    // etcd writes these before it applies --log-level.
+    if (has_text("environment variable") || has_text(R"("level":"info")") || has_text(R"("level":"warn")")) continue;
+    if (error.empty() || has_text(R"("level":"fatal")") || has_text(R"("level":"panic")")) {
+      error = line.substr(0, std::min<std::size_t>(line.find(R"(,"stacktrace")"), 1000));
+    }
+  }
+  return error;
+}
+
 class EtcdProcess final : public StoreProcess {
  public:
-  EtcdProcess(const Path& directory, std::vector<std::string> arguments) : data_directory_(directory / "etcd") {
+  EtcdProcess(const AgentConfig& config, std::vector<std::string> arguments)
+      : data_directory_(Path(config.directory) / "etcd"), log_path_(Path(config.directory) / "etcd.log") {
     std::filesystem::remove_all(data_directory_);
-    const Descriptor log = open_descriptor(directory / "etcd.log", O_WRONLY | O_CREAT | O_TRUNC);
+    const Descriptor log = open_descriptor(log_path_, O_WRONLY | O_CREAT | O_TRUNC);
     const Descriptor null_device = open_descriptor("/dev/null", O_RDONLY);
     ChildProcess::Options options;
     options.arguments = std::move(arguments);
     options.arguments.push_back("--data-dir=" + data_directory_.string());
     options.descriptors = {{null_device.get(), STDIN_FILENO}, {log.get(), STDOUT_FILENO}, {log.get(), STDERR_FILENO}};
     options.removed_variable_prefix = "ETCD_";
-    // NO_PROXY keeps peer traffic away from the user's HTTP proxy. etcd 3.4 refuses ARM64 without
-    // ETCD_UNSUPPORTED_ARCH.
-    options.added_variables = {"GOMAXPROCS=1", "NO_PROXY=*", "ETCD_UNSUPPORTED_ARCH=arm64"};
+    options.added_variables = create_variables(config);
     process_.emplace(std::move(options));
   }
   ~EtcdProcess() override {
@@ -68,8 +125,17 @@ class EtcdProcess final : public StoreProcess {
 
   bool is_running() override { return !process_->has_exited() && !process_->is_suspended(); }
 
+  std::string read_exit_error() override {
+    const ProgramExit exit = process_->wait();
+    if (exit.signal_number == SIGKILL) return "";
+    return fmt::format("it ended with {} {}: {} (see {})", exit.signal_number != 0 ? "signal" : "status",
+                       exit.signal_number != 0 ? exit.signal_number : exit.exit_status, find_log_error(log_path_),
+                       log_path_.string());
+  }
+
  private:
   Path data_directory_;
+  Path log_path_;
   std::optional<ChildProcess> process_;
 };
 
@@ -81,7 +147,7 @@ std::string get_etcd_url(const AgentConfig& config, NodeId node, Service service
 
 std::unique_ptr<StoreProcess> start_etcd(const AgentConfig& config, const StoreMember& member,
                                          const std::vector<StoreMember>& members, const TlsFiles& tls) {
-  return std::make_unique<EtcdProcess>(config.directory, create_arguments(config, member, members, tls));
+  return std::make_unique<EtcdProcess>(config, create_arguments(config, member, members, tls));
 }
 
 }  // namespace reprise::cluster
