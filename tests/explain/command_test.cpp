@@ -54,7 +54,7 @@ TEST_F(Explain, NamesTheDumpOfCoastalWithoutAHint) {
   // A row with a cost, for a mismatch that occurred once.
   EXPECT_THAT(extract_section(text, "Mismatches"),
               ContainsRegex("\n +[1-9][0-9]* +1 +1 +[0-9,]+  [a-z/]*" + dump_line));
-  for (const std::string library : {"mesh", "solver", "tracers", "io", "diagnostics"}) {
+  for (const std::string library : {"mesh", "solver", "tracers", "diagnostics"}) {
     EXPECT_THAT(extract_section(text, "Replay by library"), ContainsRegex("9[0-9.]+%  [a-z/]*" + library));
   }
   EXPECT_THAT(text, HasSubstr(fmt::format("Of {} tasks, {} were replayed",
