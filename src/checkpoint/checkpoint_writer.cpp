@@ -3,20 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <limits>
 #include <set>
-#include <system_error>
 
+#include "checkpoint/report_tree.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::storage {
 namespace {
 
-constexpr std::uint32_t report_fan_out = 16;
-constexpr std::size_t max_files_per_batch = 256;
 constexpr std::size_t scrubbed_packs_per_checkpoint = 16;
-constexpr std::uint64_t end_position = std::numeric_limits<std::uint64_t>::max();
-constexpr const char* finished_topic = "finished";
 
 std::string get_report_topic(std::uint32_t node_index) { return fmt::format("report-{}", node_index); }
 
@@ -27,29 +22,17 @@ void append_all(std::vector<T>& target, const std::vector<T>& source) {
 
 }  // namespace
 
-CheckpointWriter::CheckpointWriter(Platform& platform, const StorageClientOptions& options, OutputPublisher* publisher)
-    : disk_(platform.get_disk()),
-      options_(options),
-      publisher_(publisher),
+CheckpointWriter::CheckpointWriter(Platform& platform, const StorageClientOptions& options)
+    : options_(options),
+      outputs_(*options.outputs),
       store_(platform, options),
       replicator_(store_, options),
       id_(options.resume_record ? options.resume_record->id : CheckpointId{}) {}
 
-std::vector<std::uint32_t> CheckpointWriter::get_children() const {
-  std::vector<std::uint32_t> children;
-  for (std::uint32_t rank = 1; rank <= report_fan_out; ++rank) {
-    const std::uint32_t child = options_.node_index * report_fan_out + rank;
-    if (child < options_.members.size()) children.push_back(child);
-  }
-  return children;
-}
-
-std::uint32_t CheckpointWriter::get_parent() const { return (options_.node_index - 1) / report_fan_out; }
-
 CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position) {
   Report merged;
   merged.position = position;
-  for (const std::uint32_t child : get_children()) {
+  for (const std::uint32_t child : list_report_children(options_.node_index, options_.members.size())) {
     const auto report = decode<Report>(store_.receive_message(get_report_topic(child)));
     if (report.position != position) {
       throw Error(fmt::format("node {} saved stream position {} while node {} saved {}", child, report.position,
@@ -63,27 +46,45 @@ CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position
 }
 
 void CheckpointWriter::send_report(const Report& report) {
-  store_.post_message(get_parent(), get_report_topic(options_.node_index), encode(report));
+  store_.post_message(get_report_parent(options_.node_index), get_report_topic(options_.node_index), encode(report));
 }
 
 void CheckpointWriter::repair_checkpoint(Manifest manifest) {
+  if (is_root()) outputs_.resume_catalog(store_, manifest);
   // One attempt is enough: the next checkpoint rewrites the tiles, and waits for the retained packs.
   Report own_report;
   for (std::size_t index = options_.node_index; index < manifest.packs.size(); index += options_.members.size()) {
     own_report.is_complete &= store_.repair_copies(manifest.packs[index]).is_success;
     own_report.packs.push_back(manifest.packs[index]);
   }
+  repair_output_packs(manifest, own_report);
   Report report = gather_reports(id_.position);
   report.is_complete &= own_report.is_complete;
   append_all(report.packs, own_report.packs);
+  append_all(report.output_packs, own_report.output_packs);
   if (!is_root()) return send_report(report);
 
+  outputs_.update_packs(report.output_packs);
   log_ = manifest.log;
   if (!log_.empty() && log_.back().size < log_block_bytes) log_.pop_back();
   insert_packs(retained_packs_, report.packs);
   are_retained_packs_verified_ = report.is_complete;
   manifest.packs = std::move(report.packs);
   if (report.is_complete) commit_manifest(manifest);
+}
+
+void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& report) {
+  PackTable packs;
+  insert_packs(packs, manifest.packs);
+  std::size_t index = 0;
+  for (const OutputSegment& segment : manifest.output_segments) {
+    for (Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, segment.packs))) {
+      if (index++ % options_.members.size() != options_.node_index || store_.is_released(pack)) continue;
+      const bool is_repaired = store_.repair_copies(pack).is_success;
+      if (is_repaired) report.output_packs.push_back(std::move(pack));
+      report.is_complete &= is_repaired;
+    }
+  }
 }
 
 void CheckpointWriter::append_log(std::string_view bytes) {
@@ -108,21 +109,25 @@ void CheckpointWriter::finish_checkpoint(TileSpool& spool, std::string_view meta
   Manifest manifest;
   Report report;
   if (is_root()) {
-    // A node posts its files before its report, so the catalog is complete only after the reports.
     report = gather_reports(id_.position);
-    const OutputBatch catalog = publisher_->flush_outputs(store_, id_.position);
+    report.is_complete &= outputs_.save_outputs(store_);
+    PackWriter segment_writer(replicator_, id_.position);
+    manifest.output_segments = outputs_.write_catalog(id_.position, store_, replicator_, segment_writer);
+    insert_packs(retained_packs_, segment_writer.finish_packs());
     manifest.log = log_;
     manifest.log.resize(covered_log_block_count_);
-    retain_packs(catalog, manifest.log, report);
+    retain_packs(manifest, report);
     append_all(manifest.log, covered_log_tail_);
     manifest.metadata = shard_writer_->append_blob(metadata);
-    manifest.outputs = shard_writer_->append_blob(encode(catalog.files));
   }
   const Shard shard = shard_writer_->finish_shard();
   previous_contents_ = std::move(shard_writer_->get_contents());
   shard_writer_.reset();
 
-  if (!is_root()) report = gather_reports(id_.position);
+  if (!is_root()) {
+    report = gather_reports(id_.position);
+    report.is_complete &= outputs_.save_outputs(store_);
+  }
   report.is_complete &= !replicator_.is_degraded();
   report.shards.push_back(shard);
   for (const auto& [id, pack] : previous_contents_.packs) report.packs.push_back(pack);
@@ -135,12 +140,12 @@ void CheckpointWriter::finish_checkpoint(TileSpool& spool, std::string_view meta
 
 // The failure of a member starts a new epoch, whose repair_checkpoint() covers all packs. Within an epoch it suffices
 // to verify the copies on other nodes, which may leave unnoticed, and a few more in rotation against silent corruption.
-void CheckpointWriter::retain_packs(const OutputBatch& catalog, const Blob& log, Report& report) {
-  insert_packs(retained_packs_, catalog.packs);
+void CheckpointWriter::retain_packs(const Manifest& manifest, Report& report) {
   std::set<PackId> referenced_ids;
-  for (const Block& block : log) referenced_ids.insert(block.pack);
-  for (const OutputEntry& file : catalog.files) {
-    for (const Block& block : file.content) referenced_ids.insert(block.pack);
+  for (const Block& block : manifest.log) referenced_ids.insert(block.pack);
+  for (const OutputSegment& segment : manifest.output_segments) {
+    for (const Block& block : segment.records) referenced_ids.insert(block.pack);
+    for (const Block& block : segment.packs) referenced_ids.insert(block.pack);
   }
   std::erase_if(retained_packs_, [&](const auto& entry) {
     const bool is_for_later_checkpoint = entry.first.epoch == options_.epoch && entry.second.position > id_.position;
@@ -172,50 +177,6 @@ void CheckpointWriter::commit_manifest(const Manifest& manifest) {
   location.packs = writer.finish_packs();
   if (replicator_.is_degraded()) return;
   options_.observer->commit_checkpoint({options_.epoch, id_, nlohmann::json(location).dump()});
-}
-
-void CheckpointWriter::save_outputs(std::span<const StagedOutput> outputs, std::uint64_t position) {
-  while (!outputs.empty()) {
-    const auto batch_outputs = outputs.first(std::min(outputs.size(), max_files_per_batch));
-    PackWriter writer(replicator_, position, 1);
-    OutputBatch batch;
-    for (const StagedOutput& output : batch_outputs) {
-      batch.files.push_back({output.final_path, output.position, save_output(writer, output)});
-    }
-    batch.packs = writer.finish_packs();
-    store_.post_message(0, output_topic, encode(batch));
-    outputs = outputs.subspan(batch_outputs.size());
-  }
-}
-
-Blob CheckpointWriter::save_output(PackWriter& writer, const StagedOutput& output) {
-  try {
-    Blob content;
-    const auto file = disk_.open_file(output.staging_path, OpenMode::read);
-    const std::uint64_t size = file->get_size();
-    for (std::uint64_t offset = 0; offset < size; offset += max_block_bytes) {
-      append_all(content,
-                 writer.append_blob(file->read(offset, std::min<std::uint64_t>(size - offset, max_block_bytes))));
-    }
-    disk_.remove(output.staging_path);
-    return content;
-  } catch (const std::system_error& error) {
-    throw Error(fmt::format("cannot read the staged output file '{}': {}", output.final_path, error.what()));
-  }
-}
-
-void CheckpointWriter::finish_outputs() {
-  const Report report = gather_reports(end_position);
-  if (is_root()) {
-    publisher_->flush_outputs(store_, end_position);
-    // Only now, since each batch in the queue would need a confirmation of its own.
-    publisher_->prepare_exit();
-    publisher_->flush_outputs(store_, end_position);
-  } else {
-    send_report(report);
-    store_.receive_message(finished_topic);
-  }
-  for (const std::uint32_t child : get_children()) store_.post_message(child, finished_topic, {});
 }
 
 }  // namespace reprise::storage

@@ -47,7 +47,8 @@ bool is_holder(const Pack& pack, NodeId id) {
 }
 
 std::string format_file_name(const Pack& pack) {
-  return fmt::format("{}-{}-{}.pack", pack.id.epoch, pack.position, format_checksum(pack.checksum));
+  return fmt::format("{}{}-{}-{}.pack", pack.id.is_output() ? "output-" : "", pack.id.epoch, pack.position,
+                     format_checksum(pack.checksum));
 }
 
 std::uint64_t get_total_size(std::span<const Block> blocks) {

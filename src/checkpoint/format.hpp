@@ -44,10 +44,14 @@ class ChecksumBuilder {
   std::shared_ptr<XXH3_state_s> state_;
 };
 
+/// Set in the PackId::writer_index of the packs of output files.
+inline constexpr std::uint32_t output_writer_flag = std::uint32_t{1} << 31;
+
 struct PackId {
   std::uint64_t epoch = 0;
   std::uint32_t writer_index = 0;
   std::uint64_t sequence = 0;
+  [[nodiscard]] bool is_output() const { return (writer_index & output_writer_flag) != 0; }
   auto operator<=>(const PackId&) const = default;
   static auto get_fields(auto& self) { return std::tie(self.epoch, self.writer_index, self.sequence); }
 };
@@ -104,6 +108,7 @@ struct Shard {
   static auto get_fields(auto& self) { return std::tie(self.tile_ranges, self.index); }
 };
 
+/// An output file in a manifest without `output_segments`.
 struct OutputEntry {
   std::string path;
   std::uint64_t position = 0;
@@ -111,14 +116,24 @@ struct OutputEntry {
   static auto get_fields(auto& self) { return std::tie(self.path, self.position, self.content); }
 };
 
+/// A part of the list of output files that have copies.
+struct OutputSegment {
+  Blob records;  ///< An encoded std::vector<OutputRecord>.
+  Blob packs;    ///< An encoded std::vector<Pack>: those of the records, which Manifest::packs leaves out.
+  static auto get_fields(auto& self) { return std::tie(self.records, self.packs); }
+};
+
 struct Manifest {
-  std::vector<Pack> packs;  ///< Every pack that a block of the checkpoint is in.
+  static constexpr std::size_t required_field_count = 5;
+
+  std::vector<Pack> packs;  ///< Every pack that a block of the following members is in.
   std::vector<Shard> shards;
   Blob metadata;
   Blob log;
-  Blob outputs;  ///< An encoded std::vector<OutputEntry>.
+  Blob outputs;  ///< An encoded std::vector<OutputEntry>. Empty since `output_segments` exists.
+  std::vector<OutputSegment> output_segments{};
   static auto get_fields(auto& self) {
-    return std::tie(self.packs, self.shards, self.metadata, self.log, self.outputs);
+    return std::tie(self.packs, self.shards, self.metadata, self.log, self.outputs, self.output_segments);
   }
 };
 
@@ -132,7 +147,8 @@ struct ManifestLocation {
 /// Throws Error if the location is malformed.
 ManifestLocation get_manifest_location(const CommitRecord& record);
 
-// A structure with get_fields() is encoded as the array of those fields.
+// A structure with get_fields() is encoded as the array of those fields. If it has a required_field_count, the
+// array may end after that many, and the other fields keep their defaults.
 
 template <class T>
 concept Structure = requires(T& value) {
@@ -148,7 +164,13 @@ void to_json(nlohmann::json& json, const T& value) {
 template <Structure T>
 void from_json(const nlohmann::json& json, T& value) {
   std::size_t index = 0;
-  std::apply([&](auto&... fields) { (json.at(index++).get_to(fields), ...); }, T::get_fields(value));
+  const auto read_field = [&](auto& field) {
+    if constexpr (requires { T::required_field_count; }) {
+      if (index >= T::required_field_count && index >= json.size()) return;
+    }
+    json.at(index++).get_to(field);
+  };
+  std::apply([&](auto&... fields) { (read_field(fields), ...); }, T::get_fields(value));
 }
 
 /// Appends the MessagePack of `value`. A JSON document of all of it would take 15 times as much memory.

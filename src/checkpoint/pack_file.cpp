@@ -12,6 +12,7 @@ namespace reprise::storage {
 namespace {
 
 constexpr std::size_t header_bytes = 64;
+constexpr std::string_view release_marker_prefix = "released-outputs-";  ///< The epoch follows.
 
 std::string format_header(const Pack& pack) {
   return fmt::format("reprise-pack {:04} {:012} {}\n", format_version, pack.size, format_checksum(pack.checksum));
@@ -32,7 +33,7 @@ PackUpload::PackUpload(Disk& disk, const Path& directory, Pack pack, std::string
       pack_(std::move(pack)),
       final_path_(directory / format_file_name(pack_)),
       temporary_path_(fmt::format("{}.{}.tmp", final_path_.string(), token)) {
-  file_ = disk_.open_file(temporary_path_, OpenMode::replace);
+  file_ = disk_.open_file(temporary_path_, pack_.id.is_output() ? OpenMode::replace_private : OpenMode::replace);
 }
 
 PackUpload::~PackUpload() {
@@ -90,14 +91,38 @@ std::string read_blocks(File& file, std::span<const Block> blocks) {
 std::string read_chunk(File& file, std::uint64_t offset) { return file.read(header_bytes + offset, max_block_bytes); }
 
 void remove_superseded_packs(Disk& disk, const Path& directory, const CommitRecord& record,
-                             const std::set<std::string>& referenced_names) {
+                             const std::function<bool(const std::string& name)>& is_referenced) {
   if (!disk.exists(directory)) return;
-  const std::regex pattern(R"((\d+)-(\d+)-[0-9a-f]{32}\.pack(\..*\.tmp)?)");
+  const std::regex pattern(R"((?:output-)?(\d+)-(\d+)-[0-9a-f]{32}\.pack(\..*\.tmp)?)");
   for (const std::string& name : disk.list_directory(directory)) {
-    if (referenced_names.contains(name)) continue;
+    if (is_referenced(name)) continue;
     const auto origin = parse_file_name(name, pattern);
     if (origin && !is_newer(*origin, record)) disk.remove(directory / name);
   }
 }
 
+std::uint64_t read_released_epoch(Disk& disk, const Path& directory) {
+  std::uint64_t epoch = 0;
+  if (!disk.exists(directory)) return epoch;
+  for (const std::string& name : disk.list_directory(directory)) {
+    if (!name.starts_with(release_marker_prefix)) continue;
+    epoch = std::max<std::uint64_t>(epoch, std::strtoull(&name[release_marker_prefix.size()], nullptr, 10));
+  }
+  return epoch;
+}
+
 }  // namespace reprise::storage
+
+namespace reprise {
+
+void release_output_copies(Disk& disk, const Path& directory, std::uint64_t epoch) {
+  if (!disk.exists(directory)) return;
+  std::vector<std::string> names = disk.list_directory(directory);
+  std::erase_if(names, [](const std::string& name) { return !name.starts_with("output-"); });
+  if (names.empty()) return;
+  disk.open_file(directory / fmt::format("{}{}", storage::release_marker_prefix, epoch), OpenMode::update);
+  disk.sync_directory(directory);
+  for (const std::string& name : names) disk.remove(directory / name);
+}
+
+}  // namespace reprise

@@ -1,8 +1,8 @@
 // Pack files in one directory. Every failure, a checksum mismatch included, is thrown as a std::runtime_error.
 #pragma once
 
+#include <functional>
 #include <memory>
-#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -43,8 +43,10 @@ std::string read_blocks(File& file, std::span<const Block> blocks);
 /// Returns at most max_block_bytes of the pack's content from `offset`, unverified.
 std::string read_chunk(File& file, std::uint64_t offset);
 
-/// Removes the packs and uploads that are not newer than `record`, except those in `referenced_names`.
+/// Removes the packs and uploads that are not newer than `record`, except those whose file name is referenced.
 void remove_superseded_packs(Disk& disk, const Path& directory, const CommitRecord& record,
-                             const std::set<std::string>& referenced_names);
+                             const std::function<bool(const std::string& name)>& is_referenced);
+/// Returns the highest `epoch` that release_output_copies() was called with for `directory`, or 0.
+std::uint64_t read_released_epoch(Disk& disk, const Path& directory);
 
 }  // namespace reprise::storage

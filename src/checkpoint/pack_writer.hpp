@@ -12,8 +12,9 @@ namespace reprise::storage {
 /// Gives one node's new packs their ids and their copies.
 class PackReplicator {
  public:
-  PackReplicator(ReplicatedStore& store, const StorageClientOptions& options)
-      : store_(store), next_id_{options.epoch, options.node_index, 0} {}
+  /// `writer_flag` is 0 or output_writer_flag.
+  PackReplicator(ReplicatedStore& store, const StorageClientOptions& options, std::uint32_t writer_flag = 0)
+      : store_(store), next_id_{options.epoch, options.node_index | writer_flag, 0} {}
 
   PackId allocate_id();
   /// Blocks until `pack` has the required copies or, after stop_waiting(), at least `minimum_copy_count`.

@@ -13,11 +13,13 @@ namespace reprise::storage {
 
 enum class Operation : std::uint8_t {
   // Accepted from any epoch.
-  read_blocks,  ///< Returns `blocks` of `pack` from the server's disk.
-  read_chunk,   ///< Returns the content of `pack` from offset `index`, for rebuilding a copy.
-  relay_block,  ///< Like read_blocks for one block that all nodes need, from wherever it is stored.
-  list_peers,   ///< Returns the live agents.
-  forward,      ///< Sends the data, which is an encoded request, to node `index`, and returns its reply.
+  read_blocks,    ///< Returns `blocks` of `pack` from the server's disk.
+  read_chunk,     ///< Returns the content of `pack` from offset `index`, for rebuilding a copy.
+  relay_block,    ///< Like read_blocks for one block that all nodes need, from wherever it is stored.
+  list_peers,     ///< Returns the live agents.
+  forward,        ///< Sends the data, which is an encoded request, to node `index`, and returns its reply.
+  find_file,      ///< Succeeds if the path in the data exists on the server's machine.
+  check_release,  ///< Succeeds if the server has released the output files of the epoch of `pack`.
   // Refused if `epoch` is stale.
   check_epoch,
   write_chunk,     ///< Appends the data at offset `index` of `pack`. The reply to the last chunk follows the fsync.

@@ -58,6 +58,14 @@ const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
   return peers_;
 }
 
+std::vector<StoragePeer> ReplicatedStore::list_agents() {
+  const auto entries = decode<std::vector<PeerEntry>>(retry_until_success(
+      "the list of nodes", [this] { return channel_.call(get_self(), {.operation = Operation::list_peers}); }));
+  std::vector<StoragePeer> agents(entries.begin(), entries.end());
+  std::ranges::rotate(agents, std::ranges::find(agents, get_self().id, &StoragePeer::id));
+  return agents;
+}
+
 std::set<std::string> ReplicatedStore::get_holder_machines(const Pack& pack) {
   std::set<std::string> machines;
   for (const StoragePeer& peer : get_peers()) {
@@ -155,6 +163,18 @@ Reply ReplicatedStore::repair_copies(Pack& pack) {
   return {true, {}};
 }
 
+bool ReplicatedStore::is_released(const Pack& pack) {
+  if (!pack.id.is_output()) return false;
+  if (!are_epochs_released_.contains(pack.id.epoch)) {
+    std::vector<StoragePeer> servers = get_peers();
+    std::erase_if(servers,
+                  [&](const StoragePeer& peer) { return peer.id != get_self().id && !is_holder(pack, peer.id); });
+    are_epochs_released_[pack.id.epoch] = std::ranges::any_of(
+        channel_.call_all(servers, {.operation = Operation::check_release, .pack = pack}), &Reply::is_success);
+  }
+  return are_epochs_released_[pack.id.epoch];
+}
+
 Reply ReplicatedStore::download_pack(const Pack& pack) {
   std::string content;
   Request request{.operation = Operation::read_chunk, .pack = pack};
@@ -173,13 +193,15 @@ Reply ReplicatedStore::download_pack(const Pack& pack) {
 }
 
 void ReplicatedStore::read_blocks(const PackTable& packs, std::span<const Block> blocks,
-                                  const std::function<void(std::string_view)>& consume) {
+                                  const std::function<void(std::string_view)>& consume,
+                                  const std::function<void()>& before_attempt) {
   while (!blocks.empty()) {
     const auto batch = get_first_batch(blocks);
     const Request request{.operation = Operation::read_blocks,
                           .pack = get_pack(packs, batch.front().pack),
                           .blocks = {batch.begin(), batch.end()}};
     const std::string bytes = retry_until_success("restoring data", [&] {
+      if (before_attempt) before_attempt();
       return channel_.search_copies(
           get_peers(), get_self().id, request,
           [&](const StoragePeer&, std::string_view data) { return matches_blocks(data, batch); });

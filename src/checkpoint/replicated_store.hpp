@@ -28,11 +28,21 @@ class ReplicatedStore {
   /// Verifies the copies of `pack`, and replaces the lost ones from an intact one.
   Reply repair_copies(Pack& pack);
 
+  /// Whether release_output_copies() has removed the copies of `pack`.
+  bool is_released(const Pack& pack);
+
+  /// The live agents, beginning with this node.
+  std::vector<StoragePeer> list_agents();
+  std::vector<Reply> call_servers(std::span<const StoragePeer> servers, Operation operation,
+                                  std::string_view data = {}) {
+    return channel_.call_all(servers, {.operation = operation, .epoch = options_.epoch}, data);
+  }
   [[nodiscard]] std::size_t get_required_copy_count() const { return required_copy_count_; }
 
-  /// Passes the content of each of `blocks` to `consume`, in order.
+  /// Passes the content of each of `blocks` to `consume`, in order. `before_attempt` may throw to stop retrying.
   void read_blocks(const PackTable& packs, std::span<const Block> blocks,
-                   const std::function<void(std::string_view)>& consume);
+                   const std::function<void(std::string_view)>& consume,
+                   const std::function<void()>& before_attempt = {});
   std::string read_blob(const PackTable& packs, std::span<const Block> blocks);
   /// Like read_blob, for content that every node reads.
   std::string read_relayed_blob(const PackTable& packs, std::span<const Block> blocks);
@@ -68,6 +78,7 @@ class ReplicatedStore {
   std::vector<StoragePeer> peers_;
   bool are_peers_current_ = false;
   std::atomic<std::uint64_t> upload_rate_ = 0;
+  std::map<std::uint64_t, bool> are_epochs_released_;
   std::uint64_t posted_message_count_ = 0;
   std::map<std::string, std::uint64_t> received_message_counts_;
 };

@@ -11,11 +11,14 @@
 
 #include "checkpoint/checkpoint_service.hpp"
 #include "checkpoint/commit_record.hpp"
-#include "checkpoint/output_service.hpp"
 #include "network/credentials.hpp"
 #include "platform/platform.hpp"
 
 namespace reprise {
+
+namespace storage {
+class CheckpointParticipant;
+}
 
 /// Identifies an agent and its directory in every epoch, unlike a node index.
 using NodeId = std::uint32_t;
@@ -52,6 +55,10 @@ class StorageServer {
 std::unique_ptr<StorageServer> create_storage_server(Platform& platform, std::unique_ptr<Listener> listener,
                                                      StorageServerOptions options);
 
+/// Removes the copies of output files from `directory`, a StorageServerOptions::directory, because all files of the
+/// epochs up to `epoch` have reached the user. A marker tells later epochs that those copies are not lost.
+void release_output_copies(Disk& disk, const Path& directory, std::uint64_t epoch);
+
 /// What a StorageClient needs from the agents. Calls come from background threads and must return promptly.
 class StorageObserver {
  public:
@@ -71,19 +78,18 @@ struct StorageClientOptions {
   std::vector<StoragePeer> members;  ///< The nodes of the epoch, by node index.
   std::uint32_t agent_count = 0;     ///< All nodes of the run, spares and failed ones included.
   bool is_directory_shared = false;
-  /// Private to this node, and emptied at start-up. Tasks write their output files here. Files that a recovery
-  /// overwrites are kept in "replaced-outputs" beside it.
+  /// In the node's directory, and emptied at start-up. Holds tiles and output files until they are replicated.
   Path staging_directory;
   Path fallback_staging_parent = "/dev/shm";  ///< Stages output files while `staging_directory` is nearly full.
   std::optional<CommitRecord> resume_record;
   Duration checkpoint_interval = std::chrono::seconds(60);  ///< Zero disables automatic checkpoints.
   Duration request_timeout = std::chrono::seconds(30);      ///< After this long, another server is tried.
   std::shared_ptr<StorageObserver> observer;
-  std::function<void()> wake_runtime;  ///< Transport::wake of the runtime's transport.
+  std::function<void()> wake_runtime;                       ///< Transport::wake of the runtime's transport.
+  std::shared_ptr<storage::CheckpointParticipant> outputs;  ///< Required. Set by create_cluster_output_service().
 };
 
-/// Use one object as both NodeContext::checkpoints and NodeContext::outputs. Node 0 publishes all output files.
-class StorageClient : public CheckpointService, public OutputService {
+class StorageClient : public CheckpointService {
  public:
   /// Thread-safe.
   virtual void acknowledge_checkpoint(std::uint64_t position) = 0;

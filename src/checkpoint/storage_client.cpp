@@ -14,22 +14,12 @@
 namespace reprise::storage {
 namespace {
 
-/// Issuing blocks while this many log blocks and groups of output files wait for replication.
+/// Issuing blocks while this many log blocks wait for replication.
 constexpr std::size_t max_bounded_job_count = 128;
 /// In bytes per second. Sending and storing three copies at this rate takes about a fifth of a core.
 constexpr std::uint64_t upload_rate_per_worker = std::uint64_t{40} << 20;
 /// The log goes to the writer in pieces that end at multiples of this, so that only the writer buffers a whole block.
 constexpr std::size_t log_piece_bytes = log_block_bytes / 16;
-
-constexpr std::uint64_t max_output_group_bytes = std::uint64_t{1} << 20;
-constexpr std::uint64_t min_output_bytes = 4096;  ///< What a smaller file counts as.
-
-/// Small output files that were confirmed while the writer was busy. They share their packs, fsyncs and messages.
-struct OutputGroup {
-  std::vector<StagedOutput> outputs;
-  std::uint64_t position = 0;  ///< That of the last confirmation.
-  std::uint64_t size = 0;
-};
 
 StorageClientOptions validate_options(StorageClientOptions options) {
   if (options.node_index >= options.members.size()) {
@@ -50,18 +40,12 @@ class Client final : public StorageClient {
         acknowledged_position_(options_.resume_record ? options_.resume_record->id.position : 0),
         interval_start_(platform.get_clock().get_time()),
         monitor_(platform.create_monitor()),
-        staging_area_(platform, options_),
-        publisher_(options_.node_index == 0
-                       ? std::make_unique<OutputPublisher>(platform, options_, get_failure_handler())
-                       : nullptr),
-        writer_(platform, options_, publisher_.get()),
-        jobs_(platform, get_failure_handler()) {
-    if (publisher_ && !options_.resume_record) publisher_->start_publishing({});
-  }
+        writer_(platform, options_),
+        jobs_(platform, get_failure_handler()) {}
 
   ~Client() override {
     writer_.cancel();
-    if (publisher_) publisher_->cancel();
+    options_.outputs->cancel();
   }
 
   void acknowledge_checkpoint(std::uint64_t position) override {
@@ -72,7 +56,6 @@ class Client final : public StorageClient {
   }
 
   void request_stop() override {
-    if (publisher_) publisher_->prepare_exit();
     is_stop_requested_ = true;
     wake_runtime();
   }
@@ -97,7 +80,7 @@ class Client final : public StorageClient {
   void save_tile(TileKey key, std::string_view bytes) override { spool_->add_tile(key, bytes); }
 
   void finish_checkpoint(std::string metadata) override {
-    update_state([this] { open_group_.reset(); });  // A pack must not mix files from before and after the checkpoint.
+    options_.outputs->mark_checkpoint();
     submit_job([this, spool = std::move(spool_), metadata = std::move(metadata)] {
       writer_.finish_checkpoint(*spool, metadata);
     });
@@ -134,58 +117,16 @@ class Client final : public StorageClient {
   void finish_resume() override {
     if (!options_.resume_record) return;
     Manifest manifest = get_reader().get_manifest();
-    if (publisher_) {
+    if (options_.node_index == 0) {
       log_size_ = get_total_size(manifest.log);
       pending_log_ = read_log(log_size_ - log_size_ % log_block_bytes, log_size_ % log_block_bytes);
-      publisher_->start_publishing(manifest);
     }
     reader_.reset();
     interval_start_ = platform_.get_clock().get_time();
     submit_job([this, manifest = std::move(manifest)]() mutable { writer_.repair_checkpoint(std::move(manifest)); });
   }
 
-  std::string create_staging_path(std::uint64_t /*position*/, const std::string& final_path) override {
-    return staging_area_.create_staging_path(final_path);
-  }
-
-  void stage_output(std::uint64_t position, const std::string& staging_path, const std::string& final_path) override {
-    staging_area_.add_output({position, staging_path, final_path});
-  }
-
-  void confirm_outputs(std::uint64_t position) override {
-    throw_if_failed();
-    auto outputs = staging_area_.take_outputs(position);
-    if (outputs.empty()) return;
-    std::unique_lock lock(*monitor_);
-    const bool is_new_group = !open_group_ || open_group_->size >= max_output_group_bytes;
-    if (is_new_group) open_group_ = std::make_shared<OutputGroup>();
-    const auto group = open_group_;
-    group->position = position;
-    for (StagedOutput& output : outputs) {
-      group->size += std::max(output.size, min_output_bytes);
-      group->outputs.push_back(std::move(output));
-    }
-    lock.unlock();
-    if (is_new_group) submit_bounded_job([this, group] { save_group(group); });
-  }
-
-  void finish_outputs() override {
-    writer_.stop_waiting();
-    submit_job([this] {
-      writer_.finish_outputs();
-      update_state([this] { is_finished_ = true; });
-    });
-    wait_until([this] { return is_finished_; });
-  }
-
  private:
-  void save_group(const std::shared_ptr<OutputGroup>& group) {
-    update_state([&] {
-      if (open_group_ == group) open_group_.reset();
-    });
-    writer_.save_outputs(group->outputs, group->position);
-  }
-
   CheckpointReader& get_reader() {
     if (!options_.resume_record) throw Error("the run did not resume from a checkpoint");
     if (!reader_) reader_.emplace(platform_, options_);
@@ -235,12 +176,14 @@ class Client final : public StorageClient {
         if (!has_failed_) failure_ = error.what();
         has_failed_ = true;
       });
+      options_.outputs->set_failure(error);
       wake_runtime();
     };
   }
 
   void throw_if_failed() const {
     if (has_failed_) throw Error(failure_);
+    options_.outputs->throw_if_failed();
   }
 
   void wake_runtime() const {
@@ -265,11 +208,7 @@ class Client final : public StorageClient {
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;
   std::size_t bounded_job_count_ = 0;
-  bool is_finished_ = false;
-  std::shared_ptr<OutputGroup> open_group_;  ///< Its job has not started, so it can take more files.
 
-  StagingArea staging_area_;
-  std::unique_ptr<OutputPublisher> publisher_;
   CheckpointWriter writer_;
   JobQueue jobs_;
 };

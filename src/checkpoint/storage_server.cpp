@@ -2,6 +2,7 @@
 // and garbage collection), so that two servers never wait for each other.
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 #include <mutex>
@@ -10,6 +11,7 @@
 #include "checkpoint/block_relay.hpp"
 #include "checkpoint/job_queue.hpp"
 #include "checkpoint/mailbox.hpp"
+#include "checkpoint/output_pack_set.hpp"
 #include "checkpoint/pack_file.hpp"
 #include "checkpoint/protocol.hpp"
 #include "checkpoint/storage.hpp"
@@ -105,6 +107,12 @@ class Server final : public StorageServer {
         for (const StoragePeer& peer : *peers) entries.push_back({peer});
         return encode(entries);
       }
+      case Operation::find_file:
+        if (!disk_.exists(data)) throw std::runtime_error("the file does not exist");
+        return "";
+      case Operation::check_release:
+        if (!is_released(request.pack)) throw std::runtime_error("the pack is not released");
+        return "";
       case Operation::check_epoch:
         return "";
       case Operation::write_chunk:
@@ -148,6 +156,13 @@ class Server final : public StorageServer {
       }
     }
     return read_copy(*open_pack(disk_, options_.directory, pack));
+  }
+
+  bool is_released(const Pack& pack) {
+    const auto has_marker = [&](const Path& directory) {
+      return read_released_epoch(disk_, directory) >= pack.id.epoch;
+    };
+    return has_marker(options_.directory) || std::ranges::any_of(options_.extra_directories, has_marker);
   }
 
   void write_chunk(ConnectionId connection, const Request& request, std::string_view data) {
@@ -238,19 +253,27 @@ class Server final : public StorageServer {
     const ManifestLocation location = get_manifest_location(record);
     PackTable packs;
     insert_packs(packs, location.packs);
-    std::string manifest;
-    for (const Block& block : location.manifest) {
-      const Reply reply = relay_.fetch_block(*peers, get_pack(packs, block.pack), block);
-      if (!reply.is_success) return;
-      manifest += reply.data;
-    }
-    insert_packs(packs, decode<Manifest>(manifest).packs);
+    const auto fetch_blob = [&](const Blob& blob) {
+      std::string content;
+      for (const Block& block : blob) {
+        const Reply reply = relay_.fetch_block(*peers, get_pack(packs, block.pack), block);
+        if (!reply.is_success) throw std::runtime_error(reply.data);
+        content += reply.data;
+      }
+      return content;
+    };
+    const auto manifest = decode<Manifest>(fetch_blob(location.manifest));
+    insert_packs(packs, manifest.packs);
     std::set<std::string> referenced_names;
     for (const auto& [id, pack] : packs) referenced_names.insert(format_file_name(pack));
+    output_packs_.set_segments(manifest.output_segments, fetch_blob);
 
-    remove_superseded_packs(disk_, options_.directory, record, referenced_names);
+    const auto is_referenced = [&](const std::string& name) {
+      return referenced_names.contains(name) || output_packs_.has_file_name(name);
+    };
+    remove_superseded_packs(disk_, options_.directory, record, is_referenced);
     for (const Path& directory : options_.extra_directories) {
-      remove_superseded_packs(disk_, directory, record, referenced_names);
+      remove_superseded_packs(disk_, directory, record, is_referenced);
     }
   }
 
@@ -276,6 +299,7 @@ class Server final : public StorageServer {
   std::optional<CommitRecord> acknowledged_record_;
   std::vector<std::pair<ConnectionId, Reply>> relayed_replies_;
 
+  OutputPackSet output_packs_;
   BlockRelay relay_;
   JobQueue relay_jobs_;
   std::unique_ptr<Thread> thread_;

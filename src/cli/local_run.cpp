@@ -47,6 +47,7 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   };
   RunRecorder recorder(options, nodes, options.run_directory, true);
   const int exit_status = supervise_agents(starter, recorder);
+  remove_temporary_outputs(options.run_directory);
   if (options.is_profiling) write_default_timeline(options.run_directory);
   return exit_status;
 }

@@ -40,6 +40,7 @@ void check_host_name(const std::string& host) {
 /// this run has created its directory yet.
 void prepare_node_directories(const SetupRequest& request) {
   create_directories(get_system_disk(), request.run_directory);
+  if (request.is_overwrite) remove_temporary_outputs(request.run_directory);
   for (const NodeId id : list_node_directories(request.run_directory)) {
     const Path directory = get_node_directory(request.run_directory, id);
     if (is_directory_locked(directory)) {

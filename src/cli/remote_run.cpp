@@ -100,6 +100,7 @@ int run_remote_nodes(RemotePlan plan) {
   request.is_overwrite = options.is_overwrite;
   RunRecorder recorder(options, plan.nodes, options.run_directory, true);
   const int exit_status = supervise_remote_agents(plan, recorder);
+  remove_temporary_outputs(options.run_directory);
   if (options.is_profiling) write_default_timeline(options.run_directory);
   return exit_status;
 }

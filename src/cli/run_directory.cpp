@@ -8,6 +8,7 @@
 #include <regex>
 
 #include "cluster/system/child_process.hpp"
+#include "output/temporary_directories.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -37,6 +38,7 @@ Descriptor prepare_directory(const RunOptions& options, const Path& directory) {
                                 " exists and does not belong to a run; use another directory");
   }
   Descriptor lock = lock_directory(directory);
+  if (options.is_overwrite) remove_temporary_outputs(directory);
   if (run_files.empty() || options.is_resume) return lock;
   if (!options.is_overwrite) {
     throw std::invalid_argument(directory.string() +
@@ -72,6 +74,13 @@ std::vector<NodeId> list_node_directories(const Path& run_directory) {
   }
   std::ranges::sort(ids);
   return ids;
+}
+
+void remove_temporary_outputs(const Path& run_directory) {
+  for (const NodeId id : list_node_directories(run_directory)) {
+    const Path directory = get_node_directory(run_directory, id);
+    if (!is_directory_locked(directory)) output::remove_listed_directories(get_system_disk(), directory);
+  }
 }
 
 Path get_diagnostics_path(const Path& run_directory, const std::string& name, std::uint32_t node_index) {

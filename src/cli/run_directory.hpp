@@ -13,6 +13,8 @@ namespace reprise::cli {
 Path get_node_directory(const Path& run_directory, NodeId id);
 /// The nodes that have a directory, in ascending order.
 std::vector<NodeId> list_node_directories(const Path& run_directory);
+/// Removes the temporary directories that a run which has ended may have left beside its output files.
+void remove_temporary_outputs(const Path& run_directory);
 /// Document `name` of the node with rank `node_index`.
 Path get_diagnostics_path(const Path& run_directory, const std::string& name, std::uint32_t node_index);
 

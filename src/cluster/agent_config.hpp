@@ -36,6 +36,7 @@ struct AgentConfig {
   bool is_restart = false;                     ///< The launcher has restarted this agent within the run.
   bool is_store_external = false;              ///< The site provides etcd, so the agents start no members.
   bool should_replace_slow_workers = false;
+  OutputLocation output_location = OutputLocation::automatic;
   RuntimeOptions options;
   bool is_shared_memory_enabled = false;
   Duration checkpoint_interval = std::chrono::seconds(60);

@@ -40,6 +40,9 @@ ProgramConfig create_program_config(const Node& node, const EpochStart& start, s
   config.is_shared_memory_enabled = agent.is_shared_memory_enabled;
   config.is_directory_shared = !agent.shared_directory.empty();
   config.staging_directory = Path(agent.directory) / "staging";
+  config.output_location = agent.is_local && agent.output_location == OutputLocation::automatic ? OutputLocation::shared
+                                                                                                : agent.output_location;
+  config.epoch_token = start.workers.front().incarnation;
   if (start.state.checkpoint) config.resume_record = start.state.checkpoint->record;
   config.checkpoint_interval = agent.checkpoint_interval;
   config.peer_timeout = agent.failure_timeout;

@@ -56,17 +56,32 @@ void invoke_output_task(const TaskType& task, TaskContext context, bool is_index
     }
   };
   std::string final_path = context.record->get_output_path();
+  call_service([&] {
+    if (final_path.empty()) throw Error("its output path is empty");
+    if (outputs == nullptr) throw Error("this node has no output service");
+  });
+  if (task.is_internal) {
+    return call_service([&] {
+      DirectoryPart part;
+      context.user_data = &part;
+      task.invoke(context);
+      outputs->stage_directory_part(position - context.point, final_path, part);
+    });
+  }
   if (const std::size_t offset = final_path.find("{}"); is_index && offset != std::string::npos) {
     final_path.replace(offset, 2, std::to_string(context.point));
   }
-  const std::string staging_path = call_service([&] {
-    if (final_path.empty()) throw Error("its output path is empty");
-    if (outputs == nullptr) throw Error("this node has no output service");
-    return outputs->create_staging_path(position, final_path);
-  });
+  const std::string staging_path = call_service([&] { return outputs->create_staging_path(position, final_path); });
   context.staging_path = staging_path.c_str();
-  invoke_task(task, context, is_index, is_checked);
-  call_service([&] { outputs->stage_output(position, staging_path, final_path); });
+  std::exception_ptr failure;
+  try {
+    invoke_task(task, context, is_index, is_checked);
+  } catch (const Error&) {
+    failure = std::current_exception();
+  }
+  if (!failure) return call_service([&] { outputs->stage_output(position, staging_path, final_path); });
+  outputs->handle_task_failure(position);
+  std::rethrow_exception(failure);
 }
 
 }  // namespace reprise

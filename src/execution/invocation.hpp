@@ -4,11 +4,11 @@
 #include <atomic>
 #include <cstdint>
 
-#include "checkpoint/output_service.hpp"
 #include "data/float_environment.hpp"
 #include "diagnostics/checked_call.hpp"
 #include "execution/predicate.hpp"
 #include "execution/running_task.hpp"
+#include "output/output_service.hpp"
 #include "reprise/detail/issue_state.hpp"
 
 namespace reprise {
@@ -51,7 +51,8 @@ inline void invoke_task(const TaskType& task, TaskContext& context, bool is_inde
   store_atomically(active_task.type, nullptr);
 }
 
-/// As invoke_task, for the task at stream `position` that declares an output file.
+/// As invoke_task, for the task at stream `position` that declares an output file. An internal task writes a
+/// directory instead, by filling in the DirectoryPart at `context.user_data`.
 void invoke_output_task(const TaskType& task, TaskContext context, bool is_index, OutputService* outputs,
                         std::uint64_t position, bool is_checked);
 

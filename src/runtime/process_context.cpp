@@ -15,10 +15,10 @@
 #include <mutex>
 #include <thread>
 
-#include "checkpoint/local_outputs.hpp"
 #include "execution/task_watchdog.hpp"
 #include "execution/worker_thread.hpp"
 #include "network/transport_factory.hpp"
+#include "output/local_outputs.hpp"
 #include "reprise/error.hpp"
 #include "runtime/signal_handlers.hpp"
 #include "supervision/agent_link_serialization.hpp"

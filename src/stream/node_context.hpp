@@ -6,8 +6,8 @@
 #include <string>
 
 #include "checkpoint/checkpoint_service.hpp"
-#include "checkpoint/output_service.hpp"
 #include "network/transport.hpp"
+#include "output/output_service.hpp"
 #include "platform/clock.hpp"
 
 namespace reprise {

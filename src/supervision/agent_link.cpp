@@ -4,6 +4,7 @@
 
 #include "execution/running_task.hpp"
 #include "network/transport_factory.hpp"
+#include "output/cluster_outputs.hpp"
 
 namespace reprise {
 namespace {
@@ -111,6 +112,7 @@ SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& c
   options.observer = supervisor;
   options.wake_runtime = [transport] { transport->wake(); };
   const std::uint64_t resume_position = options.resume_record ? options.resume_record->id.position : 0;
+  const auto outputs = create_cluster_output_service(platform, options, config.output_location, config.epoch_token);
   const auto storage = create_storage_client(platform, std::move(options));
 
   SupervisedNode node;
@@ -118,7 +120,7 @@ SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& c
   node.context.clock = &platform.get_clock();
   node.context.transport = transport;
   node.context.supervisor = supervisor;
-  node.context.outputs = storage;
+  node.context.outputs = outputs;
   node.context.checkpoints = storage;
   if (node_index == 0)
     node.context.checkpoints =

@@ -31,7 +31,9 @@ struct ProgramConfig {
   bool is_shared_memory_enabled = false;
   bool is_directory_shared = false;
   std::string staging_directory;
-  std::string resume_record;  ///< From encode_commit_record(), or empty.
+  OutputLocation output_location = OutputLocation::automatic;
+  std::uint64_t epoch_token = 0;  ///< Random, and equal on the nodes of the epoch.
+  std::string resume_record;      ///< From encode_commit_record(), or empty.
   Duration checkpoint_interval{0};
   Duration peer_timeout = std::chrono::seconds(5);
   std::string output_mark_prefix;  ///< Random text that identifies a mark within standard output.

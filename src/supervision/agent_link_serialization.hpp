@@ -24,8 +24,8 @@ inline void from_json(const nlohmann::json& document, Address& address) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoragePeer, id, machine, address)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch, listen_address, addresses,
                                    storage_peers, agent_count, is_shared_memory_enabled, is_directory_shared,
-                                   staging_directory, resume_record, checkpoint_interval, peer_timeout,
-                                   output_mark_prefix)
+                                   staging_directory, output_location, epoch_token, resume_record, checkpoint_interval,
+                                   peer_timeout, output_mark_prefix)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, is_checkpoint_requested)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "checkpoint/model_program.hpp"
+#include "checkpoint/output_locations.hpp"
 #include "checkpoint/storage_channel.hpp"
 #include "reprise/error.hpp"
 #include "support/command.hpp"
@@ -50,16 +51,20 @@ class ClientTest : public ::testing::Test {
     for (const auto& server : servers) server->set_membership(1, options.members);
   }
 
-  std::shared_ptr<StorageClient> create_client(std::uint32_t node_index) {
+  std::pair<std::shared_ptr<OutputService>, std::shared_ptr<StorageClient>> create_services(std::uint32_t node_index) {
     StorageClientOptions node_options = options;
     node_options.node_index = node_index;
-    node_options.staging_directory = directory / ("staging-" + std::to_string(node_index));
-    return create_storage_client(platform, node_options);
+    node_options.staging_directory = directory / ("node-" + std::to_string(node_index)) / "staging";
+    create_directories(node_options.staging_directory);
+    const auto outputs = create_cluster_output_service(platform, node_options, output_location, options.epoch);
+    return {outputs, create_storage_client(platform, node_options)};
   }
 
+  std::shared_ptr<StorageClient> create_client(std::uint32_t node_index) { return create_services(node_index).second; }
+
   void run_node(std::uint32_t node_index, std::uint64_t resumed_step, std::uint64_t last_step) {
-    const auto client = create_client(node_index);
-    ModelProgram program(platform.get_disk(), *client, workload, node_index,
+    const auto [outputs, client] = create_services(node_index);
+    ModelProgram program(platform.get_disk(), *client, *outputs, workload, node_index,
                          static_cast<std::uint32_t>(options.members.size()));
     ASSERT_EQ(program.resume_program(), resumed_step);
     for (std::uint64_t step = resumed_step + 1; step <= last_step; ++step) {
@@ -68,7 +73,7 @@ class ClientTest : public ::testing::Test {
       client->acknowledge_checkpoint(step * positions_per_step);
       servers[node_index]->collect_garbage(*observer->get_record());
     }
-    client->finish_outputs();
+    outputs->finish_outputs();
   }
 
   void run_epoch(std::uint64_t resumed_step, std::uint64_t last_step) {
@@ -80,23 +85,30 @@ class ClientTest : public ::testing::Test {
 
   Platform& platform = get_system_platform();
   TemporaryDirectory directory;
-  Workload workload{
-      .constant_tile_bytes = 700'000, .log_bytes_per_step = 200'000, .output_directory = directory / "out"};
+  Workload workload{.constant_tile_bytes = 700'000,
+                    .log_bytes_per_step = 200'000,
+                    .output_directory = directory / "out",
+                    .has_store = true};
   std::shared_ptr<RecordingObserver> observer = std::make_shared<RecordingObserver>();
   StorageClientOptions options;
+  OutputLocation output_location = OutputLocation::automatic;
   std::vector<std::unique_ptr<StorageServer>> servers;
 };
 
-TEST_F(ClientTest, SavesAndResumesAfterLosingTwoDirectories) {
+class ClientLocationTest : public ClientTest, public ::testing::WithParamInterface<OutputLocation> {};
+INSTANTIATE_FOR_ALL_LOCATIONS(ClientLocationTest);
+
+TEST_P(ClientLocationTest, SavesAndResumesAfterLosingTwoDirectories) {
+  output_location = GetParam();
   run_epoch(0, 3);
   // Renaming is atomic, so it cannot race with garbage collection.
-  for (const std::string name : {"0", "1", "out"})
-    std::filesystem::rename(directory / name, directory / ("lost-" + name));
+  for (const std::string name : {"0", "1"}) std::filesystem::rename(directory / name, directory / ("lost-" + name));
   options.epoch = 2;
   options.members.pop_back();
   options.resume_record = observer->get_record();
   run_epoch(3, 5);
   for (const auto& [path, content] : get_expected_outputs(workload, 5)) EXPECT_EQ(read_file(path), content);
+  for (const auto& [path, content] : get_expected_store(workload, 5)) EXPECT_EQ(read_file(path), content);
 }
 
 TEST_F(ClientTest, RequestsFollowTheIntervalAndTheStopSignal) {
@@ -151,16 +163,17 @@ TEST_F(ClientTest, WorkersSaveTilesConcurrently) {
 
 TEST_F(ClientTest, UnconfirmedFileIsNotPublished) {
   options.members.resize(1);
-  const auto client = create_client(0);
+  const auto services = create_services(0);
+  const auto& outputs = services.first;
   for (const std::uint64_t position : {4, 5}) {
     const std::string path = directory / std::to_string(position + 10);
-    const std::string staging_path = client->create_staging_path(position, path);
-    EXPECT_THAT([&] { client->stage_output(position, staging_path, path); }, ThrowsMessage<Error>(HasSubstr(path)));
+    const std::string staging_path = outputs->create_staging_path(position, path);
+    EXPECT_THAT([&] { outputs->stage_output(position, staging_path, path); }, ThrowsMessage<Error>(HasSubstr(path)));
     write_file(staging_path, "");
-    client->stage_output(position, staging_path, path);
+    outputs->stage_output(position, staging_path, path);
   }
-  client->confirm_outputs(5);
-  client->finish_outputs();
+  outputs->confirm_outputs(5);
+  outputs->finish_outputs();
   EXPECT_EQ(read_file(directory / "14"), "");
   EXPECT_FALSE(std::filesystem::exists(directory / "15"));
 }

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "checkpoint/checkpoint_writer.hpp"
+#include "checkpoint/output_locations.hpp"
 #include "checkpoint/simulated_run.hpp"
 
 namespace reprise::testing {
@@ -283,7 +284,7 @@ TEST(FullDiskTest, StagingAndPublishingWaitForSpace) {
   std::uint64_t step = 0;
   for (auto* disk : {&run.get_disk(1), &run.get_shared_disk()}) {
     disk->set_full(true);
-    ASSERT_FALSE(run.run_to_step(++step));
+    ASSERT_EQ(run.run_to_step(++step), disk == &run.get_shared_disk());  // A checkpoint does not wait for delivery.
     EXPECT_THAT(run.status_messages, Contains(AllOf(HasSubstr("output file '/shared/output/"), HasSubstr("space"))));
     disk->set_full(false);
     ASSERT_TRUE(run.run_to_step(step));
@@ -347,13 +348,16 @@ TEST(FencingTest, StaleAcknowledgementDeletesNothingThatIsNeeded) {
   expect_complete_run(run, 0, 4);
 }
 
+class PublisherFencingTest : public ::testing::TestWithParam<OutputLocation> {};
+INSTANTIATE_FOR_ALL_LOCATIONS(PublisherFencingTest);
+
 // The paused node resumes after the others have published later versions on the shared file system.
-TEST(FencingTest, PausedPublisherOfAnOldEpochChangesNothing) {
+TEST_P(PublisherFencingTest, PausedPublisherOfAnOldEpochChangesNothing) {
   const Workload workload{.output_directory = "/shared/output"};
   int index = 0;
   for (bool is_paused = true; is_paused; ++index) {
     SCOPED_TRACE(index);
-    SimulatedRun run({.workload = workload, .seed = static_cast<std::uint64_t>(index)});
+    SimulatedRun run({.workload = workload, .seed = static_cast<std::uint64_t>(index), .output_location = GetParam()});
     run.start_epoch({0, 1, 2, 3});
     ASSERT_TRUE(run.run_to_step(1));
     pause_at_disk_change(run, index, {0});
@@ -373,7 +377,7 @@ TEST(FencingTest, PausedPublisherOfAnOldEpochChangesNothing) {
 }
 
 // Above 16 nodes, the publisher asks for no confirmation after its first file in a directory.
-TEST(FencingTest, PausedPublisherOfALargeRunChangesNothing) {
+TEST_P(PublisherFencingTest, PausedPublisherOfALargeRunChangesNothing) {
   constexpr NodeId node_count = 17;
   const Workload workload{.output_directory = "/shared/output"};
   std::vector<NodeId> survivors(node_count - 1);
@@ -381,7 +385,10 @@ TEST(FencingTest, PausedPublisherOfALargeRunChangesNothing) {
   int index = 0;
   for (;; ++index) {
     SCOPED_TRACE(index);
-    SimulatedRun run({.node_count = node_count, .workload = workload, .seed = static_cast<std::uint64_t>(index)});
+    SimulatedRun run({.node_count = node_count,
+                      .workload = workload,
+                      .seed = static_cast<std::uint64_t>(index),
+                      .output_location = GetParam()});
     run.start_epoch_on_first_nodes(node_count);
     ASSERT_TRUE(run.run_to_step(1));
     pause_at_disk_change(run, index, {0});
@@ -397,12 +404,15 @@ TEST(FencingTest, PausedPublisherOfALargeRunChangesNothing) {
 }
 
 // The paused nodes confirm the old epoch to each other when they resume.
-TEST(FencingTest, PausedMinorityOfAnOldEpochChangesNothing) {
+TEST_P(PublisherFencingTest, PausedMinorityOfAnOldEpochChangesNothing) {
   const Workload workload{.output_directory = "/shared/output"};
   int index = 0;
   for (;; ++index) {
     SCOPED_TRACE(index);
-    SimulatedRun run({.node_count = 9, .workload = workload, .seed = static_cast<std::uint64_t>(index)});
+    SimulatedRun run({.node_count = 9,
+                      .workload = workload,
+                      .seed = static_cast<std::uint64_t>(index),
+                      .output_location = GetParam()});
     const std::vector<NodeId> minority{0, 1, 2, 3};
     run.start_epoch_on_first_nodes(9);
     pause_at_disk_change(run, index, minority);

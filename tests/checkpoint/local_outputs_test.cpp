@@ -1,4 +1,4 @@
-#include "checkpoint/local_outputs.hpp"
+#include "output/local_outputs.hpp"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -58,7 +58,7 @@ TEST_F(LocalOutputTest, RemovesTheStagingFilesOfKilledProgramsOnly) {
   ASSERT_EQ(list_names().size(), 2U);
   write_output(1, "state.nc", "new");
   service->confirm_outputs(2);
-  EXPECT_THAT(list_names(), ElementsAre(live_path.filename(), "state.nc"));
+  EXPECT_THAT(list_names(), ElementsAre(live_path.parent_path().filename(), "state.nc"));
 }
 
 TEST_F(LocalOutputTest, FollowsALinkWhoseTargetDoesNotExistYet) {

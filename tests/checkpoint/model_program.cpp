@@ -5,6 +5,8 @@
 
 #include <random>
 
+#include "reprise/error.hpp"
+
 namespace reprise::testing {
 namespace {
 
@@ -32,7 +34,17 @@ std::string generate_log(const Workload& workload, std::uint64_t step) {
 
 std::string format_metadata(std::uint64_t step) { return fmt::format("metadata of step {}", step); }
 
+std::string get_member_name(std::uint32_t tile) { return tile == 0 ? ".zgroup" : fmt::format("array/{}", tile); }
+
 }  // namespace
+
+std::map<Path, std::string> get_expected_store(const Workload& workload, std::uint64_t step) {
+  std::map<Path, std::string> files;
+  for (std::uint32_t tile = 0; tile < workload.tile_count; ++tile) {
+    files[workload.output_directory / "store" / get_member_name(tile)] = generate_bytes(4, tile, step, 100);
+  }
+  return files;
+}
 
 std::map<Path, std::string> get_expected_outputs(const Workload& workload, std::uint64_t step) {
   std::map<Path, std::string> files;
@@ -84,6 +96,7 @@ std::uint64_t ModelProgram::resume_program() {
 
 void ModelProgram::run_step(std::uint64_t step) {
   const std::uint64_t position = step * positions_per_step;
+  if (workload_.has_store) write_store(position - positions_per_step / 2, step);
   if (workload_.output_bytes != 0) {
     const auto files = get_expected_outputs(workload_, step);
     const Path step_path = workload_.output_directory / fmt::format("step-{}", step);
@@ -95,14 +108,31 @@ void ModelProgram::run_step(std::uint64_t step) {
   if (node_index_ == 0) client_.append_log(generate_log(workload_, step));
   client_.begin_checkpoint({position, step});
   for (const TileKey key : get_own_tiles()) client_.save_tile(key, generate_tile(workload_, key, step));
-  client_.confirm_outputs(position);
+  outputs_.confirm_outputs(position);
   client_.finish_checkpoint(node_index_ == 0 ? format_metadata(step) : "");
 }
 
 void ModelProgram::write_output(std::uint64_t position, const Path& path, const std::string& content) {
-  const std::string staging_path = client_.create_staging_path(position, path);
-  disk_.open_file(staging_path, OpenMode::replace)->write(0, content);
-  client_.stage_output(position, staging_path, path);
+  const std::string staging_path = outputs_.create_staging_path(position, path);
+  std::string failure;
+  try {
+    disk_.open_file(staging_path, OpenMode::replace)->write(0, content);
+  } catch (const std::system_error& error) {
+    failure = error.what();
+  }
+  if (failure.empty()) return outputs_.stage_output(position, staging_path, path);
+  outputs_.handle_task_failure(position);
+  throw Error(failure);
+}
+
+void ModelProgram::write_store(std::uint64_t position, std::uint64_t step) {
+  const Path path = workload_.output_directory / "store";
+  const auto files = get_expected_store(workload_, step);
+  for (const TileKey key : get_own_tiles()) {
+    const std::string name = get_member_name(key.tile);
+    if (key.field == 0)
+      outputs_.stage_directory_part(position, path, {workload_.tile_count, {{name, files.at(path / name)}}});
+  }
 }
 
 }  // namespace reprise::testing

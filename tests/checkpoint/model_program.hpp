@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "checkpoint/storage.hpp"
+#include "output/cluster_outputs.hpp"
 
 namespace reprise::testing {
 
@@ -18,6 +18,7 @@ struct Workload {
   /// Unless this is 0, every step writes "step-N" on one node, and overwrites "latest" on every node.
   std::size_t output_bytes = 500;
   Path output_directory = "/output";
+  bool has_store = false;  ///< Every step also replaces the directory "store", which has one file for each tile.
 };
 
 inline constexpr std::uint64_t positions_per_step = 10'000;
@@ -25,11 +26,16 @@ inline constexpr std::uint64_t positions_per_step = 10'000;
 /// The content of every output file after `step`, by path.
 std::map<Path, std::string> get_expected_outputs(const Workload& workload, std::uint64_t step);
 
+/// The content of every file in the directory "store" after `step`, by path.
+std::map<Path, std::string> get_expected_store(const Workload& workload, std::uint64_t step);
+
 class ModelProgram {
  public:
-  ModelProgram(Disk& disk, StorageClient& client, Workload workload, std::uint32_t node_index, std::uint32_t node_count)
+  ModelProgram(Disk& disk, StorageClient& client, OutputService& outputs, Workload workload, std::uint32_t node_index,
+               std::uint32_t node_count)
       : disk_(disk),
         client_(client),
+        outputs_(outputs),
         workload_(std::move(workload)),
         node_index_(node_index),
         node_count_(node_count) {}
@@ -41,10 +47,12 @@ class ModelProgram {
 
  private:
   [[nodiscard]] std::vector<TileKey> get_own_tiles() const;
+  void write_store(std::uint64_t position, std::uint64_t step);
   void write_output(std::uint64_t position, const Path& path, const std::string& content);
 
   Disk& disk_;
   StorageClient& client_;
+  OutputService& outputs_;
   Workload workload_;
   std::uint32_t node_index_;
   std::uint32_t node_count_;

@@ -162,12 +162,15 @@ TEST_F(ResumeCommandTest, ResumesFromASharedDirectory) {
   expect_identical_resume(get_options(2, shared_options), get_dunmere(90));
 }
 
-TEST_F(ResumeCommandTest, CoastalRestoresItsOutputFilesAfterLosingThemAndTwoNodes) {
+TEST_F(ResumeCommandTest, CoastalRecreatesNoArchivedOutputFileAfterLosingTwoNodes) {
   const int step_count = start_and_stop_coastal();
-  fs::remove_all(directory / "output");
+  fs::rename(directory / "output", directory / "archive");
   for (const int node : {0, 1}) fs::remove_all(get_store(node).parent_path());
   expect_identical_resume(get_options(4), get_coastal(step_count, "output"), get_coastal(step_count, "expected"));
-  EXPECT_TRUE(read_files(directory / "output") == read_files(directory / "expected"));
+  auto files = read_files(directory / "output");
+  EXPECT_FALSE(fs::exists(directory / "output/snapshot_0000100.nc"));
+  files.merge(read_files(directory / "archive"));
+  EXPECT_TRUE(files == read_files(directory / "expected"));
 }
 
 TEST_F(ResumeCommandTest, CoastalWithChangedInputIsRefusedAndKeepsItsOutputFiles) {

@@ -126,10 +126,11 @@ void SimulatedRun::start_epoch_on_first_nodes(std::uint32_t node_count) {
   start_epoch(members);
 }
 
-void SimulatedRun::run_program(Platform& platform, NodeId id, const StorageClientOptions& options) {
+void SimulatedRun::run_program(Platform& platform, NodeId id, StorageClientOptions options) {
+  const auto outputs = create_cluster_output_service(platform, options, options_.output_location, options.epoch);
   const auto client = create_storage_client(platform, options);
   nodes_[id].client = client.get();
-  ModelProgram program(platform.get_disk(), *client, options_.workload, options.node_index,
+  ModelProgram program(platform.get_disk(), *client, *outputs, options_.workload, options.node_index,
                        static_cast<std::uint32_t>(options.members.size()));
   try {
     std::uint64_t step = resumed_step = program.resume_program();
@@ -142,7 +143,7 @@ void SimulatedRun::run_program(Platform& platform, NodeId id, const StorageClien
       if (should_finish_) break;
       program.run_step(++step);
     }
-    client->finish_outputs();
+    outputs->finish_outputs();
     if (options.epoch == epoch_) ++finished_count_;
   } catch (const Error& error) {
     errors.emplace_back(error.what());
@@ -169,15 +170,37 @@ void SimulatedRun::commit_checkpoint(const CommitRecord& new_record) {
 
 std::set<std::string> SimulatedRun::list_referenced_packs() {
   const auto location = storage::get_manifest_location(*record);
+  storage::PackTable packs;
+  insert_packs(packs, location.packs);
+  const auto read_blob = [&](const storage::Blob& blob) {
+    std::string content;
+    for (const storage::Block& block : blob) {
+      const storage::Pack& pack = packs.at(block.pack);
+      const auto files = list_files(pack.holders.at(0), get_store_directory());
+      content +=
+          files.at(get_store_directory() / format_file_name(pack)).substr(pack_header_bytes + block.offset, block.size);
+    }
+    return content;
+  };
+  const auto manifest = storage::decode<storage::Manifest>(read_blob(location.manifest));
+  insert_packs(packs, manifest.packs);
+  for (const storage::OutputSegment& segment : manifest.output_segments) {
+    insert_packs(packs, storage::decode<std::vector<storage::Pack>>(read_blob(segment.packs)));
+  }
   std::set<std::string> names;
-  for (const auto& pack : location.packs) names.insert(storage::format_file_name(pack));
-  const auto& pack = location.packs.at(0);
-  const auto files = list_files(pack.holders.at(0), get_store_directory());
-  const auto manifest = files.at(get_store_directory() / storage::format_file_name(pack)).substr(pack_header_bytes);
-  for (const auto& entry : storage::decode<storage::Manifest>(manifest).packs) {
-    names.insert(storage::format_file_name(entry));
+  for (const auto& [id, pack] : packs) {
+    if (!id.is_output() || id.epoch > released_epoch_) names.insert(format_file_name(pack));
   }
   return names;
+}
+
+void SimulatedRun::release_outputs() {
+  released_epoch_ = epoch_;
+  for (const Node& node : nodes_) {
+    node.machine->start_process(
+        [this](Platform& process) { release_output_copies(process.get_disk(), store_directory, epoch_); });
+  }
+  simulation.run_for(5s);
 }
 
 void SimulatedRun::check_durability() {

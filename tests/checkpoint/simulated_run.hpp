@@ -24,6 +24,7 @@ struct RunOptions {
   bool is_directory_shared = false;
   std::vector<Path> extra_directories{};
   Path fallback_staging_parent = "/missing";
+  OutputLocation output_location = OutputLocation::coordinator;
 };
 
 /// Every commit is checked against the durable contents of the disks before it is acknowledged.
@@ -40,6 +41,8 @@ class SimulatedRun {
   bool run_to_step(std::uint64_t step);
   /// Returns whether finish_outputs() returned on all nodes within a timeout.
   bool finish_run();
+  /// Does what the agents do after a successful run.
+  void release_outputs();
   void lose_power(NodeId id);
   void lose_all_power();
   void set_paused(NodeId id, bool is_paused);
@@ -76,7 +79,7 @@ class SimulatedRun {
   };
 
   void start_agent(NodeId id);
-  void run_program(Platform& platform, NodeId id, const StorageClientOptions& options);
+  void run_program(Platform& platform, NodeId id, StorageClientOptions options);
   void commit_checkpoint(const CommitRecord& new_record);
   void check_durability();
   void wait_until(const std::function<bool()>& is_ready);
@@ -89,6 +92,7 @@ class SimulatedRun {
   std::vector<NodeId> members_;
   std::size_t agent_count_ = 0;
   std::uint64_t epoch_ = 0;
+  std::uint64_t released_epoch_ = 0;
   std::uint64_t target_step_ = 0;
   std::size_t resumed_count_ = 0;
   std::size_t finished_count_ = 0;

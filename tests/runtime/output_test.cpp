@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "checkpoint/local_outputs.hpp"
+#include "output/local_outputs.hpp"
 #include "runtime/modes.hpp"
 #include "runtime/ring.hpp"
 #include "support/temporary_directory.hpp"

@@ -14,10 +14,12 @@
 #include <thread>
 
 #include "cluster/agent.hpp"
+#include "cluster/output_cleanup.hpp"
 #include "cluster/system/certificates.hpp"
 #include "cluster/system/child_process.hpp"
 #include "cluster/system/etcd.hpp"
 #include "cluster/system/system_program.hpp"
+#include "output/temporary_directories.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -136,6 +138,9 @@ class SystemHost final : public Host {
     siginfo_t information{};
     const pid_t pid = program_pid_;
     if (pid != 0 && waitid(P_PID, pid, &information, WEXITED | WNOHANG | WNOWAIT) == 0) kill(-pid, SIGKILL);
+    // On separate machines, the other nodes may go on using the temporary directories.
+    if (config_.agent.is_local && sources[1].revents != 0)
+      output::remove_listed_directories(get_system_disk(), config_.agent.directory);
     // The end of standard input is no error, and srun would report one for every node.
     std::_Exit(sources[1].revents != 0 ? 0 : 128 + SIGINT);
   }
@@ -189,6 +194,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
     outcome.exit_status = 1;
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + ": " + error.what()});
   }
+  clean_up_outputs(get_system_disk(), config.agent, outcome);
   host.flush_events();
   std::_Exit(get_exit_status(outcome));
 }

@@ -248,7 +248,7 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig 
   for (const Address& address : config_.nodes) machines_.push_back(&simulation.add_machine(address.host));
   simulation.get_shared_disk().set_rename_observer([this](const Path& target) {
     const auto program = program_epochs_.find(&simulation_.get_current_platform());
-    if (program == program_epochs_.end()) return;
+    if (program == program_epochs_.end() || target.string().find("/.reprise-") != std::string::npos) return;
     ++stage_counts_[Stage::publication];
     checker_.observe_publication(program->second, target);
   });

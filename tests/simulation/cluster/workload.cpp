@@ -167,6 +167,12 @@ class RecordingOutputService final : public OutputService {
                     const std::string& final_path) override {
     result_.files[final_path] = read_file(disk_, staging_path);
   }
+  void stage_directory_part(std::uint64_t /*position*/, const std::string& final_path,
+                            const DirectoryPart& part) override {
+    for (const DirectoryPart::File& file : part.files) {
+      result_.files[Path(final_path) / file.name] = std::string(file.bytes) + std::string(file.padding_bytes, '\0');
+    }
+  }
   void confirm_outputs(std::uint64_t /*position*/) override {}
   void finish_outputs() override {}
 

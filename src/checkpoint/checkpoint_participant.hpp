@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "checkpoint/pack_writer.hpp"
+
+namespace reprise::storage {
+
+/// The output files of a node, as its checkpoints see them. src/output implements this.
+class CheckpointParticipant {
+ public:
+  virtual ~CheckpointParticipant() = default;
+
+  // Thread-safe.
+  virtual void throw_if_failed() const = 0;
+  /// Makes the blocking calls of the OutputService throw `error`.
+  virtual void set_failure(const std::exception& error) = 0;
+  /// As PackReplicator::stop_waiting().
+  virtual void stop_waiting() = 0;
+  /// Makes the blocking calls below throw Cancelled.
+  virtual void cancel() = 0;
+
+  /// Called by the issuing thread: the files that are confirmed so far belong to the checkpoint in progress.
+  virtual void mark_checkpoint() = 0;
+
+  // Called by the thread that owns `store`.
+
+  /// Blocks until the checkpoint's files in this node's subtree are durable and reported to its parent. Call it after
+  /// it has returned on the node's children. Returns false if a file lacks copies.
+  virtual bool save_outputs(ReplicatedStore& store) = 0;
+  /// Node 0 only. Takes over the files of the checkpoint that the epoch resumes from.
+  virtual void resume_catalog(ReplicatedStore& store, const Manifest& manifest) = 0;
+  /// Node 0 only. `packs` are those of the resumed files that have the required copies again.
+  virtual void update_packs(std::span<const Pack> packs) = 0;
+  /// Node 0 only. Returns Manifest::output_segments for the checkpoint at `position`. `writer` stores the new segments.
+  virtual std::vector<OutputSegment> write_catalog(std::uint64_t position, ReplicatedStore& store,
+                                                   PackReplicator& replicator, PackWriter& writer) = 0;
+};
+
+}  // namespace reprise::storage

@@ -1,0 +1,226 @@
+// A file goes from the StagingArea, once it is confirmed, to the OutputWriter's thread, which makes it durable. The
+// ReportRelay then tells node 0's OutputPublisher about it.
+#include "output/cluster_outputs.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+
+#include "checkpoint/checkpoint_participant.hpp"
+#include "output/output_publisher.hpp"
+#include "output/output_writer.hpp"
+#include "output/report_relay.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::output {
+namespace {
+
+using namespace storage;
+
+/// Issuing blocks while a node has this many bytes of confirmed files that are not durable.
+constexpr std::uint64_t max_unsaved_bytes = std::uint64_t{256} << 20;
+constexpr std::uint64_t min_output_bytes = std::uint64_t{16} << 10;  ///< What a smaller file counts as.
+constexpr std::uint64_t max_group_bytes = std::uint64_t{4} << 20;
+/// In bytes per second, until the program waits. It takes about a fifth of a core.
+constexpr std::uint64_t background_upload_rate = std::uint64_t{40} << 20;
+
+/// Small outputs that were confirmed while the writer was busy. They share their packs, fsyncs and messages.
+struct OutputGroup {
+  std::vector<StagedOutput> outputs;
+  std::uint64_t position = 0;  ///< That of the last confirmation.
+  std::uint64_t size = 0;
+};
+
+class ClusterOutputs final : public OutputService, public CheckpointParticipant {
+ public:
+  ClusterOutputs(Platform& platform, const StorageClientOptions& options, OutputLocation location,
+                 std::uint64_t epoch_token)
+      : context_{platform, options, location, epoch_token, [this](const std::exception& error) { set_failure(error); }},
+        monitor_(platform.create_monitor()),
+        staging_area_(context_),
+        writer_(context_),
+        publisher_(options.node_index == 0 ? std::make_unique<OutputPublisher>(context_) : nullptr),
+        relay_(context_, publisher_.get(), [this] { set_flushed(); }),
+        jobs_(platform, context_.handle_failure) {
+    jobs_.submit_job(
+        [this] { remove_listed_directories(context_.disk, context_.node_directory, context_.options.epoch); });
+    if (!publisher_ || !options.resume_record) relay_.start_forwarding();
+  }
+
+  ~ClusterOutputs() override { cancel(); }
+
+  std::string create_staging_path(std::uint64_t position, const std::string& final_path) override {
+    return staging_area_.create_staging_path(position, final_path);
+  }
+
+  void stage_output(std::uint64_t position, const std::string& /*staging_path*/,
+                    const std::string& /*final_path*/) override {
+    staging_area_.stage_output(position);
+  }
+
+  void handle_task_failure(std::uint64_t position) override { staging_area_.handle_task_failure(position); }
+
+  void stage_directory_part(std::uint64_t position, const std::string& final_path, const DirectoryPart& part) override {
+    staging_area_.stage_directory_part(position, final_path, part);
+  }
+
+  void confirm_outputs(std::uint64_t position) override {
+    throw_if_failed();
+    std::vector<StagedOutput> outputs = staging_area_.take_outputs(position);
+    if (outputs.empty()) return;
+    block_issuing_until([this] { return confirmed_bytes_ - saved_bytes_ < max_unsaved_bytes; });
+    writer_.set_upload_rate(background_upload_rate);
+    const std::scoped_lock lock(*monitor_);
+    for (StagedOutput& output : outputs) {
+      if (!open_group_ || open_group_->size >= max_group_bytes) {
+        open_group_ = std::make_shared<OutputGroup>();
+        jobs_.submit_job([this, group = open_group_] { save_group(group); });
+      }
+      const std::uint64_t size = std::max(output.size, min_output_bytes);
+      confirmed_bytes_ += size;
+      open_group_->size += size;
+      open_group_->position = position;
+      open_group_->outputs.push_back(std::move(output));
+    }
+  }
+
+  void start_flush() override {
+    is_flushed_ = false;
+    writer_.set_upload_rate(0);
+    jobs_.submit_job([this] { relay_.start_flush(); });
+  }
+
+  bool is_flushed() override {
+    throw_if_failed();
+    return is_flushed_;
+  }
+
+  void finish_outputs() override {
+    writer_.stop_waiting();
+    start_flush();
+    block_issuing_until([this] { return is_flushed_.load(); });
+  }
+
+  void throw_if_failed() const override {
+    if (has_failed_) throw Error(failure_);
+  }
+
+  void stop_waiting() override { writer_.stop_waiting(); }
+
+  void mark_checkpoint() override {
+    const std::scoped_lock lock(*monitor_);
+    open_group_.reset();
+    checkpoint_bytes_ = confirmed_bytes_;
+  }
+
+  bool save_outputs(ReplicatedStore& store) override {
+    std::unique_lock lock(*monitor_);
+    monitor_->wait([this] { return is_cancelled_ || saved_bytes_ >= checkpoint_bytes_; });
+    throw_if_failed();
+    if (is_cancelled_) throw Cancelled{};
+    const bool is_complete = !is_degraded_;
+    lock.unlock();
+    relay_.drain_reports(store);
+    return is_complete;
+  }
+
+  void resume_catalog(ReplicatedStore& store, const Manifest& manifest) override {
+    publisher_->resume_catalog(store, manifest);
+    relay_.start_forwarding();
+  }
+
+  void update_packs(std::span<const Pack> packs) override { publisher_->get_catalog().update_packs(packs); }
+
+  std::vector<OutputSegment> write_catalog(std::uint64_t position, ReplicatedStore& store, PackReplicator& replicator,
+                                           PackWriter& writer) override {
+    publisher_->sync_outputs();
+    publisher_->release_removed_files();
+    return publisher_->get_catalog().write_segments(position, store, replicator, writer);
+  }
+
+  // After a failure nothing is saved or published, since it would lack what the failed job should have saved.
+  void cancel() override {
+    const std::scoped_lock lock(*monitor_);
+    if (std::exchange(is_cancelled_, true)) return;
+    monitor_->notify_all();
+    writer_.cancel();
+    relay_.cancel();
+    if (publisher_) publisher_->cancel();
+  }
+
+  void set_failure(const std::exception& error) override {
+    std::unique_lock lock(*monitor_);
+    if (!has_failed_) failure_ = error.what();
+    has_failed_ = true;
+    lock.unlock();
+    cancel();
+    wake_runtime();
+  }
+
+ private:
+  void save_group(const std::shared_ptr<OutputGroup>& group) {
+    std::unique_lock lock(*monitor_);
+    if (is_cancelled_) return;
+    if (open_group_ == group) open_group_.reset();
+    lock.unlock();
+    relay_.add_reports(writer_.save_outputs(group->outputs, group->position));
+    lock.lock();
+    saved_bytes_ += group->size;
+    is_degraded_ = writer_.is_degraded();
+    monitor_->notify_all();
+  }
+
+  void set_flushed() {
+    std::unique_lock lock(*monitor_);
+    is_flushed_ = true;
+    monitor_->notify_all();
+    lock.unlock();
+    wake_runtime();
+  }
+
+  void block_issuing_until(const std::function<bool()>& is_ready) {
+    std::unique_lock lock(*monitor_);
+    if (!is_ready()) writer_.set_upload_rate(0);
+    monitor_->wait([&] { return has_failed_ || is_ready(); });
+    lock.unlock();
+    throw_if_failed();
+  }
+
+  void wake_runtime() const {
+    if (context_.options.wake_runtime) context_.options.wake_runtime();
+  }
+
+  OutputContext context_;
+  std::atomic<bool> is_flushed_ = true;
+  std::atomic<bool> has_failed_ = false;
+  std::string failure_;  ///< Constant once has_failed_ is set.
+
+  // Guarded by monitor_. The byte counts are totals since the start.
+  std::unique_ptr<Monitor> monitor_;
+  std::uint64_t confirmed_bytes_ = 0;
+  std::uint64_t checkpoint_bytes_ = 0;
+  std::uint64_t saved_bytes_ = 0;
+  std::shared_ptr<OutputGroup> open_group_;  ///< Its job has not started, so it can take more outputs.
+  bool is_degraded_ = false;
+  bool is_cancelled_ = false;
+
+  StagingArea staging_area_;
+  OutputWriter writer_;
+  std::unique_ptr<OutputPublisher> publisher_;
+  ReportRelay relay_;
+  JobQueue jobs_;
+};
+
+}  // namespace
+}  // namespace reprise::output
+
+namespace reprise {
+
+std::shared_ptr<OutputService> create_cluster_output_service(Platform& platform, StorageClientOptions& options,
+                                                             OutputLocation location, std::uint64_t epoch_token) {
+  auto service = std::make_shared<output::ClusterOutputs>(platform, options, location, epoch_token);
+  options.outputs = service;
+  return service;
+}
+
+}  // namespace reprise

@@ -1,0 +1,147 @@
+#include "output/local_outputs.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <array>
+#include <csignal>
+#include <cstdlib>
+#include <map>
+#include <mutex>
+#include <set>
+#include <system_error>
+
+#include "checkpoint/temporary_files.hpp"
+#include "output/output_files.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::output {
+namespace {
+
+constexpr std::size_t max_cleaned_directory_count = 1024;
+
+/// Names the machine and the PID namespace, within which the process id that follows it identifies a file's owner.
+std::string create_name_prefix() {
+  std::array<char, 256> host{};
+  gethostname(host.data(), host.size() - 1);
+  std::error_code ignored;
+  const std::string scope = host.data() + std::filesystem::read_symlink("/proc/self/ns/pid", ignored).string();
+  return fmt::format(".reprise-{:016x}-", XXH3_128bits(scope.data(), scope.size()).high64);
+}
+
+class LocalOutputService final : public OutputService {
+ public:
+  explicit LocalOutputService(Platform& platform)
+      : disk_(platform.get_disk()),
+        monitor_(platform.create_monitor()),
+        process_token_(storage::generate_token(platform)) {}
+
+  ~LocalOutputService() override {
+    for (const auto& [position, output] : outputs_) storage::try_remove(disk_, output.staging_path.parent_path());
+  }
+
+  std::string create_staging_path(std::uint64_t position, const std::string& final_path) override {
+    return add_output(position, final_path, nullptr);
+  }
+
+  void stage_output(std::uint64_t /*position*/, const std::string& staging_path,
+                    const std::string& final_path) override {
+    try {
+      disk_.open_file(staging_path, OpenMode::read)->sync();
+    } catch (const std::system_error& error) {
+      throw Error(fmt::format("output file '{}' was not written to its staging_path: {}", final_path, error.what()));
+    }
+  }
+
+  void stage_directory_part(std::uint64_t position, const std::string& final_path, const DirectoryPart& part) override {
+    const Path directory = add_output(position, final_path, &part);
+    try {
+      write_directory_part(disk_, directory, part);
+    } catch (const std::system_error& error) {
+      throw Error(fmt::format("cannot write '{}': {}", final_path, error.what()));
+    }
+  }
+
+  void confirm_outputs(std::uint64_t position) override {
+    const std::scoped_lock lock(*monitor_);
+    for (; !outputs_.empty() && outputs_.begin()->first < position; outputs_.erase(outputs_.begin())) {
+      publish_output(outputs_.begin()->second);
+    }
+  }
+
+  void finish_outputs() override {}
+
+ private:
+  struct Output {
+    Path staging_path;
+    Path target;
+    std::vector<std::string> member_names;
+  };
+
+  /// Returns the staging path. `part` is null for a file.
+  Path add_output(std::uint64_t position, const std::string& final_path, const DirectoryPart* part) {
+    const Path target = resolve_output_path(disk_, final_path, part != nullptr);
+    const Path directory =
+        target.parent_path() / fmt::format("{}{}-{}-{}.tmp", name_prefix_, getpid(), process_token_, position);
+    const std::scoped_lock lock(*monitor_);
+    if (!outputs_.contains(position)) {
+      try {
+        prepare_directory(target.parent_path());
+        disk_.create_private_directory(directory);
+      } catch (const std::system_error& error) {
+        throw Error(fmt::format("cannot create the directory of output file '{}': {}", final_path, error.what()));
+      }
+    }
+    Output& output = outputs_.emplace(position, Output{directory / target.filename(), target, {}}).first->second;
+    if (part != nullptr) {
+      for (const DirectoryPart::File& file : part->files) output.member_names.push_back(file.name);
+    }
+    return output.staging_path;
+  }
+
+  void publish_output(const Output& output) {
+    try {
+      if (!output.member_names.empty()) sync_members(disk_, output.staging_path, output.member_names);
+      rename_output(disk_, output.staging_path, output.target);
+      disk_.sync_directory(output.target.parent_path());
+    } catch (const std::system_error& error) {
+      throw Error(fmt::format("cannot publish output file '{}': {}", output.target.string(), error.what()));
+    }
+    storage::try_remove(disk_, output.staging_path.parent_path());
+  }
+
+  /// Creates `directory`, and removes from it the staging directories of programs that were killed.
+  void prepare_directory(const Path& directory) {
+    if (cleaned_directories_.contains(directory) && disk_.exists(directory)) return;
+    create_directories(disk_, directory);
+    if (cleaned_directories_.size() == max_cleaned_directory_count) cleaned_directories_.clear();
+    cleaned_directories_.insert(directory);
+    try {
+      for (const std::string& name : disk_.list_directory(directory)) {
+        if (!name.starts_with(name_prefix_)) continue;
+        const auto owner = static_cast<pid_t>(std::strtol(&name[name_prefix_.size()], nullptr, 10));
+        if (owner > 0 && kill(owner, 0) != 0 && errno == ESRCH) storage::try_remove(disk_, directory / name);
+      }
+    } catch (const std::system_error&) {  // A directory may be writable but not readable.
+    }
+  }
+
+  Disk& disk_;
+  std::unique_ptr<Monitor> monitor_;
+  std::string process_token_;
+  std::string name_prefix_ = create_name_prefix();
+  std::set<Path> cleaned_directories_;
+  std::map<std::uint64_t, Output> outputs_;  ///< By position.
+};
+
+}  // namespace
+}  // namespace reprise::output
+
+namespace reprise {
+
+std::shared_ptr<OutputService> create_local_output_service(Platform& platform) {
+  return std::make_shared<output::LocalOutputService>(platform);
+}
+
+}  // namespace reprise

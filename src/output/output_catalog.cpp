@@ -1,0 +1,263 @@
+#include "output/output_catalog.hpp"
+
+#include <algorithm>
+#include <mutex>
+#include <set>
+
+namespace reprise::output {
+namespace {
+
+using namespace storage;
+
+/// A segment is closed once its records have this many bytes. Smaller ones are merged with the next.
+constexpr std::size_t segment_bytes = std::size_t{32} << 10;
+constexpr Duration scrub_time_per_pack = std::chrono::seconds(1);
+constexpr std::size_t max_scrubbed_pack_count = 16;
+
+/// Format version 1 lists the files in one blob, and their packs in the manifest.
+std::vector<OutputRecord> convert_entries(const std::vector<OutputEntry>& entries, const Manifest& manifest) {
+  PackTable packs;
+  insert_packs(packs, manifest.packs);
+  std::vector<OutputRecord> records;
+  for (const OutputEntry& entry : entries) {
+    records.push_back({entry.path, entry.position, get_total_size(entry.content), 0, 0, entry.content});
+    std::set<PackId> ids;
+    for (const Block& block : entry.content) {
+      if (ids.insert(block.pack).second) records.back().packs.push_back(get_pack(packs, block.pack));
+    }
+  }
+  return records;
+}
+
+}  // namespace
+
+std::vector<std::vector<OutputRecord>> read_catalog(const Manifest& manifest,
+                                                    const std::function<std::string(const Blob&)>& read_blob) {
+  if (!manifest.outputs.empty()) {
+    return {convert_entries(decode<std::vector<OutputEntry>>(read_blob(manifest.outputs)), manifest)};
+  }
+  std::vector<std::vector<OutputRecord>> segments(manifest.output_segments.size());
+  std::ranges::transform(manifest.output_segments, segments.begin(), [&](const OutputSegment& segment) {
+    return decode<std::vector<OutputRecord>>(read_blob(segment.records));
+  });
+  return segments;
+}
+
+OutputCatalog::OutputCatalog(Platform& platform, const StorageClientOptions& options)
+    : clock_(platform.get_clock()),
+      options_(options),
+      monitor_(platform.create_monitor()),
+      scrub_time_(clock_.get_time()) {}
+
+OutputCatalog::VersionPointer OutputCatalog::add_version(const Path& target, OutputRecord record, bool has_copies) {
+  const std::uint64_t position = record.position;
+  auto version = std::make_shared<Version>(Version{target, position, {}, has_copies});
+  if (has_copies) version->record = std::move(record);
+  const std::scoped_lock lock(*monitor_);
+  histories_[target].versions[position] = version;
+  new_versions_.push_back(version);
+  return version;
+}
+
+bool OutputCatalog::has_later_version(const Version& version) {
+  const std::scoped_lock lock(*monitor_);
+  const auto history = histories_.find(version.target);
+  return history == histories_.end() || history->second.versions.rbegin()->first > version.position;
+}
+
+std::optional<OutputRecord> OutputCatalog::get_current_record(const Version& version) {
+  if (has_later_version(version)) return std::nullopt;
+  const std::scoped_lock lock(*monitor_);
+  return version.has_copies ? std::optional(version.record) : std::nullopt;
+}
+
+bool OutputCatalog::begin_publication(const Version& version) {
+  const std::scoped_lock lock(*monitor_);
+  const auto history = histories_.find(version.target);
+  if (history == histories_.end() || !history->second.versions.contains(version.position) ||
+      history->second.published_position > version.position) {
+    return false;
+  }
+  history->second.published_position = version.position;
+  return true;
+}
+
+void OutputCatalog::set_delivery(Version& version, const DeliveryMark& mark) {
+  const std::scoped_lock lock(*monitor_);
+  version.record.delivery = mark;
+  version.is_changed = true;
+}
+
+void OutputCatalog::release_copies(Version& version) {
+  const std::scoped_lock lock(*monitor_);
+  version.has_copies = false;
+  version.record = {};
+}
+
+std::vector<OutputCatalog::VersionPointer> OutputCatalog::sample_delivered_versions(std::size_t count) {
+  const std::scoped_lock lock(*monitor_);
+  std::vector<VersionPointer> versions;
+  auto history = histories_.lower_bound(sample_cursor_);
+  for (; history != histories_.end() && count != 0; ++history, --count) {
+    const auto& [position, version] = *history->second.versions.rbegin();
+    if (!version->record.delivery.disk_token.empty()) versions.push_back(version);
+  }
+  sample_cursor_ = history == histories_.end() ? Path() : history->first;
+  return versions;
+}
+
+void OutputCatalog::add_segment(const OutputSegment& segment, std::vector<VersionPointer> versions) {
+  const std::scoped_lock lock(*monitor_);
+  new_versions_.resize(new_versions_.size() - versions.size());
+  segments_.push_back({segment, std::move(versions)});
+}
+
+void OutputCatalog::update_packs(std::span<const Pack> packs) {
+  PackTable table;
+  insert_packs(table, packs);
+  const std::scoped_lock lock(*monitor_);
+  replace_packs(table);
+}
+
+void OutputCatalog::replace_packs(const PackTable& packs) {
+  if (packs.empty()) return;
+  std::set<NodeId> member_ids;
+  for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
+  for (const Segment& segment : segments_) {
+    for (const VersionPointer& version : segment.versions) {
+      bool is_verified = true;
+      for (Pack& pack : version->record.packs) {
+        const auto replacement = packs.find(pack.id);
+        if (replacement == packs.end()) {
+          is_verified &= version->is_verified;
+          continue;
+        }
+        version->is_changed |= !std::ranges::is_permutation(pack.holders, replacement->second.holders);
+        pack = replacement->second;
+        is_verified &= std::ranges::all_of(pack.holders, [&](NodeId id) { return member_ids.contains(id); });
+      }
+      version->is_verified = is_verified;
+    }
+  }
+}
+
+void OutputCatalog::forget_version(const Version& version) {
+  const auto history = histories_.find(version.target);
+  if (history == histories_.end()) return;
+  history->second.versions.erase(version.position);
+  if (history->second.versions.empty()) histories_.erase(history);
+}
+
+std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_new_versions(std::uint64_t position) {
+  std::ranges::sort(new_versions_, {}, [](const VersionPointer& version) { return version->position; });
+  const auto first_later =
+      std::ranges::find_if(new_versions_, [&](const VersionPointer& version) { return version->position >= position; });
+  std::vector<VersionPointer> versions(new_versions_.begin(), first_later);
+  new_versions_.erase(new_versions_.begin(), first_later);
+  for (const VersionPointer& version : versions) {
+    auto& history = histories_.at(version->target).versions;
+    for (; history.begin()->first < version->position; history.erase(history.begin())) {
+      history.begin()->second->has_copies = false;
+      history.begin()->second->record = {};
+    }
+  }
+  return versions;
+}
+
+// The failure of a member starts a new epoch, which repairs all packs. Within an epoch it suffices to verify the copies
+// on other nodes, which may leave unnoticed, and a few more in rotation against silent corruption.
+PackTable OutputCatalog::select_packs_to_verify(std::size_t required_copy_count) {
+  std::set<NodeId> member_ids;
+  const auto is_new_on_members = [&](const Pack& pack) {
+    if (member_ids.empty()) {
+      for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
+    }
+    const auto copy_count = std::ranges::count_if(pack.holders, [&](NodeId id) { return member_ids.contains(id); });
+    return pack.id.epoch == options_.epoch && static_cast<std::size_t>(copy_count) >= required_copy_count;
+  };
+  const std::size_t scrubbed_count =
+      std::min<std::size_t>((clock_.get_time() - scrub_time_) / scrub_time_per_pack, max_scrubbed_pack_count);
+  if (scrubbed_count != 0) scrub_time_ = clock_.get_time();
+
+  PackTable packs;
+  std::vector<const Pack*> verified_packs;
+  for (const Segment& segment : segments_) {
+    for (const VersionPointer& version : segment.versions) {
+      if (!version->is_verified) {
+        version->is_verified = std::ranges::all_of(version->record.packs, is_new_on_members);
+        if (!version->is_verified) insert_packs(packs, version->record.packs);
+        continue;
+      }
+      for (const Pack& pack : version->record.packs) {
+        if (verified_packs.empty() || verified_packs.back()->id != pack.id) verified_packs.push_back(&pack);
+      }
+    }
+  }
+  for (std::size_t count = std::min(scrubbed_count, verified_packs.size()); count != 0; --count) {
+    insert_packs(packs, {verified_packs[scrub_cursor_++ % verified_packs.size()], 1});
+  }
+  return packs;
+}
+
+std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_changed_segments() {
+  const auto is_changed = [](const Segment& segment) {
+    return segment.stored.records.empty() || std::ranges::any_of(segment.versions, [](const VersionPointer& version) {
+             return version->is_changed || !version->has_copies;
+           });
+  };
+  std::vector<VersionPointer> versions;
+  const auto take_segments = [&](const auto& is_selected) {
+    std::erase_if(segments_, [&](const Segment& segment) {
+      if (!is_selected(segment)) return false;
+      for (const VersionPointer& version : segment.versions) {
+        version->has_copies ? versions.push_back(version) : forget_version(*version);
+      }
+      return true;
+    });
+  };
+  take_segments(is_changed);
+  if (!versions.empty()) {
+    take_segments([](const Segment& segment) { return get_total_size(segment.stored.records) < segment_bytes; });
+  }
+  return versions;
+}
+
+std::vector<OutputSegment> OutputCatalog::write_segments(std::uint64_t position, ReplicatedStore& store,
+                                                         PackReplicator& replicator, PackWriter& writer) {
+  std::unique_lock lock(*monitor_);
+  if (auto versions = take_new_versions(position); !versions.empty()) segments_.push_back({{}, std::move(versions)});
+  PackTable packs = select_packs_to_verify(store.get_required_copy_count());
+  lock.unlock();
+  for (auto& [id, pack] : packs) replicator.repair_pack(pack);
+  lock.lock();
+  replace_packs(packs);
+
+  const std::vector<VersionPointer> versions = take_changed_segments();
+  for (auto version = versions.begin(); version != versions.end();) {
+    Segment segment;
+    std::string records;
+    std::size_t record_count = 0;
+    PackTable segment_packs;
+    for (; version != versions.end() && records.size() < segment_bytes; ++version) {
+      segment.versions.push_back(*version);
+      if (!(*version)->has_copies) continue;
+      (*version)->is_changed = false;
+      append_encoded(records, (*version)->record);
+      ++record_count;
+      insert_packs(segment_packs, (*version)->record.packs);
+    }
+    lock.unlock();
+    std::string header;
+    append_array_header(header, record_count);
+    std::vector<Pack> pack_list;
+    for (auto& [id, pack] : segment_packs) pack_list.push_back(std::move(pack));
+    segment.stored = {writer.append_blob(header + records), writer.append_blob(encode(pack_list))};
+    lock.lock();
+    segments_.push_back(std::move(segment));
+  }
+  std::vector<OutputSegment> stored_segments(segments_.size());
+  std::ranges::transform(segments_, stored_segments.begin(), &Segment::stored);
+  return stored_segments;
+}
+
+}  // namespace reprise::output

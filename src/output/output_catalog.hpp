@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "checkpoint/pack_writer.hpp"
+#include "output/output_record.hpp"
+
+namespace reprise::output {
+
+/// Returns the records of the checkpoint with `manifest`. `read_blob` returns the content of one of its blobs.
+std::vector<std::vector<storage::OutputRecord>> read_catalog(
+    const storage::Manifest& manifest, const std::function<std::string(const storage::Blob&)>& read_blob);
+
+/// Node 0's list of the versions of output files. It orders the versions of each path, and stores in every checkpoint
+/// those that still have copies. The stored list consists of segments, of which only the changed ones are rewritten.
+/// Thread-safe, but only one thread may call the functions for checkpoints.
+class OutputCatalog {
+ public:
+  /// Only the catalog may use the members that are not constant.
+  struct Version {
+    const Path target;
+    const std::uint64_t position;
+    storage::OutputRecord record;
+    bool has_copies = true;
+    bool is_changed = false;   ///< Since its segment was written.
+    bool is_verified = false;  ///< Members of the epoch hold all required copies.
+  };
+  using VersionPointer = std::shared_ptr<Version>;
+
+  /// `options` must outlive this object.
+  OutputCatalog(Platform& platform, const StorageClientOptions& options);
+
+  VersionPointer add_version(const Path& target, storage::OutputRecord record, bool has_copies);
+  /// Returns nothing if the version has no copies, or its path has a later version.
+  std::optional<storage::OutputRecord> get_current_record(const Version& version);
+  bool has_later_version(const Version& version);
+  /// Returns false if a later version of the path is published. Otherwise notes `version` as published.
+  bool begin_publication(const Version& version);
+  void set_delivery(Version& version, const storage::DeliveryMark& mark);
+  /// The next checkpoint no longer references the copies of `version`.
+  void release_copies(Version& version);
+  /// Returns up to `count` delivered versions that have copies, and others at the next call.
+  std::vector<VersionPointer> sample_delivered_versions(std::size_t count);
+
+  // Checkpoints
+
+  /// `versions` are the content of `segment` in the checkpoint that the epoch resumes from.
+  void add_segment(const storage::OutputSegment& segment, std::vector<VersionPointer> versions);
+  /// `packs` have the required copies. The other packs of the resumed checkpoint are repaired at the next one.
+  void update_packs(std::span<const storage::Pack> packs);
+  std::vector<storage::OutputSegment> write_segments(std::uint64_t position, storage::ReplicatedStore& store,
+                                                     storage::PackReplicator& replicator, storage::PackWriter& writer);
+
+ private:
+  struct PathHistory {
+    std::map<std::uint64_t, VersionPointer> versions;  ///< By position.
+    std::uint64_t published_position = 0;
+  };
+  struct Segment {
+    storage::OutputSegment stored;
+    std::vector<VersionPointer> versions;
+  };
+
+  /// Returns the versions before `position` that no segment has yet, and forgets those that they supersede.
+  std::vector<VersionPointer> take_new_versions(std::uint64_t position);
+  storage::PackTable select_packs_to_verify(std::size_t required_copy_count);
+  void replace_packs(const storage::PackTable& packs);
+  /// Returns the versions of the segments that must be rewritten, and removes those segments.
+  std::vector<VersionPointer> take_changed_segments();
+  void forget_version(const Version& version);
+
+  Clock& clock_;
+  const StorageClientOptions& options_;
+
+  // Guarded by monitor_.
+  std::unique_ptr<Monitor> monitor_;
+  std::map<Path, PathHistory> histories_;
+  std::vector<VersionPointer> new_versions_;
+  std::vector<Segment> segments_;
+  std::size_t scrub_cursor_ = 0;
+  Duration scrub_time_;
+  Path sample_cursor_;
+};
+
+}  // namespace reprise::output

@@ -1,0 +1,74 @@
+#include "output/output_copies.hpp"
+
+#include <system_error>
+
+#include "output/output_files.hpp"
+
+namespace reprise::output {
+namespace {
+
+using namespace storage;
+
+void write_blob(File& file, const Blob& blob, const BlockReader& read_blocks) {
+  std::uint64_t offset = 0;
+  read_blocks(blob, [&](std::string_view bytes) {
+    file.write(offset, bytes);
+    file.start_sync();
+    offset += bytes.size();
+  });
+}
+
+}  // namespace
+
+std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t piece_index, const Path& path,
+                            const BlockReader& read_blocks) {
+  if (!record.is_directory()) {
+    disk.remove(path);  // An earlier attempt may have left it read-only.
+    const auto file = disk.open_file(path, OpenMode::replace);
+    write_blob(*file, record.content, read_blocks);
+    if (record.mode != 0 && record.mode != disk.get_default_mode()) disk.set_mode(path, record.mode);
+    file->sync();
+    return 1;
+  }
+  std::string index;
+  read_blocks(record.parts[piece_index], [&](std::string_view bytes) { index += bytes; });
+  disk.create_directory(path);
+  std::vector<std::string> names;
+  for (const MemberEntry& member : decode<std::vector<MemberEntry>>(index)) {
+    write_blob(*create_member(disk, path, member.name), member.content, read_blocks);
+    names.push_back(member.name);
+  }
+  sync_members(disk, path, names);
+  return names.size();
+}
+
+bool has_content(Disk& disk, const Path& path, const Blob& content) {
+  try {
+    const auto file = disk.open_file(path, OpenMode::read);
+    std::uint64_t offset = 0;
+    for (const Block& block : content) {
+      if (compute_checksum(file->read(offset, block.size)) != block.checksum) return false;
+      offset += block.size;
+    }
+    return file->get_size() == offset;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+void back_up_file(Disk& disk, const Path& path, const Path& backup_directory) {
+  const Path backup_path = backup_directory / path.relative_path();
+  try {
+    const auto source = disk.open_file(path, OpenMode::read);
+    create_directories(disk, backup_path.parent_path());
+    const auto backup = disk.open_file(backup_path, OpenMode::replace_private);
+    for (std::uint64_t offset = 0; offset < source->get_size(); offset += max_block_bytes) {
+      backup->write(offset, source->read(offset, max_block_bytes));
+    }
+    backup->sync();
+    disk.sync_directory(backup_path.parent_path());
+  } catch (const std::system_error&) {  // The file is missing, or a disk is full or failing: the recovery goes on.
+  }
+}
+
+}  // namespace reprise::output

@@ -1,0 +1,27 @@
+// Turns the replicated copies of an output into files. Failures of the disk are thrown as std::system_error.
+#pragma once
+
+#include <functional>
+
+#include "output/output_record.hpp"
+
+namespace reprise::output {
+
+/// Passes the content of each block of `blob` to `consume`, in order.
+using BlockReader =
+    std::function<void(const storage::Blob& blob, const std::function<void(std::string_view)>& consume)>;
+
+/// The number of pieces in which `record` can be restored concurrently.
+inline std::size_t count_pieces(const storage::OutputRecord& record) {
+  return record.is_directory() ? record.parts.size() : 1;
+}
+
+/// Writes and syncs a piece of `record` at `path`, whose parent exists. Returns the number of files written.
+std::uint64_t restore_piece(Disk& disk, const storage::OutputRecord& record, std::size_t piece_index, const Path& path,
+                            const BlockReader& read_blocks);
+/// Whether `path` is a readable file with `content`.
+bool has_content(Disk& disk, const Path& path, const storage::Blob& content);
+/// Copies the file `path` into the private directory `backup_directory`, under its own ancestors. Ignores failures.
+void back_up_file(Disk& disk, const Path& path, const Path& backup_directory);
+
+}  // namespace reprise::output

@@ -1,0 +1,84 @@
+#include "output/output_files.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+#include <system_error>
+
+#include "reprise/error.hpp"
+
+namespace reprise::output {
+namespace {
+
+bool is_replaceable_by_store(Disk& disk, const Path& path) {
+  try {
+    // Another node may be replacing the store, and removing the files of the old one.
+    return !disk.exists(path) || disk.exists(path / ".zgroup") || disk.list_directory(path).empty() ||
+           disk.exists(path / ".zgroup");
+  } catch (const std::system_error& error) {
+    return error.code() == std::errc::no_such_file_or_directory;
+  }
+}
+
+}  // namespace
+
+Path resolve_output_path(Disk& disk, const std::string& final_path, bool is_directory) {
+  try {
+    if (!is_directory) return disk.resolve_file(final_path);
+    Path path = disk.resolve_path(final_path);
+    if (is_replaceable_by_store(disk, path)) return path;
+    throw Error(fmt::format("cannot publish '{}': {} exists and is not a Zarr store", final_path, path.string()));
+  } catch (const std::system_error& error) {
+    throw Error(fmt::format("cannot publish output file '{}': {}", final_path, error.what()));
+  }
+}
+
+std::unique_ptr<File> create_member(Disk& disk, const Path& directory, const std::string& name) {
+  const Path path = directory / name;
+  if (Path(name).has_parent_path()) disk.create_directory(path.parent_path());
+  return disk.open_file(path, OpenMode::replace);
+}
+
+void write_directory_part(Disk& disk, const Path& directory, const DirectoryPart& part) {
+  disk.create_directory(directory);
+  for (const DirectoryPart::File& member : part.files) {
+    const auto file = create_member(disk, directory, member.name);
+    file->write(0, member.bytes);
+    if (member.padding_bytes != 0) file->truncate(member.bytes.size() + member.padding_bytes);
+  }
+}
+
+void sync_members(Disk& disk, const Path& directory, std::span<const std::string> names) {
+  std::set<Path> directories{directory};
+  for (const std::string& name : names) {
+    disk.open_file(directory / name, OpenMode::read)->start_sync();
+    directories.insert((directory / name).parent_path());
+  }
+  for (const std::string& name : names) disk.open_file(directory / name, OpenMode::read)->sync();
+  for (const Path& path : directories) disk.sync_directory(path);
+}
+
+std::uint64_t count_members(Disk& disk, const Path& directory) {
+  std::uint64_t count = 0;
+  for (const std::string& name : disk.list_directory(directory)) {
+    count += disk.get_status(directory / name).is_directory ? disk.list_directory(directory / name).size() : 1;
+  }
+  return count;
+}
+
+void rename_output(Disk& disk, const Path& source, const Path& target) {
+  if (!disk.exists(target)) return disk.rename(source, target);
+  const FileStatus status = disk.get_status(source);
+  const std::uint32_t replaced_mode = disk.get_status(target).mode;
+  if (status.mode != replaced_mode && (status.is_directory || status.mode == disk.get_default_mode())) {
+    disk.set_mode(source, replaced_mode);
+  }
+  if (status.is_directory) {
+    if (disk.exchange(source, target)) return;
+    // NFS and Lustre have no exchange, so the path is missing for a moment. It never holds a partial directory.
+    disk.rename(target, source.parent_path() / ".replaced");
+  }
+  disk.rename(source, target);
+}
+
+}  // namespace reprise::output

@@ -1,0 +1,28 @@
+// File system operations on output files and directories. Failures are thrown as std::system_error unless stated.
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "output/output_service.hpp"
+#include "platform/disk.hpp"
+
+namespace reprise::output {
+
+/// Returns the absolute path at which `final_path` is published. Throws Error if that would destroy a special file, or
+/// a directory that is no Zarr store.
+Path resolve_output_path(Disk& disk, const std::string& final_path, bool is_directory);
+
+/// Creates the file `name` in `directory`, and its subdirectory if it has one.
+std::unique_ptr<File> create_member(Disk& disk, const Path& directory, const std::string& name);
+/// Creates `directory` if it is missing. Syncs nothing.
+void write_directory_part(Disk& disk, const Path& directory, const DirectoryPart& part);
+/// Makes the files `names` durable within `directory`.
+void sync_members(Disk& disk, const Path& directory, std::span<const std::string> names);
+std::uint64_t count_members(Disk& disk, const Path& directory);
+
+/// Renames `source` to `target`. A file with the default mode takes that of the file which it replaces, as if it had
+/// been written in place. So does a directory. A replaced directory ends up in the parent of `source`.
+void rename_output(Disk& disk, const Path& source, const Path& target);
+
+}  // namespace reprise::output

@@ -1,0 +1,279 @@
+#include "output/output_publisher.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <mutex>
+#include <system_error>
+
+#include "checkpoint/temporary_files.hpp"
+#include "output/output_copies.hpp"
+#include "output/output_files.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::output {
+namespace {
+
+using namespace storage;
+
+/// Up to this many nodes, a confirmation for each batch is cheap, so no temporary directory stays between batches.
+constexpr std::size_t max_small_node_count = 16;
+constexpr std::size_t max_marker_count = 16;
+/// A restart compares the content of a delivered file up to this size, and only the size of a larger one.
+constexpr std::uint64_t max_compared_bytes = std::uint64_t{1} << 20;
+constexpr std::size_t removal_checks_per_checkpoint = 64;
+
+/// Ends the delivery of a version whose copies a checkpoint may have deleted.
+struct Superseded {};
+
+void merge_part(OutputReport& merged, OutputReport part) {
+  merged.is_staged &= part.is_staged;
+  merged.is_replicated &= part.is_replicated;
+  merged.written_point_count += part.written_point_count;
+  merged.member_count += part.member_count;
+  merged.record.size += part.record.size;
+  std::ranges::move(part.record.parts, std::back_inserter(merged.record.parts));
+  std::ranges::move(part.record.packs, std::back_inserter(merged.record.packs));
+}
+
+}  // namespace
+
+OutputPublisher::OutputPublisher(OutputContext& context)
+    : context_(context),
+      kept_marker_count_(std::max<std::size_t>(context.options.agent_count, context.options.members.size()) >
+                                 max_small_node_count
+                             ? max_marker_count
+                             : 0),
+      catalog_(context.platform, context.options),
+      rename_monitor_(context.platform.create_monitor()),
+      fence_(context),
+      sync_monitor_(context.platform.create_monitor()),
+      log_(context.platform, context.node_directory),
+      monitor_(context.platform.create_monitor()),
+      pool_(context) {}
+
+void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& manifest) {
+  PackTable packs;
+  insert_packs(packs, manifest.packs);
+  auto segments = read_catalog(manifest, [&](const Blob& blob) { return store.read_blob(packs, blob); });
+  std::vector<DeliveryMark> marks;
+  for (const auto& records : segments)
+    std::ranges::transform(records, std::back_inserter(marks), &OutputRecord::delivery);
+  log_.resume_log(marks);
+
+  for (std::size_t index = 0; index < segments.size(); ++index) {
+    std::vector<VersionPointer> versions;
+    for (OutputRecord& record : segments[index]) {
+      if (!log_.has_mark(record.delivery)) record.delivery = {};
+      const bool has_copies = record.packs.empty() || !store.is_released(record.packs.front());
+      const Path target = context_.disk.resolve_path(record.path);
+      versions.push_back(catalog_.add_version(target, std::move(record), has_copies));
+      if (!has_copies || context_.location == OutputLocation::local) continue;
+      pool_.submit_job([this, version = versions.back()](ReplicatedStore& store) { verify_version(store, version); });
+    }
+    if (index < manifest.output_segments.size()) catalog_.add_segment(manifest.output_segments[index], versions);
+  }
+}
+
+void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointer& version) {
+  std::optional<OutputRecord> record = catalog_.get_current_record(*version);
+  if (!record) return;
+  Disk& disk = context_.disk;
+  const Path& target = version->target;
+  const bool is_delivered = !record->delivery.disk_token.empty();
+  bool is_intact = false;
+  retry_while_full(store, record->path, [&] {
+    if (!disk.exists(target)) {
+      is_intact = is_delivered;  // The user has removed it.
+    } else if (record->is_directory()) {
+      is_intact = is_delivered;
+    } else {
+      const bool is_trusted = is_delivered && record->size > max_compared_bytes;
+      if (!is_delivered) {
+        const std::scoped_lock lock(*rename_monitor_);
+        fence_.exclude_older_epochs(store, target.parent_path());
+      }
+      is_intact = is_trusted ? disk.open_file(target, OpenMode::read)->get_size() == record->size
+                             : has_content(disk, target, record->content);
+    }
+  });
+  if (is_intact) {
+    // An older epoch may have crashed before syncing its rename.
+    if (!is_delivered) add_unsynced_version(version, !context_.is_shared(record->path, target));
+    return;
+  }
+  resolve_output_path(disk, record->path, record->is_directory());  // Refuses to replace a path of another type.
+  // A file that differs is usually a later version from the failed epoch, but it may be the user's edit.
+  if (!record->is_directory()) {
+    back_up_file(disk, target, context_.node_directory / "replaced-outputs" / std::to_string(context_.options.epoch));
+  }
+  start_delivery(version, std::move(*record));
+}
+
+void OutputPublisher::add_reports(ReplicatedStore& store, std::vector<OutputReport> reports) {
+  const bool has_staged_files = std::ranges::any_of(reports, &OutputReport::is_staged);
+  for (OutputReport& report : reports) {
+    const auto [entry, is_first] = partial_directories_.try_emplace(report.record.position);
+    OutputReport& merged = entry->second;
+    is_first ? void(merged = std::move(report)) : merge_part(merged, std::move(report));
+    if (merged.written_point_count != merged.record.point_count) continue;
+    add_output(store, std::move(partial_directories_.extract(entry).mapped()));
+  }
+  if (has_staged_files) remove_markers(kept_marker_count_);
+}
+
+void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
+  const Path target = resolve_output_path(context_.disk, report.record.path, report.record.is_directory());
+  const VersionPointer version = catalog_.add_version(target, report.record, report.is_replicated);
+  if (report.is_replicated && !report.is_staged) {
+    if (context_.location != OutputLocation::local) start_delivery(version, std::move(report.record));
+    return;
+  }
+  if (!report.is_staged) {
+    // Only some parts of this directory have copies, so it is not durable until it is complete.
+    Delivery delivery{version, std::move(report.record)};
+    insert_packs(delivery.packs, delivery.record.packs);
+    for (std::size_t index = 0; index < count_pieces(delivery.record); ++index) {
+      if (!fetch_piece(store, delivery, index)) {
+        return context_.directories.remove_entry(get_staging_path(version).parent_path());
+      }
+    }
+  }
+  rename_version(store, version, report.member_count);
+}
+
+void OutputPublisher::start_delivery(const VersionPointer& version, OutputRecord record) {
+  const auto delivery = std::make_shared<Delivery>();
+  delivery->version = version;
+  insert_packs(delivery->packs, std::exchange(record.packs, {}));
+  delivery->record = std::move(record);
+  ++open_delivery_count_;
+  for (std::size_t index = 0; index < count_pieces(delivery->record); ++index) {
+    pool_.submit_job([this, delivery, index](ReplicatedStore& store) { deliver_piece(store, *delivery, index); });
+  }
+}
+
+void OutputPublisher::deliver_piece(ReplicatedStore& store, Delivery& delivery, std::size_t piece_index) {
+  if (!fetch_piece(store, delivery, piece_index)) delivery.is_superseded = true;
+  if (++delivery.restored_piece_count != count_pieces(delivery.record)) return;
+  if (delivery.is_superseded) {
+    context_.directories.remove_entry(get_staging_path(delivery.version).parent_path());
+  } else {
+    rename_version(store, delivery.version, delivery.record.is_directory() ? delivery.member_count.load() : 0);
+    add_unsynced_version(delivery.version, !context_.is_shared(delivery.record.path, delivery.version->target));
+  }
+  remove_markers(--open_delivery_count_ == 0 ? kept_marker_count_ : max_marker_count);
+}
+
+bool OutputPublisher::fetch_piece(ReplicatedStore& store, Delivery& delivery, std::size_t piece_index) {
+  const auto throw_if_superseded = [&] {
+    if (catalog_.has_later_version(*delivery.version)) throw Superseded{};
+  };
+  const BlockReader read_blocks = [&](const Blob& blob, const std::function<void(std::string_view)>& consume) {
+    store.read_blocks(delivery.packs, blob, consume, throw_if_superseded);
+  };
+  const Path staging_path = get_staging_path(delivery.version);
+  try {
+    retry_while_full(store, delivery.record.path, [&] {
+      throw_if_superseded();
+      context_.directories.create_entry(staging_path.parent_path());
+      context_.directories.sync_list();
+      delivery.member_count += restore_piece(context_.disk, delivery.record, piece_index, staging_path, read_blocks);
+    });
+    return true;
+  } catch (const Superseded&) {
+    return false;
+  }
+}
+
+void OutputPublisher::rename_version(ReplicatedStore& store, const VersionPointer& version,
+                                     std::uint64_t member_count) {
+  Disk& disk = context_.disk;
+  const Path staging_path = get_staging_path(version);
+  const Path directory = version->target.parent_path();
+  retry_while_full(store, version->target, [&] {
+    const std::scoped_lock lock(*rename_monitor_);
+    if (!catalog_.begin_publication(*version)) return;
+    fence_.confirm_directory(store, directory);
+    if (!disk.exists(staging_path) || (member_count != 0 && count_members(disk, staging_path) != member_count)) {
+      throw std::system_error(std::make_error_code(std::errc::no_such_file_or_directory),
+                              "it was removed before its publication, or --output-location is shared although the "
+                              "nodes do not share its directory");
+    }
+    rename_output(disk, staging_path, version->target);
+    const std::scoped_lock state_lock(*monitor_);
+    unsynced_directories_.insert(directory);
+  });
+  // A replaced directory is emptied next, so a power loss must not bring it back.
+  if (member_count != 0) retry_while_full(store, version->target, [&] { disk.sync_directory(directory); });
+  context_.directories.remove_entry(staging_path.parent_path());
+}
+
+void OutputPublisher::add_unsynced_version(const VersionPointer& version, bool should_keep_copies) {
+  const std::scoped_lock lock(*monitor_);
+  unsynced_directories_.insert(version->target.parent_path());
+  unsynced_versions_.emplace_back(version, should_keep_copies);
+}
+
+// Until a checkpoint or the end of the run, a rename that a power loss undoes is repeated by the recovery.
+void OutputPublisher::sync_outputs() {
+  const std::scoped_lock sync_lock(*sync_monitor_);
+  std::unique_lock lock(*monitor_);
+  const auto directories = std::exchange(unsynced_directories_, {});
+  const auto versions = std::exchange(unsynced_versions_, {});
+  lock.unlock();
+  for (const Path& directory : directories) {
+    if (context_.disk.exists(directory)) context_.disk.sync_directory(directory);
+  }
+  // The copies of a file on this machine's own disk protect it from the loss of the machine, until the run ends.
+  const bool needs_mark = std::ranges::any_of(versions, [](const auto& entry) { return entry.second; });
+  const std::optional<DeliveryMark> mark = needs_mark ? log_.write_mark() : std::nullopt;
+  for (const auto& [version, should_keep_copies] : versions) {
+    if (!should_keep_copies) catalog_.release_copies(*version);
+    if (should_keep_copies && mark) catalog_.set_delivery(*version, *mark);
+  }
+}
+
+void OutputPublisher::release_removed_files() {
+  for (const VersionPointer& version : catalog_.sample_delivered_versions(removal_checks_per_checkpoint)) {
+    try {
+      if (!context_.disk.exists(version->target) && !catalog_.has_later_version(*version)) {
+        catalog_.release_copies(*version);
+      }
+    } catch (const std::system_error&) {  // The file may still exist.
+    }
+  }
+}
+
+void OutputPublisher::flush_outputs() {
+  pool_.finish_jobs();
+  remove_markers(0);
+  sync_outputs();
+}
+
+void OutputPublisher::remove_markers(std::size_t kept_count) {
+  const std::scoped_lock lock(*rename_monitor_);
+  fence_.remove_markers(kept_count);
+}
+
+Path OutputPublisher::get_staging_path(const VersionPointer& version) const {
+  return context_.directories.get_staging_path(version->target, version->position);
+}
+
+void OutputPublisher::retry_while_full(ReplicatedStore& store, const std::string& path,
+                                       const std::function<void()>& operation) {
+  store.retry_until_success(fmt::format("output file '{}'", path), [&] {
+    std::optional<std::system_error> failure;
+    try {
+      operation();
+      return Reply{true, {}};
+    } catch (const std::system_error& error) {
+      failure = error;
+    }
+    if (is_out_of_space(*failure)) return Reply{false, failure->what()};
+    store.check_epoch();  // A fenced publisher must not fail the run.
+    throw Error(fmt::format("cannot publish output file '{}': {}", path, failure->what()));
+  });
+}
+
+}  // namespace reprise::output

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "output/delivery_log.hpp"
+#include "output/delivery_pool.hpp"
+#include "output/output_catalog.hpp"
+#include "output/output_fence.hpp"
+
+namespace reprise::output {
+
+/// Node 0's part in publishing. It renames the files that other nodes have staged on a shared file system, and delivers
+/// replicated ones to its own. Being the only one that renames into those directories, it orders the versions of each
+/// path. Each call takes the ReplicatedStore of the calling thread.
+class OutputPublisher {
+ public:
+  explicit OutputPublisher(OutputContext& context);
+
+  /// Call before any report is added. Starts to restore the checkpoint's files that are missing or differ.
+  void resume_catalog(storage::ReplicatedStore& store, const storage::Manifest& manifest);
+  /// For one thread. Returns once the complete files among `reports` are published or have copies.
+  void add_reports(storage::ReplicatedStore& store, std::vector<storage::OutputReport> reports);
+  /// Makes the renames so far durable, and notes the deliveries in the catalog.
+  void sync_outputs();
+  /// Releases the copies of some of the delivered files that the user has removed.
+  void release_removed_files();
+  /// Blocks until all files are delivered and durable.
+  void flush_outputs();
+  OutputCatalog& get_catalog() { return catalog_; }
+  /// Must be called before the destructor.
+  void cancel() { pool_.cancel(); }
+
+ private:
+  using VersionPointer = OutputCatalog::VersionPointer;
+  struct Delivery {
+    VersionPointer version;
+    storage::OutputRecord record;
+    storage::PackTable packs{};
+    std::atomic<std::size_t> restored_piece_count = 0;
+    std::atomic<std::uint64_t> member_count = 0;
+    std::atomic<bool> is_superseded = false;
+  };
+
+  void add_output(storage::ReplicatedStore& store, storage::OutputReport report);
+  void verify_version(storage::ReplicatedStore& store, const VersionPointer& version);
+  void start_delivery(const VersionPointer& version, storage::OutputRecord record);
+  void deliver_piece(storage::ReplicatedStore& store, Delivery& delivery, std::size_t piece_index);
+  /// Returns false, and may leave the piece incomplete, if the path has a later version.
+  bool fetch_piece(storage::ReplicatedStore& store, Delivery& delivery, std::size_t piece_index);
+  /// Renames the staged `version`, unless a later one is published. `member_count` is 0 for a file.
+  void rename_version(storage::ReplicatedStore& store, const VersionPointer& version, std::uint64_t member_count);
+  void add_unsynced_version(const VersionPointer& version, bool should_keep_copies);
+  /// Repeats `operation` while a disk is full, and reports its other failures as Error.
+  void retry_while_full(storage::ReplicatedStore& store, const std::string& path,
+                        const std::function<void()>& operation);
+  [[nodiscard]] Path get_staging_path(const VersionPointer& version) const;
+  void remove_markers(std::size_t kept_count);
+
+  OutputContext& context_;
+  const std::size_t kept_marker_count_;
+  OutputCatalog catalog_;
+  std::map<std::uint64_t, storage::OutputReport> partial_directories_;  ///< By position.
+  std::atomic<std::size_t> open_delivery_count_ = 0;
+
+  std::unique_ptr<Monitor> rename_monitor_;  ///< Guards fence_, and is held from a version's last check to its rename.
+  OutputFence fence_;
+
+  std::unique_ptr<Monitor> sync_monitor_;  ///< Guards log_, and is held during sync_outputs().
+  DeliveryLog log_;
+
+  // Guarded by monitor_.
+  std::unique_ptr<Monitor> monitor_;
+  std::set<Path> unsynced_directories_;
+  std::vector<std::pair<VersionPointer, bool>> unsynced_versions_;  ///< With whether their copies are kept.
+
+  DeliveryPool pool_;
+};
+
+}  // namespace reprise::output

@@ -1,0 +1,56 @@
+// The structures that describe output files in checkpoints and messages. docs/checkpoint-format.md specifies them.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "checkpoint/format.hpp"
+
+namespace reprise::storage {
+
+/// One file of an output directory.
+struct MemberEntry {
+  std::string name;
+  Blob content;
+  static auto get_fields(auto& self) { return std::tie(self.name, self.content); }
+};
+
+/// A durable point in the history of the coordinator's disk. See DeliveryLog.
+struct DeliveryMark {
+  std::string disk_token;  ///< Empty if the file is not known to be delivered.
+  std::uint64_t sequence = 0;
+  static auto get_fields(auto& self) { return std::tie(self.disk_token, self.sequence); }
+};
+
+/// One version of an output file or directory.
+struct OutputRecord {
+  std::string path;
+  std::uint64_t position = 0;
+  std::uint64_t size = 0;
+  std::uint32_t mode = 0;         ///< Of a file. 0 stands for the default.
+  std::uint64_t point_count = 0;  ///< The tasks that write a directory, or 0 for a file.
+  Blob content{};                 ///< Of a file.
+  std::vector<Blob> parts{};      ///< Of a directory. Each is an encoded std::vector<MemberEntry>.
+  std::vector<Pack> packs{};      ///< Every pack that a block of this version is in.
+  DeliveryMark delivery{};
+
+  [[nodiscard]] bool is_directory() const { return point_count != 0; }
+  static auto get_fields(auto& self) {
+    return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
+                    self.packs, self.delivery);
+  }
+};
+
+/// What a node tells node 0 about a file, or about its part of a directory, once that is durable.
+struct OutputReport {
+  OutputRecord record;
+  bool is_staged = false;      ///< It is in the epoch's temporary directory, on a shared file system.
+  bool is_replicated = false;  ///< `record` has its content.
+  std::uint64_t written_point_count = 0;
+  std::uint64_t member_count = 0;
+  static auto get_fields(auto& self) {
+    return std::tie(self.record, self.is_staged, self.is_replicated, self.written_point_count, self.member_count);
+  }
+};
+
+}  // namespace reprise::storage

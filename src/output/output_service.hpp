@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace reprise {
+
+/// The values of `--output-location`.
+enum class OutputLocation : std::uint8_t { automatic, shared, coordinator, local };
+inline constexpr std::array output_location_names{"auto", "shared", "coordinator", "local"};
+
+/// The files that one point of an index launch adds to an output directory, which is published as a whole.
+struct DirectoryPart {
+  struct File {
+    std::string name;  ///< Relative to the directory, with at most one level of subdirectories.
+    std::string_view bytes;
+    std::size_t padding_bytes = 0;  ///< Zeros that follow `bytes`.
+  };
+
+  std::uint64_t point_count = 1;  ///< Of the launch.
+  std::vector<File> files;
+};
+
+/// Publishes the files that tasks declare. Failures are thrown as reprise::Error.
+class OutputService {
+ public:
+  virtual ~OutputService() = default;
+
+  // Thread-safe.
+
+  /// Returns the path, in an existing directory, at which the task at `position` creates its file.
+  virtual std::string create_staging_path(std::uint64_t position, const std::string& final_path) = 0;
+  /// The task has returned, and `staging_path` exists or the task is in error.
+  virtual void stage_output(std::uint64_t position, const std::string& staging_path, const std::string& final_path) = 0;
+  /// The task at `position` has thrown. Blocks if the cause may be that a newer epoch has removed its directory.
+  virtual void handle_task_failure(std::uint64_t /*position*/) {}
+  /// `position` is that of the launch's first point.
+  virtual void stage_directory_part(std::uint64_t position, const std::string& final_path,
+                                    const DirectoryPart& part) = 0;
+
+  // Every node makes these calls, from its issuing thread.
+
+  /// Called with ascending values, once all tasks before `position` have finished everywhere and the digests agree.
+  /// Their files may now be published. Of two files with one path, the later position wins.
+  virtual void confirm_outputs(std::uint64_t position) = 0;
+  /// Makes is_flushed() false until the confirmed files of all nodes are published. The transport is then woken.
+  virtual void start_flush() {}
+  virtual bool is_flushed() { return true; }
+  /// Called after the last confirm_outputs(). Blocks until all files are published.
+  virtual void finish_outputs() = 0;
+};
+
+}  // namespace reprise

@@ -1,0 +1,186 @@
+#include "output/output_writer.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <system_error>
+
+#include "output/output_fence.hpp"
+#include "output/output_files.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::output {
+namespace {
+
+using namespace storage;
+using Location = StagedOutput::Location;
+
+/// A smaller file is copied into memory. A larger one stays open until its pack is replicated.
+constexpr std::uint64_t min_referenced_file_bytes = std::uint64_t{64} << 10;
+/// What the writer of a later version renames a staged file to.
+constexpr const char* superseded_name = ".superseded";
+
+/// Returns false if the source of `operation` is missing.
+bool call_if_present(const std::function<void()>& operation) {
+  try {
+    operation();
+    return true;
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) throw;
+    return false;
+  }
+}
+
+/// Lists the packs of `blob` in `record`, with only their ids.
+Blob add_pack_ids(Blob blob, OutputRecord& record) {
+  for (const Block& block : blob) {
+    if (record.packs.empty() || record.packs.back().id != block.pack) record.packs.emplace_back().id = block.pack;
+  }
+  return blob;
+}
+
+Blob append_file(PackWriter& writer, const std::shared_ptr<File>& file) {
+  Blob content;
+  const std::uint64_t size = file->get_size();
+  for (std::uint64_t offset = 0; offset < size; offset += max_block_bytes) {
+    const std::string bytes = file->read(offset, max_block_bytes);
+    content.push_back(writer.append_block(bytes, compute_checksum(bytes),
+                                          {size < min_referenced_file_bytes ? nullptr : file, offset}));
+  }
+  return content;
+}
+
+}  // namespace
+
+OutputWriter::OutputWriter(OutputContext& context)
+    : context_(context),
+      store_(context.platform, context.options),
+      replicator_(store_, context.options, output_writer_flag) {}
+
+std::vector<OutputReport> OutputWriter::save_outputs(std::span<const StagedOutput> outputs, std::uint64_t position) {
+  for (const StagedOutput& output : outputs) {
+    if (output.location == Location::node_directory || output.point_count != 0) continue;
+    call_unless_fenced(output, [&] { open_staged_file(output)->start_sync(); });
+  }
+  context_.directories.sync_list();
+  PackWriter writer(replicator_, position, 1);
+  std::vector<OutputReport> reports;
+  for (const StagedOutput& output : outputs) {
+    call_unless_fenced(output, [&] { reports.push_back(save_output(writer, output)); });
+  }
+  PackTable packs;
+  insert_packs(packs, writer.finish_packs());
+  for (OutputReport& report : reports) {
+    for (Pack& pack : report.record.packs) pack = get_pack(packs, pack.id);
+  }
+  for (const StagedOutput& output : outputs) {
+    if (output.location == Location::node_directory) context_.disk.remove(output.staging_path);
+  }
+  publish_locally(outputs);
+  return reports;
+}
+
+OutputReport OutputWriter::save_output(PackWriter& writer, const StagedOutput& output) {
+  OutputReport report{{output.final_path, output.position, output.size, output.mode, output.point_count}};
+  report.is_staged = output.location == Location::shared_target;
+  report.is_replicated = !report.is_staged || context_.location == OutputLocation::local;
+  report.written_point_count = output.written_point_count;
+  report.member_count = output.member_names.size();
+  if (report.is_replicated) replicate_output(writer, output, report.record);
+  if (output.location == Location::node_directory) return report;
+  if (report.record.is_directory()) {
+    sync_members(context_.disk, output.staging_path, output.member_names);
+  } else {
+    open_staged_file(output)->sync();
+  }
+  return report;
+}
+
+void OutputWriter::replicate_output(PackWriter& writer, const StagedOutput& output, OutputRecord& record) {
+  if (!record.is_directory()) record.content = add_pack_ids(append_file(writer, open_staged_file(output)), record);
+  std::vector<MemberEntry> members;
+  std::uint64_t part_bytes = 0;
+  for (const std::string& name : output.member_names) {
+    const Blob content = append_file(writer, context_.disk.open_file(output.staging_path / name, OpenMode::read));
+    members.push_back({name, add_pack_ids(content, record)});
+    part_bytes += get_total_size(content);
+    // A part is the unit of delivery.
+    if (part_bytes < max_pack_bytes && &name != &output.member_names.back()) continue;
+    record.parts.push_back(add_pack_ids(writer.append_blob(encode(std::exchange(members, {}))), record));
+    part_bytes = 0;
+  }
+}
+
+std::unique_ptr<File> OutputWriter::open_staged_file(const StagedOutput& output) {
+  Disk& disk = context_.disk;
+  if (output.location != Location::local_target) return disk.open_file(output.staging_path, OpenMode::read);
+  std::unique_ptr<File> file;
+  if (call_if_present([&] { file = disk.open_file(output.staging_path, OpenMode::read); })) return file;
+  return disk.open_file(output.staging_path.parent_path() / superseded_name, OpenMode::read);
+}
+
+void OutputWriter::publish_locally(std::span<const StagedOutput> outputs) {
+  if (std::ranges::count(outputs, Location::local_target, &StagedOutput::location) == 0) return;
+  // Only the nodes of this machine can write here. One that joins a newer epoch later removes the staged files.
+  const std::string& machine = context_.options.members[context_.options.node_index].machine;
+  store_.retry_until_success("publishing an output file", [&] {
+    if (colocated_agents_.empty()) colocated_agents_ = store_.list_agents();
+    std::erase_if(colocated_agents_, [&](const StoragePeer& peer) { return peer.machine != machine; });
+    for (Reply& reply : store_.call_servers(colocated_agents_, Operation::check_epoch)) {
+      if (reply.is_success) continue;
+      colocated_agents_.clear();
+      return std::move(reply);
+    }
+    return Reply{true, {}};
+  });
+  std::set<Path> directories;
+  for (const StagedOutput& output : outputs) {
+    if (output.location != Location::local_target) continue;
+    call_unless_fenced(output, [&] { publish_output(output); });
+    directories.insert(output.target.parent_path());
+  }
+  for (const Path& directory : directories) context_.disk.sync_directory(directory);
+  for (const StagedOutput& output : outputs) {
+    if (output.location == Location::local_target) context_.directories.remove_entry(output.staging_path.parent_path());
+  }
+}
+
+void OutputWriter::publish_output(const StagedOutput& output) {
+  const Path directory = output.target.parent_path();
+  if (directory != exclusive_directory_) remove_older_directories(context_, store_, directory);
+  exclusive_directory_ = directory;
+  if (output.point_count != 0) {
+    const NodeId id = context_.options.members[context_.options.node_index].id;
+    return rename_output(context_.disk, output.staging_path, output.target.string() + part_suffix + std::to_string(id));
+  }
+  supersede_older_versions(output);
+  if (call_if_present([&] { rename_output(context_.disk, output.staging_path, output.target); })) return;
+  open_staged_file(output);  // Throws unless the file was superseded.
+}
+
+// All tasks before a confirmed one have finished, so the older versions that other nodes of this machine have yet to
+// publish are staged already. Renaming them makes their publication fail, and the nodes need no messages.
+void OutputWriter::supersede_older_versions(const StagedOutput& output) {
+  const Path entry = output.staging_path.parent_path();
+  const std::string own_name = entry.filename();
+  const std::string prefix = own_name.substr(0, own_name.find('-') + 1);
+  for (const std::string& name : context_.disk.list_directory(entry.parent_path())) {
+    if (!name.starts_with(prefix) || std::stoull(name.substr(prefix.size())) >= output.position) continue;
+    const Path older_entry = entry.parent_path() / name;
+    call_if_present(
+        [&] { context_.disk.rename(older_entry / output.target.filename(), older_entry / superseded_name); });
+  }
+}
+
+void OutputWriter::call_unless_fenced(const StagedOutput& output, const std::function<void()>& operation) {
+  std::string cause;
+  try {
+    return operation();
+  } catch (const std::system_error& error) {
+    cause = error.what();
+  }
+  store_.check_epoch();  // A node whose files a newer epoch has removed must not fail the run.
+  throw Error(fmt::format("cannot publish output file '{}': {}", output.final_path, cause));
+}
+
+}  // namespace reprise::output

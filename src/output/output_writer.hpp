@@ -1,0 +1,44 @@
+#pragma once
+
+#include <set>
+#include <span>
+#include <vector>
+
+#include "checkpoint/pack_writer.hpp"
+#include "output/output_record.hpp"
+#include "output/staging_area.hpp"
+
+namespace reprise::output {
+
+/// Makes the confirmed files of one node durable, on its background thread: by an fsync on a shared file system, and
+/// by replication elsewhere. Under OutputLocation::local it also publishes them.
+class OutputWriter {
+ public:
+  explicit OutputWriter(OutputContext& context);
+
+  /// The positions of `outputs` are ascending, and less than `position`.
+  std::vector<storage::OutputReport> save_outputs(std::span<const StagedOutput> outputs, std::uint64_t position);
+  [[nodiscard]] bool is_degraded() const { return replicator_.is_degraded(); }
+
+  // Thread-safe.
+  void stop_waiting() { replicator_.stop_waiting(); }
+  void set_upload_rate(std::uint64_t bytes_per_second) { store_.set_upload_rate(bytes_per_second); }
+  void cancel() { store_.cancel(); }
+
+ private:
+  storage::OutputReport save_output(storage::PackWriter& writer, const StagedOutput& output);
+  void replicate_output(storage::PackWriter& writer, const StagedOutput& output, storage::OutputRecord& record);
+  std::unique_ptr<File> open_staged_file(const StagedOutput& output);
+  void publish_locally(std::span<const StagedOutput> outputs);
+  void publish_output(const StagedOutput& output);
+  void supersede_older_versions(const StagedOutput& output);
+  void call_unless_fenced(const StagedOutput& output, const std::function<void()>& operation);
+
+  OutputContext& context_;
+  storage::ReplicatedStore store_;
+  storage::PackReplicator replicator_;
+  std::vector<StoragePeer> colocated_agents_;
+  Path exclusive_directory_;  ///< The last one from which the temporary directories of older epochs were removed.
+};
+
+}  // namespace reprise::output

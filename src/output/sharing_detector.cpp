@@ -1,0 +1,53 @@
+#include "output/sharing_detector.hpp"
+
+#include <algorithm>
+#include <mutex>
+#include <set>
+#include <system_error>
+
+#include "checkpoint/replicated_store.hpp"
+
+namespace reprise::output {
+namespace {
+
+constexpr std::size_t witness_count = 2;
+
+}  // namespace
+
+bool SharingDetector::is_shared(const std::string& final_path, const Path& target) {
+  Disk& disk = platform_.get_disk();
+  try {
+    Path directory = target.parent_path();
+    while (!disk.exists(directory)) directory = directory.parent_path();
+    const bool is_relative = Path(final_path).is_relative();
+    const std::pair key(disk.get_status(directory).device, is_relative);
+    const std::scoped_lock lock(*monitor_);
+    if (const auto result = results_.find(key); result != results_.end()) return result->second;
+    const Path probe = directories_.create_probe(directory);
+    results_[key] = is_visible_to_witnesses(is_relative ? probe.lexically_relative(disk.resolve_path(".")) : probe);
+    disk.remove_empty_directory(probe);
+    return results_[key];
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+bool SharingDetector::is_visible_to_witnesses(const Path& path) {
+  storage::ReplicatedStore store(platform_, options_);
+  const StoragePeer& self = options_.members[options_.node_index];
+  const std::vector<StoragePeer> peers = store.list_agents();
+  std::vector<StoragePeer> witnesses;
+  std::set<std::string> machines{self.machine};
+  for (const StoragePeer& peer : peers) {
+    if (witnesses.size() < witness_count && machines.insert(peer.machine).second) witnesses.push_back(peer);
+  }
+  if (witnesses.empty() && peers.size() < options_.agent_count) return false;  // The absent nodes may be elsewhere.
+  const auto is_visible = [&](std::span<const StoragePeer> servers) {
+    return std::ranges::all_of(store.call_servers(servers, storage::Operation::find_file, path.native()),
+                               &storage::Reply::is_success);
+  };
+  // Node 0 comes last, so that it gets no request from every node unless the file system is shared.
+  return is_visible(witnesses) && (options_.node_index == 0 || is_visible(std::span(options_.members).first(1)));
+}
+
+}  // namespace reprise::output

@@ -1,0 +1,185 @@
+#include "output/staging_area.hpp"
+
+#include <fmt/format.h>
+
+#include <mutex>
+#include <optional>
+#include <system_error>
+
+#include "checkpoint/replicated_store.hpp"
+#include "checkpoint/temporary_files.hpp"
+#include "output/output_files.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::output {
+namespace {
+
+using Location = StagedOutput::Location;
+
+constexpr Duration space_poll_interval = std::chrono::seconds(1);
+
+}  // namespace
+
+StagingArea::StagingArea(OutputContext& context)
+    : context_(context),
+      fallback_directory_(context.directories.get_path(context.options.fallback_staging_parent) /
+                          std::to_string(context.options.node_index)),
+      monitor_(context.platform.create_monitor()) {
+  storage::try_remove(context.disk, context.options.staging_directory);
+}
+
+StagingArea::~StagingArea() { context_.directories.remove_entry(fallback_directory_); }
+
+std::string StagingArea::create_staging_path(std::uint64_t position, const std::string& final_path) {
+  StagedOutput output{position, final_path};
+  select_location(output, largest_file_bytes_);
+  const std::scoped_lock lock(*monitor_);
+  outputs_.insert_or_assign({position, output.staging_path}, output);
+  return output.staging_path;
+}
+
+void StagingArea::select_location(StagedOutput& output, std::uint64_t expected_bytes) {
+  StorageObserver& observer = *context_.options.observer;
+  try {
+    bool has_waited = false;
+    for (; !try_stage_beside_target(output, expected_bytes); has_waited = true) {
+      if (const Path directory = select_node_directory(expected_bytes); !directory.empty()) {
+        output.staging_path = directory / fmt::format("{}-{}{}", context_.options.epoch, output.position,
+                                                      Path(output.final_path).extension().string());
+        break;
+      }
+      observer.report_storage_status(fmt::format("output file '{}' is waiting for free space in {}", output.final_path,
+                                                 context_.options.staging_directory.string()));
+      context_.platform.get_clock().sleep_for(space_poll_interval);
+    }
+    if (has_waited) observer.report_storage_status("");
+  } catch (const std::system_error& error) {
+    throw Error(fmt::format("cannot publish output file '{}': {}", output.final_path, error.what()));
+  }
+}
+
+bool StagingArea::try_stage_beside_target(StagedOutput& output, std::uint64_t expected_bytes) {
+  if (context_.location == OutputLocation::coordinator) return false;
+  const Path target = resolve_output_path(context_.disk, output.final_path, output.point_count != 0);
+  const bool is_shared = context_.is_shared(output.final_path, target);
+  if (!is_shared && context_.location != OutputLocation::local) return false;
+  Path directory = target.parent_path();
+  while (!context_.disk.exists(directory)) directory = directory.parent_path();
+  if (context_.disk.get_free_bytes(directory) < expected_bytes + storage::reserved_disk_bytes) return false;
+
+  const bool is_own_part = !is_shared && output.point_count != 0;
+  const Path staging_path = context_.directories.get_staging_path(
+      target, output.position, is_own_part ? part_suffix + std::to_string(context_.options.node_index) : "");
+  try {
+    context_.directories.create_entry(staging_path.parent_path());
+  } catch (const std::system_error& error) {
+    if (!storage::is_out_of_space(error)) throw;
+    return false;
+  }
+  output.location = is_shared ? Location::shared_target : Location::local_target;
+  output.staging_path = staging_path;
+  output.target = target;
+  return true;
+}
+
+Path StagingArea::select_node_directory(std::uint64_t expected_bytes) {
+  const StorageClientOptions& options = context_.options;
+  const std::uint64_t free_bytes = measure_free_bytes(options.staging_directory);
+  if (free_bytes < expected_bytes + storage::reserved_disk_bytes &&
+      context_.disk.exists(options.fallback_staging_parent) &&
+      measure_free_bytes(fallback_directory_) > std::max(free_bytes, expected_bytes)) {
+    return fallback_directory_;
+  }
+  return free_bytes > expected_bytes ? options.staging_directory : Path();
+}
+
+std::uint64_t StagingArea::measure_free_bytes(const Path& directory) {
+  Disk& disk = context_.disk;
+  try {
+    if (directory == fallback_directory_) {
+      context_.directories.create_entry(directory);
+      disk.set_mode(directory.parent_path(), 0700);  // This fails if another user has created the directory.
+    } else {
+      if (!disk.exists(directory)) create_directories(disk, directory);
+      disk.set_mode(directory, 0700);
+    }
+    return disk.get_free_bytes(directory);
+  } catch (const std::system_error& error) {
+    if (!storage::is_out_of_space(error)) throw;
+    return 0;
+  }
+}
+
+StagedOutput& StagingArea::get_file(std::uint64_t position) {
+  const std::scoped_lock lock(*monitor_);
+  return outputs_.lower_bound({position, {}})->second;
+}
+
+void StagingArea::stage_output(std::uint64_t position) {
+  StagedOutput& output = get_file(position);
+  std::string cause;
+  try {
+    const std::uint64_t size = context_.disk.open_file(output.staging_path, OpenMode::read)->get_size();
+    const FileStatus status = context_.disk.get_status(output.staging_path);
+    if (status.is_directory) throw std::system_error(std::make_error_code(std::errc::is_a_directory));
+    const std::scoped_lock lock(*monitor_);
+    output.size = size;
+    output.mode = status.mode;
+    largest_file_bytes_ = std::max(largest_file_bytes_.load(), size);
+    return;
+  } catch (const std::system_error& error) {
+    cause = error.what();
+  }
+  block_if_fenced(output);
+  throw Error(fmt::format("output file '{}' was not written to its staging_path: {}", output.final_path, cause));
+}
+
+void StagingArea::handle_task_failure(std::uint64_t position) { block_if_fenced(get_file(position)); }
+
+void StagingArea::block_if_fenced(const StagedOutput& output) {
+  if (output.location == Location::node_directory) return;
+  // Another task may have created the entry of a directory again.
+  if (output.point_count == 0 && context_.disk.exists(output.staging_path.parent_path())) return;
+  storage::ReplicatedStore(context_.platform, context_.options).check_epoch();
+}
+
+void StagingArea::stage_directory_part(std::uint64_t position, const std::string& final_path,
+                                       const DirectoryPart& part) {
+  std::uint64_t size = 0;
+  for (const DirectoryPart::File& file : part.files) size += file.bytes.size() + file.padding_bytes;
+  StagedOutput output;
+  while (true) {
+    output = {position, final_path, part.point_count};
+    select_location(output, size);
+    std::optional<std::system_error> failure;
+    try {
+      write_directory_part(context_.disk, output.staging_path, part);
+      break;
+    } catch (const std::system_error& error) {
+      failure = error;
+    }
+    if (failure->code() != std::errc::no_space_on_device) {
+      block_if_fenced(output);
+      throw Error(fmt::format("cannot write '{}': {}", final_path, failure->what()));
+    }
+    for (const DirectoryPart::File& file : part.files)
+      storage::try_remove(context_.disk, output.staging_path / file.name);
+    context_.platform.get_clock().sleep_for(space_poll_interval);
+  }
+  const std::scoped_lock lock(*monitor_);
+  StagedOutput& merged = outputs_.try_emplace({position, output.staging_path}, output).first->second;
+  merged.size += size;
+  ++merged.written_point_count;
+  for (const DirectoryPart::File& file : part.files) merged.member_names.push_back(file.name);
+}
+
+std::vector<StagedOutput> StagingArea::take_outputs(std::uint64_t position) {
+  std::vector<StagedOutput> outputs;
+  const std::scoped_lock lock(*monitor_);
+  while (!outputs_.empty() && outputs_.begin()->first.first < position) {
+    outputs.push_back(std::move(outputs_.extract(outputs_.begin()).mapped()));
+  }
+  return outputs;
+}
+
+}  // namespace reprise::output

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "output/output_context.hpp"
+
+namespace reprise::output {
+
+/// A file that a task has written, or the files that the tasks of one node have added to a directory.
+struct StagedOutput {
+  enum class Location {
+    node_directory,  ///< From there it is copied.
+    shared_target,   ///< Beside the final path, where node 0 can rename it.
+    local_target     ///< Beside the final path, where this node renames it.
+  };
+
+  std::uint64_t position = 0;
+  std::string final_path;
+  std::uint64_t point_count = 0;  ///< As in OutputRecord.
+  Location location = Location::node_directory;
+  Path staging_path{};
+  Path target{};  ///< The resolved `final_path`, unless `location` is node_directory.
+  std::uint64_t size = 0;
+  std::uint32_t mode = 0;
+  std::uint64_t written_point_count = 0;
+  std::vector<std::string> member_names{};
+};
+
+/// The files that a node's tasks are writing or have written, and that are not confirmed yet. Thread-safe.
+class StagingArea {
+ public:
+  /// Removes the files of earlier epochs from the node's directory.
+  explicit StagingArea(OutputContext& context);
+  StagingArea(const StagingArea&) = delete;
+  StagingArea& operator=(const StagingArea&) = delete;
+  ~StagingArea();
+
+  // These implement the calls of OutputService.
+  std::string create_staging_path(std::uint64_t position, const std::string& final_path);
+  void stage_output(std::uint64_t position);
+  void handle_task_failure(std::uint64_t position);
+  void stage_directory_part(std::uint64_t position, const std::string& final_path, const DirectoryPart& part);
+
+  /// Returns the outputs before `position`, in ascending order.
+  std::vector<StagedOutput> take_outputs(std::uint64_t position);
+
+ private:
+  /// A failed write would end the run, so this avoids a disk that is nearly full, and blocks while all are full.
+  void select_location(StagedOutput& output, std::uint64_t expected_bytes);
+  bool try_stage_beside_target(StagedOutput& output, std::uint64_t expected_bytes);
+  /// Returns an empty path if no directory has enough space.
+  Path select_node_directory(std::uint64_t expected_bytes);
+  /// Creates `directory` if necessary.
+  std::uint64_t measure_free_bytes(const Path& directory);
+  void block_if_fenced(const StagedOutput& output);
+  StagedOutput& get_file(std::uint64_t position);
+
+  OutputContext& context_;
+  Path fallback_directory_;
+  std::atomic<std::uint64_t> largest_file_bytes_ = 0;
+  std::unique_ptr<Monitor> monitor_;
+  std::map<std::pair<std::uint64_t, Path>, StagedOutput> outputs_;  ///< By position and staging path.
+};
+
+/// The name beside which a node publishes its part of a directory, under OutputLocation::local.
+inline constexpr const char* part_suffix = ".part-";
+
+}  // namespace reprise::output
