@@ -12,6 +12,8 @@
 
 namespace reprise {
 
+class ProgramIdentity;
+
 /// Settings must be equal on all nodes, except where stated.
 struct RuntimeOptions {
   std::uint32_t node_index = 0;
@@ -48,7 +50,8 @@ struct NodeReport {
   std::uint64_t mismatch_count = 0;
   std::uint64_t boundary_digest = 0;
   bool is_fast_forwarding = false;
-  bool is_final = false;  ///< Sent by finish(), after all nodes have agreed on the stream.
+  bool is_finishing = false;  ///< The program has called finish().
+  bool is_final = false;      ///< Sent by finish(), after all nodes have agreed on the stream.
 
   // As of the last periodic report after the fast-forward, and 0 before it.
   Duration elapsed_time{0};           ///< Since the Runtime was created.
@@ -65,6 +68,10 @@ class Supervisor {
   virtual void report_progress(const NodeReport& report) = 0;
   /// The run has failed in a way that a restart would repeat. The runtime throws Error(message) after this returns.
   virtual void report_failure(const std::string& message) = 0;
+  /// The program does not match the checkpoint. Does not return if the run restarts to try another one.
+  /// CheckpointMismatch describes the parameters.
+  virtual void reject_checkpoint(const std::string& /*message*/, std::uint64_t /*position*/,
+                                 std::uint64_t /*last_request_position*/) {}
   /// The final checkpoint of a requested stop is acknowledged. Does not return.
   [[noreturn]] virtual void stop_run() = 0;
   /// Keeps a diagnostic document for `reprise explain`, replacing this node's previous one called `name`.
@@ -78,6 +85,7 @@ struct NodeContext {
   std::shared_ptr<Supervisor> supervisor;          ///< Optional.
   std::shared_ptr<CheckpointService> checkpoints;  ///< Optional.
   std::shared_ptr<OutputService> outputs;          ///< Required if a task declares a file.
+  std::shared_ptr<ProgramIdentity> identity;       ///< Optional.
 };
 
 /// The context of this process: a node of the run whose agent started it, or else a single node.
