@@ -114,7 +114,7 @@ void OperationRunner::send_reduction(const OperationInput& input, std::size_t ac
 }
 
 void OperationRunner::post_result(Result result, WorkerScratch& scratch) {
-  result.rank = scratch.rank;
+  result.priority = scratch.priority;
   if (scratch.is_issuer) {
     deliver_result(result, scratch.bytes);
     return;
@@ -139,7 +139,8 @@ void OperationRunner::deliver_result(const Result& result, std::string_view byte
   if (result.future != nullptr) {
     get_state(result.future).add_result(result.key.position, bytes);
   } else {
-    messenger_.send(result.destination, result.key, bytes, {Urgency::ranked, result.rank, result.key.position});
+    messenger_.send(result.destination, result.key, bytes,
+                    {Urgency::prioritized, result.priority, result.key.position});
   }
 }
 

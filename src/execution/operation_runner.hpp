@@ -36,7 +36,7 @@ struct OperationInput {
 /// Memory that one worker reuses from operation to operation.
 struct WorkerScratch {
   bool is_issuer = false;
-  std::int32_t rank = 0;  ///< Of the current operation.
+  std::int32_t priority = 0;  ///< Of the current operation.
   std::vector<DynamicView> views;
   std::vector<std::byte> staging;
   std::string bytes;
@@ -65,7 +65,7 @@ class OperationRunner {
     detail::FutureHeader* future;
     std::uint32_t destination;
     MessageKey key;
-    std::int32_t rank = 0;
+    std::int32_t priority = 0;
   };
 
   static TaskContext create_context(const OperationInput& input) {

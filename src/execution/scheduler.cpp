@@ -12,23 +12,14 @@ namespace {
 constexpr auto max_spin_duration = std::chrono::microseconds(200);
 
 /// Transfers are short and other work waits for them, so they precede every task.
-constexpr std::int32_t transfer_rank = std::numeric_limits<std::int32_t>::max();
+constexpr std::int32_t transfer_priority = std::numeric_limits<std::int32_t>::max();
 
-/// Less than half of what a message adds to a rank.
+/// Less than half of what a message adds to a priority.
 constexpr std::int32_t continuation_bonus = 7;
 
-std::int32_t get_rank(const Operation& operation) {
-  return operation.plan->kind == OperationKind::task ? operation.rank.load(std::memory_order_relaxed) : transfer_rank;
-}
-
-/// After long tasks, little of an operation is still in the cache. This overlaps the misses that running it would take.
-void prefetch_inputs(const Operation& operation) {
-  const OperationPlan& plan = *operation.plan;
-  if (plan.kind != OperationKind::task) return __builtin_prefetch(plan.slice);
-  __builtin_prefetch(operation.record);
-  __builtin_prefetch(plan.views);
-  __builtin_prefetch(plan.access_types);
-  if (!plan.is_plain) __builtin_prefetch(plan.staged_plans);
+std::int32_t get_priority(const Operation& operation) {
+  return operation.plan->kind == OperationKind::task ? operation.priority.load(std::memory_order_relaxed)
+                                                     : transfer_priority;
 }
 
 void pause_processor() {
@@ -76,6 +67,11 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, s
       spin_policy_(options.may_spin, options.worker_count) {
   workers_[0].scratch.is_issuer = true;
   for (Worker& worker : workers_) worker.queue = std::vector<std::atomic<std::uint32_t>>(window_size_);
+  start();
+}
+
+void Scheduler::start() {
+  is_stopping_.store(false);
   try {
     for (std::size_t index = 1; index < workers_.size(); ++index) {
       workers_[index].thread.emplace(workers_.size(), [this, index] { run_worker(index); });
@@ -125,12 +121,11 @@ template <bool IsConcurrent>
 void Scheduler::push_ready(Operation& operation, bool is_continuation) {
   const std::size_t worker_index = operation.plan->worker;
   Worker& worker = workers_[worker_index];
-  prefetch_inputs(operation);
   {
     const SpinGuard<IsConcurrent> guard(worker.is_locked);
-    worker.ready.push_back(is_continuation ? ReadyEntry{get_rank(operation) + continuation_bonus, get_slot(operation),
-                                                        ~++worker.continuation_count}
-                                           : ReadyEntry{get_rank(operation), get_slot(operation), operation.index});
+    worker.ready.push_back(is_continuation ? ReadyEntry{get_priority(operation) + continuation_bonus,
+                                                        get_slot(operation), ~++worker.continuation_count}
+                                           : ReadyEntry{get_priority(operation), get_slot(operation), operation.index});
     std::push_heap(worker.ready.begin(), worker.ready.end());
     worker.ready_count.store(worker.ready.size(), IsConcurrent ? std::memory_order_seq_cst : std::memory_order_relaxed);
   }
@@ -138,10 +133,10 @@ void Scheduler::push_ready(Operation& operation, bool is_continuation) {
 }
 
 template <bool IsConcurrent>
-inline Operation* Scheduler::take_ready(Worker& worker, std::int32_t min_rank) {
+inline Operation* Scheduler::take_ready(Worker& worker, std::int32_t min_priority) {
   if (worker.ready_count.load(std::memory_order_relaxed) == 0) return nullptr;
   const SpinGuard<IsConcurrent> guard(worker.is_locked);
-  if (worker.ready.empty() || worker.ready.front().rank < min_rank) return nullptr;
+  if (worker.ready.empty() || worker.ready.front().priority < min_priority) return nullptr;
   std::pop_heap(worker.ready.begin(), worker.ready.end());
   const std::uint32_t slot = worker.ready.back().slot;
   worker.ready.pop_back();
@@ -178,7 +173,7 @@ inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
   if (operation.plan->is_plain && !is_instrumented_) [[likely]] {
     OperationRunner::run_plain_task(operation);
   } else {
-    worker.scratch.rank = operation.rank.load(std::memory_order_relaxed);
+    worker.scratch.priority = operation.priority.load(std::memory_order_relaxed);
     if (profiler_ != nullptr) profiler_->record_start(index, &worker - workers_.data());
     runner_.run_operation(operation, get_message(index), worker.scratch);
     if (profiler_ != nullptr) profiler_->record_end(index);
@@ -237,7 +232,7 @@ template <bool IsConcurrent>
 std::size_t Scheduler::run_on_issuer(std::size_t limit) {
   Worker& worker = workers_[0];
   for (std::size_t count = 0;; ++count) {
-    Operation* operation = count >= limit ? take_ready<IsConcurrent>(worker, transfer_rank)
+    Operation* operation = count >= limit ? take_ready<IsConcurrent>(worker, transfer_priority)
                            : IsConcurrent ? find_operation(0)
                                           : take_operation<false>(worker);
     if (operation == nullptr) return count;
@@ -246,15 +241,14 @@ std::size_t Scheduler::run_on_issuer(std::size_t limit) {
 }
 
 std::size_t Scheduler::run_operations(std::size_t limit) {
-  const FloatEnvironmentScope scope;
   return is_concurrent_ ? run_on_issuer<true>(limit) : run_on_issuer<false>(limit);
 }
 
-void Scheduler::apply_ranks() {
+void Scheduler::apply_priorities() {
   for (Worker& worker : workers_) {
     while (Operation* operation = take_enqueued<true>(worker)) push_ready<true>(*operation);
     const SpinGuard<true> guard(worker.is_locked);
-    for (ReadyEntry& entry : worker.ready) entry.rank = get_rank(ring_[entry.slot]);
+    for (ReadyEntry& entry : worker.ready) entry.priority = get_priority(ring_[entry.slot]);
     std::make_heap(worker.ready.begin(), worker.ready.end());
   }
 }
@@ -265,14 +259,14 @@ const Operation* Scheduler::find_most_critical_operation() {
     const SpinGuard<true> guard(worker.is_locked);
     if (worker.ready.empty()) continue;
     const Operation& operation = ring_[worker.ready.front().slot];
-    if (result == nullptr || get_rank(operation) > get_rank(*result)) result = &operation;
+    if (result == nullptr || get_priority(operation) > get_priority(*result)) result = &operation;
   }
   return result;
 }
 
-std::int32_t Scheduler::get_highest_ready_rank() {
+std::int32_t Scheduler::get_highest_ready_priority() {
   const Operation* operation = find_most_critical_operation();
-  return operation != nullptr ? get_rank(*operation) : -1;
+  return operation != nullptr ? get_priority(*operation) : -1;
 }
 
 bool Scheduler::has_work() const {

@@ -27,7 +27,7 @@ struct alignas(64) Operation : OperationInput {
   /// finished_state, or else 1 + the slot of the first operation that waits for this one, or 0.
   std::atomic<std::uint32_t> state = 0;
   std::uint32_t next_waiter = 0;
-  std::atomic<std::int32_t> rank = 0;  ///< Of two ready tasks, that with the higher rank runs first.
+  std::atomic<std::int32_t> priority = 0;  ///< Of two ready tasks, that with the higher priority runs first.
   std::uint64_t index = 0;
 
   static constexpr std::uint32_t finished_state = ~std::uint32_t{0};
@@ -48,6 +48,7 @@ class Scheduler {
   /// All operations before this one have finished.
   [[nodiscard]] std::uint64_t get_first_pending() const { return first_pending_; }
   [[nodiscard]] std::uint64_t get_free_count() const { return window_size_ - (issued_count_ - first_pending_); }
+  [[nodiscard]] bool is_drained() const { return first_pending_ == issued_count_; }
   Operation& get_operation(std::uint64_t index) { return ring_[index & ring_mask_]; }
   /// The position of the oldest operation that is not retired, or the largest value.
   std::uint64_t get_oldest_position() {
@@ -63,8 +64,9 @@ class Scheduler {
     operation.distances = distances.data();
     operation.distance_count = static_cast<std::uint32_t>(distances.size());
     operation.checked_count = 0;
+    operation.gate_count = 0;
     operation.state.store(0, std::memory_order_relaxed);
-    operation.rank.store(0, std::memory_order_relaxed);
+    operation.priority.store(0, std::memory_order_relaxed);
     operation.index = issued_count_++;
     return operation;
   }
@@ -83,12 +85,12 @@ class Scheduler {
     if (is_enabled != is_depth_first()) is_depth_first_.store(is_enabled, std::memory_order_relaxed);
   }
   [[nodiscard]] bool is_depth_first() const { return is_depth_first_.load(std::memory_order_relaxed); }
-  /// Orders all issued operations by their current ranks.
-  void apply_ranks();
-  /// The ready operation with the highest rank, or null. Another worker may start it at any time.
+  /// Orders all issued operations by their current priorities.
+  void apply_priorities();
+  /// The ready operation with the highest priority, or null. Another worker may start it at any time.
   const Operation* find_most_critical_operation();
-  /// Its rank, or -1.
-  std::int32_t get_highest_ready_rank();
+  /// Its priority, or -1.
+  std::int32_t get_highest_ready_priority();
 
   /// Runs up to `limit` operations on the calling thread, then any ready transfers, and returns their number.
   std::size_t run_operations(std::size_t limit);
@@ -111,14 +113,16 @@ class Scheduler {
   void rethrow_failure() const;
   /// Joins the workers after their current operations.
   void stop();
+  /// Starts the workers, which the constructor also does.
+  void start();
 
  private:
   struct ReadyEntry {
-    std::int32_t rank;
+    std::int32_t priority;
     std::uint32_t slot;
-    std::uint64_t order;  ///< Among equal ranks, the lowest runs first.
+    std::uint64_t order;  ///< Among equal priorities, the lowest runs first.
     bool operator<(const ReadyEntry& other) const {
-      return rank != other.rank ? rank < other.rank : order > other.order;
+      return priority != other.priority ? priority < other.priority : order > other.order;
     }
   };
 
@@ -148,7 +152,7 @@ class Scheduler {
   template <bool IsConcurrent>
   void push_ready(Operation& operation, bool is_continuation = false);
   template <bool IsConcurrent>
-  Operation* take_ready(Worker& worker, std::int32_t min_rank);
+  Operation* take_ready(Worker& worker, std::int32_t min_priority);
   template <bool IsConcurrent>
   Operation* take_enqueued(Worker& worker);
   template <bool IsConcurrent>

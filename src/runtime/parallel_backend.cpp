@@ -65,7 +65,8 @@ class ParallelBackend final : public Backend {
     future.record_use(key.position);
     if (future.is_replicated || future.owner == destination || future.is_restored || is_fast_forwarding()) return;
     if (destination == node && !std::exchange(future.is_expected, true)) {
-      engine_.messenger.expect(future.owner, key, create_setter(future));
+      engine_.messenger.expect(future.owner, key,
+                               [set_value = create_setter(future)](Payload value) { set_value(value.take_string()); });
     } else if (future.owner == node &&
                std::count(future.destinations.begin(), future.destinations.end(), destination) == 0) {
       future.destinations.push_back(destination);
@@ -236,7 +237,7 @@ class ParallelBackend final : public Backend {
   }
 
   /// A value may arrive twice, as a task's argument and by replication, and a task may already be reading it.
-  static Messenger::Handler create_setter(FutureState& state) {
+  static std::function<void(std::string)> create_setter(FutureState& state) {
     return [future = FutureReference(state)](std::string value) {
       if (future->is_ready) return;
       future->value = std::move(value);

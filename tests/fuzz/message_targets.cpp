@@ -45,7 +45,7 @@ std::string receive_messages(std::string_view stream, std::size_t frame_size) {
   messenger.set_control_handler(Control::probe, [&](std::uint32_t, std::string_view payload) { received += payload; });
   const auto expect_messages = [&](std::uint64_t first_position) {
     for (std::uint64_t position = first_position; position < 8; position += 2) {
-      messenger.expect(1, {position, 0}, [&](const std::string& payload) { received += '/' + payload; });
+      messenger.expect(1, {position, 0}, [&](Payload payload) { received += '/' + payload.take_string(); });
     }
   };
   expect_messages(0);

@@ -1,4 +1,4 @@
-#include "execution/divergence_detector.hpp"
+#include "messaging/divergence_detector.hpp"
 
 namespace reprise {
 namespace {
@@ -11,11 +11,11 @@ constexpr std::uint64_t frame_check_interval = 16;
 }  // namespace
 
 DivergenceDetector::DivergenceDetector(NodeLayout layout, Duration stall_interval, Messenger& messenger,
-                                       Executor& executor, const Collectives& collectives)
+                                       ExecutionState& execution, const Collectives& collectives)
     : layout_(layout),
       stall_interval_(stall_interval),
       messenger_(messenger),
-      executor_(executor),
+      execution_(execution),
       collectives_(collectives),
       marks_(layout.node_count > 1 ? ring_size : 1) {
   messenger_.set_control_handler(Control::mark, [this](std::uint32_t source, std::string_view payload) {
@@ -44,7 +44,7 @@ DivergenceDetector::DivergenceDetector(NodeLayout layout, Duration stall_interva
 void DivergenceDetector::store_mark(StreamMark mark) {
   if (mark_count_ % ring_check_interval == 0 && mark_count_ >= ring_size) {
     const std::uint64_t displaced_position = get_mark(mark_count_ + ring_check_interval).position;
-    executor_.run_until([&] { return has_passed(displaced_position - 1); });
+    execution_.block_until([&] { return has_passed(displaced_position - 1); });
   }
   marks_[mark_count_++ % ring_size] = mark;
 }
@@ -79,8 +79,8 @@ void DivergenceDetector::compare_mark(std::uint32_t peer, StreamMark mark) const
 bool DivergenceDetector::has_passed(std::uint64_t position) const {
   // A collective at the position before the newest mark may still start: the node can block in between.
   return mark_count_ != 0 && get_mark(mark_count_ - 1).position > position + 1 &&
-         executor_.get_oldest_position() > position && collectives_.get_oldest_position() > position &&
-         messenger_.find_oldest_open_position().value_or(position + 1) > position;
+         execution_.get_oldest_position() > position && collectives_.get_oldest_position() > position &&
+         messenger_.find_oldest_open_position() > position;
 }
 
 void DivergenceDetector::on_tick(Duration now, Duration idle_duration) {

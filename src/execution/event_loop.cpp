@@ -1,0 +1,173 @@
+#include "execution/event_loop.hpp"
+
+namespace reprise {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t max_batch_size = 64;
+/// The clock is read once for each batch of operations, whose size adapts to take about this long.
+constexpr Duration batch_duration = 4us;
+constexpr Duration max_spin_duration = 1ms;
+constexpr Duration tick_interval = 1ms;
+/// How long issuing may keep a node's only worker from running tasks.
+constexpr Duration max_issue_duration = 20ms;
+constexpr Duration max_sleep_duration = 100ms;
+
+}  // namespace
+
+EventLoop::EventLoop(const ExecutionOptions& options, Clock& clock, Transport& transport, Messenger& messenger,
+                     TickHandler on_tick)
+    : options_(options),
+      clock_(clock),
+      messenger_(messenger),
+      on_tick_(std::move(on_tick)),
+      now_(clock.get_time()),
+      last_run_time_(now_),
+      runner_(options, messenger, [this] { scheduler_.notify_issuer(); }),
+      scheduler_(options, runner_, [&transport] { transport.wake(); }) {}
+
+void EventLoop::call_when_retired(std::function<void()> callback, std::size_t bytes) {
+  if (scheduler_.is_drained() && retentions_.empty()) {
+    if (callback) callback();
+    return;
+  }
+  retained_bytes_ += bytes;
+  retentions_.push_back({scheduler_.get_issued_count(), bytes, std::move(callback)});
+}
+
+Priority EventLoop::get_future_priority(const FutureState& future) {
+  const std::int32_t level = critical_path_.get_future_priority(future.position);
+  return level == 0 || !future.is_used ? Priority{} : Priority{Urgency::prioritized, level, future.first_use_position};
+}
+
+std::optional<std::int32_t> EventLoop::find_highest_send_priority(std::uint32_t peer) {
+  const CriticalPath::Send* send = critical_path_.find_most_critical_send(peer);
+  return send != nullptr ? std::optional(send->priority) : std::nullopt;
+}
+
+bool EventLoop::retire_operations() {
+  scheduler_.rethrow_failure();
+  scheduler_.retire_operations();
+  const bool has_results = runner_.has_posted_results();
+  if (has_results) runner_.deliver_posted_results();
+  while (!retentions_.empty() && retentions_.front().operation_limit <= scheduler_.get_first_pending()) {
+    const Retention retention = std::move(retentions_.front());
+    retentions_.pop_front();
+    retained_bytes_ -= retention.bytes;
+    if (retention.callback) retention.callback();
+  }
+  return has_results;
+}
+
+void EventLoop::begin_loop() {
+  if (options_.worker_count > 1) retire_operations();
+  is_loop_start_ = true;
+  counted_time_ = clock_.get_time();
+}
+
+bool EventLoop::run_batch() {
+  if (has_stale_priorities_ && has_priorities() && prioritization_.is_due(now_)) update_priorities();
+  const std::uint64_t first_pending = scheduler_.get_first_pending();
+  const std::size_t count = scheduler_.run_operations(batch_size_);
+  const bool has_results = retire_operations();
+  const Duration previous = std::exchange(now_, clock_.get_time());
+  const bool has_progress = count != 0 || has_results || scheduler_.get_first_pending() != first_pending;
+  (has_progress ? run_time_ : idle_time_) += now_ - std::exchange(counted_time_, now_);
+  if (count != 0 && !is_loop_start_) {
+    const Duration sample = std::min(now_ - previous, std::max<Duration>(1ms, 8 * task_duration_));
+    task_duration_ += (sample / static_cast<int>(count) - task_duration_) / 32;
+  }
+  if (std::exchange(is_loop_start_, false) || has_progress) last_run_time_ = now_;
+  if (now_ - previous > 4 * batch_duration) {
+    batch_size_ = std::max<std::size_t>(1, batch_size_ * batch_duration / (now_ - previous));
+  } else if (count >= batch_size_ && now_ - previous < batch_duration) {
+    batch_size_ = std::min(max_batch_size, 2 * batch_size_);
+  }
+  if (has_progress) {
+    flush_if_due(false);
+    poll_if_due();
+  }
+  if (now_ < next_tick_time_) return has_progress;
+  handle_tick(now_ - last_run_time_);
+  return true;  // The handler may have made an operation ready.
+}
+
+void EventLoop::update_priorities() {
+  const Duration start = clock_.get_time();
+  critical_path_.assign_priorities(awaited_position_);
+  has_stale_priorities_ = false;
+  prioritization_.record(start, now_ = clock_.get_time());
+}
+
+void EventLoop::poll_if_due() {
+  if (options_.layout.node_count == 1 || !poll_.is_due(now_)) return;
+  const bool has_frames = messenger_.poll(Duration::zero());
+  const Duration start = std::exchange(now_, clock_.get_time());
+  // Frames cost the same whenever they are read, so only an empty poll measures the overhead.
+  if (has_frames) {
+    poll_.end_time = now_;
+  } else {
+    poll_.record(start, now_);
+  }
+}
+
+Duration EventLoop::flush_if_due(bool is_idle) {
+  if (messenger_.get_outbox().get_pending_frame_count() == 0) return max_sleep_duration;
+  if (has_priorities()) {
+    return flush_policy_.flush_by_priority(
+        {now_, task_duration_, scheduler_.get_oldest_position(), is_idle, critical_path_.has_slack()});
+  }
+  flush_policy_.flush_by_time(now_, is_idle);
+  return max_sleep_duration;
+}
+
+void EventLoop::wait_for_event() {
+  const Duration timeout = flush_if_due(true);
+  if (scheduler_.get_spin_policy().should_spin() && now_ - last_run_time_ < max_spin_duration) {
+    if (options_.layout.node_count > 1) messenger_.poll(Duration::zero());
+    return;
+  }
+  if (!scheduler_.announce_sleep()) return;
+  const bool has_frames = messenger_.poll(runner_.has_posted_results() ? Duration::zero() : timeout);
+  scheduler_.announce_wakeup();
+  now_ = clock_.get_time();
+  idle_time_ += now_ - std::exchange(counted_time_, now_);
+  // The checkpoint service also ends a poll.
+  if (!has_frames) handle_tick(now_ - last_run_time_);
+}
+
+void EventLoop::service_from_issue() {
+  now_ = clock_.get_time();
+  retire_operations();
+  flush_if_due(false);
+  poll_if_due();
+  if (now_ >= next_tick_time_) handle_tick(Duration::zero());
+  // Issuing far ahead is no more urgent than any other work with slack.
+  const auto has_critical_task = [this] {
+    return critical_path_.has_slack() &&
+           scheduler_.get_highest_ready_priority() >= critical_path_.get_highest_send_priority();
+  };
+  if (has_priorities() && options_.worker_count == 1 && has_critical_task()) {
+    const FloatEnvironmentScope scope;
+    begin_loop();
+    while (run_batch() && has_critical_task()) {
+    }
+  }
+  if (options_.worker_count == 1 && now_ - last_run_time_ > max_issue_duration) {
+    const FloatEnvironmentScope scope;
+    begin_loop();
+    while (run_batch()) {
+    }
+    messenger_.flush();
+  }
+}
+
+void EventLoop::handle_tick(Duration idle_duration) {
+  next_tick_time_ = now_ + tick_interval;
+  scheduler_.get_spin_policy().update(now_);
+  issue_limit_.update(now_, scheduler_.get_first_pending());
+  on_tick_(now_, idle_duration);
+}
+
+}  // namespace reprise

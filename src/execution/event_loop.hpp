@@ -1,0 +1,136 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "execution/critical_path.hpp"
+#include "execution/issue_limit.hpp"
+#include "execution/scheduler.hpp"
+#include "messaging/flush_policy.hpp"
+
+namespace reprise {
+
+/// What the issuing thread does whenever issuing must block: it runs operations, moves messages and retires operations.
+class EventLoop final : public ExecutionState {
+ public:
+  /// Called about once a millisecond while the loop runs, with the time since the node last ran an operation.
+  using TickHandler = std::function<void(Duration now, Duration idle_duration)>;
+
+  EventLoop(const ExecutionOptions& options, Clock& clock, Transport& transport, Messenger& messenger,
+            TickHandler on_tick);
+
+  template <class Predicate>
+  void run_until(const Predicate& is_done) {
+    if (is_done()) return;
+    const FloatEnvironmentScope scope;
+    begin_loop();
+    while (!is_done()) {
+      if (!run_batch() && !is_done()) wait_for_event();
+    }
+  }
+  /// Blocks until `operation_count` more operations may be issued.
+  void wait_for_window(std::size_t operation_count) {
+    run_until([&] {
+      return scheduler_.get_free_count() >= operation_count &&
+             scheduler_.get_issued_count() - scheduler_.get_first_pending() < issue_limit_.get_limit();
+    });
+  }
+  /// Blocks while the bytes in flight exceed `ExecutionOptions::window_bytes`.
+  void wait_for_memory() {
+    run_until([this] { return retained_bytes_ + messenger_.get_backlog_bytes() <= options_.window_bytes; });
+  }
+  /// Keeps messages and operations moving while the program issues without blocking. Cheap; call it often.
+  void make_progress() {
+    if (++progress_call_count_ % 16 == 0) service_from_issue();
+  }
+  /// Sends what other nodes may be blocked on, since the program may not call the runtime again for a long time.
+  void flush_before_return() {
+    messenger_.flush(has_priorities() && critical_path_.has_slack() ? Urgency::urgent : Urgency::none);
+  }
+
+  /// From now until end_release(), `position` counts as unfinished.
+  void begin_release(std::uint64_t position) { releasing_position_ = position; }
+  void end_release() {
+    releasing_position_ = no_position;
+    has_stale_priorities_ = true;
+  }
+  /// `position` is that of the future on which the program is blocked.
+  void set_awaited_future(std::optional<std::uint64_t> position) {
+    awaited_position_ = position;
+    has_stale_priorities_ = has_stale_priorities_ || position;
+  }
+
+  void block_until(absl::FunctionRef<bool()> is_done) override { run_until(is_done); }
+  void call_when_retired(std::function<void()> callback, std::size_t bytes) override;
+  std::uint64_t get_oldest_position() override {
+    return std::min(releasing_position_, scheduler_.get_oldest_position());
+  }
+  Priority get_future_priority(const FutureState& future) override;
+  std::optional<std::int32_t> find_highest_send_priority(std::uint32_t peer) override;
+  std::int32_t get_highest_ready_priority() override { return scheduler_.get_highest_ready_priority(); }
+
+  Scheduler& get_scheduler() { return scheduler_; }
+  /// Shorter tasks run in program order: ordering them would cost more than it gains.
+  [[nodiscard]] bool has_long_tasks() const { return task_duration_ >= std::chrono::microseconds(10); }
+  /// Since construction: the time for which a worker had nothing to run, as the mean over the workers.
+  [[nodiscard]] Duration get_idle_time() const {
+    return (idle_time_ + scheduler_.get_total_idle_time()) / options_.worker_count;
+  }
+  /// Since construction: the time that the issuing thread has spent in the loop, and so not issuing.
+  [[nodiscard]] Duration get_loop_time() const { return idle_time_ + run_time_; }
+
+ private:
+  struct Retention {
+    std::uint64_t operation_limit;
+    std::size_t bytes;
+    std::function<void()> callback;
+  };
+
+  [[nodiscard]] bool has_priorities() const { return options_.layout.node_count > 1 && has_long_tasks(); }
+  /// Returns whether other workers had posted results.
+  bool retire_operations();
+  void begin_loop();
+  /// Returns false if the thread has nothing to do until the next event.
+  bool run_batch();
+  void wait_for_event();
+  void update_priorities();
+  void poll_if_due();
+  /// Flushes unless waiting is likely to save messages at no cost. Returns how much longer messages may be held.
+  Duration flush_if_due(bool is_idle);
+  void service_from_issue();
+  void handle_tick(Duration idle_duration);
+
+  ExecutionOptions options_;
+  Clock& clock_;
+  Messenger& messenger_;
+  TickHandler on_tick_;
+
+  std::deque<Retention> retentions_;
+  std::size_t retained_bytes_ = 0;
+  std::uint64_t releasing_position_ = no_position;
+
+  std::size_t batch_size_ = 1;
+  bool is_loop_start_ = false;
+  std::uint64_t progress_call_count_ = 0;
+  Duration now_{};  ///< When the clock was last read.
+  Duration last_run_time_{};
+  Duration counted_time_{};  ///< The loop's time until then is in `run_time_` or `idle_time_`.
+  Duration run_time_{};
+  Duration idle_time_{};
+  Duration next_tick_time_{};
+
+  PacedAction poll_{16};
+  PacedAction prioritization_{200};
+  Duration task_duration_{};  ///< A moving average.
+  bool has_stale_priorities_ = false;
+  std::optional<std::uint64_t> awaited_position_;
+
+  IssueLimit issue_limit_{options_.worker_count, now_, options_.initial_position};
+
+  OperationRunner runner_;
+  Scheduler scheduler_;  ///< After the memory that its workers use, so that they stop before that is freed.
+  CriticalPath critical_path_{scheduler_};
+  FlushPolicy flush_policy_{clock_, messenger_.get_outbox(), *this};
+};
+
+}  // namespace reprise

@@ -1,0 +1,34 @@
+#include "execution/launch_arena.hpp"
+
+namespace reprise {
+namespace {
+
+constexpr std::size_t min_block_bytes = std::size_t{32} << 10;
+
+}  // namespace
+
+void LaunchArena::add_block(std::size_t size) {
+  if (block_.memory) full_blocks_.push_back(std::exchange(block_, {}));
+  block_.size = std::max(size, min_block_bytes);
+  block_.memory.reset(new std::byte[block_.size]);
+  state_.arena_cursor = block_.memory.get();
+  state_.arena_end = state_.arena_cursor + block_.size;
+}
+
+void LaunchArena::hold_futures(const detail::LaunchRecord& record) {
+  if (record.result != nullptr) held_futures_.emplace_back(get_state(record.result));
+  for (detail::FutureHeader* future : record.get_futures()) held_futures_.emplace_back(get_state(future));
+  fragment_future_count_ += record.get_futures().size() + (record.result != nullptr ? 1 : 0);
+}
+
+void LaunchArena::schedule_deallocation(ExecutionState& execution) {
+  for (Block& block : full_blocks_) execution.call_when_retired([memory = std::move(block.memory)] {}, block.size);
+  full_blocks_.clear();
+  if (fragment_future_count_ == 0) return;
+  const auto release_futures = [this, count = std::exchange(fragment_future_count_, 0)] {
+    for (std::size_t index = 0; index < count; ++index) held_futures_.pop_front();
+  };
+  execution.call_when_retired(release_futures, 0);
+}
+
+}  // namespace reprise

@@ -1,0 +1,99 @@
+#include "execution/operation_issuer.hpp"
+
+namespace reprise {
+
+std::span<const std::uint32_t> OperationIssuer::link_entry_uses(std::span<const std::uint32_t> distances,
+                                                                std::span<const ResourceUse> uses) {
+  entry_distances_.clear();
+  const std::uint64_t index = scheduler_.get_issued_count();
+  for (const ResourceUse& use : uses) {
+    use.resource->history.find_conflicts(use.elements, use.is_write, scheduler_.get_first_pending(),
+                                         [&](std::uint64_t predecessor) {
+                                           entry_distances_.push_back(static_cast<std::uint32_t>(index - predecessor));
+                                         });
+  }
+  if (entry_distances_.empty()) return distances;
+  const std::size_t count = distances.size() + entry_distances_.size();
+  auto* merged = reinterpret_cast<std::uint32_t*>(arena_.allocate(count * sizeof(std::uint32_t)));
+  std::uint32_t* cursor = merged;
+  for (const std::uint32_t distance : distances) *cursor++ = distance;
+  for (const std::uint32_t distance : entry_distances_) *cursor++ = distance;
+  std::sort(merged, cursor);
+  return {merged, count};
+}
+
+void OperationIssuer::release(const Release& release, std::uint64_t position) {
+  const std::span<const OperationPlan> plans = release.recording->operations;
+
+  const bool is_depth_first = loop_.has_long_tasks();
+  scheduler_.set_depth_first(is_depth_first);
+  for (std::size_t begin = 0; begin < plans.size();) {
+    const std::size_t end = std::min<std::size_t>(plans.size(), begin + std::max(options_.window_size / 8, 1U));
+    loop_.wait_for_window(end - begin);
+    for (; begin < end; ++begin) {
+      const OperationPlan& plan = plans[begin];
+      std::span<const std::uint32_t> distances = release.links->get_distances(release.link_offset + begin);
+      if (const auto uses = release.links->get_entry_uses(release.link_offset + begin); !uses.empty()) {
+        distances = link_entry_uses(distances, uses);
+      }
+      const detail::LaunchRecord* record = arena_.get_record(plan.record_index);
+      Operation& operation = scheduler_.add_operation({&plan, record, position + plan.position_offset}, distances);
+      if (options_.profiler != nullptr) [[unlikely]] {
+        options_.profiler->record_issue(operation.index, plan, record, operation.position, distances);
+      }
+      if (plan.is_plain && record->future_count == 0 && !is_depth_first) [[likely]] {
+        scheduler_.enqueue(operation, plan.worker);
+      } else {
+        gate_operation(operation);
+      }
+    }
+    scheduler_.publish();
+  }
+  loop_.end_release();
+  if (release.recording->transfer_bytes != 0) loop_.call_when_retired(nullptr, release.recording->transfer_bytes);
+}
+
+/// Holds the operation back until its message or its futures have arrived.
+void OperationIssuer::gate_operation(Operation& operation) {
+  const OperationPlan& plan = *operation.plan;
+  const std::uint64_t index = operation.index;
+  operation.gate_count = 1;
+  if (plan.kind == OperationKind::task) {
+    if (plan.is_index && plan.task->has_result) {
+      FutureState& results = get_state(operation.record->result);
+      results.is_ready = false;
+      ++results.pending_point_count;
+    }
+    for (detail::FutureHeader* future : operation.record->get_futures()) {
+      if (get_state(future).is_ready) continue;
+      ++operation.gate_count;
+      get_state(future).call_when_ready([this, index] { open_gate(index); });
+    }
+    if (operation.gate_count == 1 && !scheduler_.is_depth_first()) {
+      scheduler_.enqueue(operation, plan.worker);
+      return;
+    }
+  } else if (plan.kind == OperationKind::send) {
+    messenger_.count_transfer(plan.peer);
+  } else if (plan.kind == OperationKind::receive || plan.kind == OperationKind::fold) {
+    ++operation.gate_count;
+    messenger_.expect(plan.peer, {operation.position, plan.tag}, [this, index](Payload payload) {
+      const Operation& receiver = scheduler_.get_operation(index);
+      const std::size_t trailer_bytes = receiver.plan->kind == OperationKind::fold ? sizeof(FloatEnvironment) : 0;
+      if (payload.bytes.size() != receiver.plan->slice->byte_count + trailer_bytes) {
+        throw_divergence(options_.layout.node_index, receiver.plan->peer, receiver.position);
+      }
+      scheduler_.get_message(index) = payload.take_string();
+      open_gate(index);
+    });
+  }
+  open_gate(index);
+}
+
+void OperationIssuer::open_gate(std::uint64_t index) {
+  if (options_.profiler != nullptr) options_.profiler->record_gate(index);
+  Operation& operation = scheduler_.get_operation(index);
+  if (--operation.gate_count == 0) scheduler_.activate(operation);
+}
+
+}  // namespace reprise

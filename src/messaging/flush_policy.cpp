@@ -1,0 +1,69 @@
+#include "messaging/flush_policy.hpp"
+
+namespace reprise {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration max_hold_duration = 100ms;
+/// A sleep cannot be shorter than about this.
+constexpr Duration min_idle_hold_duration = 500us;
+
+/// Priorities that differ by less than this belong to the same round of messages.
+constexpr std::int32_t round_tolerance = message_path_length / 2;
+
+// Limits of a hold as multiples of the flush cost, by the round of the piggyback send relative to the held frame. The
+// measured cost is only the sender's system call, which is a small part of what a frame costs the two machines.
+constexpr int earlier_round_factor = 1024, same_round_factor = 128;
+
+}  // namespace
+
+void FlushPolicy::flush_by_time(Duration now, bool is_idle) {
+  if (!is_idle && !full_flush_.is_due(now)) return;
+  const Duration start = clock_.get_time();
+  outbox_.flush_if([](const PendingFrame&) { return true; });
+  full_flush_.record(start, clock_.get_time());
+}
+
+Duration FlushPolicy::get_hold_limit(const PendingFrame& frame, const Conditions& conditions, Duration flush_cost) {
+  if (frame.urgency == Urgency::urgent) return {};
+  if (frame.urgency == Urgency::none) return conditions.has_slack ? max_hold_duration : Duration::zero();
+  return std::min(get_hold_factor(frame, conditions) * flush_cost, max_hold_duration);
+}
+
+int FlushPolicy::get_hold_factor(const PendingFrame& frame, const Conditions& conditions) {
+  const std::optional<std::int32_t> piggyback_priority = execution_.find_highest_send_priority(frame.peer);
+  if (!piggyback_priority) return 0;
+  const std::int32_t lead = *piggyback_priority - frame.level;
+  if (lead <= -round_tolerance) return 0;
+  // Nothing depends on a later operation. So while an operation before `frame.position` is unfinished here, the node
+  // is not waiting for a reply to the frame.
+  if (conditions.oldest_position >= frame.position &&
+      (conditions.is_idle ||
+       execution_.get_highest_ready_priority() <= std::max(*piggyback_priority - round_tolerance, 0))) {
+    return 0;
+  }
+  return lead > round_tolerance ? earlier_round_factor : same_round_factor;
+}
+
+Duration FlushPolicy::flush_by_priority(const Conditions& conditions) {
+  const Duration now = conditions.now;
+  const Duration flush_cost = frame_flush_.cost * static_cast<int>(outbox_.get_pending_frame_count());
+  Duration timeout = max_hold_duration;
+  std::optional<Duration> start;
+  int frame_count = 0;
+  outbox_.flush_if([&](PendingFrame& frame) {
+    if (!frame.hold_start_time) frame.hold_start_time = now;
+    const Duration remaining = *frame.hold_start_time + get_hold_limit(frame, conditions, flush_cost) - now;
+    if (remaining > (conditions.is_idle ? min_idle_hold_duration : conditions.task_duration)) {
+      timeout = std::min(timeout, remaining);
+      return false;
+    }
+    if (frame_count++ == 0) start = clock_.get_time();
+    return true;
+  });
+  if (start) frame_flush_.record(*start, *start + (clock_.get_time() - *start) / frame_count);
+  return timeout;
+}
+
+}  // namespace reprise

@@ -1,0 +1,82 @@
+// The names, priorities and wire format of messages between nodes.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "analysis/recording.hpp"
+#include "data/bytes.hpp"
+
+namespace reprise {
+
+inline constexpr std::uint64_t no_position = ~std::uint64_t{0};
+
+/// With the source node, names a message. Both ends derive it from the stream, never from a trace.
+struct MessageKey {
+  std::uint64_t position = 0;
+  std::uint64_t tag = 0;
+  bool operator==(const MessageKey&) const = default;
+};
+
+/// The frames to one peer carry a byte stream of these headers, each followed by its payload.
+struct MessageHeader {
+  MessageKey key;
+  std::uint64_t size = 0;
+};
+
+/// A received payload, valid during the call that it is passed to.
+struct Payload {
+  std::string_view bytes;
+  std::string* buffer = nullptr;  ///< If not null, it holds exactly `bytes`, and the consumer may move from it.
+
+  [[nodiscard]] std::string take_string() const { return buffer != nullptr ? std::move(*buffer) : std::string(bytes); }
+};
+
+/// A boundary of the stream, and the digest of everything before it.
+struct StreamMark {
+  std::uint64_t position = 0;
+  std::uint64_t digest = 0;
+};
+
+/// Messages that do not belong to a stream position. They are small, and take no credit.
+enum class Control : std::uint8_t {
+  mark,
+  credit_request,
+  abort,
+  probe,
+  probe_reply,
+  checkpoint_proposal,
+  checkpoint_bid,
+  checkpoint_decision,
+  relay,
+  migration_proposal,
+  migration_candidate,
+  migration_decision,
+  count
+};
+
+constexpr MessageKey get_control_key(Control type) {
+  return {static_cast<std::uint64_t>(type), make_tag(MessageKind::control)};
+}
+
+/// Which flush a message needs. It also leaves with any earlier frame to its peer.
+enum class Urgency : std::uint8_t {
+  none,         ///< Nothing waits for it soon.
+  prioritized,  ///< An operation waits for it, and it leaves according to Priority::level.
+  urgent,
+};
+
+struct Priority {
+  Urgency urgency = Urgency::urgent;
+  // For Urgency::prioritized.
+  std::int32_t level = 0;                ///< On the scale of Operation::priority.
+  std::uint64_t position = no_position;  ///< Of the earliest consumer.
+};
+
+/// What one message on the path that follows an operation adds to its priority. A task adds 1.
+inline constexpr std::int32_t message_path_length = 16;
+
+[[noreturn]] void throw_divergence(std::uint32_t node, std::uint32_t other_node, std::uint64_t position);
+
+}  // namespace reprise

@@ -1,0 +1,161 @@
+#include "messaging/outbox.hpp"
+
+#include <map>
+
+#include "messaging/relay.hpp"
+
+namespace reprise {
+namespace {
+
+constexpr std::size_t max_kept_buffer_bytes = std::size_t{1} << 20;
+/// A payload of 256 KiB fits with its headers.
+constexpr std::size_t max_socket_piece_bytes = (std::size_t{256} << 10) + 1024;
+/// Beyond this many bytes, a channel's large payloads wait while the transport has queued as many.
+constexpr std::size_t max_transport_queue_bytes = std::size_t{4} << 20;
+
+}  // namespace
+
+Outbox::Channel& Outbox::create_channel(std::uint32_t peer) {
+  channels_[peer] = std::make_unique<Channel>();
+  channels_[peer]->frame.peer = peer;
+  return *channels_[peer];
+}
+
+Outbox::Channel& Outbox::get_pending_channel(std::uint32_t peer, Priority priority) {
+  Channel& channel = get_channel(peer);
+  PendingFrame& frame = channel.frame;
+  if (!std::exchange(channel.is_pending, true)) {
+    frame = {priority, peer};
+    pending_channels_.push_back(&channel);
+    return channel;
+  }
+  // The hold limit depends on `frame.level`, so the hold restarts when `priority.level` exceeds it.
+  if (priority.level > frame.level) frame.hold_start_time.reset();
+  frame.urgency = std::max(frame.urgency, priority.urgency);
+  frame.level = std::max(frame.level, priority.level);
+  frame.position = std::min(frame.position, priority.position);
+  return channel;
+}
+
+void Outbox::append_message(std::uint32_t peer, MessageKey key, SharedBytes payload, Priority priority) {
+  const std::string_view bytes = *payload;
+  if (bytes.size() < min_large_payload_bytes) {
+    bytes.copy(append_message(peer, key, bytes.size(), priority), bytes.size());
+    return;
+  }
+  Channel& channel = get_pending_channel(peer, priority);
+  channel.append_header({key, bytes.size()}, 0);
+  seal_buffer(channel);
+  append_part(channel, {bytes, std::move(payload)});
+}
+
+void Outbox::append_part(Channel& channel, Part part) {
+  queued_bytes_ += part.bytes.size();
+  channel.unflushed_part_bytes += part.bytes.size();
+  channel.parts.push_back(std::move(part));
+}
+
+void Outbox::seal_buffer(Channel& channel) {
+  if (channel.size == 0) return;
+  const auto bytes = std::make_shared<const std::string>(channel.get_buffered_bytes());
+  channel.size = 0;
+  append_part(channel, {*bytes, bytes});
+}
+
+void Outbox::send_due_frames() {
+  if (due_channels_.size() > max_direct_frame_count) relay_small_frames();
+  for (Channel* channel : due_channels_) send_frame(*channel);
+  due_channels_.clear();
+  send_large_payloads();
+}
+
+void Outbox::relay_small_frames() {
+  std::map<std::uint32_t, std::vector<Channel*>> channels_by_relay;
+  for (Channel* channel : std::exchange(due_channels_, {})) {
+    // An urgent frame may hold control messages, which must stay in order.
+    const bool is_small =
+        channel->frame.urgency != Urgency::urgent && channel->parts.empty() && channel->size <= max_relayed_frame_bytes;
+    const std::uint32_t relay = choose_relay(layout_, channel->frame.peer);
+    (is_small && relay != channel->frame.peer && relay != layout_.node_index ? channels_by_relay[relay] : due_channels_)
+        .push_back(channel);
+  }
+  for (const auto& [relay, channels] : channels_by_relay) {
+    if (channels.size() == 1) {
+      due_channels_.push_back(channels.front());
+      continue;
+    }
+    // A frame that is held for the relay leaves now.
+    Channel& relay_channel = get_channel(relay);
+    std::erase(pending_channels_, &relay_channel);
+    if (std::ranges::count(due_channels_, &relay_channel) == 0) due_channels_.push_back(&relay_channel);
+    for (Channel* channel : channels) {
+      const RelayHeader header{layout_.node_index, channel->frame.peer};
+      const std::size_t size = sizeof header + channel->size;
+      char* payload = relay_channel.append_header({get_control_key(Control::relay), size}, size);
+      std::memcpy(payload, &header, sizeof header);
+      std::memcpy(payload + sizeof header, channel->buffer.data(), channel->size);
+      ++channel->relayed_frame_count;
+      finish_frame(*channel, profiler_ != nullptr ? profiler_->get_time() : 0);
+    }
+  }
+}
+
+void Outbox::send_frame(Channel& channel) {
+  const std::int64_t start_time = profiler_ != nullptr ? profiler_->get_time() : 0;
+  std::memcpy(channel.append_header({get_control_key(Control::mark), sizeof mark_}, sizeof mark_), &mark_,
+              sizeof mark_);
+  if (channel.parts.empty() && channel.size <= max_socket_piece_bytes) {
+    transport_.send(channel.frame.peer, channel.get_buffered_bytes());
+  } else {
+    seal_buffer(channel);
+    if (!std::exchange(channel.is_streaming, true)) streaming_channels_.push_back(&channel);
+  }
+  finish_frame(channel, start_time);
+}
+
+void Outbox::finish_frame(Channel& channel, std::int64_t start_time) {
+  if (profiler_ != nullptr)
+    profiler_->record_flush(start_time, channel.frame.peer, channel.unflushed_part_bytes + channel.size);
+  if (channel.buffer.size() > max_kept_buffer_bytes) channel.buffer = std::vector<char>();
+  channel.size = 0;
+  channel.unflushed_part_bytes = 0;
+  channel.is_pending = false;
+}
+
+bool Outbox::stream_channels(bool is_forced) {
+  const std::size_t previous_bytes = queued_bytes_;
+  std::erase_if(streaming_channels_, [&](Channel* channel) {
+    while (!channel->parts.empty()) {
+      if (!send_piece(*channel, is_forced)) return false;
+    }
+    channel->streamed_bytes = 0;
+    channel->is_streaming = false;
+    return true;
+  });
+  return queued_bytes_ != previous_bytes;
+}
+
+bool Outbox::send_piece(Channel& channel, bool is_forced) {
+  const std::uint32_t peer = channel.frame.peer;
+  if (!is_forced && std::min(channel.streamed_bytes, transport_.get_queued_bytes()) >= max_transport_queue_bytes) {
+    return false;
+  }
+  const std::size_t max_size = max_socket_piece_bytes;
+  std::size_t size = 0;
+  piece_.clear();
+  for (auto part = channel.parts.begin(); part != channel.parts.end() && size < max_size; ++part) {
+    size += piece_.emplace_back(part->bytes.substr(0, max_size - size)).size();
+  }
+  transport_.send_parts(peer, piece_);
+  channel.streamed_bytes += size;
+  queued_bytes_ -= size;
+  for (const std::string_view bytes : piece_) {
+    Part& part = channel.parts.front();
+    part.bytes.remove_prefix(bytes.size());
+    if (!part.bytes.empty()) break;
+    channel.parts.pop_front();
+  }
+  return true;
+}
+
+}  // namespace reprise

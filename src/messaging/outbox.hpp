@@ -1,0 +1,125 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "diagnostics/profiler.hpp"
+#include "messaging/message.hpp"
+#include "network/transport.hpp"
+
+namespace reprise {
+
+using SharedBytes = std::shared_ptr<const std::string>;
+
+/// A payload of at least this size is passed to the transport from where it is, in pieces.
+inline constexpr std::size_t min_large_payload_bytes = std::size_t{32} << 10;
+
+/// The messages that wait for the next frame to a peer, with the highest of their priorities.
+struct PendingFrame : Priority {
+  std::uint32_t peer = 0;
+  std::optional<Duration> hold_start_time{};  ///< For the caller of flush_if().
+};
+
+/// Coalesces the messages for each peer into frames, and passes those to the transport.
+class Outbox {
+ public:
+  Outbox(Transport& transport, NodeLayout layout, Profiler* profiler)
+      : transport_(transport), layout_(layout), profiler_(profiler), channels_(layout.node_count) {}
+
+  /// Adds a message to the next frame to `peer`, and returns the space for its `size` bytes.
+  char* append_message(std::uint32_t peer, MessageKey key, std::size_t size, Priority priority) {
+    return get_pending_channel(peer, priority).append_header({key, size}, size);
+  }
+  void append_message(std::uint32_t peer, MessageKey key, SharedBytes payload, Priority priority);
+
+  /// Frames carry the latest mark.
+  void set_mark(StreamMark mark) { mark_ = mark; }
+  [[nodiscard]] StreamMark get_mark() const { return mark_; }
+
+  [[nodiscard]] std::size_t get_pending_frame_count() const { return pending_channels_.size(); }
+  /// Sends each pending frame for which `should_send(PendingFrame&)` returns true.
+  template <class Predicate>
+  void flush_if(const Predicate& should_send) {
+    std::size_t held_count = 0;
+    for (Channel* channel : pending_channels_) {
+      if (should_send(channel->frame)) {
+        due_channels_.push_back(channel);
+      } else {
+        pending_channels_[held_count++] = channel;
+      }
+    }
+    pending_channels_.resize(held_count);
+    if (!due_channels_.empty()) send_due_frames();
+  }
+  /// Passes on as much of the flushed large payloads as the transport has room for, or all of them if `is_forced`.
+  /// Returns whether any byte has left.
+  bool send_large_payloads(bool is_forced = false) {
+    return !streaming_channels_.empty() && stream_channels(is_forced);
+  }
+
+  /// Of large payloads that the transport has not taken yet.
+  [[nodiscard]] std::size_t get_queued_bytes() const { return queued_bytes_; }
+  [[nodiscard]] std::uint64_t get_relayed_frame_count(std::uint32_t peer) const {
+    return channels_[peer] ? channels_[peer]->relayed_frame_count : 0;
+  }
+
+ private:
+  /// A range of the byte stream to a peer.
+  struct Part {
+    std::string_view bytes;  ///< Those that have not been sent.
+    SharedBytes owner;
+  };
+
+  /// The stream to one peer: `parts`, then the first `size` bytes of `buffer`.
+  struct Channel {
+    PendingFrame frame;
+    bool is_pending = false;
+    bool is_streaming = false;
+    std::vector<char> buffer;
+    std::size_t size = 0;
+    std::list<Part> parts;
+    std::size_t unflushed_part_bytes = 0;
+    std::size_t streamed_bytes = 0;  ///< Since `parts` was last empty.
+    std::uint64_t relayed_frame_count = 0;
+
+    /// Returns the `payload_bytes` that follow the header in `buffer`.
+    char* append_header(MessageHeader header, std::size_t payload_bytes) {
+      const std::size_t offset = std::exchange(size, size + sizeof header + payload_bytes);
+      if (size > buffer.size()) buffer.resize(std::max(size, 2 * buffer.size()));
+      std::memcpy(buffer.data() + offset, &header, sizeof header);
+      return buffer.data() + offset + sizeof header;
+    }
+    [[nodiscard]] std::string_view get_buffered_bytes() const { return {buffer.data(), size}; }
+  };
+
+  Channel& get_channel(std::uint32_t peer) { return channels_.at(peer) ? *channels_[peer] : create_channel(peer); }
+  Channel& create_channel(std::uint32_t peer);
+  Channel& get_pending_channel(std::uint32_t peer, Priority priority);
+  void append_part(Channel& channel, Part part);
+  /// Moves the buffered bytes into a part.
+  void seal_buffer(Channel& channel);
+  void send_due_frames();
+  /// Moves the small frames among `due_channels_` into the frames of relays, which it adds to `due_channels_`.
+  void relay_small_frames();
+  void send_frame(Channel& channel);
+  /// Empties the buffer, whose bytes have left since `start_time`.
+  void finish_frame(Channel& channel, std::int64_t start_time);
+  bool stream_channels(bool is_forced);
+  /// Sends the start of `channel.parts` as one frame. Returns false if the transport has no room.
+  bool send_piece(Channel& channel, bool is_forced);
+
+  Transport& transport_;
+  NodeLayout layout_;
+  Profiler* profiler_;
+  StreamMark mark_;
+  std::vector<std::unique_ptr<Channel>> channels_;  ///< By node index.
+  std::vector<Channel*> pending_channels_;
+  std::vector<Channel*> due_channels_;  ///< Empty outside of flush_if().
+  std::vector<Channel*> streaming_channels_;
+  std::vector<std::string_view> piece_;  ///< Scratch memory of send_piece().
+  std::size_t queued_bytes_ = 0;
+};
+
+}  // namespace reprise
