@@ -219,7 +219,7 @@ contains
     call c_fail_task(task, trim(message)//c_null_char)
   end subroutine
 
-  ! Folds the values of `futures`, or the points of an index launch, in order. Does not block.
+  ! Folds the values of `futures`, or the points of an index launch, in order, without waiting for them.
   subroutine reprise_reduce(reduction, futures, result)
     integer(c_int), intent(in) :: reduction
     type(reprise_future), intent(in) :: futures(:)
@@ -227,7 +227,7 @@ contains
     call c_reduce(reduction, futures, size(futures, kind=c_size_t), result)
   end subroutine
 
-  ! Concatenates the values of `futures`, or the points of an index launch, in order. Does not block.
+  ! Concatenates the values of `futures`, or the points of an index launch, in order, without waiting for them.
   subroutine reprise_gather(futures, result)
     type(reprise_future), intent(in) :: futures(:)
     type(reprise_future), intent(inout) :: result

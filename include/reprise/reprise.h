@@ -180,10 +180,10 @@ float reprise_maximumf(float left, float right);
 void reprise_wait(reprise_future future, reprise_value value);
 /// Blocks, and returns the number of values.
 size_t reprise_get_future_length(reprise_future future);
-/// Folds the values of `futures`, or the points of an index launch, in order. Does not block.
+/// Folds the values of `futures`, or the points of an index launch, in order, without waiting for them.
 void reprise_reduce(reprise_privilege reduction, const reprise_future* futures, size_t future_count,
                     reprise_future* result);
-/// Concatenates the values of `futures`, or the points of an index launch, in order. Does not block.
+/// Concatenates the values of `futures`, or the points of an index launch, in order, without waiting for them.
 void reprise_gather(const reprise_future* futures, size_t future_count, reprise_future* result);
 /// Stores another reference to the value of `future`. Plain assignment copies only the handle.
 void reprise_copy_future(reprise_future future, reprise_future* result);
@@ -193,7 +193,7 @@ void reprise_destroy_future(reprise_future* future);
 // Checkpoints
 
 /// Starts a checkpoint here. Once it is acknowledged, `*result` holds the number of tasks before it as an int64_t.
-/// `result` may be null.
+/// `result` may be null. Blocks while an earlier checkpoint is unacknowledged.
 void reprise_request_checkpoint(reprise_future* result);
 /// Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the loop
 /// counter and then every other variable that the loop changes. On resume, the first call overwrites them with their

@@ -186,6 +186,7 @@ class Runtime {
 
   /// Starts a checkpoint here, in addition to the automatic ones. The future is ready once the checkpoint is
   /// acknowledged, and holds the number of tasks issued before it. A run without a run directory saves nothing.
+  /// Blocks while an earlier checkpoint is unacknowledged.
   Future<std::uint64_t> request_checkpoint(CallSite site = CallSite::get_current());
   /// Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the
   /// loop counter and then every other variable that the loop changes: trivially copyable values (field handles
