@@ -1,7 +1,7 @@
 // Predicated launches, against hand-computed values. The random programs cover them under every setting and resume.
 #include <gmock/gmock.h>
 
-#include "checkpoint/local_outputs.hpp"
+#include "output/local_outputs.hpp"
 #include "runtime/modes.hpp"
 #include "support/temporary_directory.hpp"
 
