@@ -11,7 +11,7 @@ int main(int argc, char** argv) {
     std::fprintf(stderr, "--tiles (%u) must be at least the number of ranks (%u)\n", tile_count, layout.node_count);
     MPI_Abort(MPI_COMM_WORLD, 1);
   }
-  const reprise::IndexRange tiles = layout.get_local_tiles(tile_count);
+  const reprise::IndexRange tiles = reprise::get_block_tiles(layout.node_index, tile_count, layout.node_count);
   const std::uint32_t first = tiles.begin;
   const std::uint32_t last = tiles.end - 1;
   const auto left_rank = static_cast<int>((layout.node_index + layout.node_count - 1) % layout.node_count);

@@ -32,10 +32,11 @@ int main(int argc, char** argv) {
   const std::uint32_t last_rank = layout.node_count - 1;
   const reprise::IndexRange tiles = is_remote_only
                                         ? reprise::IndexRange{0, layout.node_index == last_rank ? tile_count : 0}
-                                        : layout.get_local_tiles(tile_count);
+                                        : reprise::get_block_tiles(layout.node_index, tile_count, layout.node_count);
   bench::StarpuStencil stencil(peer, bench::StarpuStencil::run_task<unpack_key>, tiles.begin, tiles.end);
   for (std::uint32_t tag = 0; tag < 2 * tile_count; ++tag) {
-    const std::uint32_t rank = is_remote_only ? last_rank : layout.get_home(tag / 2, tile_count);
+    const std::uint32_t rank =
+        is_remote_only ? last_rank : reprise::get_block_home(tag / 2, tile_count, layout.node_count);
     starpu_mpi_data_register(stencil.handles[tag % 2][tag / 2], tag, rank);
   }
 

@@ -84,24 +84,45 @@ const DependenceGraph& Analyzer::compose_links(std::span<const Recording* const>
   return links_.finish();
 }
 
-std::shared_ptr<Recording> Analyzer::plan_snapshot(const AccessPlan& plan, std::deque<TileSlice>& groups) {
+std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field) {
   reset();
-  const auto tile_count = static_cast<std::uint32_t>(plan.field->entry->get_tile_count());
-  for (auto slice = plan.slices.begin(); slice != plan.slices.end();) {
-    TileSlice& group = groups.emplace_back();
+  const std::unique_ptr<AccessPlan> plan = local_data_.create_plan(field, IndexSet(field.local_elements));
+  const std::uint32_t tile_count = field.tile_count;
+  auto operations = std::make_shared<TileOperations>();
+  for (auto* slice = plan->slices.begin(); slice != plan->slices.end();) {
+    TileSlice& group = operations->slices.emplace_back();
     group.tile = slice->tile;
     const std::uint16_t worker = choose_worker({slice->tile->index, tile_count});
     do {
       group.segments.push_back(slice->segments.front());
       group.byte_count += slice->byte_count;
       add_slice_use(*slice, false);
-    } while (++slice != plan.slices.end() && group.byte_count + slice->byte_count <= max_snapshot_group_bytes &&
+    } while (++slice != plan->slices.end() && group.byte_count + slice->byte_count <= max_snapshot_group_bytes &&
              slice->tile->index == group.tile->index + group.segments.size() &&
              choose_worker({slice->tile->index, tile_count}) == worker);
     draft_.operations.push_back({.kind = OperationKind::snapshot, .worker = worker, .slice = &group});
     links_.finish_operation();
   }
-  return finish();
+  operations->recording = finish();
+  return operations;
+}
+
+std::shared_ptr<TileOperations> Analyzer::plan_transfers(
+    std::span<const TileTransfer> transfers, absl::flat_hash_map<std::uint32_t, std::uint64_t>& message_counts) {
+  reset();
+  auto operations = std::make_shared<TileOperations>();
+  for (const auto& [tile, memory, peer, is_send] : transfers) {
+    TileSlice& slice = operations->slices.emplace_back();
+    slice.tile = tile;
+    slice.byte_count = memory.size();
+    slice.segments = create_segments({&memory, 1});
+    slice.is_whole_tile = true;
+    add_transfer(is_send ? OperationKind::send : OperationKind::receive,
+                 {0, 0, peer, {tile->index, tile->field->tile_count}},
+                 make_tag(MessageKind::migration, message_counts[peer]++), peer, slice);
+  }
+  operations->recording = finish();
+  return operations;
 }
 
 AccessPlan* Analyzer::find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task) {
@@ -109,8 +130,8 @@ AccessPlan* Analyzer::find_relevant_plan(AccessWord access, std::uint64_t point,
   const std::uint32_t key = registry_.resolve_point(access.get_subset_key(), point);
   if (!is_local_task) {
     const IndexSet& indices = registry_.get_subset(key).indices;
-    if (!indices.intersects(field.local_elements) &&
-        (access.is_read_only() || !field.touches_watched_remote_tile(indices))) {
+    if (!indices.intersects_any(field.local_elements) &&
+        (access.is_read_only() || !indices.intersects_any(field.watched_remote_elements))) {
       return nullptr;
     }
   }
@@ -120,20 +141,27 @@ AccessPlan* Analyzer::find_relevant_plan(AccessWord access, std::uint64_t point,
 void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::uint32_t record_index) {
   Point point{launch.get_action().get_position_offset() + point_index, static_cast<std::uint32_t>(point_index),
               launch.get_action().get_owner()};
-  Placement placement;
-  if (launch.is_index() || (worker_count_ > 1 && point.owner == layout_.node_index)) {
-    placement = place_task(registry_, launch, point_index);
-    point.owner = layout_.get_home(placement.tile, placement.tile_count);
+  if (launch.is_index()) {
+    point.placement = place_task(registry_, launch, point_index);
+    point.owner = local_data_.get_home(point.placement);
   }
   const bool is_local = point.owner == layout_.node_index;
+  bool is_in_share = is_local;
   point_plans_.clear();
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
-    const AccessWord access = launch.get_access(index);
-    AccessPlan* plan = point_plans_.emplace_back(find_relevant_plan(access, point_index, is_local));
-    // A write fetches too, so that elements which the task does not assign keep their values.
-    if (plan != nullptr && !is_reduction(access.get_privilege())) fetch_slices(point, index, *plan);
+    is_in_share |=
+        point_plans_.emplace_back(find_relevant_plan(launch.get_access(index), point_index, is_local)) != nullptr;
   }
-  if (is_local) add_task(launch, point, placement, record_index);
+  if (!is_in_share) return;
+  if (!launch.is_index()) point.placement = place_task(registry_, launch, 0);
+  if (!is_local) local_data_.add_remote_placement(point.placement);
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    // A write fetches too, so that elements which the task does not assign keep their values.
+    if (point_plans_[index] != nullptr && !is_reduction(launch.get_access(index).get_privilege())) {
+      fetch_slices(point, index, *point_plans_[index]);
+    }
+  }
+  if (is_local) add_task(launch, point, record_index);
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
     const AccessWord access = launch.get_access(index);
     if (point_plans_[index] != nullptr && !access.is_read_only()) {
@@ -154,7 +182,7 @@ void Analyzer::fetch_slices(const Point& point, std::size_t access_index, Access
   }
 }
 
-void Analyzer::add_task(LaunchView launch, const Point& point, Placement placement, std::uint32_t record_index) {
+void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t record_index) {
   const TaskType& task = launch.get_task();
   bool is_plain = !task.has_result && !launch.has_output();
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
@@ -178,11 +206,12 @@ void Analyzer::add_task(LaunchView launch, const Point& point, Placement placeme
   draft_.operations.push_back({.is_index = launch.is_index(),
                                .is_plain = is_plain,
                                .has_output = launch.has_output(),
-                               .worker = choose_worker(placement),
+                               .worker = choose_worker(point.placement),
                                .access_count = static_cast<std::uint16_t>(launch.get_access_count()),
                                .point = point.index,
                                .record_index = record_index,
                                .position_offset = point.position_offset,
+                               .placement = point.placement,
                                .task = &task});
   if (!task.is_internal) ++draft_.task_count;
 }
@@ -211,8 +240,12 @@ OperationPlan& Analyzer::add_transfer(OperationKind kind, const Point& point, st
   add_slice_use(slice, kind != OperationKind::send);
   links_.finish_operation();
   draft_.transfer_bytes += slice.byte_count;
-  return draft_.operations.emplace_back(
-      OperationPlan{.kind = kind, .position_offset = point.position_offset, .slice = &slice, .tag = tag, .peer = peer});
+  return draft_.operations.emplace_back(OperationPlan{.kind = kind,
+                                                      .peer = peer,
+                                                      .position_offset = point.position_offset,
+                                                      .placement = point.placement,
+                                                      .slice = &slice,
+                                                      .tag = tag});
 }
 
 void Analyzer::add_slice_use(const TileSlice& slice, bool is_write) {
@@ -223,10 +256,8 @@ void Analyzer::add_slice_use(const TileSlice& slice, bool is_write) {
   }
 }
 
-std::uint16_t Analyzer::choose_worker(Placement placement) const {
-  if (worker_count_ == 1) return 0;
-  const IndexRange tiles = layout_.get_local_tiles(placement.tile_count);
-  return static_cast<std::uint16_t>((placement.tile - tiles.begin) * worker_count_ / tiles.get_size());
+std::uint16_t Analyzer::choose_worker(Placement placement) {
+  return worker_count_ == 1 ? 0 : static_cast<std::uint16_t>(local_data_.find_tile_group(placement, worker_count_));
 }
 
 void Analyzer::log_write(const TileSlice& slice) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 #include <span>
 
@@ -27,15 +26,18 @@ class Analyzer {
   void refresh_invalidations(std::span<const std::uint64_t> words, Coherence& coherence);
   /// The links of `recordings` in sequence. The result is valid until the next call.
   const DependenceGraph& compose_links(std::span<const Recording* const> recordings);
-  /// Snapshot operations for the slices of `plan`, which must be whole local tiles. They refer to elements that this
-  /// call appends to `groups`, and not to `plan`.
-  std::shared_ptr<Recording> plan_snapshot(const AccessPlan& plan, std::deque<TileSlice>& groups);
+  /// Snapshot operations for the local tiles of `field`.
+  std::shared_ptr<TileOperations> plan_snapshot(LocalField& field);
+  /// One message for each of `transfers`. `message_counts` numbers those of one migration, by peer.
+  std::shared_ptr<TileOperations> plan_transfers(std::span<const TileTransfer> transfers,
+                                                 absl::flat_hash_map<std::uint32_t, std::uint64_t>& message_counts);
 
  private:
   struct Point {
     std::uint64_t position_offset;
     std::uint32_t index;
     std::uint32_t owner;
+    Placement placement{};
   };
   struct CopyUse {
     Copy* copy;
@@ -48,12 +50,12 @@ class Analyzer {
   /// Returns null if the access is outside this node's share.
   AccessPlan* find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task);
   void fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan);
-  void add_task(LaunchView launch, const Point& point, Placement placement, std::uint32_t record_index);
+  void add_task(LaunchView launch, const Point& point, std::uint32_t record_index);
   void update_slices(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan);
   OperationPlan& add_transfer(OperationKind kind, const Point& point, std::uint64_t tag, std::uint32_t peer,
                               TileSlice& slice);
   void add_slice_use(const TileSlice& slice, bool is_write);
-  [[nodiscard]] std::uint16_t choose_worker(Placement placement) const;
+  [[nodiscard]] std::uint16_t choose_worker(Placement placement);
 
   void log_write(const TileSlice& slice);
   [[nodiscard]] bool is_overwritten(const TileSlice& slice, std::uint32_t since_write_count) const;

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
-#include <cstdlib>
 #include <memory>
 #include <vector>
 
@@ -12,12 +12,14 @@
 #include "analysis/segments.hpp"
 #include "data/registry.hpp"
 #include "placement/placement.hpp"
+#include "placement/tile_store.hpp"
 
 namespace reprise {
 
 struct Copy;
 struct LocalField;
 
+/// A tile that moves gets a new Tile, so that operations in flight keep the old home.
 struct Tile : Resource {
   LocalField* field = nullptr;
   std::uint32_t index = 0;
@@ -59,34 +61,59 @@ struct AccessPlan {
   LocalField* field = nullptr;
   std::size_t element_count = 0;
   absl::InlinedVector<TileSlice, 1> slices;
-  bool is_local = true;  ///< This node is home to every slice.
+  bool is_local = true;             ///< This node is home to every slice.
+  std::uint32_t share_version = 0;  ///< LocalData's when analysis last used the plan.
   // Built when a local task first reads or writes through the plan.
   Segments view_segments;
   std::vector<std::byte> copy_storage;  ///< The remote slices in view order, so a remote halo needs no gathering.
 };
 
 struct LocalField {
-  const FieldEntry* entry = nullptr;  ///< For analysis only: it may be freed before the field's operations finish.
-  ElementType type;
-  std::uint32_t slot = 0;
-  IndexRange local_elements;
-  std::unique_ptr<std::byte, decltype(&std::free)> storage{nullptr, std::free};
+  explicit LocalField(const FieldEntry& entry) : entry(&entry), storage(entry) {}
+
+  const FieldEntry* entry;  ///< For analysis only: it may be freed before the field's operations finish.
+  ElementType type = entry->type;
+  std::uint32_t slot = entry->slot;
+  std::uint32_t tile_count = static_cast<std::uint32_t>(entry->get_tile_count());
+  std::vector<IndexRange> local_elements;  ///< Ascending.
+  TileStore storage;
   absl::flat_hash_map<std::uint32_t, std::unique_ptr<Tile>> tiles;
   std::vector<IndexRange> watched_remote_elements;                        ///< One run for each tile, ascending.
   absl::flat_hash_map<std::uint32_t, std::unique_ptr<AccessPlan>> plans;  ///< By subset key.
 
-  [[nodiscard]] std::span<std::byte> get_memory(IndexRange elements) const {
-    return {storage.get() + (elements.begin - local_elements.begin) * type.size, elements.get_size() * type.size};
-  }
   [[nodiscard]] IndexRange get_tile_elements(std::uint32_t tile) const {
     return {entry->offsets[tile], entry->offsets[tile + 1]};
   }
-  [[nodiscard]] bool touches_watched_remote_tile(const IndexSet& indices) const;
+};
+
+/// One end of the move of one tile of one field.
+struct TileTransfer {
+  Tile* tile;
+  std::span<std::byte> memory;
+  std::uint32_t peer;
+  bool is_send;
+};
+
+/// What a change of the tile map means for one node.
+struct ShareChange {
+  /// Null if the node's share is unchanged. Otherwise its recordings are obsolete, and this must outlive the operations
+  /// in flight and those of `transfers`.
+  std::shared_ptr<void> removed_memory;
+  std::vector<TileTransfer> transfers;  ///< In an order that all nodes share.
 };
 
 class LocalData {
  public:
-  LocalData(const Registry& registry, NodeLayout layout) : registry_(registry), layout_(layout) {}
+  LocalData(const Registry& registry, const TileMap& tile_map, NodeLayout layout)
+      : registry_(registry), tile_map_(tile_map), layout_(layout) {}
+
+  [[nodiscard]] std::uint32_t get_home(Placement placement) const {
+    return tile_map_.get_home(placement.tile, placement.tile_count);
+  }
+  /// Divides the local tiles evenly into `group_count` groups of consecutive ones, and returns that of `placement`.
+  std::uint32_t find_tile_group(Placement placement, std::uint32_t group_count);
+  /// Notes that a recording depends on the home of `placement`, which is another node.
+  void add_remote_placement(Placement placement) { remote_placements_.insert(detail::encode_placement(placement)); }
 
   LocalField& get_field(std::uint32_t key) {
     return key < fields_.size() && fields_[key] ? *fields_[key] : create_field(key);
@@ -94,9 +121,10 @@ class LocalData {
   AccessPlan& get_plan(LocalField& field, std::uint32_t subset_key) {
     std::unique_ptr<AccessPlan>& plan = field.plans[subset_key];
     if (!plan) plan = create_plan(field, registry_.get_subset(subset_key).indices);
+    plan->share_version = share_version_;
     return *plan;
   }
-  std::unique_ptr<AccessPlan> create_plan(LocalField& field, const IndexSet& indices) const;
+  std::unique_ptr<AccessPlan> create_plan(LocalField& field, const IndexSet& indices);
   /// This node is either `holder` or the slice's home.
   Copy& get_copy(TileSlice& slice, std::uint32_t holder);
   /// The memory behind a local task's view. The first call allocates the copies of the remote slices.
@@ -107,15 +135,30 @@ class LocalData {
 
   /// Forgets retired keys. The result owns their memory, and must outlive the operations in flight.
   std::shared_ptr<void> remove_keys(const RetiredKeys& keys);
+  /// Call this after the tile map has applied `moves`, and get_field for each live field before. On every node, the
+  /// copies of each subset that touches a moved tile become invalid.
+  ShareChange apply_moves(std::span<const TileMove> moves);
 
  private:
+  struct RemovedMemory;
+
   LocalField& create_field(std::uint32_t key);
-  Tile& get_tile(LocalField& field, std::uint32_t index) const;
+  void update_local_elements(LocalField& field);
+  Tile& get_tile(LocalField& field, std::uint32_t index);
+  /// Removes the plans that touch a moved tile or are no longer used, and then the remote tiles without a plan.
+  void remove_obsolete_plans(LocalField& field, RemovedMemory& removed);
+  /// `move` has this node at one end. It stands for `tiles`, which are consecutive.
+  void move_tiles(LocalField& field, TileMove move, IndexRange tiles, RemovedMemory& removed,
+                  std::vector<TileTransfer>& transfers);
 
   const Registry& registry_;
+  const TileMap& tile_map_;
   NodeLayout layout_;
   std::vector<std::unique_ptr<LocalField>> fields_;  ///< By key.
   std::uint64_t watch_version_ = 0;
+  std::uint32_t share_version_ = 0;  ///< The number of migrations that have changed this node's share.
+  absl::flat_hash_map<std::uint32_t, std::vector<std::uint32_t>> local_tiles_;  ///< By tile count; ascending.
+  absl::flat_hash_set<std::uint64_t> remote_placements_;
 };
 
 }  // namespace reprise

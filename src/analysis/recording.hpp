@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <vector>
 
 #include "analysis/dependence_graph.hpp"
@@ -11,7 +12,7 @@
 namespace reprise {
 
 /// With a stream position and a source node, a tag names a message.
-enum class MessageKind : std::uint8_t { fetch, update, future, gather, broadcast, control };
+enum class MessageKind : std::uint8_t { fetch, update, future, gather, broadcast, control, migration };
 
 constexpr std::uint64_t make_tag(MessageKind kind, std::uint64_t access = 0, std::uint64_t slice = 0) {
   return static_cast<std::uint64_t>(kind) | access << 3 | slice << 16;
@@ -35,7 +36,9 @@ struct OperationPlan {
   std::uint16_t access_count = 0;
   std::uint32_t point = 0;
   std::uint32_t record_index = 0;  ///< Among the fragment's local launch records.
+  std::uint32_t peer = 0;          ///< Of a send, a receive or a fold.
   std::uint64_t position_offset = 0;
+  Placement placement{};  ///< Of the task, or of the task for which a transfer moves data.
 
   // For a task. The arrays have one element for each access.
   const TaskType* task = nullptr;
@@ -46,7 +49,6 @@ struct OperationPlan {
   // For the other kinds.
   const TileSlice* slice = nullptr;
   std::uint64_t tag = 0;
-  std::uint32_t peer = 0;
 };
 
 /// What a fragment requires of the copies, and does to them.
@@ -91,6 +93,12 @@ struct Recording {
            views.size() * (sizeof(DynamicView) + sizeof(AccessType) + sizeof(void*)) +
            coherence.preconditions.size() * 3 * sizeof(Coherence::Precondition);
   }
+};
+
+/// Snapshots or transfers of whole tiles, with the slices that they refer to.
+struct TileOperations {
+  std::deque<TileSlice> slices;
+  std::shared_ptr<Recording> recording;
 };
 
 /// A recording, and the links to release it with.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -32,8 +33,13 @@ class IndexSet {
   [[nodiscard]] IndexRange get_bounds() const { return bounds_; }
   [[nodiscard]] std::optional<std::size_t> get_duplicate() const { return duplicate_; }
 
-  [[nodiscard]] bool intersects(IndexRange run) const {
-    return run.begin < bounds_.end && bounds_.begin < run.end && search_intersection(run);
+  /// `runs` must be ascending and disjoint.
+  [[nodiscard]] bool intersects_any(std::span<const IndexRange> runs) const {
+    auto run = std::ranges::upper_bound(runs, bounds_.begin, {}, &IndexRange::end);
+    for (; run != runs.end() && run->begin < bounds_.end; ++run) {
+      if (search_intersection(*run)) return true;
+    }
+    return false;
   }
   [[nodiscard]] std::optional<std::size_t> find_common_index(const IndexSet& other) const;
   [[nodiscard]] bool contains_all(const IndexSet& other) const;

@@ -15,7 +15,8 @@ constexpr std::size_t max_sites_per_group = 8;
 
 void add_replayed_tasks(const FragmentUsage& usage, auto& sites) {
   for (const SiteRun& run : usage.runs)
-    sites[run.site].tasks_replayed += run.local_task_count * usage.fragment->replay_count;
+    sites[run.site].tasks_replayed +=
+        run.local_task_count * (usage.fragment->replay_count - usage.counted_replay_count);
 }
 
 }  // namespace
@@ -69,9 +70,22 @@ std::uint64_t StreamRecorder::count_local_tasks(LaunchView launch) const {
   std::uint64_t count = 0;
   for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) {
     const Placement placement = place_task(registry_, launch, point);
-    if (layout_.get_home(placement.tile, placement.tile_count) == layout_.node_index) ++count;
+    if (tile_map_.get_home(placement.tile, placement.tile_count) == layout_.node_index) ++count;
   }
   return count;
+}
+
+void StreamRecorder::update_local_task_counts(FragmentUsage& usage) {
+  add_replayed_tasks(usage, sites_);
+  usage.counted_replay_count = usage.fragment->replay_count;
+  usage.share_version = share_version_;
+  LaunchView launch(usage.fragment->words.data());
+  for (SiteRun& run : usage.runs) {
+    run.local_task_count = 0;
+    for (std::uint32_t count = 0; count < run.launch_count; ++count, launch = LaunchView(launch.get_next())) {
+      run.local_task_count += count_local_tasks(launch);
+    }
+  }
 }
 
 FragmentUsage& StreamRecorder::attach_usage(Fragment& fragment) {
@@ -86,12 +100,12 @@ FragmentUsage& StreamRecorder::attach_usage(Fragment& fragment) {
   usage->analysis_count = 0;
   usage->runs.resize(0);
   auto site = launch_sites_.begin();
-  for_each_launch(fragment.get_launches(), [&](LaunchView launch) {
+  for_each_launch(fragment.get_launches(), [&](LaunchView) {
     if (usage->runs.empty() || usage->runs.back().site != *site) usage->runs.push_back({*site});
     ++usage->runs.back().launch_count;
-    usage->runs.back().local_task_count += count_local_tasks(launch);
     ++site;
   });
+  update_local_task_counts(*usage);
   return *usage;
 }
 
@@ -107,6 +121,7 @@ void StreamRecorder::record_irregular_fragment(Fragment& fragment, bool is_repla
   const std::uint64_t start_position = position_ - fragment.task_count;
   if (samples_.empty()) add_sample(start_position);
   FragmentUsage& usage = attach_usage(fragment);
+  if (usage.share_version != share_version_) update_local_task_counts(usage);
   if (fragment.replay_count + usage.analysis_count == 0) usage.first_position = position_;
   fragment.last_position = position_;
   if (expectation_) {
@@ -138,7 +153,7 @@ void StreamRecorder::record_analysis(const Fragment& fragment, const FragmentUsa
   const std::uint64_t start_position = position_ - fragment.task_count;
   if (open_mismatch_ == nullptr && usage.analysis_count != 0) {
     const auto describe = [] {
-      return "equal launches, but other copies of remote data were valid, or the cache was full";
+      return "equal launches, but other copies of remote data were valid, tiles had moved, or the cache was full";
     };
     count_mismatch(find_mismatch({usage.runs.front().site, no_site, MismatchKind::no_recording}, describe),
                    start_position);

@@ -27,6 +27,8 @@ struct FragmentUsage {
   const Fragment* fragment = nullptr;  ///< Null if the entry is free.
   std::uint64_t analysis_count = 0;
   std::uint64_t first_position = 0;
+  std::uint64_t share_version = 0;         ///< The recorder's when it counted the local tasks of `runs`.
+  std::uint64_t counted_replay_count = 0;  ///< Replays under earlier shares, which the sites already include.
   absl::InlinedVector<SiteRun, 2> runs;
 };
 
@@ -34,8 +36,9 @@ struct FragmentUsage {
 /// not involved in a matched launch, and never influences the tracer.
 class StreamRecorder {
  public:
-  StreamRecorder(const Registry& registry, NodeLayout layout, Clock& clock, SiteTable& sites)
-      : registry_(registry), layout_(layout), clock_(clock), sites_(sites) {}
+  StreamRecorder(const Registry& registry, const TileMap& tile_map, const NodeLayout& layout, Clock& clock,
+                 SiteTable& sites)
+      : registry_(registry), tile_map_(tile_map), layout_(layout), clock_(clock), sites_(sites) {}
 
   /// The stream has followed `predicted` up to `cursor`, and leaves it there.
   void record_abandoned_prediction(const Fragment& predicted, const std::uint64_t* cursor);
@@ -54,6 +57,8 @@ class StreamRecorder {
   /// For a fragment that is fast-forwarded.
   void record_skipped_fragment(Fragment& fragment);
   void record_eviction(const Fragment& fragment);
+  /// Other tasks may be local from now on. No fragment is replayed before it has been analyzed again.
+  void record_share_change() { ++share_version_; }
   /// The wait that the program is in, or no_site.
   void set_wait_site(SiteId site) { wait_site_ = site; }
 
@@ -76,6 +81,7 @@ class StreamRecorder {
   /// Returns the usage of `fragment`, which is temporary if the fragment is not stored.
   FragmentUsage& attach_usage(Fragment& fragment);
   [[nodiscard]] std::uint64_t count_local_tasks(LaunchView launch) const;
+  void update_local_task_counts(FragmentUsage& usage);
   void add_position(std::vector<std::uint64_t>& positions, std::uint64_t position) const;
   void add_sample(std::uint64_t position);
   [[nodiscard]] std::vector<FragmentGroup> group_fragments() const;
@@ -84,7 +90,9 @@ class StreamRecorder {
   std::uint64_t next_irregular_position_ = 0;  ///< 0 while a fragment or a mismatch is open.
 
   const Registry& registry_;
-  NodeLayout layout_;
+  const TileMap& tile_map_;
+  const NodeLayout& layout_;
+  std::uint64_t share_version_ = 0;
   Clock& clock_;
   SiteTable& sites_;
   SiteId wait_site_ = no_site;

@@ -8,77 +8,38 @@ constexpr Duration max_busy_idle_duration = std::chrono::milliseconds(50);
 
 }  // namespace
 
-Checkpointer::Checkpointer(Engine& engine, const Resumer& resumer)
-    : engine_(engine), resumer_(resumer), service_(engine.stream.context.checkpoints.get()) {
-  Messenger& messenger = engine_.messenger;
-  messenger.set_control_handler(Control::checkpoint_proposal, [this](std::uint32_t, std::string_view payload) {
-    propose(parse_payload<Choice>(payload));
-  });
-  messenger.set_control_handler(Control::checkpoint_bid, [this](std::uint32_t, std::string_view payload) {
-    add_bid(parse_payload<std::uint64_t>(payload));
-  });
-  messenger.set_control_handler(Control::checkpoint_decision, [this](std::uint32_t, std::string_view payload) {
-    decide(parse_payload<Choice>(payload));
-  });
-}
+Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer)
+    : stream_(stream),
+      engine_(engine),
+      resumer_(resumer),
+      service_(stream.context.checkpoints.get()),
+      barrier_(engine, {Control::checkpoint_proposal, Control::checkpoint_candidate, Control::checkpoint_decision}) {}
 
 void Checkpointer::on_tick(Duration idle_duration) {
   if (service_ == nullptr) return;
   const bool is_busy = unacknowledged_position_ && !should_stop_ && idle_duration < max_busy_idle_duration;
-  service_->set_busy_worker_count(is_busy ? engine_.stream.context.options.worker_count : 0);
+  service_->set_busy_worker_count(is_busy ? stream_.context.options.worker_count : 0);
   if (unacknowledged_position_ && service_->get_acknowledged_position() >= *unacknowledged_position_) {
     unacknowledged_position_.reset();
-    if (Profiler* profiler = engine_.stream.diagnostics.get_profiler()) profiler->record_checkpoint_acknowledgement();
-    if (should_stop_ && engine_.stream.context.supervisor) {
-      engine_.executor.stop();
-      engine_.stream.diagnostics.save_final_state(RunState::stopped);
-      engine_.stream.context.supervisor->stop_run();
+    if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_acknowledgement();
+    if (should_stop_ && stream_.context.supervisor) {
+      engine_.get_executor().stop();
+      stream_.diagnostics.save_final_state(RunState::stopped);
+      stream_.context.supervisor->stop_run();
     }
     if (acknowledgement_) (*acknowledgement_)->set_ready();
     acknowledgement_.reset();
   }
-  if (engine_.layout.node_index != 0 || choice_ || unacknowledged_position_) return;
+  if (stream_.layout.node_index != 0 || barrier_.is_pending() || unacknowledged_position_) return;
   if (const auto request = service_->poll_request(); request != CheckpointService::Request::none) {
-    propose({.should_stop = request == CheckpointService::Request::checkpoint_and_stop ? 1U : 0U});
+    barrier_.propose(std::string(view_bytes(request)));
   }
 }
 
-void Checkpointer::propose(Choice choice) {
-  const NodeTree& tree = engine_.collectives.get_control_tree();
-  for (const NodeTree::Child child : tree.children)
-    engine_.messenger.send_control(child.node, Control::checkpoint_proposal, view_bytes(choice));
-  choice_ = choice;
-  is_decided_ = false;
-  missing_bid_count_ = tree.children.size() + 1;
-  add_bid(0);
-}
-
-void Checkpointer::add_bid(std::uint64_t candidate) {
-  Choice& choice = choice_.value();
-  choice.candidate = std::max({choice.candidate, candidate, candidate_count_});
-  if (--missing_bid_count_ != 0) return;
-  pending_candidate_ = choice.candidate;
-  if (const auto parent = engine_.collectives.get_control_tree().parent) {
-    engine_.messenger.send_control(*parent, Control::checkpoint_bid, view_bytes(choice.candidate));
-  } else {
-    decide(choice);
-  }
-}
-
-void Checkpointer::decide(Choice choice) {
-  for (const NodeTree::Child child : engine_.collectives.get_control_tree().children) {
-    engine_.messenger.send_control(child.node, Control::checkpoint_decision, view_bytes(choice));
-  }
-  pending_candidate_ = choice.candidate;
-  is_decided_ = true;
-}
-
-void Checkpointer::stop_at_candidate() {
-  engine_.executor.run_until([this] { return is_decided_; });
-  if (candidate_count_++ != pending_candidate_) return;
-  pending_candidate_ = no_candidate;
-  engine_.executor.run_until([this] { return !unacknowledged_position_; });
-  should_stop_ = std::exchange(choice_, std::nullopt).value().should_stop != 0;
+void Checkpointer::start_proposed_checkpoint() {
+  engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
+  using Request = CheckpointService::Request;
+  should_stop_ = parse_payload<Request>(barrier_.take_proposal()) == Request::checkpoint_and_stop;
   start_checkpoint(nullptr);
 }
 
@@ -87,33 +48,29 @@ void Checkpointer::request_checkpoint(FutureState& acknowledgement) {
     acknowledgement.set_ready();
     return;
   }
-  engine_.executor.run_until([this] { return !unacknowledged_position_; });
+  engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
   acknowledgement_.emplace(acknowledgement);
   start_checkpoint(&acknowledgement);
 }
 
 void Checkpointer::wait_for_request() {
   // If one node stopped while the others finished, they would wait for it forever.
-  engine_.executor.run_until([this] { return !acknowledgement_ && !(should_stop_ && unacknowledged_position_); });
+  engine_.get_executor().run_until([this] { return !acknowledgement_ && !(should_stop_ && unacknowledged_position_); });
 }
 
 void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
-  const std::uint64_t position = engine_.stream.position;
+  const std::uint64_t position = stream_.position;
   unacknowledged_position_ = position;
-  if (Profiler* profiler = engine_.stream.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
-  service_->begin_checkpoint({position, engine_.stream.report.task_position});
-  engine_.replayer.leave_trace();
-  const Registry& registry = engine_.stream.registry;
-  for (const Handle handle : registry.list_live_fields()) {
-    release_snapshot(engine_.local_data.get_field(registry.find_field_key(handle)));
-  }
+  if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
+  service_->begin_checkpoint({position, stream_.report.task_position});
+  engine_.release_snapshots();
 
   Collectives::Request request{.purpose = Collectives::Purpose::checkpoint, .is_fence = true};
   auto metadata = std::make_shared<CheckpointMetadata>(resumer_.create_metadata());
-  for (FutureState& future : engine_.stream.live_futures) {
+  for (FutureState& future : stream_.live_futures) {
     if (&future == acknowledgement) {
       append_entry(metadata->future_values, future.position, future.value);
-    } else if (future.is_list || future.owner == engine_.layout.node_index) {
+    } else if (future.is_list || future.owner == stream_.layout.node_index) {
       request.futures.emplace_back(future.position, future);
     }
   }
@@ -122,30 +79,10 @@ void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
     return std::string();
   };
   request.on_result = [this, position, metadata](const std::string&) {
-    engine_.stream.confirm_outputs(position);
-    service_->finish_checkpoint(engine_.layout.node_index == 0 ? encode_metadata(*metadata) : std::string());
+    stream_.confirm_outputs(position);
+    service_->finish_checkpoint(stream_.layout.node_index == 0 ? encode_metadata(*metadata) : std::string());
   };
-  engine_.collectives.start(engine_.mark, std::move(request));
-}
-
-void Checkpointer::release_snapshot(LocalField& field) {
-  struct Snapshot {
-    std::deque<TileSlice> groups;
-    std::shared_ptr<Recording> recording;
-  };
-  auto snapshot = std::make_shared<Snapshot>();
-  std::vector<IndexRange> runs;
-  append_run(runs, field.local_elements);
-  snapshot->recording = engine_.analyzer.plan_snapshot(
-      *engine_.local_data.create_plan(field, IndexSet(std::move(runs))), snapshot->groups);
-  // The operations do not depend on each other, so they keep no pointer into the links.
-  const DependenceGraph links = std::move(snapshot->recording->links);
-  Executor& executor = engine_.executor;
-  const std::uint64_t first_operation = executor.get_issued_count();
-  executor.begin_release(engine_.stream.position - 1);
-  executor.release({snapshot->recording.get(), &links}, engine_.stream.position - 1);
-  links.apply_exit(first_operation, executor.get_first_pending());
-  executor.retain(std::move(snapshot));
+  engine_.start_collective(std::move(request));
 }
 
 }  // namespace reprise

@@ -2,25 +2,20 @@
 
 #include <optional>
 
-#include "engine/engine.hpp"
+#include "engine/stream_barrier.hpp"
 #include "stream/resumer.hpp"
 
 namespace reprise {
 
-/// Agrees on where to take checkpoints, and takes them as snapshots in dataflow order.
-///
-/// A candidate is a program point at which nothing is unreleased and which a resume can find by its position alone.
-/// When node 0 proposes a checkpoint, each node bids the next candidate that it has not passed, and does not pass that
-/// one until it knows the highest bid. So there is no traffic between checkpoints, and execution does not pause.
+/// Takes checkpoints as snapshots in dataflow order, where the program asks for one and at agreed candidates.
 class Checkpointer {
  public:
-  Checkpointer(Engine& engine, const Resumer& resumer);
+  Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer);
 
+  /// See StreamBarrier.
   void pass_candidate() {
-    if (candidate_count_ >= pending_candidate_) [[unlikely]] {
-      stop_at_candidate();
-    } else {
-      ++candidate_count_;
+    if (barrier_.pass_candidate()) [[unlikely]] {
+      start_proposed_checkpoint();
     }
   }
   /// Starts a checkpoint here. `acknowledgement` becomes ready when it is acknowledged.
@@ -31,27 +26,14 @@ class Checkpointer {
   void on_tick(Duration idle_duration);
 
  private:
-  struct Choice {
-    std::uint64_t candidate = 0;
-    std::uint64_t should_stop = 0;
-  };
-  static constexpr std::uint64_t no_candidate = ~std::uint64_t{0};
-
-  void propose(Choice choice);
-  void add_bid(std::uint64_t candidate);
-  void decide(Choice choice);
-  void stop_at_candidate();
+  void start_proposed_checkpoint();
   void start_checkpoint(const FutureState* acknowledgement);
-  void release_snapshot(LocalField& field);
 
+  Stream& stream_;
   Engine& engine_;
   const Resumer& resumer_;
   CheckpointService* service_;
-  std::uint64_t candidate_count_ = 0;
-  std::uint64_t pending_candidate_ = no_candidate;  ///< This subtree's bid, and then the decision.
-  std::optional<Choice> choice_;                    ///< From the proposal until the checkpoint starts.
-  std::size_t missing_bid_count_ = 0;
-  bool is_decided_ = false;
+  StreamBarrier barrier_;  ///< A proposal is a CheckpointService::Request.
 
   std::optional<std::uint64_t> unacknowledged_position_;
   bool should_stop_ = false;

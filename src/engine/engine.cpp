@@ -1,41 +1,23 @@
 #include "engine/engine.hpp"
 
-#include <fmt/format.h>
-
-#include <bit>
-
 namespace reprise {
 namespace {
 
-constexpr std::uint32_t max_node_count = 1 << 20;
-constexpr std::uint32_t max_worker_count = 4096;
+/// Larger tiles move as several messages.
+constexpr std::size_t max_transfer_bytes = std::size_t{256} << 10;
+/// Transfers are released in batches of about this size, between which the window can block.
+constexpr std::size_t transfer_batch_bytes = std::size_t{1} << 20;
+constexpr std::size_t max_transfer_batch_size = 1024;
 
-NodeLayout validate_context(const NodeContext& context) {
-  const RuntimeOptions& options = context.options;
-  const auto require = [](bool condition, std::string_view name, std::uint64_t value, std::string_view expected) {
-    if (!condition) throw Error(fmt::format("the runtime option {} is {}, but must be {}", name, value, expected));
-  };
-  require(options.node_count >= 1 && options.node_count <= max_node_count, "node_count", options.node_count,
-          "1 to 2^20");
-  require(options.node_index < options.node_count, "node_index", options.node_index, "below node_count");
-  require(options.worker_count >= 1 && options.worker_count <= max_worker_count, "worker_count", options.worker_count,
-          "1 to 4096");
-  require(std::has_single_bit(options.window_size) && options.window_size <= 1U << 24, "window_size",
-          options.window_size, "a power of two up to 2^24");
-  require(options.mean_fragment_length >= 1 && options.mean_fragment_length <= 1U << 16, "mean_fragment_length",
-          options.mean_fragment_length, "1 to 65536");
+Transport& get_transport(const NodeContext& context) {
   if (!context.transport) throw Error("a parallel runtime needs a transport");
-  return {options.node_index, options.node_count};
+  return *context.transport;
 }
 
 /// Issuing ahead hides waits for other nodes and workers. With neither, a small window keeps operations in the cache.
 std::uint32_t get_window_size(const RuntimeOptions& options) {
   return options.node_count == 1 && options.worker_count == 1 ? std::min(options.window_size, 1024U)
                                                               : options.window_size;
-}
-
-TracerOptions get_tracer_options(const RuntimeOptions& options) {
-  return {options.is_tracing, options.is_hash_constant, options.mean_fragment_length, options.trace_cache_bytes};
 }
 
 ExecutionOptions get_execution_options(Stream& stream) {
@@ -55,97 +37,144 @@ ExecutionOptions get_execution_options(Stream& stream) {
 
 }  // namespace
 
-Engine::Engine(Stream& stream, Executor::TickHandler on_tick)
-    : stream(stream),
-      layout(validate_context(stream.context)),
-      local_data(stream.registry, layout),
-      analyzer(stream.registry, local_data, layout, stream.context.options.worker_count,
-               get_window_size(stream.context.options)),
-      replayer(analyzer, local_data,
-               {.is_enabled = !stream.context.options.is_replay_disabled,
-                // A launch that runs here takes about four times more memory recorded than as words.
-                .cache_bytes = 4 * stream.context.options.trace_cache_bytes,
-                .retain = [this](std::shared_ptr<void> memory) { executor.retain(std::move(memory)); },
-                .get_first_pending = [this] { return executor.get_first_pending(); }}),
-      tracer(stream.registry, layout, get_tracer_options(stream.context.options), stream.state.cursor,
-             {[this](Fragment& fragment) {
-                this->stream.diagnostics.get_recorder().record_eviction(fragment);
-                replayer.discard_recordings(fragment);
-              },
-              [this](Trace& trace) { replayer.discard_links(trace); },
-              std::bind_front(&StreamRecorder::record_abandoned_prediction, &stream.diagnostics.get_recorder())}),
-      messenger(*stream.context.transport, layout, stream.context.options.peer_credit_bytes,
-                stream.diagnostics.get_profiler()),
-      executor(get_execution_options(stream), stream.state,
-               Tracer::get_max_fragment_length(get_tracer_options(stream.context.options)) + 1, *stream.context.clock,
-               *stream.context.transport, messenger, std::move(on_tick)),
-      collectives(layout, messenger, executor),
-      divergence_detector(layout, stream.context.options.stall_report_interval, messenger, executor, collectives) {}
+Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
+    : stream_(stream),
+      tracer_(tracer),
+      local_data_(stream.registry, stream.tile_map, stream.layout),
+      analyzer_(stream.registry, local_data_, stream.layout, stream.context.options.worker_count,
+                get_window_size(stream.context.options)),
+      replayer_(analyzer_, local_data_,
+                {.is_enabled = !stream.context.options.is_replay_disabled,
+                 // A launch that runs here takes about four times more memory recorded than as words.
+                 .cache_bytes = 4 * stream.context.options.trace_cache_bytes,
+                 .retain = [this](std::shared_ptr<void> memory) { executor_.retain(std::move(memory)); },
+                 .get_first_pending = [this] { return executor_.get_first_pending(); }}),
+      messenger_(get_transport(stream.context), stream.layout, stream.context.options.peer_credit_bytes,
+                 stream.diagnostics.get_profiler()),
+      executor_(get_execution_options(stream), stream.state, Tracer::get_max_fragment_length(tracer.get_options()) + 1,
+                *stream.context.clock, *stream.context.transport, messenger_, std::move(on_tick)),
+      collectives_(stream.layout, messenger_, executor_),
+      divergence_detector_(stream.layout, stream.context.options.stall_report_interval, messenger_, executor_,
+                           collectives_) {
+  tracer_.invalidate_owners();
+  stream_.diagnostics.get_recorder().record_share_change();
+}
 
-void Engine::release_fragment() {
-  const Tracer::Occurrence occurrence = tracer.end_fragment();
-  Fragment& fragment = *occurrence.fragment;
-  NodeReport& report = stream.report;
-  stream.add_launches(fragment);
-  report.boundary_digest = tracer.get_boundary_digest();
-  if (report.is_fast_forwarding) {
-    stream.diagnostics.get_recorder().record_skipped_fragment(fragment);
-  } else if (replayer.has_no_effect(occurrence)) {
-    stream.diagnostics.get_recorder().record_fragment(fragment, true, report.task_position);
+Engine::~Engine() {
+  executor_.stop();
+  replayer_.discard_all_recordings(tracer_);
+  stream_.state.arena_cursor = stream_.state.arena_end = nullptr;
+}
+
+void Engine::release_fragment(const Tracer::Occurrence& occurrence) {
+  if (replayer_.has_no_effect(occurrence)) {
+    stream_.diagnostics.get_recorder().record_fragment(*occurrence.fragment, true, stream_.report.task_position);
     publish_mark();
   } else {
     release_operations(occurrence);
   }
-  const bool ends_with_output = fragment.ends_with_output;
-  executor.retire_records();
-  if (stream.registry.should_collect()) collect_retired_keys();
-  if (ends_with_output && !report.is_fast_forwarding) start_output_confirmation();
+  executor_.retire_records();
+  if (occurrence.fragment->ends_with_output) start_output_confirmation();
 }
 
 void Engine::release_operations(const Tracer::Occurrence& occurrence) {
-  const std::uint64_t position = stream.position - occurrence.fragment->position_count;
-  NodeReport& report = stream.report;
-  const Release release = replayer.begin_fragment(occurrence, executor.get_issued_count());
+  const std::uint64_t position = stream_.position - occurrence.fragment->position_count;
+  NodeReport& report = stream_.report;
+  const Release release = replayer_.begin_fragment(occurrence, executor_.get_issued_count());
   const Recording& recording = *release.recording;
-  stream.diagnostics.get_recorder().record_fragment(*occurrence.fragment, release.is_replayed, report.task_position);
+  stream_.diagnostics.get_recorder().record_fragment(*occurrence.fragment, release.is_replayed, report.task_position);
   if (release.is_replayed) {
     report.tasks_replayed += recording.task_count;
   } else {
     report.tasks_analyzed += recording.task_count;
     if (occurrence.is_mispredicted) ++report.mismatch_count;
-    if (const Duration delay = stream.context.options.analysis_delay; delay.count() != 0) {
-      stream.context.clock->sleep_for(delay * recording.task_count);
+    if (const Duration delay = stream_.context.options.analysis_delay; delay.count() != 0) {
+      stream_.context.clock->sleep_for(delay * recording.task_count);
     }
   }
   if (recording.operations.empty()) {
     publish_mark();
   } else {
-    executor.begin_release(position);
+    executor_.begin_release(position);
     // The mark comes first: futures for this fragment may fill a peer's window until it has the mark's credit.
     publish_mark();
-    executor.wait_for_memory();
-    executor.release(release, position);
+    executor_.wait_for_memory();
+    executor_.release(release, position);
   }
-  replayer.end_fragment(occurrence, tracer);
+  replayer_.end_fragment(occurrence, tracer_);
 }
 
 void Engine::start_output_confirmation() {
-  collectives.start(mark,
-                    {.purpose = Collectives::Purpose::output,
-                     .is_fence = true,
-                     .on_result = [this, end = mark.position](const std::string&) { stream.confirm_outputs(end); }});
+  collectives_.start(mark_,
+                     {.purpose = Collectives::Purpose::output,
+                      .is_fence = true,
+                      .on_result = [this, end = mark_.position](const std::string&) { stream_.confirm_outputs(end); }});
 }
 
 void Engine::publish_mark() {
-  mark = {stream.position, detail::mix_hash(stream.get_logical_digest(), tracer.get_boundary_digest())};
-  divergence_detector.add_mark(mark);
+  mark_ = {stream_.position, detail::mix_hash(stream_.get_logical_digest(), tracer_.get_boundary_digest())};
+  divergence_detector_.add_mark(mark_);
 }
 
-void Engine::collect_retired_keys() {
-  replayer.leave_trace();
-  const RetiredKeys keys = stream.registry.collect_retired_keys();
-  executor.call_when_retired([memory = local_data.remove_keys(keys)] {}, keys.bytes / layout.node_count);
-  if (keys.are_keys_recycled) tracer.clear();
+void Engine::send_to_children(Control type, std::string_view payload) {
+  for (const NodeTree::Child child : get_control_tree().children) messenger_.send_control(child.node, type, payload);
+}
+
+void Engine::remove_keys(const RetiredKeys& keys) {
+  replayer_.leave_trace();
+  executor_.call_when_retired([memory = local_data_.remove_keys(keys)] {}, keys.bytes / stream_.layout.node_count);
+}
+
+void Engine::release_tile_operations(std::shared_ptr<TileOperations> operations) {
+  const Recording& recording = *operations->recording;
+  const std::uint64_t first_operation = executor_.get_issued_count();
+  executor_.begin_release(stream_.position - 1);
+  executor_.release({&recording, &recording.links}, stream_.position - 1);
+  recording.links.apply_exit(first_operation, executor_.get_first_pending());
+  executor_.retain(std::move(operations));
+}
+
+void Engine::release_snapshots() {
+  replayer_.leave_trace();
+  for (const Handle handle : stream_.registry.list_live_fields()) {
+    release_tile_operations(analyzer_.plan_snapshot(local_data_.get_field(stream_.registry.find_field_key(handle))));
+  }
+}
+
+ShareChange Engine::apply_moves(std::span<const TileMove> moves) {
+  for (const Handle handle : stream_.registry.list_live_fields())
+    local_data_.get_field(stream_.registry.find_field_key(handle));
+  stream_.tile_map.apply_moves(moves);
+  tracer_.invalidate_owners();
+  ShareChange change = local_data_.apply_moves(moves);
+  if (change.removed_memory) {
+    replayer_.leave_trace();
+    replayer_.discard_all_recordings(tracer_);
+    stream_.diagnostics.get_recorder().record_share_change();
+  }
+  return change;
+}
+
+// All nodes release their transfers in one order, so a node that the window blocks waits only for earlier ones.
+void Engine::release_transfers(ShareChange change) {
+  absl::flat_hash_map<std::uint32_t, std::uint64_t> message_counts;
+  std::vector<TileTransfer> batch;
+  std::size_t batch_bytes = 0;
+  const auto release_batch = [&] {
+    executor_.wait_for_memory();
+    release_tile_operations(analyzer_.plan_transfers(std::exchange(batch, {}), message_counts));
+    batch_bytes = 0;
+  };
+  for (const TileTransfer& transfer : change.transfers) {
+    for (std::size_t offset = 0; offset < transfer.memory.size(); offset += max_transfer_bytes) {
+      const std::size_t size = std::min(max_transfer_bytes, transfer.memory.size() - offset);
+      batch.emplace_back(transfer).memory = transfer.memory.subspan(offset, size);
+      batch_bytes += size;
+      if (batch_bytes >= transfer_batch_bytes || batch.size() == max_transfer_batch_size) release_batch();
+    }
+  }
+  if (!batch.empty()) release_batch();
+  executor_.retain(std::move(change.removed_memory));
 }
 
 }  // namespace reprise

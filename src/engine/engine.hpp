@@ -1,41 +1,68 @@
 #pragma once
 
 #include "analysis/analyzer.hpp"
-#include "execution/collectives.hpp"
-#include "execution/divergence_detector.hpp"
 #include "execution/executor.hpp"
+#include "messaging/collectives.hpp"
+#include "messaging/divergence_detector.hpp"
 #include "stream/stream.hpp"
 #include "tracing/replayer.hpp"
 
 namespace reprise {
 
-/// The components of one node, and the path of a fragment through them: identify, analyze or replay, release.
-struct Engine {
-  Engine(Stream& stream, Executor::TickHandler on_tick);
+/// All that a process has only while it executes as one node of one epoch: its share of the data, its recordings, its
+/// workers and its connections. The Stream and the Tracer outlive it, and another engine can continue them.
+class Engine {
+ public:
+  /// Takes its rank, its services and its tile map from `stream`.
+  Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick);
+  /// Abandons the operations in flight.
+  ~Engine();
 
-  Stream& stream;
-  NodeLayout layout;
-  StreamMark mark;  ///< The latest boundary.
-
-  LocalData local_data;
-  Analyzer analyzer;
-  Replayer replayer;
-  Tracer tracer;
-  Messenger messenger;
-  Executor executor;
-  Collectives collectives;
-  DivergenceDetector divergence_detector;
-
-  /// Ends the current fragment, which must have a launch.
-  void release_fragment();
+  /// Analyzes or replays the fragment that ends at the stream's position, and releases its operations.
+  void release_fragment(const Tracer::Occurrence& occurrence);
   /// Makes the current position a boundary that other nodes can compare and send up to.
   void publish_mark();
-  /// Frees retired fields and subsets. No launch may be unreleased.
-  void collect_retired_keys();
+  /// Starts a collective at the latest boundary.
+  void start_collective(Collectives::Request request) { collectives_.start(mark_, std::move(request)); }
+  void on_tick(Duration now, Duration idle_duration) { divergence_detector_.on_tick(now, idle_duration); }
+  void discard_recordings(Fragment& fragment) { replayer_.discard_recordings(fragment); }
+  void discard_links(Trace& trace) { replayer_.discard_links(trace); }
+
+  // For the following calls, no launch may be unreleased.
+
+  /// Frees retired fields and subsets once the operations in flight have finished.
+  void remove_keys(const RetiredKeys& keys);
+  /// Passes every local tile of the live fields to CheckpointService::save_tile, in dataflow order.
+  void release_snapshots();
+  /// Changes the tile map. The result must be passed to release_transfers before the next launch.
+  ShareChange apply_moves(std::span<const TileMove> moves);
+  void release_transfers(ShareChange change);
+
+  LocalData& get_local_data() { return local_data_; }
+  Executor& get_executor() { return executor_; }
+  Messenger& get_messenger() { return messenger_; }
+  [[nodiscard]] bool has_open_collectives() const { return !collectives_.is_idle(); }
+  /// The tree for messages that have no stream position.
+  [[nodiscard]] const NodeTree& get_control_tree() const { return collectives_.get_control_tree(); }
+  void send_to_children(Control type, std::string_view payload);
 
  private:
   [[gnu::noinline]] void release_operations(const Tracer::Occurrence& occurrence);
   [[gnu::noinline]] void start_output_confirmation();
+  /// Releases operations that belong to no launch, at the position before the latest boundary.
+  void release_tile_operations(std::shared_ptr<TileOperations> operations);
+
+  Stream& stream_;
+  Tracer& tracer_;
+  StreamMark mark_;  ///< The latest boundary.
+
+  LocalData local_data_;
+  Analyzer analyzer_;
+  Replayer replayer_;
+  Messenger messenger_;
+  Executor executor_;
+  Collectives collectives_;
+  DivergenceDetector divergence_detector_;
 };
 
 }  // namespace reprise

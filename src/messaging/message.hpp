@@ -47,7 +47,7 @@ enum class Control : std::uint8_t {
   probe,
   probe_reply,
   checkpoint_proposal,
-  checkpoint_bid,
+  checkpoint_candidate,
   checkpoint_decision,
   relay,
   migration_proposal,

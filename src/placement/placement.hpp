@@ -1,24 +1,16 @@
-// Which node is home to a tile, and which node runs a task.
+// Which node runs a task.
 #pragma once
 
 #include <cstdint>
 
 #include "data/launch.hpp"
+#include "placement/tile_map.hpp"
 
 namespace reprise {
 
 struct NodeLayout {
   std::uint32_t node_index = 0;
   std::uint32_t node_count = 1;
-
-  [[nodiscard]] std::uint32_t get_home(std::uint64_t tile, std::uint64_t tile_count) const {
-    return static_cast<std::uint32_t>(tile * node_count / tile_count);
-  }
-  /// The tiles whose home is this node.
-  [[nodiscard]] IndexRange get_local_tiles(std::uint64_t tile_count) const {
-    const auto get_first_tile = [&](std::uint64_t node) { return (node * tile_count + node_count - 1) / node_count; };
-    return {get_first_tile(node_index), get_first_tile(node_index + 1)};
-  }
 };
 
 /// The tile at whose home `point` of `launch` runs.

@@ -1,8 +1,12 @@
-// Runs the stream on one node of a cluster.
+// Runs the stream on one node of a cluster. While the process only follows the stream, it has no engine.
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <bit>
 
 #include "data/reduction.hpp"
 #include "engine/checkpointer.hpp"
+#include "engine/migrator.hpp"
 #include "runtime/backend.hpp"
 
 namespace reprise {
@@ -12,6 +16,29 @@ using namespace std::chrono_literals;
 
 constexpr Duration drain_timeout = 30s;
 constexpr Duration abort_drain_timeout = 1s;
+
+constexpr std::uint32_t max_node_count = 1 << 20;
+constexpr std::uint32_t max_worker_count = 4096;
+
+const RuntimeOptions& validate_options(const RuntimeOptions& options) {
+  const auto require = [](bool condition, std::string_view name, std::uint64_t value, std::string_view expected) {
+    if (!condition) throw Error(fmt::format("the runtime option {} is {}, but must be {}", name, value, expected));
+  };
+  require(options.node_count >= 1 && options.node_count <= max_node_count, "node_count", options.node_count,
+          "1 to 2^20");
+  require(options.node_index < options.node_count, "node_index", options.node_index, "below node_count");
+  require(options.worker_count >= 1 && options.worker_count <= max_worker_count, "worker_count", options.worker_count,
+          "1 to 4096");
+  require(std::has_single_bit(options.window_size) && options.window_size <= 1U << 24, "window_size",
+          options.window_size, "a power of two up to 2^24");
+  require(options.mean_fragment_length >= 1 && options.mean_fragment_length <= 1U << 16, "mean_fragment_length",
+          options.mean_fragment_length, "1 to 65536");
+  return options;
+}
+
+TracerOptions get_tracer_options(const RuntimeOptions& options) {
+  return {options.is_tracing, options.is_hash_constant, options.mean_fragment_length, options.trace_cache_bytes};
+}
 
 auto create_fold(Reduction reduction, ScalarType scalar) {
   return [=](std::string& total, std::string_view part) {
@@ -24,54 +51,54 @@ class ParallelBackend final : public Backend {
  public:
   explicit ParallelBackend(Stream& stream)
       : stream_(stream),
-        engine_(stream, [this](Duration now, Duration idle_duration) { on_tick(now, idle_duration); }),
-        resumer_(stream,
-                 [this](std::uint32_t key, IndexRange elements) {
-                   return engine_.local_data.get_field(key).get_memory(elements);
-                 }),
-        checkpointer_(engine_, resumer_) {
-    engine_.messenger.set_control_handler(
-        Control::abort, [](std::uint32_t, std::string_view message) { throw Error(std::string(message)); });
-    if (!is_fast_forwarding()) engine_.publish_mark();
+        tracer_(stream.registry, stream.tile_map, stream.layout,
+                get_tracer_options(validate_options(stream.context.options)), stream.state.cursor,
+                create_tracer_listener()),
+        resumer_(stream, [this](std::uint32_t key, std::uint32_t tile) {
+          return engine_->get_local_data().get_field(key).storage.get_memory(tile);
+        }) {
+    if (!is_fast_forwarding()) start_engine();
     stream_.report_progress();
   }
-  ~ParallelBackend() override { engine_.executor.stop(); }
+  ~ParallelBackend() override {
+    if (engine_) engine_->get_executor().stop();
+  }
 
-  void grow_arena(std::size_t size) override { engine_.executor.grow_arena(size); }
-  void hold_futures(const detail::LaunchRecord& record) override { engine_.executor.hold_futures(record); }
+  void grow_arena(std::size_t size) override { engine_->get_executor().grow_arena(size); }
+  void hold_futures(const detail::LaunchRecord& record) override { engine_->get_executor().hold_futures(record); }
 
   std::uint64_t append_launch(LaunchView launch, CallSite site) override {
-    const std::uint64_t position_count = engine_.tracer.count_unreleased_positions() + launch.get_position_count();
-    const Action action = engine_.tracer.append_launch(launch, position_count >= resumer_.get_remaining_positions());
+    const std::uint64_t position_count = tracer_.count_unreleased_positions() + launch.get_position_count();
+    const Action action = tracer_.append_launch(launch, position_count >= resumer_.get_remaining_positions());
     stream_.diagnostics.get_recorder().record_launch(launch, site);
     return action.word;
   }
 
   void end_fragment() override {
-    engine_.release_fragment();
+    release_fragment();
     pass_candidate();
   }
 
   void collect_retired_keys() override {
     release_launches();
-    engine_.collect_retired_keys();
+    free_retired_keys();
     predict();
   }
 
   void route_future(FutureState& future, Action consumer, std::size_t ordinal) override {
-    const std::uint32_t node = engine_.layout.node_index;
+    const std::uint32_t node = stream_.layout.node_index;
     const std::uint32_t destination = consumer.get_owner();
     const MessageKey key{stream_.position + consumer.get_position_offset(), make_tag(MessageKind::future, ordinal)};
     future.record_use(key.position);
     if (future.is_replicated || future.owner == destination || future.is_restored || is_fast_forwarding()) return;
     if (destination == node && !std::exchange(future.is_expected, true)) {
-      engine_.messenger.expect(future.owner, key,
-                               [set_value = create_setter(future)](Payload value) { set_value(value.take_string()); });
+      engine_->get_messenger().expect(
+          future.owner, key, [set_value = create_setter(future)](Payload value) { set_value(value.take_string()); });
     } else if (future.owner == node &&
                std::count(future.destinations.begin(), future.destinations.end(), destination) == 0) {
       future.destinations.push_back(destination);
       future.call_when_ready(
-          [this, &future, destination, key] { engine_.messenger.send(destination, key, future.value); });
+          [this, &future, destination, key] { engine_->get_messenger().send(destination, key, future.value); });
     }
   }
 
@@ -88,9 +115,9 @@ class ParallelBackend final : public Backend {
     if (is_fast_forwarding()) {
       future.value = resumer_.read_wait_result();
     } else {
-      engine_.executor.set_awaited_future(future.position);
+      engine_->get_executor().set_awaited_future(future.position);
       block_until([&] { return future.is_ready && replicating_count_ == 0; });
-      engine_.executor.set_awaited_future(std::nullopt);
+      engine_->get_executor().set_awaited_future(std::nullopt);
       resumer_.append_wait_result(future.value);
     }
     pass_candidate();
@@ -103,7 +130,7 @@ class ParallelBackend final : public Backend {
     for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
       FutureState& future = get_state(futures[ordinal]);
 
-      if (future.is_list || future.owner == engine_.layout.node_index) request.futures.emplace_back(ordinal, future);
+      if (future.is_list || future.owner == stream_.layout.node_index) request.futures.emplace_back(ordinal, future);
     }
     begin_call(Call::combine, hash_combination(reduction, futures));
     DynamicFuture result = stream_.create_call_result(result_type);
@@ -115,7 +142,7 @@ class ParallelBackend final : public Backend {
         return combine_entries(reduction, result_type, entries);
       };
       request.on_result = create_setter(get_state(result.get_header()));
-      engine_.collectives.start(engine_.mark, std::move(request));
+      engine_->start_collective(std::move(request));
     }
     pass_candidate();
     return result;
@@ -125,7 +152,7 @@ class ParallelBackend final : public Backend {
     begin_call(Call::checkpoint);
     DynamicFuture result = stream_.create_call_result(element_type_of<std::uint64_t>);
     get_state(result.get_header()).value = view_bytes(stream_.report.task_position);
-    if (!is_fast_forwarding()) checkpointer_.request_checkpoint(get_state(result.get_header()));
+    if (!is_fast_forwarding()) checkpointer_->request_checkpoint(get_state(result.get_header()));
     end_call_without_candidate();
     return result;
   }
@@ -140,7 +167,7 @@ class ParallelBackend final : public Backend {
   void mark_time() override {
     begin_call(Call::mark_time);
     if (!is_fast_forwarding()) {
-      engine_.executor.call_when_retired(
+      engine_->get_executor().call_when_retired(
           [this] { times_.push_back(std::chrono::duration<double>(stream_.context.clock->get_time()).count()); },
           sizeof(std::function<void()>));
     }
@@ -168,59 +195,109 @@ class ParallelBackend final : public Backend {
   void finish() override {
     begin_call(Call::finish);
     if (is_fast_forwarding()) resumer_.refuse_changed_program("it ends before that position");
-    checkpointer_.wait_for_request();
+    migrator_->close();
+    checkpointer_->wait_for_request();
     // Every other collective finishes first, so that no node exits while another still needs it.
-    block_until([this] { return engine_.collectives.is_idle(); });
-    engine_.collectives.start(engine_.mark, {.is_fence = true});
-    block_until([this] { return engine_.collectives.is_idle(); });
+    block_until([this] { return !engine_->has_open_collectives(); });
+    engine_->start_collective({.is_fence = true});
+    block_until([this] { return !engine_->has_open_collectives(); });
     drain_messages(drain_timeout);
-    engine_.executor.stop();
+    engine_->get_executor().stop();
     stream_.finish();
   }
 
   void abort_run(const std::string& message) override {
-    const NodeTree& tree = engine_.collectives.get_control_tree();
-    if (tree.parent) engine_.messenger.send_control(*tree.parent, Control::abort, message);
-    for (const NodeTree::Child child : tree.children)
-      engine_.messenger.send_control(child.node, Control::abort, message);
+    if (!engine_ && !stream_.context.transport) return;
+    if (!engine_) start_engine();
+    if (const auto parent = engine_->get_control_tree().parent) {
+      engine_->get_messenger().send_control(*parent, Control::abort, message);
+    }
+    engine_->send_to_children(Control::abort, message);
     drain_messages(abort_drain_timeout);
-    engine_.executor.stop();
+    engine_->get_executor().stop();
   }
 
  private:
-  [[nodiscard]] bool is_fast_forwarding() const { return stream_.report.is_fast_forwarding; }
-  void predict() { engine_.tracer.predict(resumer_.get_remaining_positions()); }
+  [[nodiscard]] bool is_fast_forwarding() const { return stream_.is_following(); }
+  void predict() { tracer_.predict(resumer_.get_remaining_positions()); }
+
+  Tracer::Listener create_tracer_listener() {
+    return {[this](Fragment& fragment) {
+              stream_.diagnostics.get_recorder().record_eviction(fragment);
+              if (engine_) engine_->discard_recordings(fragment);
+            },
+            [this](Trace& trace) {
+              if (engine_) engine_->discard_links(trace);
+            },
+            std::bind_front(&StreamRecorder::record_abandoned_prediction, &stream_.diagnostics.get_recorder())};
+  }
+
+  void start_engine() {
+    stream_.tile_map = resumer_.choose_tile_map();
+    engine_ = std::make_unique<Engine>(stream_, tracer_, std::bind_front(&ParallelBackend::on_tick, this));
+    checkpointer_ = std::make_unique<Checkpointer>(stream_, *engine_, resumer_);
+    migrator_ = std::make_unique<Migrator>(stream_, *engine_);
+    engine_->get_messenger().set_control_handler(
+        Control::abort, [](std::uint32_t, std::string_view message) { throw Error(std::string(message)); });
+    engine_->publish_mark();
+  }
+
+  /// Ends the current fragment, which must have a launch.
+  void release_fragment() {
+    const Tracer::Occurrence occurrence = tracer_.end_fragment();
+    stream_.add_launches(*occurrence.fragment);
+    stream_.report.boundary_digest = tracer_.get_boundary_digest();
+    if (is_fast_forwarding()) {
+      stream_.diagnostics.get_recorder().record_skipped_fragment(*occurrence.fragment);
+    } else {
+      engine_->release_fragment(occurrence);
+    }
+    if (stream_.registry.should_collect()) free_retired_keys();
+  }
+
+  /// No launch may be unreleased.
+  [[gnu::noinline]] void free_retired_keys() {
+    const RetiredKeys keys = stream_.registry.collect_retired_keys();
+    if (engine_) engine_->remove_keys(keys);
+    if (keys.are_keys_recycled) tracer_.clear();
+  }
 
   void release_launches() {
-    if (engine_.tracer.has_unreleased_launches()) engine_.release_fragment();
+    if (tracer_.has_unreleased_launches()) release_fragment();
   }
 
   void begin_call(Call call, std::uint64_t argument = 0) {
     release_launches();
     stream_.add_call(call, argument);
-    if (!is_fast_forwarding()) engine_.publish_mark();
+    if (!is_fast_forwarding()) engine_->publish_mark();
   }
 
-  /// Ends a call or a fragment at which an automatic checkpoint may be taken.
+  /// Ends a call or a fragment at which an automatic checkpoint may be taken, or tiles may move.
   void pass_candidate() {
-    if (!is_fast_forwarding()) checkpointer_.pass_candidate();
+    if (!is_fast_forwarding()) {
+      checkpointer_->pass_candidate();
+      migrator_->pass_candidate();
+    }
     end_call_without_candidate();
   }
 
   void end_call_without_candidate() {
     if (is_fast_forwarding()) {
-      if (resumer_.restore_if_reached()) engine_.publish_mark();
+      if (resumer_.is_target_reached()) {
+        start_engine();
+        resumer_.restore_if_reached();
+      }
       if (++skipped_count_ % 1024 == 0) stream_.report_periodically(stream_.context.clock->get_time());
     } else {
-      engine_.executor.make_progress();
+      engine_->get_executor().make_progress();
     }
     predict();
   }
 
   template <class Predicate>
   void block_until(const Predicate& is_done) {
-    engine_.executor.run_until(is_done);
-    engine_.executor.flush_before_return();
+    engine_->get_executor().run_until(is_done);
+    engine_->get_executor().flush_before_return();
   }
 
   /// Blocks for the result, which is empty while fast-forwarding.
@@ -229,7 +306,7 @@ class ParallelBackend final : public Backend {
     std::optional<std::string> result;
     if (!is_fast_forwarding()) {
       request.on_result = [&result](std::string total) { result = std::move(total); };
-      engine_.collectives.start(engine_.mark, std::move(request));
+      engine_->start_collective(std::move(request));
       block_until([&] { return result.has_value(); });
     }
     pass_candidate();
@@ -248,7 +325,7 @@ class ParallelBackend final : public Backend {
   void start_replication(FutureState& future) {
     if (std::exchange(future.is_replicated, true) || future.is_restored || is_fast_forwarding()) return;
     Collectives::Request request;
-    if (future.owner == engine_.layout.node_index) request.futures.emplace_back(0, future);
+    if (future.owner == stream_.layout.node_index) request.futures.emplace_back(0, future);
     request.finish = [](const std::string& entries) { return combine_entries(std::nullopt, {}, entries); };
     // The owner has the value early, but the program sees it only after the nodes have compared their digests.
     ++replicating_count_;
@@ -256,11 +333,11 @@ class ParallelBackend final : public Backend {
       --replicating_count_;
       set_value(std::move(value));
     };
-    engine_.collectives.start(engine_.mark, std::move(request));
+    engine_->start_collective(std::move(request));
   }
 
   void drain_messages(Duration timeout) {
-    engine_.messenger.flush();
+    engine_->get_messenger().flush();
     Transport& transport = *stream_.context.transport;
     const Duration deadline = stream_.context.clock->get_time() + timeout;
     while (transport.get_queued_bytes() != 0 && stream_.context.clock->get_time() < deadline) {
@@ -269,8 +346,8 @@ class ParallelBackend final : public Backend {
   }
 
   void on_tick(Duration now, Duration idle_duration) {
-    checkpointer_.on_tick(idle_duration);
-    engine_.divergence_detector.on_tick(now, idle_duration);
+    checkpointer_->on_tick(idle_duration);
+    engine_->on_tick(now, idle_duration);
     if (stream_.is_report_due(now)) update_report_times(now);
     stream_.report_periodically(now);
   }
@@ -278,16 +355,19 @@ class ParallelBackend final : public Backend {
   void update_report_times(Duration now) {
     NodeReport& report = stream_.report;
     report.elapsed_time = now - start_time_;
-    report.idle_time = engine_.executor.get_idle_time();
-    report.issue_time = report.elapsed_time - engine_.executor.get_loop_time();
+    report.idle_time = engine_->get_executor().get_idle_time();
+    report.issue_time = report.elapsed_time - engine_->get_executor().get_loop_time();
     report.loop_task_count = resumer_.get_loop_task_count();
   }
 
   Stream& stream_;
   Duration start_time_ = stream_.context.clock->get_time();
-  Engine engine_;
+  Tracer tracer_;
   Resumer resumer_;
-  Checkpointer checkpointer_;
+  // Null while the process follows the stream.
+  std::unique_ptr<Engine> engine_;
+  std::unique_ptr<Checkpointer> checkpointer_;
+  std::unique_ptr<Migrator> migrator_;
   std::vector<double> times_;
   std::uint64_t replicating_count_ = 0;
   std::uint64_t skipped_count_ = 0;

@@ -106,7 +106,7 @@ std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite sit
     refuse_call("wait", site, "the argument is the future list of an index launch; reduce or gather it first");
   frontend_->call_backend([&](Backend& backend) {
     std::optional<DiagnosticsCollector::WaitScope> scope;
-    if (!frontend_->report.is_fast_forwarding) scope.emplace(frontend_->diagnostics, site);
+    if (!frontend_->is_following()) scope.emplace(frontend_->diagnostics, site);
     backend.wait_for_future(state);
   });
   return state.value;

@@ -17,8 +17,10 @@ constexpr Duration poll_interval = std::chrono::milliseconds(1);
 class SequentialBackend final : public Backend {
  public:
   explicit SequentialBackend(Stream& stream)
-      : stream_(stream),
-        resumer_(stream, [this](std::uint32_t key, IndexRange elements) { return get_memory(key, elements); }) {
+      : stream_(stream), resumer_(stream, [this](std::uint32_t key, std::uint32_t tile) {
+          const std::vector<std::size_t>& offsets = stream_.registry.get_field(key).offsets;
+          return get_memory(key, {offsets[tile], offsets[tile + 1]});
+        }) {
     stream_.state.record_cursor = &record_;
     if (!stream_.context.options.token_path.empty()) tokens_.emplace(stream_.context.options.token_path);
     stream_.report_progress();
@@ -135,7 +137,7 @@ class SequentialBackend final : public Backend {
   }
 
  private:
-  [[nodiscard]] bool is_fast_forwarding() const { return stream_.report.is_fast_forwarding; }
+  [[nodiscard]] bool is_fast_forwarding() const { return stream_.is_following(); }
 
   void reset_arena() {
     stream_.state.arena_cursor = arena_.data();

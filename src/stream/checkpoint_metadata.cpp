@@ -33,6 +33,11 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
                         {"futures", loop->futures},
                         {"replicated_positions", loop->replicated_positions}};
   }
+  if (const auto& map = metadata.tile_map) {
+    nlohmann::json homes = nlohmann::json::array();
+    for (const auto& assignment : map->get_assignments()) homes.push_back(assignment.second);
+    document["tile_map"] = {{"node_count", map->get_node_count()}, {"version", map->get_version()}, {"homes", homes}};
+  }
   return encode_message_pack(document);
 }
 
@@ -46,6 +51,13 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
   if (const auto loop = document.find("loop"); loop != document.end()) {
     metadata.loop = {loop->at("first_call"), loop->at("stream"), from_binary(loop->at("bytes")), loop->at("futures"),
                      loop->at("replicated_positions")};
+  }
+  if (const auto map = document.find("tile_map"); map != document.end()) {
+    TileMap& tile_map =
+        metadata.tile_map.emplace(map->at("node_count").get<std::uint32_t>(), map->at("version").get<std::uint64_t>());
+    for (const nlohmann::json& homes : map->at("homes")) {
+      tile_map.set_homes(static_cast<std::uint32_t>(homes.size()), homes.get<std::vector<std::uint32_t>>());
+    }
   }
   return metadata;
 }

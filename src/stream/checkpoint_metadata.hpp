@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "placement/tile_map.hpp"
 #include "reprise/data.hpp"
 
 namespace reprise {
@@ -41,6 +42,7 @@ struct CheckpointMetadata {
   StreamState stream;
   std::string future_values;  ///< Entries of the live futures, keyed by stream position.
   std::optional<LoopMark> loop;
+  std::optional<TileMap> tile_map{};  ///< Absent if no tile has moved. A resume may use any other map.
 };
 
 std::string encode_metadata(const CheckpointMetadata& metadata);

@@ -2,12 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "checkpoint/checkpoint_service.hpp"
 #include "network/transport.hpp"
 #include "output/output_service.hpp"
+#include "placement/tile_map.hpp"
 #include "platform/clock.hpp"
 
 namespace reprise {
@@ -21,7 +24,8 @@ struct RuntimeOptions {
   std::uint32_t worker_count = 1;  ///< Includes the issuing thread. With 1, no thread is started. May differ.
   bool is_sequential = false;
   bool is_tracing = true;
-  bool may_spin = false;  ///< Every worker has a core of its own, so short waits spin. May differ.
+  bool is_placement_static = false;  ///< Tiles stay in consecutive blocks.
+  bool may_spin = false;             ///< Every worker has a core of its own, so short waits spin. May differ.
 
   std::uint32_t mean_fragment_length = 32;
   std::size_t trace_cache_bytes = std::size_t{96} << 20;
@@ -42,6 +46,14 @@ struct RuntimeOptions {
   std::uint64_t initial_position = 0;  ///< First value of the stream position and the operation counter.
 };
 
+/// The migrations that have completed since the program last started. Equal on all nodes.
+struct MigrationTotals {
+  std::uint64_t count = 0;
+  std::uint64_t tile_count = 0;
+  std::uint64_t bytes = 0;
+  Duration duration{0};
+};
+
 /// This node's counters. Task counts follow the definition of `--report`, and leave out fast-forwarded launches.
 struct NodeReport {
   std::uint64_t task_position = 0;   ///< Tasks launched so far, fast-forwarded ones included. Equal on all nodes.
@@ -49,6 +61,7 @@ struct NodeReport {
   std::uint64_t tasks_replayed = 0;
   std::uint64_t mismatch_count = 0;
   std::uint64_t boundary_digest = 0;
+  MigrationTotals migrations{};
   bool is_fast_forwarding = false;
   bool is_finishing = false;  ///< The program has called finish().
   bool is_final = false;      ///< Sent by finish(), after all nodes have agreed on the stream.
@@ -86,6 +99,9 @@ struct NodeContext {
   std::shared_ptr<CheckpointService> checkpoints;  ///< Optional.
   std::shared_ptr<OutputService> outputs;          ///< Required if a task declares a file.
   std::shared_ptr<ProgramIdentity> identity;       ///< Optional.
+  /// For tests; replaces the balancer. Node 0 calls it with the current map after each fragment at which no migration
+  /// is in progress, and migrates to the map that it returns.
+  std::function<std::optional<TileMap>(const TileMap&)> choose_tile_map{};
 };
 
 /// The context of this process: a node of the run whose agent started it, or else a single node.

@@ -22,14 +22,25 @@ Resumer::Resumer(Stream& stream, MemoryLookup get_memory) : stream_(stream), get
   if (!stream_.context.checkpoints) return;
   if (const auto point = stream_.context.checkpoints->get_resume_point()) {
     target_ = decode_metadata(point->metadata);
-    stream_.report.is_fast_forwarding = true;
-    stream_.state.local_action_mask = 0;
+    stream_.set_mode(StreamMode::follow);
   }
 }
 
 StreamState Resumer::get_stream_state() const {
   return {stream_.position, stream_.report.task_position, stream_.token_digest, stream_.state.argument_digest,
           log_size_};
+}
+
+CheckpointMetadata Resumer::create_metadata() const {
+  CheckpointMetadata metadata{get_stream_state(), {}, previous_loop_mark_};
+  if (stream_.tile_map.get_version() != 0) metadata.tile_map = stream_.tile_map;
+  return metadata;
+}
+
+TileMap Resumer::choose_tile_map() const {
+  const std::uint32_t node_count = stream_.layout.node_count;
+  if (!target_ || !target_->tile_map || stream_.context.options.is_placement_static) return TileMap(node_count);
+  return target_->tile_map->get_node_count() == node_count ? *target_->tile_map : TileMap(node_count);
 }
 
 void Resumer::refuse_changed_program(std::string_view evidence) const {
@@ -45,8 +56,7 @@ bool Resumer::restore_if_reached() {
   restore_futures();
   restore_fields();
   target_.reset();
-  stream_.report.is_fast_forwarding = false;
-  stream_.state.local_action_mask = detail::action_is_local;
+  stream_.set_mode(StreamMode::execute);
 
   stream_.context.checkpoints->finish_resume();
   stream_.report_progress();
@@ -81,10 +91,11 @@ void Resumer::for_each_local_tile(const std::function<void(TileKey, std::span<st
   for (const Handle handle : stream_.registry.list_live_fields()) {
     const std::uint32_t key = stream_.registry.find_field_key(handle);
     const FieldEntry& field = stream_.registry.get_field(key);
-    const IndexRange tiles = stream_.layout.get_local_tiles(field.get_tile_count());
-    for (auto tile = static_cast<std::uint32_t>(tiles.begin); tile < tiles.end; ++tile) {
-      const IndexRange elements{field.offsets[tile], field.offsets[tile + 1]};
-      if (elements.get_size() != 0) visit({field.slot, tile}, get_memory_(key, elements));
+    const auto tile_count = static_cast<std::uint32_t>(field.get_tile_count());
+    for (const IndexRange tiles : stream_.tile_map.list_tiles(stream_.layout.node_index, tile_count)) {
+      for (auto tile = static_cast<std::uint32_t>(tiles.begin); tile < tiles.end; ++tile) {
+        if (field.offsets[tile] != field.offsets[tile + 1]) visit({field.slot, tile}, get_memory_(key, tile));
+      }
     }
   }
 }

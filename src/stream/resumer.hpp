@@ -13,8 +13,8 @@ namespace reprise {
 /// results and the registered loop state.
 class Resumer {
  public:
-  /// Returns the memory of local `elements` of the field with `key`.
-  using MemoryLookup = std::function<std::span<std::byte>(std::uint32_t key, IndexRange elements)>;
+  /// Returns the memory of a local tile of the field with `key`.
+  using MemoryLookup = std::function<std::span<std::byte>(std::uint32_t key, std::uint32_t tile)>;
 
   /// Starts to fast-forward if the epoch has a checkpoint.
   Resumer(Stream& stream, MemoryLookup get_memory);
@@ -23,6 +23,9 @@ class Resumer {
   [[nodiscard]] std::uint64_t get_remaining_positions() const {
     return target_ ? target_->stream.position - stream_.position : ~std::uint64_t{0};
   }
+  [[nodiscard]] bool is_target_reached() const { return target_ && stream_.position >= target_->stream.position; }
+  /// The map with which the checkpoint was saved, if that fits the run's options; otherwise consecutive blocks.
+  [[nodiscard]] TileMap choose_tile_map() const;
   /// While fast-forwarding, call this after each fragment and each call. At the checkpoint's position it loads the
   /// fields and the futures, ends the fast-forward and returns true.
   bool restore_if_reached();
@@ -40,7 +43,7 @@ class Resumer {
   /// Visits the tiles that this node saves and loads: the non-empty local ones of the live fields.
   void for_each_local_tile(const std::function<void(TileKey, std::span<std::byte>)>& visit) const;
   /// The metadata of a checkpoint at the current position, apart from the futures' values.
-  [[nodiscard]] CheckpointMetadata create_metadata() const { return {get_stream_state(), {}, previous_loop_mark_}; }
+  [[nodiscard]] CheckpointMetadata create_metadata() const;
 
  private:
   struct Loop {

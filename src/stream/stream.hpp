@@ -25,26 +25,40 @@ enum class Call : std::uint8_t {
 
 DiagnosticsCollector::Options get_diagnostics_options(const NodeContext& context);
 
-/// The program's progress on one node, which the front end and either backend share.
+enum class StreamMode : std::uint8_t {
+  follow,  ///< Launches are compared and hashed but not run, and waits are answered from a log.
+  execute
+};
+
+/// The program's progress in one process, which the front end and either backend share. Following needs no rank and no
+/// transport: `context`, `layout` and `tile_map` may be replaced until an engine starts.
 struct Stream {
   Stream(detail::IssueState& state, NodeContext context)
       : state(state),
         context(std::move(context)),
         layout{this->context.options.node_index, this->context.options.node_count},
+        tile_map(layout.node_count),
         registry(state),
         position(this->context.options.initial_position),
-        diagnostics(registry, *this->context.clock, get_diagnostics_options(this->context)) {}
+        diagnostics(registry, tile_map, layout, *this->context.clock, get_diagnostics_options(this->context)) {}
 
   detail::IssueState& state;
   NodeContext context;
   NodeLayout layout;
+  TileMap tile_map;  ///< For the launches from `position` on.
   Registry registry;
   FutureRegistry live_futures;
   /// Position of the first unreleased launch. Each task takes one position, and so does each Call.
   std::uint64_t position;
   std::uint64_t token_digest = 0;
-  NodeReport report;  ///< While `is_fast_forwarding` is set, launches are hashed but not run.
+  NodeReport report;
   DiagnosticsCollector diagnostics;
+
+  [[nodiscard]] bool is_following() const { return state.local_action_mask == 0; }
+  void set_mode(StreamMode mode) {
+    report.is_fast_forwarding = mode == StreamMode::follow;
+    state.local_action_mask = mode == StreamMode::follow ? 0 : detail::action_is_local;
+  }
 
   /// Covers every launch, argument and call so far. It depends on neither the node count nor the boundaries.
   [[nodiscard]] std::uint64_t get_logical_digest() const {

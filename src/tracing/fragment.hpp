@@ -1,5 +1,5 @@
 // The two units of repetition. Their `compiled` and `no_effect_version` members are this node's own; the rest is equal
-// on every node, apart from addresses and the local bit of actions.
+// on every node, apart from addresses and the owners in the actions.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -21,6 +21,7 @@ struct Fragment : DictionaryEntry, LaunchTotals {
   std::vector<std::uint64_t> words;  ///< The launches, then a zero word, which no launch matches.
   std::uint64_t last_token = 0;
   bool ends_with_output = false;
+  std::uint32_t owner_version = 0;  ///< The Tracer's when it last wrote the owners into the actions.
   // These three belong to the StreamRecorder. Its counters are here so that a replay touches no further cache line.
   FragmentUsage* usage = nullptr;
   std::uint64_t replay_count = 0;
@@ -35,7 +36,8 @@ struct Fragment : DictionaryEntry, LaunchTotals {
   absl::InlinedVector<std::shared_ptr<Recording>, 1> compiled;
 
   [[nodiscard]] std::span<const std::uint64_t> get_launches() const { return {words.data(), words.size() - 1}; }
-  [[nodiscard]] bool has_same_content(const Fragment& other) const { return words == other.words; }
+  /// Ignores the owners.
+  [[nodiscard]] bool has_same_content(const Fragment& other) const;
 };
 
 /// The dependences among consecutive recordings, resolved once.

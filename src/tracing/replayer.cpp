@@ -149,6 +149,14 @@ void Replayer::discard_links(Trace& trace) {
   options_.retain(std::move(trace.compiled));
 }
 
+void Replayer::discard_all_recordings(Tracer& tracer) {
+  for (Trace& trace : tracer.get_traces()) discard_links(trace);
+  for (Fragment& fragment : tracer.get_fragments()) {
+    discard_recordings(fragment);
+    fragment.no_effect_version = ~std::uint64_t{0};
+  }
+}
+
 void Replayer::evict_compiled_shares(Tracer& tracer) {
   // DependenceGraph save less for each byte than recordings do.
   for (Trace& trace : tracer.get_traces()) discard_links(trace);

@@ -38,6 +38,8 @@ class Replayer {
 
   void discard_recordings(Fragment& fragment);
   void discard_links(Trace& trace);
+  /// Forgets everything that was derived from this node's share.
+  void discard_all_recordings(Tracer& tracer);
 
  private:
   Recording* find_recording(Fragment& fragment);

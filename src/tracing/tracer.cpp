@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::uint64_t no_prediction = 0;
 constexpr std::size_t max_branch_count = 64;
+constexpr std::uint64_t owner_mask =
+    ((std::uint64_t{1} << detail::position_offset_shift) - 1) & ~detail::action_is_last;
 
 /// A trace must be long against the distance of most dependences for its links to pay. A fragment weighs its stream
 /// positions, and at least 32.
@@ -24,7 +26,27 @@ bool has_fragment_at(const Trace* trace, std::size_t index, EntryReference<Fragm
     prefetch_memory(fragment->words.data(), std::span(fragment->words).size_bytes());
 }
 
+/// Such a launch never matches again.
+bool has_freed_key(const Registry& registry, LaunchView launch) {
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    const AccessWord access = launch.get_access(index);
+    if (!registry.has_field(access.get_field_key()) || !registry.has_subset(access.get_subset_key())) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+bool Fragment::has_same_content(const Fragment& other) const {
+  if (owner_version == other.owner_version || words.size() != other.words.size()) return words == other.words;
+  bool is_equal = true;
+  for_each_launch(get_launches(), [&](LaunchView launch) {
+    const LaunchView other_launch(other.words.data() + (launch.get_words().data() - words.data()));
+    is_equal = is_equal && std::ranges::equal(launch.get_words(), other_launch.get_words()) &&
+               ((launch.get_action().word ^ other_launch.get_action().word) & ~owner_mask) == 0;
+  });
+  return is_equal;
+}
 
 Chunker::Limits Tracer::get_fragment_limits(const TracerOptions& options) {
   return {.mean_weight = options.mean_fragment_length,
@@ -33,9 +55,10 @@ Chunker::Limits Tracer::get_fragment_limits(const TracerOptions& options) {
           .max_length = get_max_fragment_length(options)};
 }
 
-Tracer::Tracer(const Registry& registry, NodeLayout layout, const TracerOptions& options, const std::uint64_t*& cursor,
-               Listener listener)
+Tracer::Tracer(const Registry& registry, const TileMap& tile_map, const NodeLayout& layout,
+               const TracerOptions& options, const std::uint64_t*& cursor, Listener listener)
     : registry_(registry),
+      tile_map_(tile_map),
       layout_(layout),
       options_(options),
       cursor_(cursor),
@@ -70,16 +93,25 @@ std::uint64_t Tracer::count_unreleased_positions() {
   return draft_.position_count;
 }
 
+std::uint64_t Tracer::encode_owner(LaunchView launch) const {
+  if (launch.is_index() || layout_.node_count == 1) return detail::action_is_local;
+  const Placement placement = place_task(registry_, launch, 0);
+  const std::uint32_t owner = tile_map_.get_home(placement.tile, placement.tile_count);
+  return std::uint64_t{owner} << detail::owner_shift | (owner == layout_.node_index ? detail::action_is_local : 0);
+}
+
+void Tracer::update_owners(Fragment& fragment) const {
+  fragment.owner_version = owner_version_;
+  for_each_launch(fragment.get_launches(), [&](LaunchView launch) {
+    if (has_freed_key(registry_, launch)) return;
+    std::uint64_t& action = fragment.words[launch.get_next() - 1 - fragment.words.data()];
+    action = (action & ~owner_mask) | encode_owner(launch);
+  });
+}
+
 Action Tracer::append_launch(LaunchView launch, bool is_last) {
   abandon_prediction();
-  std::uint64_t action = draft_.position_count << detail::position_offset_shift;
-  if (launch.is_index() || layout_.node_count == 1) {
-    action |= detail::action_is_local;
-  } else {
-    const Placement placement = place_task(registry_, launch, 0);
-    const std::uint32_t owner = layout_.get_home(placement.tile, placement.tile_count);
-    action |= std::uint64_t{owner} << detail::owner_shift | (owner == layout_.node_index ? detail::action_is_local : 0);
-  }
+  std::uint64_t action = draft_.position_count << detail::position_offset_shift | encode_owner(launch);
   if (add_to_draft(launch) || launch.has_output() || is_last) action |= detail::action_is_last;
   for (const std::uint64_t word : launch.get_words()) draft_.words.push_back(word);
   draft_.words.push_back(action);
@@ -92,7 +124,9 @@ Fragment& Tracer::store_draft() {
   if (!options_.is_enabled) return draft_;
   draft_.hash = options_.is_hash_constant ? 1 : detail::mix_hash(draft_.digest, draft_.words.size());
   draft_.bytes = sizeof(Fragment) + draft_.words.size() * sizeof(std::uint64_t);
+  draft_.owner_version = owner_version_;
   Fragment* stored = fragments_.find_or_admit(draft_);
+  if (stored != nullptr && stored->owner_version != owner_version_) update_owners(*stored);
   return stored != nullptr ? *stored : draft_;
 }
 
@@ -194,6 +228,9 @@ void Tracer::predict(std::uint64_t position_limit) {
   if (const Fragment* previous = previous_.get(); next == nullptr && previous != nullptr)
     next = previous->successor.get();
   if (next == nullptr || next->position_count >= position_limit) return;
+  if (next->owner_version != owner_version_) [[unlikely]] {
+    update_owners(*next);
+  }
   predicted_ = next;
   cursor_ = next->words.data();
 }

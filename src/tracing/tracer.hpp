@@ -37,8 +37,8 @@ class Tracer {
   };
 
   /// The tracer points `cursor` at the predicted launch; the inline launch path advances it.
-  Tracer(const Registry& registry, NodeLayout layout, const TracerOptions& options, const std::uint64_t*& cursor,
-         Listener listener);
+  Tracer(const Registry& registry, const TileMap& tile_map, const NodeLayout& layout, const TracerOptions& options,
+         const std::uint64_t*& cursor, Listener listener);
 
   /// Appends a launch that differs from the prediction, and returns its action. With `is_last`, it ends the fragment.
   Action append_launch(LaunchView launch, bool is_last);
@@ -51,11 +51,15 @@ class Tracer {
   void predict(std::uint64_t position_limit);
   /// Forgets all fragments and traces. Allowed between end_fragment() and predict().
   void clear();
+  /// Call this before predict() if the tile map or the layout has changed. Each stored fragment gets its new owners
+  /// when it is next used, so neither the dictionary nor any boundary depends on the placement.
+  void invalidate_owners() { ++owner_version_; }
 
   /// Covers every boundary of a fragment or a trace so far.
   [[nodiscard]] std::uint64_t get_boundary_digest() const { return boundary_digest_; }
   /// Positions taken by the unreleased launches, once the stream has left the prediction.
   std::uint64_t count_unreleased_positions();
+  [[nodiscard]] const TracerOptions& get_options() const { return options_; }
   std::deque<Fragment>& get_fragments() { return fragments_.get_entries(); }
   std::deque<Trace>& get_traces() { return traces_.get_entries(); }
   [[nodiscard]] static Chunker::Limits get_fragment_limits(const TracerOptions& options);
@@ -68,6 +72,9 @@ class Tracer {
 
  private:
   void abandon_prediction();
+  /// The owner and the local bit of an action.
+  [[nodiscard]] std::uint64_t encode_owner(LaunchView launch) const;
+  [[gnu::noinline]] void update_owners(Fragment& fragment) const;
   /// Adds the launch to the draft's totals, and returns whether the chunker ends the fragment after it.
   bool add_to_draft(LaunchView launch);
   // What does not happen at every fragment is out of line, so that the rest needs few registers.
@@ -79,7 +86,9 @@ class Tracer {
   void store_trace(Trace& trace);
 
   const Registry& registry_;
-  NodeLayout layout_;
+  const TileMap& tile_map_;
+  const NodeLayout& layout_;
+  std::uint32_t owner_version_ = 0;
   TracerOptions options_;
   const std::uint64_t*& cursor_;
   decltype(Listener::on_prediction_abandoned) on_prediction_abandoned_;

@@ -1,3 +1,0 @@
-#pragma once
-
-#include "messaging/divergence_detector.hpp"

@@ -1,0 +1,228 @@
+// Tiles that move during a run change no result.
+#include <gmock/gmock.h>
+
+#include "runtime/memory_checkpoints.hpp"
+#include "runtime/ring.hpp"
+#include "runtime/script.hpp"
+#include "runtime/seeds.hpp"
+#include "stream/checkpoint_metadata.hpp"
+#include "support/random_tile_maps.hpp"
+
+namespace reprise::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using Homes = std::vector<std::uint32_t>;
+
+void set_placement(ClusterConfig& config, const decltype(NodeContext::choose_tile_map)& choose_tile_map) {
+  config.configure_node = [choose_tile_map](NodeContext& context) { context.choose_tile_map = choose_tile_map; };
+}
+
+void add_random_migrations(ClusterConfig& config, const Script& script) {
+  Homes tile_counts{1, 2, 3};
+  for (const Layout::Tiling& tiling : script.layout.tilings)
+    tile_counts.insert(tile_counts.end(), 4, tiling.tile_sizes.size());
+  set_placement(config, create_random_placement(config.seed, tile_counts, config.seed % 3 == 0 ? 100 : 2));
+}
+
+/// Migrates once, to `homes`, at the first candidate at which `is_due` is set.
+void add_migration(ClusterConfig& config, const Homes& homes, const bool& is_due) {
+  set_placement(config, [homes, &is_due](TileMap map) {
+    if (is_due) map.set_homes(homes.size(), homes);
+    return map;
+  });
+}
+
+/// The waits keep the nodes together, so that a migration takes effect within two steps.
+void issue_synchronized_steps(Node& node, const Ring& ring, std::size_t step_count) {
+  for (std::size_t step = 0; step < step_count; ++step) {
+    ring.issue_steps(1);
+    node.observe(node.runtime.wait(ring.issue_sum()));
+  }
+}
+
+TEST(TileMap, UsesBlocksForTileCountsWithoutAnAssignment) {
+  TileMap map(3);
+  map.set_homes(4, {2, 2, 0, 2});
+  EXPECT_EQ(map.get_homes(6), (Homes{0, 0, 1, 1, 2, 2}));
+  EXPECT_THAT(map.list_tiles(2, 4), ElementsAre(IndexRange{0, 2}, IndexRange{3, 4}));
+  EXPECT_THAT(map.list_tiles(1, 4), ElementsAre());
+  EXPECT_THROW(map.set_homes(2, {0, 3}), Error);
+  EXPECT_THROW(map.set_homes(2, {0}), Error);
+}
+
+TEST(TileMap, ListsAndAppliesTheDifferenceFromAnother) {
+  TileMap map(2);
+  map.set_homes(4, {0, 1, 1, 0});
+  const std::vector<TileMove> moves = map.list_moves(TileMap(2));
+  EXPECT_THAT(moves, ElementsAre(TileMove{1, 4, 1, 0}, TileMove{3, 4, 0, 1}));
+  map.apply_moves(moves);
+  EXPECT_EQ(map.get_homes(4), (Homes{0, 0, 1, 1}));
+  EXPECT_EQ(map.get_version(), 1U);
+  EXPECT_THROW(map.apply_moves(moves), Error);
+}
+
+struct Variant {
+  const char* name;
+  void (*configure)(ClusterConfig&, ScriptProfile&);
+};
+
+const std::array variants{
+    Variant{"Defaults", [](ClusterConfig&, ScriptProfile&) {}},
+    Variant{"LinkedTraces",
+            [](ClusterConfig& config, ScriptProfile& profile) {
+              config.options.mean_fragment_length = 1U << (config.seed % 3);
+              config.max_message_delay = {};
+              profile = {
+                  .operation_count = 4000, .max_body_length = 16, .min_iteration_count = 300, .mutation_interval = 150};
+            }},
+    Variant{"TinyLimits",
+            [](ClusterConfig& config, ScriptProfile& profile) {
+              config.options.window_size = 1U << (config.seed % 5);
+              config.options.window_bytes = config.options.peer_credit_bytes = 0;
+              config.options.trace_cache_bytes = 64 << 10;
+              config.options.stall_report_interval = {};
+              profile = {.operation_count = 400, .max_body_length = 12};
+            }},
+    Variant{"RankedTasks",
+            [](ClusterConfig& config, ScriptProfile&) { config.task_duration = std::chrono::microseconds(25); }},
+    Variant{"EvictedTemporaries",
+            [](ClusterConfig&, ScriptProfile& profile) {
+              profile.injected_kinds = {Kind::evict_subsets, Kind::evict_subsets, Kind::evict_fields};
+            }},
+};
+
+using RandomMigrations = ::testing::TestWithParam<Variant>;
+INSTANTIATE_TEST_SUITE_P(, RandomMigrations, ::testing::ValuesIn(variants),
+                         [](const auto& info) { return info.param.name; });
+
+TEST_P(RandomMigrations, EqualSequential) {
+  std::uint64_t migration_count = 0;
+  std::uint64_t replayed_count = 0;
+  check_seeds(8, [&](std::uint64_t seed) {
+    ClusterConfig config = create_random_config(seed);
+    ScriptProfile profile;
+    GetParam().configure(config, profile);
+    const Script script = generate_script(hash_value(seed, std::string_view(GetParam().name)), profile);
+    add_random_migrations(config, script);
+    const ClusterResult result = check_against_sequential(config, [&](Node& node) { run_script(script, node); });
+    migration_count += result.nodes[0].report.migrations.count;
+    replayed_count += result.count_replayed();
+  });
+  EXPECT_GT(migration_count, 8U);
+  EXPECT_GT(replayed_count, 0U);
+}
+
+TEST(Migration, CheckpointsInFlightResumeUnderAnyMap) {
+  std::size_t saved_map_count = 0;
+  check_seeds(8, [&](std::uint64_t seed) {
+    const Script script =
+        generate_script(seed, {.operation_count = 800, .injected_kinds = std::vector(3, Kind::checkpoint)});
+    const Program program = [&](Node& node) { run_script(script, node, seed % 2 * 7); };
+    const ClusterResult expected = run_cluster(create_sequential_config(), program);
+    ClusterConfig config = create_random_config(seed);
+    SCOPED_TRACE(config.description);
+    add_random_migrations(config, script);
+    MemoryCheckpointStore store;
+    store.set_request(CheckpointService::Request::checkpoint);
+    expect_equal_results(expected, store.run(config, program));
+    for (std::size_t index = 0; index < store.count_acknowledged(); index += 1 + store.count_acknowledged() / 4) {
+      const MemoryCheckpoint& checkpoint = store.get_checkpoint(index);
+      if (decode_metadata(checkpoint.point.metadata).tile_map) ++saved_map_count;
+      ClusterConfig resumed_config = config;
+      resumed_config.options.node_count += mix_words(seed, index) % 2;
+      for (const NodeResult& node : MemoryCheckpointStore(&checkpoint).run(resumed_config, program).nodes) {
+        ASSERT_EQ(node.error, "");
+        ASSERT_EQ(node.observations, expected.nodes[0].observations);
+      }
+    }
+  });
+  EXPECT_GT(saved_map_count, 0U);
+}
+
+TEST(Migration, ResumeOnTheSameNodeCountStartsFromTheSavedMap) {
+  const Program program = [](Node& node) {
+    const Ring ring(node, 4);
+    issue_synchronized_steps(node, ring, 5);
+    node.runtime.wait(node.runtime.request_checkpoint());
+    issue_synchronized_steps(node, ring, 1);
+  };
+  ClusterConfig config = create_config(2);
+  const bool is_due = true;
+  add_migration(config, {1, 0, 1, 1}, is_due);
+  MemoryCheckpointStore store;
+  store.run(config, program);
+  const auto get_resumed_homes = [&](std::uint32_t node_count, bool is_placement_static) {
+    Homes homes;
+    ClusterConfig resumed_config = create_config(node_count);
+    resumed_config.options.is_placement_static = is_placement_static;
+    set_placement(resumed_config, [&](const TileMap& map) {
+      homes = map.get_homes(4);
+      return map;
+    });
+    MemoryCheckpointStore(&store.get_checkpoint(0)).run(resumed_config, program);
+    return homes;
+  };
+  EXPECT_EQ(get_resumed_homes(2, false), (Homes{1, 0, 1, 1}));
+  EXPECT_EQ(get_resumed_homes(2, true), (Homes{0, 0, 1, 1}));
+  EXPECT_EQ(get_resumed_homes(4, false), (Homes{0, 1, 2, 3}));
+}
+
+TEST(Migration, OnlyNodesWhoseShareChangesAnalyzeAgain) {
+  bool is_due = false;
+  const Program program = [&](Node& node) {
+    const Ring ring(node, 12);
+    issue_synchronized_steps(node, ring, 10);
+    if (node.index == 0) is_due = true;
+    issue_synchronized_steps(node, ring, 30);
+  };
+  ClusterConfig config = create_config(6);
+  const ClusterResult unmoved = check_against_sequential(config, program);
+  add_migration(config, {0, 0, 1, 2, 2, 2, 3, 3, 4, 4, 5, 5}, is_due = false);
+  const ClusterResult moved = run_cluster(config, program);
+  expect_equal_results(unmoved, moved);
+  for (std::size_t node = 0; node < 6; ++node) {
+    const NodeReport& report = moved.nodes[node].report;
+    const std::uint64_t added_count = report.tasks_analyzed - unmoved.nodes[node].report.tasks_analyzed;
+    EXPECT_EQ(added_count != 0, node == 1 || node == 2) << "node " << node;
+    EXPECT_LE(added_count, 2 * 9U) << "two steps of three tiles";
+    EXPECT_EQ(report.boundary_digest, unmoved.nodes[node].report.boundary_digest);
+    EXPECT_EQ(report.migrations.count, 1U);
+    EXPECT_EQ(report.migrations.tile_count, 1U);
+    EXPECT_EQ(report.migrations.bytes, sizeof(Word) * 4 * 2);
+  }
+}
+
+TEST(Migration, ExchangesTilesThatAreLargerThanTheWindow) {
+  constexpr std::size_t tile_size = 300'001;
+  ClusterConfig config = create_config(3, 2);
+  config.options.window_bytes = config.options.peer_credit_bytes = 1 << 16;
+  const bool is_due = true;
+  add_migration(config, {1, 2, 0}, is_due);
+  const ClusterResult result = check_against_sequential(config, [](Node& node) {
+    const Ring ring(node, 3, tile_size);
+    issue_synchronized_steps(node, ring, 4);
+    node.observe_checksum();
+  });
+  EXPECT_GE(result.nodes[0].report.migrations.bytes, 3 * tile_size * sizeof(Word));
+}
+
+TEST(Migration, DoesNotHideADivergence) {
+  check_seeds(8, [](std::uint64_t seed) {
+    ClusterConfig config = create_config(3);
+    config.options.stall_report_interval = std::chrono::milliseconds(20);
+    config.options.mean_fragment_length = 2;
+    set_placement(config, create_random_placement(seed, {6}, 1));
+    const ClusterResult result = run_cluster(config, [&](Node& node) {
+      const Ring ring(node, 6);
+      issue_synchronized_steps(node, ring, seed);
+      if (node.index == seed % 3) ring.issue_launches(0, 1 + seed);
+      issue_synchronized_steps(node, ring, 5);
+    });
+    for (const NodeResult& node : result.nodes) EXPECT_THAT(node.error, HasSubstr("the program diverged"));
+  });
+}
+
+}  // namespace
+}  // namespace reprise::testing
