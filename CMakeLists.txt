@@ -38,7 +38,7 @@ target_link_libraries(reprise_internal INTERFACE Threads::Threads fmt::fmt nlohm
                       absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash)
 
 # Everything that runs inside a program's process.
-set(reprise_directories platform encoding network checkpoint output data placement analysis tracing diagnostics stream
+set(reprise_directories platform encoding identity network checkpoint output data placement analysis tracing diagnostics stream
                         messaging execution engine supervision runtime)
 list(TRANSFORM reprise_directories REPLACE "(.+)" "src/\\1/*.cpp" OUTPUT_VARIABLE reprise_patterns)
 file(GLOB reprise_sources CONFIGURE_DEPENDS ${reprise_patterns})
@@ -49,6 +49,13 @@ target_compile_features(reprise PUBLIC cxx_std_20)
 target_compile_options(reprise PRIVATE -fno-semantic-interposition)
 target_link_options(reprise PRIVATE LINKER:-Bsymbolic-functions)
 target_link_libraries(reprise PRIVATE reprise_internal OpenSSL::SSL)
+
+# Loaded through LD_AUDIT by a program that restarts from pinned code. A sanitizer's runtime cannot be loaded twice.
+add_library(reprise-audit MODULE src/identity/audit/audit_library.cpp)
+target_include_directories(reprise-audit PRIVATE src)
+target_compile_options(reprise-audit PRIVATE -fno-exceptions -fno-sanitize=all)
+target_link_options(reprise-audit PRIVATE -fno-sanitize=all LINKER:--as-needed)
+add_dependencies(reprise reprise-audit)
 
 if(REPRISE_BUILD_TESTS)
   enable_testing()

@@ -3,5 +3,6 @@
 #include "reprise/data.hpp"
 #include "reprise/error.hpp"
 #include "reprise/future.hpp"
+#include "reprise/input_file.hpp"
 #include "reprise/runtime.hpp"
 #include "reprise/task.hpp"

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "checkpoint/retention.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::storage {
@@ -30,25 +31,37 @@ CheckpointReader::CheckpointReader(Platform& platform, const StorageClientOption
   insert_packs(packs_, location.packs);
   manifest_ = decode<Manifest>(store_.read_relayed_blob(packs_, location.manifest));
   insert_packs(packs_, manifest_.packs);
-  for (const Block& block : manifest_.log) log_offsets_.push_back(log_offsets_.back() + block.size);
+  if (const std::uint32_t index = options.resume_record->selected_index; index != 0) {
+    const Blob selected = get_manifest_location({0, id_, manifest_.retained.at(index - 1).manifest_location}).manifest;
+    manifest_ = merge_manifests(*options.resume_record, std::move(manifest_),
+                                decode<Manifest>(store_.read_relayed_blob(packs_, selected)));
+  }
+  log_size_ = get_total_size(manifest_.log) + manifest_.log_gap.block_count * log_block_bytes;
 }
 
 std::string CheckpointReader::read_log(std::uint64_t offset, std::size_t size) {
-  const std::uint64_t log_size = log_offsets_.back();
-  if (offset > log_size || size > log_size - offset) {
+  if (offset > log_size_ || size > log_size_ - offset) {
     throw Error(fmt::format(
         "the program or its input differs from the one that wrote the checkpoint at task {}: it reads {} bytes at "
         "offset {} of the wait log, which has {} bytes",
-        id_.task_count, size, offset, log_size));
+        id_.task_count, size, offset, log_size_));
   }
   std::string bytes;
   while (bytes.size() < size) {
     const std::uint64_t next_offset = offset + bytes.size();
     if (next_offset < cached_log_offset_ || next_offset >= cached_log_offset_ + cached_log_block_.size()) {
-      const auto start = std::prev(std::upper_bound(log_offsets_.begin(), log_offsets_.end(), next_offset));
-      const Block& block = manifest_.log[static_cast<std::size_t>(start - log_offsets_.begin())];
-      cached_log_block_ = store_.read_relayed_blob(packs_, {&block, 1});
-      cached_log_offset_ = *start;
+      std::uint64_t index = next_offset / log_block_bytes;
+      if (const LogGap gap = manifest_.log_gap; index >= gap.first_block) {
+        if (index - gap.first_block < gap.block_count) {
+          throw Error(
+              fmt::format("the program or its input has changed: it reads offset {} of the wait log, which the "
+                          "checkpoint at task {} omits because of register_loop_state",
+                          next_offset, id_.task_count));
+        }
+        index -= gap.block_count;
+      }
+      cached_log_block_ = store_.read_relayed_blob(packs_, {&manifest_.log.at(index), 1});
+      cached_log_offset_ = next_offset - next_offset % log_block_bytes;
     }
     bytes.append(cached_log_block_, next_offset - cached_log_offset_, size - bytes.size());
   }

@@ -17,6 +17,7 @@ class CheckpointReader {
 
   [[nodiscard]] const Manifest& get_manifest() const { return manifest_; }
   std::string read_metadata() { return store_.read_relayed_blob(packs_, manifest_.metadata); }
+  [[nodiscard]] std::uint64_t get_log_size() const { return log_size_; }
   std::string read_log(std::uint64_t offset, std::size_t size);
   void load_tiles(std::span<const TileKey> keys, const CheckpointService::TileDestination& get_destination);
 
@@ -29,7 +30,7 @@ class CheckpointReader {
   Manifest manifest_;
   PackTable packs_;
   std::map<std::size_t, std::vector<TileEntry>> shard_indices_;  ///< By index in `manifest_.shards`.
-  std::vector<std::uint64_t> log_offsets_{0};  ///< The start of each block of the log, and the end of the last.
+  std::uint64_t log_size_ = 0;
   std::uint64_t cached_log_offset_ = 0;
   std::string cached_log_block_;
 };

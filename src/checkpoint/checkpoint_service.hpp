@@ -20,9 +20,19 @@ struct TileKey {
   auto operator<=>(const TileKey&) const = default;
 };
 
+/// The values are part of the checkpoint format. Version 1 has only the first.
+enum class CheckpointKind : std::uint8_t {
+  automatic,  ///< At any launch, so perhaps inside a step.
+  requested,
+  final,
+  before_request  ///< A requested one, resumed by a program that does not make the request.
+};
+
 struct CheckpointId {
   std::uint64_t position = 0;    ///< Stream position. It increases strictly from one checkpoint to the next.
   std::uint64_t task_count = 0;  ///< Tasks launched before the checkpoint: the position that users see.
+  CheckpointKind kind = CheckpointKind::automatic;
+  std::string name{};  ///< Empty unless the program has named it.
 };
 
 struct ResumePoint {
@@ -61,6 +71,14 @@ class CheckpointService {
   /// Node 0 only. Appends to the log of wait results. A checkpoint covers all that was appended before its
   /// begin_checkpoint(), including the log of the checkpoint that the run resumed from.
   virtual void append_log(std::string_view bytes) = 0;
+  /// Node 0 only. No later checkpoint needs the bytes [begin, end) of the log. `begin` is the same in every call.
+  virtual void discard_log(std::uint64_t /*begin*/, std::uint64_t /*end*/) {}
+  /// The program has finished. From now on, a checkpoint that lacks disk space is abandoned instead of waiting for it.
+  /// Returns whether the run saves a final checkpoint.
+  virtual bool prepare_final_checkpoint() { return false; }
+  /// True from begin_checkpoint() until this node has done its part, and on node 0 until the checkpoint is acknowledged
+  /// or abandoned. The service calls Transport::wake when this changes.
+  virtual bool is_checkpoint_pending() { return false; }
 
   // Resuming. These calls block.
 

@@ -27,7 +27,9 @@ CheckpointWriter::CheckpointWriter(Platform& platform, const StorageClientOption
       outputs_(*options.outputs),
       store_(platform, options),
       replicator_(store_, options),
-      id_(options.resume_record ? options.resume_record->id : CheckpointId{}) {}
+      id_(options.resume_record ? options.resume_record->id : CheckpointId{}),
+      log_(platform, options.staging_directory, replicator_),
+      retention_(options.kept_checkpoint_count) {}
 
 CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position) {
   Report merged;
@@ -51,7 +53,7 @@ void CheckpointWriter::send_report(const Report& report) {
 
 void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (is_root()) outputs_.resume_catalog(store_, manifest);
-  // One attempt is enough: the next checkpoint rewrites the tiles, and waits for the retained packs.
+  // One attempt is enough: the next checkpoint rewrites the tiles, and waits for the inherited packs.
   Report own_report;
   for (std::size_t index = options_.node_index; index < manifest.packs.size(); index += options_.members.size()) {
     own_report.is_complete &= store_.repair_copies(manifest.packs[index]).is_success;
@@ -65,12 +67,13 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (!is_root()) return send_report(report);
 
   outputs_.update_packs(report.output_packs);
-  log_ = manifest.log;
-  if (!log_.empty() && log_.back().size < log_block_bytes) log_.pop_back();
-  insert_packs(retained_packs_, report.packs);
-  are_retained_packs_verified_ = report.is_complete;
+  log_.resume_log(manifest);
+  insert_packs(inherited_packs_, report.packs);
+  are_inherited_packs_verified_ = report.is_complete;
   manifest.packs = std::move(report.packs);
-  if (report.is_complete) commit_manifest(manifest);
+  retention_.set_resumed_checkpoint(options_.resume_record.value(), manifest);
+  remove_retained_checkpoints(manifest);
+  if (report.is_complete) commit_manifest(std::move(manifest));
 }
 
 void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& report) {
@@ -87,24 +90,18 @@ void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& rep
   }
 }
 
-void CheckpointWriter::append_log(std::string_view bytes) {
-  log_tail_->reserve(log_block_bytes);  // Untouched pages cost nothing, unlike repeated growth.
-  if (log_tail_->append(bytes).size() < log_block_bytes) return;
-  PackWriter writer(replicator_, id_.position + 1);
-  append_all(log_, writer.append_blob(*log_tail_, {nullptr, 0, log_tail_}));
-  log_tail_ = std::make_shared<std::string>();
-  insert_packs(retained_packs_, writer.finish_packs());
-}
-
-void CheckpointWriter::begin_checkpoint(CheckpointId id, TileSpool& spool) {
+void CheckpointWriter::begin_checkpoint(const CheckpointId& id, TileSpool& spool) {
   id_ = id;
-  covered_log_block_count_ = log_.size();
+  log_.flush_blocks(id.position);
+  insert_packs(inherited_packs_, log_.take_packs());
+  covered_log_blocks_ = log_.get_blocks();
+  covered_log_gap_ = log_.get_gap();
   shard_writer_.emplace(store_, replicator_, id.position, std::exchange(previous_contents_, {}));
-  covered_log_tail_ = shard_writer_->append_blob(*log_tail_, {nullptr, 0, log_tail_});
+  covered_log_tail_ = shard_writer_->append_blob(*log_.get_tail(), {nullptr, 0, log_.get_tail()});
   spool.set_reusable_blocks(shard_writer_->list_reusable_blocks());
 }
 
-void CheckpointWriter::finish_checkpoint(TileSpool& spool, std::string_view metadata) {
+bool CheckpointWriter::finish_checkpoint(TileSpool& spool, std::string_view metadata) {
   spool.drain_blocks([this](const SpooledBlock& block) { shard_writer_->save_block(block); });
   Manifest manifest;
   Report report;
@@ -113,10 +110,10 @@ void CheckpointWriter::finish_checkpoint(TileSpool& spool, std::string_view meta
     report.is_complete &= outputs_.save_outputs(store_);
     PackWriter segment_writer(replicator_, id_.position);
     manifest.output_segments = outputs_.write_catalog(id_.position, store_, replicator_, segment_writer);
-    insert_packs(retained_packs_, segment_writer.finish_packs());
-    manifest.log = log_;
-    manifest.log.resize(covered_log_block_count_);
-    retain_packs(manifest, report);
+    insert_packs(inherited_packs_, segment_writer.finish_packs());
+    manifest.log = std::exchange(covered_log_blocks_, {});
+    manifest.log_gap = covered_log_gap_;
+    inherit_packs(manifest, report);
     append_all(manifest.log, covered_log_tail_);
     manifest.metadata = shard_writer_->append_blob(metadata);
   }
@@ -131,23 +128,25 @@ void CheckpointWriter::finish_checkpoint(TileSpool& spool, std::string_view meta
   report.is_complete &= !replicator_.is_degraded();
   report.shards.push_back(shard);
   for (const auto& [id, pack] : previous_contents_.packs) report.packs.push_back(pack);
-  if (!is_root()) return send_report(report);
-
+  if (!is_root()) {
+    send_report(report);
+    return false;
+  }
   manifest.packs = std::move(report.packs);
   manifest.shards = std::move(report.shards);
-  if (report.is_complete) commit_manifest(manifest);
+  return report.is_complete && commit_manifest(std::move(manifest));
 }
 
 // The failure of a member starts a new epoch, whose repair_checkpoint() covers all packs. Within an epoch it suffices
 // to verify the copies on other nodes, which may leave unnoticed, and a few more in rotation against silent corruption.
-void CheckpointWriter::retain_packs(const Manifest& manifest, Report& report) {
+void CheckpointWriter::inherit_packs(const Manifest& manifest, Report& report) {
   std::set<PackId> referenced_ids;
   for (const Block& block : manifest.log) referenced_ids.insert(block.pack);
   for (const OutputSegment& segment : manifest.output_segments) {
     for (const Block& block : segment.records) referenced_ids.insert(block.pack);
     for (const Block& block : segment.packs) referenced_ids.insert(block.pack);
   }
-  std::erase_if(retained_packs_, [&](const auto& entry) {
+  std::erase_if(inherited_packs_, [&](const auto& entry) {
     const bool is_for_later_checkpoint = entry.first.epoch == options_.epoch && entry.second.position > id_.position;
     return !is_for_later_checkpoint && !referenced_ids.contains(entry.first);
   });
@@ -157,26 +156,30 @@ void CheckpointWriter::retain_packs(const Manifest& manifest, Report& report) {
   if (scrub_cursor_ >= referenced_ids.size()) scrub_cursor_ = 0;
   std::size_t index = 0;
   for (const PackId& id : referenced_ids) {
-    Pack& pack = retained_packs_.at(id);
+    Pack& pack = inherited_packs_.at(id);
     const bool is_scrubbed = index >= scrub_cursor_ && index < scrub_cursor_ + scrubbed_packs_per_checkpoint;
     const auto member_copy_count = static_cast<std::size_t>(std::count_if(
         pack.holders.begin(), pack.holders.end(), [&](NodeId holder) { return member_ids.contains(holder); }));
-    if (is_scrubbed || member_copy_count < store_.get_required_copy_count() || !are_retained_packs_verified_)
+    if (is_scrubbed || member_copy_count < store_.get_required_copy_count() || !are_inherited_packs_verified_)
       replicator_.repair_pack(pack);
     report.packs.push_back(pack);
     ++index;
   }
   scrub_cursor_ += scrubbed_packs_per_checkpoint;
-  are_retained_packs_verified_ = true;
+  are_inherited_packs_verified_ = true;
 }
 
-void CheckpointWriter::commit_manifest(const Manifest& manifest) {
+bool CheckpointWriter::commit_manifest(Manifest manifest) {
+  CommitRecord record{options_.epoch, id_, "", retention_.add_retained_checkpoints(id_, manifest)};
   PackWriter writer(replicator_, id_.position);
   ManifestLocation location;
   location.manifest = writer.append_blob(encode(manifest));
   location.packs = writer.finish_packs();
-  if (replicator_.is_degraded()) return;
-  options_.observer->commit_checkpoint({options_.epoch, id_, nlohmann::json(location).dump()});
+  if (replicator_.is_degraded()) return false;
+  record.manifest_location = nlohmann::json(location).dump();
+  retention_.add_checkpoint(record, manifest);
+  options_.observer->commit_checkpoint(record);
+  return true;
 }
 
 }  // namespace reprise::storage

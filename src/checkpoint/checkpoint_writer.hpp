@@ -7,12 +7,11 @@
 #include <vector>
 
 #include "checkpoint/checkpoint_participant.hpp"
+#include "checkpoint/log_writer.hpp"
+#include "checkpoint/retention.hpp"
 #include "checkpoint/shard_writer.hpp"
 
 namespace reprise::storage {
-
-/// The size of every block of the wait log but the last.
-inline constexpr std::size_t log_block_bytes = std::size_t{256} << 10;
 
 /// The blocking side of saving, on one node's background thread. Nodes report their shards up a tree, and node 0 writes
 /// the manifest. All nodes must call repair_checkpoint and finish_checkpoint in the same order.
@@ -25,9 +24,11 @@ class CheckpointWriter {
   void repair_checkpoint(Manifest manifest);
 
   /// `bytes` must not extend past the end of a block.
-  void append_log(std::string_view bytes);
-  void begin_checkpoint(CheckpointId id, TileSpool& spool);
-  void finish_checkpoint(TileSpool& spool, std::string_view metadata);
+  void append_log(std::string_view bytes) { log_.append_bytes(bytes, id_.position + 1); }
+  void discard_log(std::uint64_t begin, std::uint64_t end) { log_.discard_range(begin, end); }
+  void begin_checkpoint(const CheckpointId& id, TileSpool& spool);
+  /// Returns whether it has submitted a commit record.
+  bool finish_checkpoint(TileSpool& spool, std::string_view metadata);
 
   // Thread-safe.
   void stop_waiting() { replicator_.stop_waiting(); }
@@ -50,8 +51,8 @@ class CheckpointWriter {
   Report gather_reports(std::uint64_t position);
   void send_report(const Report& report);
   void repair_output_packs(const Manifest& manifest, Report& report);
-  void retain_packs(const Manifest& manifest, Report& report);
-  void commit_manifest(const Manifest& manifest);
+  void inherit_packs(const Manifest& manifest, Report& report);
+  bool commit_manifest(Manifest manifest);
 
   const StorageClientOptions& options_;
   CheckpointParticipant& outputs_;
@@ -62,13 +63,13 @@ class CheckpointWriter {
   ShardContents previous_contents_;
 
   // Node 0 only.
-  Blob log_;
-  /// The part of the log after its last full block. A checkpoint in progress refers to a prefix of it.
-  std::shared_ptr<std::string> log_tail_ = std::make_shared<std::string>();
-  std::size_t covered_log_block_count_ = 0;
+  LogWriter log_;
+  Retention retention_;
+  Blob covered_log_blocks_;
+  LogGap covered_log_gap_;
   Blob covered_log_tail_;
-  PackTable retained_packs_;  ///< Those of the log and the output segments, which outlive checkpoints and epochs.
-  bool are_retained_packs_verified_ = true;
+  PackTable inherited_packs_;  ///< Those of the log and the output segments, which outlive checkpoints and epochs.
+  bool are_inherited_packs_verified_ = true;
   std::size_t scrub_cursor_ = 0;
 };
 

@@ -1,12 +1,19 @@
 #include "checkpoint/commit_record.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "checkpoint/format.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, position, task_count, kind, name)
+
 namespace {
+
+constexpr int record_version = 2;
+constexpr std::size_t max_listed_name_count = 20;
 
 std::string compute_record_checksum(const nlohmann::json& fields) {
   return storage::format_checksum(storage::compute_checksum(fields.dump()));
@@ -18,11 +25,48 @@ bool is_newer(const CommitRecord& record, const CommitRecord& other) {
   return std::tie(record.epoch, record.id.position) > std::tie(other.epoch, other.id.position);
 }
 
+std::vector<CheckpointId> list_checkpoints(const CommitRecord& record) {
+  std::vector<CheckpointId> ids{record.id};
+  ids.insert(ids.end(), record.retained.begin(), record.retained.end());
+  return ids;
+}
+
+std::string get_checkpoint_name(const CheckpointId& id) {
+  if (!id.name.empty()) return id.name;
+  return id.kind == CheckpointKind::final ? "final" : fmt::format("task-{}", id.task_count);
+}
+
+std::uint32_t find_checkpoint(const CommitRecord& record, std::string_view name) {
+  std::vector<std::string> names;
+  for (const CheckpointId& id : list_checkpoints(record)) {
+    if (name.empty() || name == get_checkpoint_name(id)) return names.size();
+    names.push_back(get_checkpoint_name(id));
+  }
+  names.resize(std::min(names.size(), max_listed_name_count));
+  throw Error(fmt::format("the run has no checkpoint called \"{}\"; its newest are {}", name, fmt::join(names, ", ")));
+}
+
+CommitRecord select_checkpoint(CommitRecord record, CheckpointChoice choice) {
+  record.retained = list_checkpoints(record);
+  record.id = record.retained.at(choice.index);
+  record.retained.erase(record.retained.begin() + choice.index);
+  record.selected_index = choice.index;
+  if (choice.is_before_request) {
+    record.id.kind = CheckpointKind::before_request;
+    --record.id.position;
+  }
+  return record;
+}
+
 std::string encode_commit_record(const CommitRecord& record) {
-  nlohmann::json fields = {{"format_version", storage::format_version},
+  nlohmann::json fields = {{"format_version", record_version},
                            {"epoch", record.epoch},
                            {"position", record.id.position},
                            {"task_count", record.id.task_count},
+                           {"kind", record.id.kind},
+                           {"name", record.id.name},
+                           {"retained", record.retained},
+                           {"selected_index", record.selected_index},
                            {"manifest_location", record.manifest_location}};
   const std::string checksum = compute_record_checksum(fields);
   fields["checksum"] = checksum;
@@ -35,12 +79,17 @@ std::optional<CommitRecord> decode_commit_record(std::string_view text) {
     const std::string checksum = fields.at("checksum");
     fields.erase("checksum");
     if (checksum != compute_record_checksum(fields)) return std::nullopt;
-    if (fields.at("format_version") != storage::format_version) {
-      throw Error(fmt::format("the checkpoint has format_version {}, and this version of Reprise reads only {}",
-                              fields.at("format_version").dump(), storage::format_version));
+    const nlohmann::json& version = fields.at("format_version");
+    if (version != 1 && version != record_version) {
+      throw Error(fmt::format("the checkpoint has format_version {}, and this version of Reprise reads 1 to {}",
+                              version.dump(), record_version));
     }
-    return CommitRecord{
-        fields.at("epoch"), {fields.at("position"), fields.at("task_count")}, fields.at("manifest_location")};
+    if (version == 1) {
+      return CommitRecord{fields.at("epoch"), CheckpointId{fields.at("position"), fields.at("task_count")},
+                          fields.at("manifest_location")};
+    }
+    return CommitRecord{fields.at("epoch"), fields.get<CheckpointId>(), fields.at("manifest_location"),
+                        fields.at("retained"), fields.at("selected_index")};
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;
   }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "checkpoint/checkpoint_service.hpp"
 
@@ -13,8 +14,27 @@ namespace reprise {
 struct CommitRecord {
   std::uint64_t epoch = 0;  ///< The epoch that wrote the checkpoint.
   CheckpointId id;
-  std::string manifest_location;  ///< Opaque: the manifest's checksums and holders, a few hundred bytes.
+  std::string manifest_location;         ///< Opaque: the manifest's checksums and holders, a few hundred bytes.
+  std::vector<CheckpointId> retained{};  ///< Earlier checkpoints that are kept too, the last committed one first.
+  std::uint32_t selected_index = 0;      ///< See select_checkpoint(). It is 0 in every stored record.
 };
+
+inline constexpr std::uint32_t max_kept_checkpoint_count = 1000;
+inline constexpr std::uint32_t max_named_checkpoint_count = 1000;
+
+struct CheckpointChoice {
+  std::uint32_t index = 0;  ///< In list_checkpoints().
+  bool is_before_request = false;
+};
+
+/// `record.id`, and then the retained ones.
+std::vector<CheckpointId> list_checkpoints(const CommitRecord& record);
+/// The name that the program gave it, or else "final" or "task-COUNT".
+std::string get_checkpoint_name(const CheckpointId& id);
+/// Returns the index of the first checkpoint called `name`, or 0 if that is empty. Throws Error if there is none.
+std::uint32_t find_checkpoint(const CommitRecord& record, std::string_view name);
+/// Returns a record to resume from, in which `choice` is the checkpoint and all others are retained.
+CommitRecord select_checkpoint(CommitRecord record, CheckpointChoice choice);
 
 /// Acknowledging a record deletes the data of every record that is older in this order, even at a higher position.
 bool is_newer(const CommitRecord& record, const CommitRecord& other);

@@ -26,6 +26,8 @@ namespace reprise::storage {
 inline constexpr std::uint32_t format_version = 1;
 inline constexpr std::size_t max_block_bytes = std::size_t{1} << 20;
 inline constexpr std::size_t max_pack_bytes = std::size_t{8} << 20;
+/// The size of every block of the wait log but the last.
+inline constexpr std::size_t log_block_bytes = std::size_t{256} << 10;
 
 /// XXH3-128, high half first.
 using Checksum = std::array<std::uint64_t, 2>;
@@ -123,6 +125,19 @@ struct OutputSegment {
   static auto get_fields(auto& self) { return std::tie(self.records, self.packs); }
 };
 
+/// Consecutive blocks of the wait log that Manifest::log leaves out, because a resume jumps over them.
+struct LogGap {
+  std::uint64_t first_block = 0;
+  std::uint64_t block_count = 0;
+  static auto get_fields(auto& self) { return std::tie(self.first_block, self.block_count); }
+};
+
+struct RetainedCheckpoint {
+  std::string manifest_location;
+  std::vector<PackId> packs;  ///< Those that it references, and those of its manifest.
+  static auto get_fields(auto& self) { return std::tie(self.manifest_location, self.packs); }
+};
+
 struct Manifest {
   static constexpr std::size_t required_field_count = 5;
 
@@ -132,8 +147,12 @@ struct Manifest {
   Blob log;
   Blob outputs;  ///< An encoded std::vector<OutputEntry>. Empty since `output_segments` exists.
   std::vector<OutputSegment> output_segments{};
+  LogGap log_gap{};
+  std::vector<RetainedCheckpoint> retained{};  ///< One for each of CommitRecord::retained.
+  std::vector<PackId> own_packs{};  ///< If `retained` is not empty: the packs that this checkpoint itself references.
   static auto get_fields(auto& self) {
-    return std::tie(self.packs, self.shards, self.metadata, self.log, self.outputs, self.output_segments);
+    return std::tie(self.packs, self.shards, self.metadata, self.log, self.outputs, self.output_segments, self.log_gap,
+                    self.retained, self.own_packs);
   }
 };
 

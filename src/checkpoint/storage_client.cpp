@@ -72,6 +72,8 @@ class Client final : public StorageClient {
   }
 
   void begin_checkpoint(CheckpointId id) override {
+    begun_position_ = id.position;
+    ++unfinished_checkpoint_count_;
     spool_ = std::make_shared<TileSpool>(platform_, options_.staging_directory);
     submit_pending_log();
     submit_job([this, id, spool = spool_] { writer_.begin_checkpoint(id, *spool); });
@@ -81,8 +83,10 @@ class Client final : public StorageClient {
 
   void finish_checkpoint(std::string metadata) override {
     options_.outputs->mark_checkpoint();
-    submit_job([this, spool = std::move(spool_), metadata = std::move(metadata)] {
-      writer_.finish_checkpoint(*spool, metadata);
+    submit_job([this, spool = std::move(spool_), metadata = std::move(metadata), position = begun_position_] {
+      if (writer_.finish_checkpoint(*spool, metadata)) committed_position_ = position;
+      --unfinished_checkpoint_count_;
+      wake_runtime();
     });
   }
 
@@ -103,6 +107,22 @@ class Client final : public StorageClient {
     }
   }
 
+  void discard_log(std::uint64_t begin, std::uint64_t end) override {
+    if (std::exchange(discarded_block_end_, end / log_block_bytes) != end / log_block_bytes)
+      submit_job([this, begin, end] { writer_.discard_log(begin, end); });
+  }
+
+  bool prepare_final_checkpoint() override {
+    writer_.stop_waiting();
+    options_.outputs->stop_waiting();
+    return options_.has_final_checkpoint;
+  }
+
+  bool is_checkpoint_pending() override {
+    throw_if_failed();
+    return unfinished_checkpoint_count_ != 0 || committed_position_ > acknowledged_position_;
+  }
+
   std::optional<ResumePoint> get_resume_point() override {
     if (!options_.resume_record) return std::nullopt;
     return ResumePoint{options_.resume_record->id, get_reader().read_metadata()};
@@ -118,7 +138,7 @@ class Client final : public StorageClient {
     if (!options_.resume_record) return;
     Manifest manifest = get_reader().get_manifest();
     if (options_.node_index == 0) {
-      log_size_ = get_total_size(manifest.log);
+      log_size_ = get_reader().get_log_size();
       pending_log_ = read_log(log_size_ - log_size_ % log_block_bytes, log_size_ % log_block_bytes);
     }
     reader_.reset();
@@ -193,6 +213,8 @@ class Client final : public StorageClient {
   Platform& platform_;
   const StorageClientOptions options_;
   std::atomic<std::uint64_t> acknowledged_position_;
+  std::atomic<std::uint64_t> committed_position_ = 0;
+  std::atomic<int> unfinished_checkpoint_count_ = 0;
   std::atomic<Duration> interval_start_;
   std::atomic<bool> is_stop_requested_ = false;
   std::atomic<bool> is_checkpoint_requested_ = false;
@@ -201,7 +223,9 @@ class Client final : public StorageClient {
 
   // Used by the issuing thread.
   std::optional<CheckpointReader> reader_;
+  std::uint64_t begun_position_ = 0;
   std::uint64_t log_size_ = 0;
+  std::optional<std::uint64_t> discarded_block_end_;
   std::string pending_log_;           ///< The end of the log, which the writer does not have yet.
   std::shared_ptr<TileSpool> spool_;  ///< Workers use it too, between begin_checkpoint() and finish_checkpoint().
 

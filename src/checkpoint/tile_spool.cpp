@@ -75,7 +75,7 @@ void TileSpool::write_batch(Writer& writer, std::string_view bytes) {
   FileLocation& end = writer.file_end;
   try {
     const auto max_file_bytes = std::max<std::uint64_t>(max_pack_bytes, writer.written_bytes / file_size_divisor);
-    if (!end.file || end.offset >= max_file_bytes) end = {create_file(), 0};
+    if (!end.file || end.offset >= max_file_bytes) end = {create_unlinked_file(platform_, directory_), 0};
     if (end.file) end.file->write(end.offset, bytes);
   } catch (const std::system_error&) {  // The disk is full or failing, and other nodes will take its copies.
     end = {};
@@ -87,16 +87,6 @@ void TileSpool::write_batch(Writer& writer, std::string_view bytes) {
   batch.location = end;
   end.offset += bytes.size();
   writer.written_bytes += bytes.size();
-}
-
-std::shared_ptr<File> TileSpool::create_file() {
-  Disk& disk = platform_.get_disk();
-  disk.create_directory(directory_);
-  if (disk.get_free_bytes(directory_) < reserved_disk_bytes) return nullptr;
-  const Path path = directory_ / fmt::format("tiles-{}.tmp", generate_token(platform_));
-  std::shared_ptr<File> file = disk.open_file(path, OpenMode::replace_private);
-  disk.remove(path);
-  return file;
 }
 
 void TileSpool::drain_blocks(const std::function<void(const SpooledBlock&)>& consume) {

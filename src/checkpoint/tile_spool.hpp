@@ -67,8 +67,6 @@ class TileSpool {
   void add_block(Writer& writer, Entry entry, std::string_view bytes);
   /// `bytes` is the concatenation of the writer's pending entries.
   void write_batch(Writer& writer, std::string_view bytes);
-  /// Returns null if the disk is nearly full.
-  std::shared_ptr<File> create_file();
   void drain_batch(Batch batch, const std::function<void(const SpooledBlock&)>& consume) const;
 
   Platform& platform_;

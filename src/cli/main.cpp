@@ -27,6 +27,31 @@ CLI::Validator create_seconds_validator(double minimum) {
   return {validate, ""};
 }
 
+void add_checkpoint_options(CLI::App& command, RunOptions& options) {
+  auto* resume =
+      command.add_flag("--resume", options.is_resume, "Continue from the newest checkpoint that the program matches");
+  auto* resume_from =
+      command
+          .add_option("--resume-from", options.resume_name, "Continue from this checkpoint; see reprise checkpoints")
+          ->each([&options](const std::string&) { options.is_resume = true; });
+  command
+      .add_option(
+          "--keep-checkpoints", options.kept_checkpoint_count,
+          "Keep this many of the newest checkpoints, besides named and final ones [default: 1, or as before a resume]")
+      ->check(CLI::Range(1U, max_kept_checkpoint_count));
+  command.add_flag("--overwrite", options.is_overwrite, "Delete an earlier run in the run directory")
+      ->excludes(resume, resume_from);
+  command
+      .add_option("--checkpoint-interval", options.checkpoint_interval_seconds,
+                  "Seconds between automatic checkpoints; 0 disables them and the final one")
+      ->check(create_seconds_validator(0))
+      ->capture_default_str();
+  command.add_option("--checkpoint-directory", options.checkpoint_directory,
+                     "Keep this run's checkpoints in a directory that all nodes share, instead of on three nodes");
+  command.add_flag("--accept-changed-program", options.is_changed_program_accepted,
+                   "Resume although the program's code or the math library's results have changed");
+}
+
 void add_run_options(CLI::App& command, RunOptions& options) {
   command
       .add_option("--workers", options.worker_count, "Worker threads of each node [default: its share of the cores]")
@@ -46,18 +71,12 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       ->excludes("--sequential");
   command.add_flag("--checked", options.is_checked,
                    "Fail if a task accesses memory outside its views, or writes a read view");
+  command.add_flag("--portable-math", options.is_math_portable,
+                   "Use the math functions without FMA, which give equal bits on all x86-64 CPUs");
   command.add_option("--tracing", options.tracing, "Find and replay repeated fragments")
       ->check(CLI::IsMember({"on", "off"}))
       ->capture_default_str();
-  auto* resume = command.add_flag("--resume", options.is_resume, "Continue from the last acknowledged checkpoint");
-  command.add_flag("--overwrite", options.is_overwrite, "Delete an earlier run in the run directory")->excludes(resume);
-  command
-      .add_option("--checkpoint-interval", options.checkpoint_interval_seconds,
-                  "Seconds between automatic checkpoints; 0 disables them")
-      ->check(create_seconds_validator(0))
-      ->capture_default_str();
-  command.add_option("--checkpoint-directory", options.checkpoint_directory,
-                     "Keep this run's checkpoints in a directory that all nodes share, instead of on three nodes");
+  add_checkpoint_options(command, options);
   command.add_option("--report", options.report_path, "Write task counts, memory use and recoveries to this JSON file");
   command.add_flag("--quiet", options.is_quiet, "Print no progress lines");
   command

@@ -17,7 +17,8 @@
 namespace reprise::cli {
 
 // "printed-lines" holds the line count. After a failed run, the members of a LineHashes follow.
-OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher) : copy_path_(directory / "stdout") {
+OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, bool is_rewound)
+    : copy_path_(directory / "stdout") {
   if (!is_launcher) return;
   const Path path = directory / "printed-lines";
   std::uint64_t line_count = 0;
@@ -25,7 +26,7 @@ OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher) : copy_pat
   std::ifstream file(path);
   file >> line_count >> failed_run_lines.first_index;
   failed_run_lines.hashes.assign(std::istream_iterator<std::uint64_t>(file), {});
-  printed_lines_ = {line_count, std::move(failed_run_lines)};
+  if (!is_rewound) printed_lines_ = {line_count, std::move(failed_run_lines)};
   state_file_ = cluster::open_descriptor(path, O_WRONLY | O_CREAT);
   save_line_count(line_count);
 

@@ -12,7 +12,8 @@ namespace reprise::cli {
 /// file "printed-lines" which lines standard output has accepted.
 class OutputPrinter {
  public:
-  OutputPrinter(const Path& directory, bool is_launcher);
+  /// `is_rewound`: the run continues from a checkpoint that the user has chosen, so its lines are new.
+  OutputPrinter(const Path& directory, bool is_launcher, bool is_rewound);
 
   /// Blocks while the reader of standard output is behind. Returns false if a line is left unprinted, because of an
   /// error or because SIGINT is pending.

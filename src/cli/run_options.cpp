@@ -62,6 +62,10 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
     agent.shared_directory = std::filesystem::absolute(options.checkpoint_directory);
   }
   agent.is_resume = options.is_resume;
+  agent.resume_name = options.resume_name;
+  agent.kept_checkpoint_count = options.kept_checkpoint_count;
+  agent.is_changed_program_accepted = options.is_changed_program_accepted;
+  agent.is_math_portable = options.is_math_portable;
   agent.is_store_external = !options.store_endpoints.empty();
   agent.should_replace_slow_workers = should_replace_slow_workers(options, nodes);
   agent.is_shared_memory_enabled = options.transport == "auto";

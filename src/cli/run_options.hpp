@@ -24,6 +24,10 @@ struct RunOptions {
   std::string run_directory;
   std::string checkpoint_directory;
   bool is_resume = false;
+  std::string resume_name;
+  std::optional<std::uint32_t> kept_checkpoint_count;
+  bool is_changed_program_accepted = false;
+  bool is_math_portable = false;
   bool is_overwrite = false;
   double checkpoint_interval_seconds = 60;
   std::optional<double> failure_timeout_seconds;

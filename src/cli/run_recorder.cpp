@@ -33,7 +33,7 @@ RunRecorder::RunRecorder(RunOptions options, std::vector<Address> nodes, Path st
     : options_(std::move(options)),
       nodes_(std::move(nodes)),
       status_directory_(std::move(status_directory)),
-      printer_(status_directory_, is_launcher) {
+      printer_(status_directory_, is_launcher, !options_.resume_name.empty()) {
   std::ifstream previous_file(status_directory_ / "status.json");
   const Json previous = Json::parse(previous_file, nullptr, false);
   if (previous.is_object()) {
@@ -92,7 +92,8 @@ void RunRecorder::handle(const cluster::Progress& progress) {
 void RunRecorder::handle(const cluster::RunStatus& status) {
   const std::uint64_t position = std::max(status.last_acknowledged_position, status_.last_acknowledged_position);
   if (status.epoch >= status_.epoch && !outcome_) status_ = status;
-  status_.last_acknowledged_position = position;
+  // A running epoch may have resumed from an older checkpoint.
+  if (status_.state != "running") status_.last_acknowledged_position = position;
   write_status();
 }
 

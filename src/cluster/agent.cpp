@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "cluster/checkpoint_choice.hpp"
 #include "cluster/coordinator.hpp"
 #include "cluster/election.hpp"
 
@@ -304,6 +305,7 @@ class Agent {
     exit_time_ = node_.get_time() + 2 * config_.failure_timeout;
     election_.reset();
     reset_member();
+    if (record_failed_end(outcome, node_.state)) node_.save_state();
     node_.host.emit_event(outcome);
     if (config_.has_launcher || !is_current_) return;
     // After a completed run, a longer run that resumes from its last checkpoint prints different lines.

@@ -37,6 +37,11 @@ struct AgentConfig {
   bool is_store_external = false;              ///< The site provides etcd, so the agents start no members.
   bool should_replace_slow_workers = false;
   OutputLocation output_location = OutputLocation::automatic;
+  std::string resume_name;                             ///< The checkpoint of `--resume-from`, or empty.
+  std::optional<std::uint32_t> kept_checkpoint_count;  ///< By default that of the resumed run, or 1.
+  bool is_changed_program_accepted = false;
+  bool is_math_portable = false;  ///< The user has disabled the math library's FMA variants.
+  bool has_fma = true;            ///< The math library would use them on this machine.
   RuntimeOptions options;
   bool is_shared_memory_enabled = false;
   Duration checkpoint_interval = std::chrono::seconds(60);

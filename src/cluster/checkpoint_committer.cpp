@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/checkpoint_choice.hpp"
 #include "cluster/codec.hpp"
 
 namespace reprise::cluster {
@@ -19,7 +20,24 @@ std::optional<std::uint64_t> CheckpointCommitter::get_requested_position() const
   return decode_commit_record(requested_record_).value().id.position;
 }
 
+void CheckpointCommitter::begin_commit(const OutputPosition& output) {
+  next_checkpoint_ = create_checkpoint(state_.checkpoint, std::exchange(requested_record_, {}), output);
+}
+
+void CheckpointCommitter::distribute_checkpoint() {
+  EpochState state = state_;
+  ++state.sequence;
+  state.checkpoint = std::exchange(next_checkpoint_, std::nullopt);
+  state.is_acknowledged = false;
+  member_.apply_state(std::move(state));
+}
+
 void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
+  if (is_store_bypassed_) {
+    // As after the loss of etcd's quorum, the members' promises fence the commit and their disks hold the record.
+    if (next_checkpoint_) distribute_checkpoint();
+    return;
+  }
   const Duration delay = std::min(store_start_delay, node_.config.checkpoint_interval / 2);
   const bool is_needed = !state_.store.members.empty() || next_checkpoint_ || state_.sequence > 1 ||
                          state_.is_stopping || (delay.count() != 0 && node_.get_time() - start_time_ >= delay);
@@ -57,11 +75,7 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
     member_.fail(Failure::Kind::rejoin, node_.config.id,
                  fmt::format("epoch {} was claimed", result.contents->claim.epoch));
   } else if (next_checkpoint_ && result.contents->record == goal.record) {
-    EpochState state = state_;
-    ++state.sequence;
-    state.checkpoint = std::exchange(next_checkpoint_, std::nullopt);
-    state.is_acknowledged = false;
-    member_.apply_state(std::move(state));
+    distribute_checkpoint();
   }
 }
 
@@ -71,7 +85,7 @@ std::optional<EpochState> CheckpointCommitter::find_acknowledged_state(const Sub
     return std::nullopt;
   EpochState state = state_;
   state.is_acknowledged = true;
-  if (state.checkpoint) state.history.acknowledged_task_count = state.checkpoint->get_record().id.task_count;
+  if (state.checkpoint) state.history.acknowledged_task_count = get_chosen_record(state).id.task_count;
   return state;
 }
 

@@ -15,7 +15,9 @@ class CheckpointCommitter {
   /// The stream position of the record that waits for begin_commit().
   [[nodiscard]] std::optional<std::uint64_t> get_requested_position() const;
   /// Call once standard output is printed up to `output`, the mark of the requested record.
-  void begin_commit(const OutputPosition& output) { next_checkpoint_ = {std::exchange(requested_record_, {}), output}; }
+  void begin_commit(const OutputPosition& output);
+  /// The program has finished, so the run's own etcd is about to be deleted. Commits no longer wait for it.
+  void bypass_own_store() { is_store_bypassed_ = !node_.config.is_store_external; }
 
   // `progress` is that of all workers.
 
@@ -27,10 +29,13 @@ class CheckpointCommitter {
   [[nodiscard]] const std::string& get_fatal_error() const { return fatal_error_; }
 
  private:
+  void distribute_checkpoint();
+
   Node& node_;
   EpochMember& member_;
   const EpochState& state_ = member_.get_state();
   Duration start_time_;
+  bool is_store_bypassed_ = false;
   std::string requested_record_;
   std::optional<Checkpoint> next_checkpoint_;  ///< Being committed to the metadata store.
   std::string store_error_;

@@ -4,10 +4,14 @@
 #include "cluster/process_config.hpp"
 #include "supervision/agent_link_serialization.hpp"
 
+namespace reprise {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointChoice, index, is_before_request)
+}  // namespace reprise
+
 namespace reprise::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputPosition, line_count, partial_line)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, record, output)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_position, redone_task_count, cause,
                                                 detection_time, election_time, fast_forward_time, restore_time,
                                                 repeated_time)
@@ -20,14 +24,16 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacementHistory, run_time, pending, slow_n
                                    ineffective_replacement_count, backoff_end_time)
 // The state files of release 0.1.0 lack `replacements`.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
-                                                kill_count, link_failure_count, excluded_nodes, replacements)
+                                                kill_count, link_failure_count, excluded_nodes, replacements,
+                                                first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count,
+                                                failed_epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineHashes, first_index, hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreMember, node, incarnation, name, is_founder, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time, mismatch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress)
@@ -61,7 +67,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknow
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_worker_count, secret, directory,
                                    shared_directory, extra_directories, is_local, has_launcher, is_resume, is_restart,
                                    is_store_external, should_replace_slow_workers, options, is_shared_memory_enabled,
-                                   checkpoint_interval, failure_timeout, startup_timeout)
+                                   checkpoint_interval, failure_timeout, startup_timeout, is_changed_program_accepted,
+                                   is_math_portable, has_fma, resume_name, kept_checkpoint_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, store_endpoints, store_tls)
 

@@ -51,6 +51,7 @@ void Coordinator::handle_program_event(const ProgramEvent& event) {
   if (const auto* request = std::get_if<CommitRequest>(message)) committer_.request_commit(request->record);
   if (const auto* restore = std::get_if<RestoreTime>(message)) recovery_timer_.add_restore_time(restore->duration);
   node_.state.task_position = program_.get_node_report().task_position;
+  if (program_.get_node_report().is_finishing) committer_.bypass_own_store();
 }
 
 void Coordinator::handle_tick() {
@@ -66,8 +67,8 @@ void Coordinator::handle_tick() {
 }
 
 void Coordinator::acknowledge_checkpoint(EpochState state) {
-  const bool has_progressed =
-      state.sequence > 1 && state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
+  const bool has_progressed = state.sequence > 1 && !program_.get_node_report().is_finishing &&
+                              state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
   const auto replacement_cause = has_progressed ? slow_workers_.handle_acknowledgement(state.history) : std::nullopt;
   member_.apply_state(std::move(state));
   if (replacement_cause) member_.fail(Failure::Kind::slow_worker, node_.config.id, *replacement_cause);

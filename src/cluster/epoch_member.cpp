@@ -1,4 +1,5 @@
 #include "cluster/epoch_member.hpp"
+#include "cluster/checkpoint_choice.hpp"
 
 #include <fmt/format.h>
 
@@ -102,7 +103,7 @@ void EpochMember::apply_state(EpochState state) {
   const bool is_new = state_.sequence != previous.sequence || !previous.is_acknowledged;
   if (state_.is_acknowledged && is_new && state_.checkpoint) {
     const CommitRecord record = state_.checkpoint->get_record();
-    acknowledged_position_ = record.id.position;
+    acknowledged_position_ = get_chosen_record(state_).id.position;
     node_.storage_server->collect_garbage(record);
   }
   // The status must not lag behind an acknowledgement that the program has seen.

@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "cluster/checkpoint_choice.hpp"
 #include "cluster/state_file.hpp"
 
 namespace reprise::cluster {
@@ -169,6 +170,51 @@ void assign_roles(const AgentConfig& config, const Presences& promises, std::uin
   start.state.spares.insert(start.state.spares.end(), next, unassigned.end());
 }
 
+/// The history with which a user's command starts or resumes a run.
+RunHistory create_first_history(const AgentConfig& config, const EpochState& state) {
+  RunHistory history;
+  history.run_id = state.history.run_id;
+  history.acknowledged_task_count = state.history.acknowledged_task_count;
+  history.first_epoch = state.epoch;
+  history.failed_epoch = state.history.failed_epoch;
+  history.kept_checkpoint_count = config.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);
+  history.is_math_portable =
+      state.checkpoint ? state.history.is_math_portable : config.is_math_portable || !config.has_fma;
+  return history;
+}
+
+/// Appends the restart of the program to the history. Returns the message that ends the run instead, if there is one.
+std::optional<std::string> add_recovery(const AgentConfig& config, const EpochProposal& proposal,
+                                        const Presences& promises, const std::optional<Failure>& failure,
+                                        std::uint64_t task_position, EpochState& state) {
+  RunHistory& history = state.history;
+  // A --resume counts once, however many checkpoints it tries.
+  if (failure && failure->mismatch && !history.recoveries.empty()) history.recoveries.pop_back();
+  Recovery recovery;
+  recovery.epoch = proposal.epoch;
+  recovery.resumed_position = state.checkpoint ? get_chosen_record(state).id.task_count : 0;
+  recovery.redone_task_count = task_position - std::min(task_position, recovery.resumed_position);
+  recovery.election_time = proposal.election_time;
+  recovery.cause = history.first_epoch != state.epoch ? "the agents were restarted" : "--resume";
+  if (!history.recoveries.empty() && history.recoveries.back().resumed_position != recovery.resumed_position) {
+    history.crash_count = history.kill_count = history.link_failure_count = 0;
+  }
+  if (failure) {
+    if (auto message = count_failure(config, *failure, promises, history)) return message;
+    recovery.cause = failure->message.substr(0, failure->message.find(';'));  // Without the standard error text.
+    recovery.detection_time = failure->detection_time;
+  }
+  // The site's etcd does not depend on the nodes' disks.
+  const bool is_record_certain = config.is_store_external && proposal.stored_checkpoint;
+  if (const auto warning = find_rollback_warning(config, promises); warning && !is_record_certain) {
+    recovery.cause += "; " + *warning;
+  }
+  if (history.recoveries.size() >= max_recovery_count)
+    history.recoveries.erase(history.recoveries.begin(), history.recoveries.end() - (max_recovery_count - 1));
+  history.recoveries.push_back(std::move(recovery));
+  return std::nullopt;
+}
+
 Outcome create_failure_outcome(std::uint64_t epoch, std::string message, std::vector<Recovery> recoveries = {}) {
   return {epoch, 1, false, std::move(message), {}, std::move(recoveries)};
 }
@@ -235,34 +281,17 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
                                   "a checkpoint of an earlier run exists; pass --resume to continue that run, or "
                                   "use another directory");
   }
-  if (!is_in_progress) history = {history.run_id, history.acknowledged_task_count, {}, 0, 0, 0, {}};
-  if (!is_in_progress && !is_resume) start.printed_line_count = 0;
+  if (!is_in_progress) history = create_first_history(config, state);
+  if (!is_in_progress && (!is_resume || !config.resume_name.empty())) start.printed_line_count = 0;
+  const auto failure = find_failure(promises, last_state.last_epoch);
+  if (const auto message = is_in_progress ? std::nullopt : choose_first_checkpoint(config, state))
+    return create_failure_outcome(0, *message);
+  if (failure && failure->mismatch && !choose_next_checkpoint(config, *failure->mismatch, state))
+    return create_failure_outcome(proposal.epoch, failure->mismatch->message, history.recoveries);
 
   if (is_resume || (is_in_progress && last_state.last_epoch != 0)) {
-    Recovery recovery;
-    recovery.epoch = proposal.epoch;
-    recovery.resumed_position = state.checkpoint ? state.checkpoint->get_record().id.task_count : 0;
-    recovery.redone_task_count = task_position - std::min(task_position, recovery.resumed_position);
-    recovery.election_time = proposal.election_time;
-    recovery.cause = is_in_progress ? "the agents were restarted" : "--resume";
-    if (!history.recoveries.empty() && history.recoveries.back().resumed_position != recovery.resumed_position) {
-      history.crash_count = history.kill_count = history.link_failure_count = 0;
-    }
-    if (const auto failure = find_failure(promises, last_state.last_epoch)) {
-      if (const auto message = count_failure(config, *failure, promises, history)) {
-        return create_failure_outcome(proposal.epoch, *message, history.recoveries);
-      }
-      recovery.cause = failure->message.substr(0, failure->message.find(';'));  // Without the standard error text.
-      recovery.detection_time = failure->detection_time;
-    }
-    // The site's etcd does not depend on the nodes' disks.
-    const bool is_record_certain = config.is_store_external && proposal.stored_checkpoint;
-    if (const auto warning = find_rollback_warning(config, promises); warning && !is_record_certain) {
-      recovery.cause += "; " + *warning;
-    }
-    if (history.recoveries.size() >= max_recovery_count)
-      history.recoveries.erase(history.recoveries.begin(), history.recoveries.end() - (max_recovery_count - 1));
-    history.recoveries.push_back(std::move(recovery));
+    if (const auto message = add_recovery(config, proposal, promises, failure, task_position, state))
+      return create_failure_outcome(proposal.epoch, *message, history.recoveries);
   }
   assign_roles(config, promises, last_state.last_epoch, start);
   return start;

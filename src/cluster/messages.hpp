@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <utility>
@@ -26,6 +27,7 @@ struct OutputPosition {
 struct Checkpoint {
   std::string record;  ///< From encode_commit_record().
   OutputPosition output;
+  std::map<std::uint64_t, OutputPosition> retained_outputs{};  ///< By the stream position of a retained checkpoint.
 
   [[nodiscard]] CommitRecord get_record() const { return decode_commit_record(record).value(); }
 };
@@ -56,6 +58,11 @@ struct RunHistory {
   std::uint32_t link_failure_count = 0;
   std::vector<NodeId> excluded_nodes;  ///< Alive, but unreachable from some worker. They serve as spares only.
   ReplacementHistory replacements{};
+  std::uint64_t first_epoch = 0;         ///< The one that the user's latest command started.
+  bool is_math_portable = false;         ///< The run began without the math library's FMA variants.
+  CheckpointChoice checkpoint_choice{};  ///< Applies to a record from before `first_epoch`.
+  std::uint32_t kept_checkpoint_count = 1;
+  std::uint64_t failed_epoch = 0;  ///< The last one in which the program saved a final checkpoint and then failed.
 };
 
 /// An agent's durable state.
@@ -103,13 +110,15 @@ struct Failure {
     slow_worker,
     program_crashed,
     program_killed,
-    rejoin
+    rejoin,
+    checkpoint_mismatch
   };
   std::uint64_t epoch = 0;
   Kind kind = Kind::node_lost;
   NodeId suspect = 0;
   std::string message;
   Duration detection_time{0};
+  std::optional<CheckpointMismatch> mismatch{};
 };
 
 struct RunReport {

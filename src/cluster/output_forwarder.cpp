@@ -1,4 +1,5 @@
 #include "cluster/output_forwarder.hpp"
+#include "cluster/checkpoint_choice.hpp"
 
 #include <algorithm>
 
@@ -8,7 +9,7 @@ namespace {
 constexpr std::size_t max_pending_output_bytes = std::size_t{1} << 20;
 
 std::optional<OutputPosition> get_resume_position(const EpochState& state) {
-  return state.checkpoint ? std::optional(state.checkpoint->output) : std::nullopt;
+  return state.checkpoint ? std::optional(get_chosen_output(state)) : std::nullopt;
 }
 
 }  // namespace

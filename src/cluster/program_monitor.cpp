@@ -1,7 +1,9 @@
 #include "cluster/program_monitor.hpp"
+#include "cluster/checkpoint_choice.hpp"
 
 #include <fmt/format.h>
 
+#include <xxhash.h>
 #include <algorithm>
 #include <csignal>
 #include <cstring>
@@ -43,9 +45,18 @@ ProgramConfig create_program_config(const Node& node, const EpochStart& start, s
   config.output_location = agent.is_local && agent.output_location == OutputLocation::automatic ? OutputLocation::shared
                                                                                                 : agent.output_location;
   config.epoch_token = start.workers.front().incarnation;
-  if (start.state.checkpoint) config.resume_record = start.state.checkpoint->record;
+  if (start.state.checkpoint) config.resume_record = encode_commit_record(get_chosen_record(start.state));
+  config.can_reject_checkpoint = is_checkpoint_choosable(start.state);
+  config.kept_checkpoint_count = agent.kept_checkpoint_count.value_or(start.state.history.kept_checkpoint_count);
   config.checkpoint_interval = agent.checkpoint_interval;
   config.peer_timeout = agent.failure_timeout;
+  const RunHistory& history = start.state.history;
+  // A launcher's secret is new for each command, even if an early restart of an agent hides the command's first epoch.
+  const std::string invocation = history.run_id + (agent.has_launcher ? agent.secret.substr(0, 8) : "");
+  config.invocation_id = XXH3_64bits_withSeed(invocation.data(), invocation.size(), history.first_epoch);
+  config.is_changed_program_accepted = agent.is_changed_program_accepted;
+  // Before the first checkpoint, unequal machines are refused: only the user knows which results to expect.
+  config.is_math_portable = agent.is_math_portable || (start.state.checkpoint && history.is_math_portable);
   config.output_mark_prefix = fmt::format("reprise-mark-{:016x} ", node.generate_random_number());
   return config;
 }
@@ -101,6 +112,14 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
       error_ =
           Outcome{epoch_, stopped_exit_status, true, "stopped without a final checkpoint; " + task_status_, {}, {}};
     }
+  } else if (const auto* mismatch = std::get_if<CheckpointMismatch>(&message)) {
+    is_stopped_ = true;
+    failure_ = Failure{epoch_,
+                       Failure::Kind::checkpoint_mismatch,
+                       node_.config.id,
+                       "--resume takes the newest checkpoint that matches, and " + mismatch->message,
+                       {},
+                       *mismatch};
   } else if (std::holds_alternative<ProgramStop>(message)) {
     is_stopped_ = true;
   }

@@ -62,6 +62,10 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
   log_.resume_log(marks);
 
   for (std::size_t index = 0; index < segments.size(); ++index) {
+    // After a resume from an older checkpoint, the tasks that follow it write their files again.
+    const bool is_reduced = std::erase_if(segments[index], [&](const OutputRecord& record) {
+                              return record.position >= context_.options.resume_record.value().id.position;
+                            }) != 0;
     std::vector<VersionPointer> versions;
     for (OutputRecord& record : segments[index]) {
       if (!log_.has_mark(record.delivery)) record.delivery = {};
@@ -71,7 +75,8 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
       if (!has_copies || context_.location == OutputLocation::local) continue;
       pool_.submit_job([this, version = versions.back()](ReplicatedStore& store) { verify_version(store, version); });
     }
-    if (index < manifest.output_segments.size()) catalog_.add_segment(manifest.output_segments[index], versions);
+    if (index < manifest.output_segments.size() && !is_reduced)
+      catalog_.add_segment(manifest.output_segments[index], versions);
   }
 }
 

@@ -17,6 +17,8 @@
 
 #include "execution/task_watchdog.hpp"
 #include "execution/worker_thread.hpp"
+#include "identity/input_files.hpp"
+#include "identity/loaded_code.hpp"
 #include "network/transport_factory.hpp"
 #include "output/local_outputs.hpp"
 #include "reprise/error.hpp"
@@ -97,6 +99,16 @@ std::atomic<bool> is_stop_requested = false;
   }
 }
 
+std::shared_ptr<ProgramIdentity> create_identity(const ProgramConfig& config, const std::shared_ptr<AgentLink>& link) {
+  auto identity = watch_process_identity({config.invocation_id, config.is_changed_program_accepted},
+                                         config.pin_directory, [link](const std::string& message) {
+                                           link->send_message(ProgramFailure{message});
+                                           std::_Exit(1);
+                                         });
+  set_input_file_receiver(identity);
+  return identity;
+}
+
 NodeContext join_run() {
   for (const int descriptor : {agent_link_descriptor, output_mark_descriptor}) fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   std::signal(SIGPIPE, [](int) {});
@@ -109,6 +121,7 @@ NodeContext join_run() {
   const auto config = deserialize_line<ProgramConfig>(*first_line);
   const auto link = std::make_shared<ProcessAgentLink>(config.output_mark_prefix);
   SupervisedNode node = create_supervised_node(get_system_platform(), config, link);
+  node.context.identity = create_identity(config, link);
   std::thread([reader = std::move(reader), handle_command = std::move(node.handle_command)]() mutable {
     while (const auto line = reader.read_line()) {
       const auto command = deserialize_line<ProgramCommand>(*line);
@@ -148,6 +161,7 @@ NodeContext create_process_context() {
     has_joined = true;
     return join_run();
   }
+  set_input_file_receiver(std::make_shared<ProgramIdentity>(ComponentHashes{}, ProgramIdentity::Options{}));
   NodeContext context;
   context.options.worker_count = get_allowed_core_count();
   context.options.may_spin = true;

@@ -11,12 +11,20 @@ namespace {
 
 class LinkSupervisor final : public Supervisor, public StorageObserver {
  public:
-  LinkSupervisor(std::shared_ptr<AgentLink> link, std::uint32_t node_index)
-      : link_(std::move(link)), node_index_(node_index) {}
+  LinkSupervisor(std::shared_ptr<AgentLink> link, const ProgramConfig& config)
+      : link_(std::move(link)),
+        node_index_(config.options.node_index),
+        can_reject_checkpoint_(config.can_reject_checkpoint) {}
 
   void report_progress(const NodeReport& report) override { link_->send_message(report); }
   void report_failure(const std::string& message) override {
     link_->send_message(ProgramFailure{message, has_task_failed()});
+  }
+  void reject_checkpoint(const std::string& message, std::uint64_t position,
+                         std::uint64_t last_request_position) override {
+    if (!can_reject_checkpoint_) return;
+    link_->send_message(CheckpointMismatch{message, position, last_request_position});
+    link_->exit_program();
   }
   [[noreturn]] void stop_run() override {
     link_->send_message(ProgramStop{});
@@ -34,6 +42,7 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
  private:
   std::shared_ptr<AgentLink> link_;
   std::uint32_t node_index_;
+  bool can_reject_checkpoint_;
 };
 
 /// Marks standard output at the two program points that correspond across a restart, and times saves and restores.
@@ -61,6 +70,9 @@ class OutputMarkingService final : public CheckpointService {
   void set_busy_worker_count(std::uint32_t count) override { service_->set_busy_worker_count(count); }
   std::uint64_t get_acknowledged_position() override { return service_->get_acknowledged_position(); }
   void append_log(std::string_view bytes) override { service_->append_log(bytes); }
+  void discard_log(std::uint64_t begin, std::uint64_t end) override { service_->discard_log(begin, end); }
+  bool prepare_final_checkpoint() override { return service_->prepare_final_checkpoint(); }
+  bool is_checkpoint_pending() override { return service_->is_checkpoint_pending(); }
   std::optional<ResumePoint> get_resume_point() override { return service_->get_resume_point(); }
   std::string read_log(std::uint64_t offset, std::size_t size) override { return service_->read_log(offset, size); }
   void load_tiles(std::span<const TileKey> keys, const TileDestination& get_destination) override {
@@ -96,7 +108,7 @@ SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& c
                                       const std::shared_ptr<AgentLink>& link) {
   const std::uint32_t node_index = config.options.node_index;
   const Credentials credentials{config.secret, config.run_id, "transport", config.epoch, node_index};
-  const auto supervisor = std::make_shared<LinkSupervisor>(link, node_index);
+  const auto supervisor = std::make_shared<LinkSupervisor>(link, config);
   const auto transport = connect_nodes(platform, config, credentials, link);
 
   StorageClientOptions options;
@@ -109,6 +121,10 @@ SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& c
   options.staging_directory = config.staging_directory;
   if (!config.resume_record.empty()) options.resume_record = decode_commit_record(config.resume_record);
   options.checkpoint_interval = config.checkpoint_interval;
+  options.kept_checkpoint_count = config.kept_checkpoint_count;
+  // `reprise collect` finds local output files through the checkpoint.
+  options.has_final_checkpoint =
+      config.checkpoint_interval > Duration::zero() || config.output_location == OutputLocation::local;
   options.observer = supervisor;
   options.wake_runtime = [transport] { transport->wake(); };
   const std::uint64_t resume_position = options.resume_record ? options.resume_record->id.position : 0;

@@ -36,7 +36,13 @@ struct ProgramConfig {
   std::string resume_record;      ///< From encode_commit_record(), or empty.
   Duration checkpoint_interval{0};
   Duration peer_timeout = std::chrono::seconds(5);
-  std::string output_mark_prefix;  ///< Random text that identifies a mark within standard output.
+  std::string output_mark_prefix;   ///< Random text that identifies a mark within standard output.
+  std::uint64_t invocation_id = 0;  ///< See ProgramIdentity::Options.
+  bool is_changed_program_accepted = false;
+  bool is_math_portable = false;  ///< The math library must not use FMA.
+  std::string pin_directory;
+  std::uint32_t kept_checkpoint_count = 1;
+  bool can_reject_checkpoint = false;  ///< The agents accept a CheckpointMismatch.
 };
 
 /// Every later message from the agent.
@@ -85,8 +91,14 @@ struct LongTask {
   bool is_blocking_stop = false;  ///< The requested stop has waited too long for it.
   bool operator==(const LongTask&) const = default;
 };
+/// The program does not match the checkpoint of a `--resume`, and exits.
+struct CheckpointMismatch {
+  std::string message;
+  std::uint64_t position = 0;               ///< No checkpoint after this stream position matches.
+  std::uint64_t last_request_position = 0;  ///< The program makes no request_checkpoint() from here to `position`.
+};
 using ProgramMessage = std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop,
-                                    UnreachablePeer, RestoreTime, SnapshotEnd, LongTask>;
+                                    UnreachablePeer, RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch>;
 
 class AgentLink {
  public:

@@ -27,7 +27,7 @@ Block create_block(std::uint32_t offset, std::uint32_t size) {
 Blob create_blob() { return {create_block(0, 15), create_block(15, 2), create_block(21, 16)}; }
 
 CommitRecord create_record() {
-  return {1, {100, 90}, nlohmann::json(ManifestLocation{{create_pack()}, create_blob()}).dump()};
+  return {1, CheckpointId{100, 90}, nlohmann::json(ManifestLocation{{create_pack()}, create_blob()}).dump()};
 }
 
 cluster::NodeState create_state() {
@@ -95,7 +95,7 @@ void parse_checkpoint_structure(std::string_view input) {
   try_parse([&] { decode<std::vector<OutputEntry>>(input); });
   try_parse([&] { cluster::decode<cluster::NodeState>(input); });
   try_parse([&] { parse_entries(decode_metadata(std::string(input)).future_values); });
-  try_parse<Error>([&] { get_manifest_location({1, {}, std::string(input)}); });
+  try_parse<Error>([&] { get_manifest_location({1, CheckpointId{}, std::string(input)}); });
   try_parse([&] { decode_reply(input); });
   try_parse([&] {
     std::string_view frame = input;

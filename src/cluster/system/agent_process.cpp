@@ -18,7 +18,9 @@
 #include "cluster/system/certificates.hpp"
 #include "cluster/system/child_process.hpp"
 #include "cluster/system/etcd.hpp"
+#include "cluster/system/program_command.hpp"
 #include "cluster/system/system_program.hpp"
+#include "identity/math_fingerprint.hpp"
 #include "output/temporary_directories.hpp"
 
 namespace reprise::cluster {
@@ -57,8 +59,11 @@ class SystemHost final : public Host {
   }
 
   std::unique_ptr<Program> start_program(const ProgramConfig& config) override {
-    auto program = start_system_program(config_.command, config, Path(config_.agent.directory) / "program.log",
-                                        [this] { wake_agent(); });
+    ProgramConfig pinned_config = config;
+    auto options = prepare_program_command(config_.agent, config_.command, pinned_config,
+                                           [this](std::string text) { emit_event(LogMessage{std::move(text)}); });
+    auto program = start_system_program(std::move(options), pinned_config,
+                                        Path(config_.agent.directory) / "program.log", [this] { wake_agent(); });
     program_pid_ = program->get_pid();
     return program;
   }
@@ -189,7 +194,10 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
   SystemHost host(config, deliver_event);
   Outcome outcome;
   try {
-    outcome = run_agent(get_system_platform(), config.agent, host);
+    AgentConfig agent = config.agent;
+    agent.has_fma = !is_math_portable();
+    outcome = run_agent(get_system_platform(), agent, host);
+    if (outcome.epoch != 0) remove_pinned_code(agent);
   } catch (const std::exception& error) {
     outcome.exit_status = 1;
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + ": " + error.what()});

@@ -40,7 +40,7 @@ std::vector<char*> get_pointers(std::vector<std::string>& strings) {
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
-  execvpe(arguments[0], arguments, variables);
+  execvpe(options.executable.empty() ? arguments[0] : options.executable.c_str(), arguments, variables);
   const char* reason = strerrordesc_np(errno);
   for (const char* part : {"reprise: cannot execute ", static_cast<const char*>(arguments[0]), ": ", reason, "\n"}) {
     write_all(STDERR_FILENO, part);

@@ -32,6 +32,7 @@ class ChildProcess {
     std::string removed_variable_prefix;
     int parent_death_signal = SIGKILL;  ///< Sent when the creating thread ends.
     bool is_sigterm_ignored = false;
+    std::string executable{};  ///< If empty, the first argument is searched in PATH.
   };
 
   /// If the program cannot be executed, the child says so on its standard error and exits with status 127.

@@ -32,8 +32,7 @@ using StreamReaders = std::array<LineReader, stream_count>;
 
 class SystemProgram final : public Program {
  public:
-  SystemProgram(const std::vector<std::string>& command, const ProgramConfig& config, Path log_path,
-                std::function<void()> wake)
+  SystemProgram(ChildProcess::Options options, const ProgramConfig& config, Path log_path, std::function<void()> wake)
       : wake_(std::move(wake)),
         log_path_(std::move(log_path)),
         is_output_printed_(config.options.node_index == 0),
@@ -42,15 +41,15 @@ class SystemProgram final : public Program {
     auto [output, child_output] = create_pipe();
     auto [error, child_error] = create_pipe();
     const Descriptor null_device = open_descriptor("/dev/null", O_RDWR);
-    ChildProcess::Options options;
-    options.arguments = command;
+
     options.descriptors = {{null_device.get(), STDIN_FILENO},
                            {child_output.get(), STDOUT_FILENO},
                            {child_output.get(), output_mark_descriptor},
                            {child_error.get(), STDERR_FILENO},
                            {child_link.get(), agent_link_descriptor}};
     // libgfortran buffers standard output where fflush() does not reach it, which would misplace output marks.
-    options.added_variables = {std::string(agent_link_variable) + "=1", "GFORTRAN_UNBUFFERED_PRECONNECTED=y"};
+    options.added_variables.insert(options.added_variables.end(),
+                                   {std::string(agent_link_variable) + "=1", "GFORTRAN_UNBUFFERED_PRECONNECTED=y"});
     // A batch scheduler signals every process, and the program must live to write the final checkpoint.
     options.is_sigterm_ignored = true;
     process_.emplace(std::move(options));
@@ -217,9 +216,9 @@ class SystemProgram final : public Program {
 
 }  // namespace
 
-std::unique_ptr<Program> start_system_program(const std::vector<std::string>& command, const ProgramConfig& config,
-                                              Path log_path, std::function<void()> wake) {
-  return std::make_unique<SystemProgram>(command, config, std::move(log_path), std::move(wake));
+std::unique_ptr<Program> start_system_program(ChildProcess::Options options, const ProgramConfig& config, Path log_path,
+                                              std::function<void()> wake) {
+  return std::make_unique<SystemProgram>(std::move(options), config, std::move(log_path), std::move(wake));
 }
 
 }  // namespace reprise::cluster

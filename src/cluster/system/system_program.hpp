@@ -4,12 +4,13 @@
 #include <memory>
 
 #include "cluster/host.hpp"
+#include "cluster/system/child_process.hpp"
 
 namespace reprise::cluster {
 
-/// Starts `command` as a child process, whose standard output and standard error are also appended to `log_path`.
-/// `wake` is called from a background thread when an event is available.
-std::unique_ptr<Program> start_system_program(const std::vector<std::string>& command, const ProgramConfig& config,
-                                              Path log_path, std::function<void()> wake);
+/// Starts `options.arguments` as a child process, whose standard output and standard error are also appended to
+/// `log_path`. `wake` is called from a background thread when an event is available.
+std::unique_ptr<Program> start_system_program(ChildProcess::Options options, const ProgramConfig& config, Path log_path,
+                                              std::function<void()> wake);
 
 }  // namespace reprise::cluster

@@ -1,0 +1,104 @@
+#include "checkpoint/retention.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "reprise/error.hpp"
+
+namespace reprise::storage {
+namespace {
+
+template <class Packs>
+void append_ids(std::vector<PackId>& ids, const Packs& packs) {
+  for (const Pack& pack : packs) ids.push_back(pack.id);
+}
+
+std::vector<PackId> list_own_packs(const Manifest& manifest) {
+  std::vector<PackId> ids = manifest.own_packs;
+  if (manifest.retained.empty()) append_ids(ids, manifest.packs);
+  return ids;
+}
+
+/// Describes the checkpoint whose `manifest` is at `record.manifest_location`.
+RetainedCheckpoint describe_checkpoint(const CommitRecord& record, const Manifest& manifest) {
+  RetainedCheckpoint checkpoint{record.manifest_location, list_own_packs(manifest)};
+  append_ids(checkpoint.packs, get_manifest_location(record).packs);
+  return checkpoint;
+}
+
+}  // namespace
+
+void Retention::set_resumed_checkpoint(const CommitRecord& record, const Manifest& manifest) {
+  for (std::size_t index = 0; index < record.retained.size(); ++index)
+    entries_.push_back({record.retained[index], manifest.retained.at(index)});
+  if (record.selected_index == 0) return add_checkpoint(record, manifest);
+  entries_.insert(entries_.begin(), {record.id, manifest.retained.back()});
+  insert_packs(packs_, manifest.packs);
+}
+
+std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId& id, Manifest& manifest) {
+  // A resumed checkpoint is committed again, and replaces itself.
+  if (!entries_.empty() && entries_.front().id.position == id.position) entries_.erase(entries_.begin());
+  // A longer run may not match a final checkpoint, so that does not count.
+  std::uint32_t count = id.kind == CheckpointKind::final ? 0 : 1;
+  std::vector<CheckpointId> ids;
+  std::set<PackId> pack_ids;
+  for (Entry& entry : std::exchange(entries_, {})) {
+    // After a resume from an older checkpoint, the later ones stay until the run has made up for them.
+    const bool is_ahead = entry.id.position > id.position;
+    const bool is_recent = !is_ahead && ++count <= kept_count_;
+    if (entry.id.name.empty() ? !is_ahead && !is_recent : entry.id.name == id.name) continue;
+    ids.push_back(entry.id);
+    manifest.retained.push_back(entry.content);
+    pack_ids.insert(entry.content.packs.begin(), entry.content.packs.end());
+    entries_.push_back(std::move(entry));
+  }
+  if (std::ranges::count_if(ids, [](const CheckpointId& other) { return !other.name.empty(); }) >=
+          max_named_checkpoint_count &&
+      !id.name.empty()) {
+    throw Error(fmt::format("cannot save the checkpoint \"{}\": a run keeps at most {} named checkpoints", id.name,
+                            max_named_checkpoint_count));
+  }
+  std::erase_if(packs_, [&](const auto& entry) { return !pack_ids.contains(entry.first); });
+  if (!ids.empty()) append_ids(manifest.own_packs, manifest.packs);
+  for (const Pack& pack : manifest.packs) pack_ids.erase(pack.id);
+  for (const PackId& pack_id : pack_ids) manifest.packs.push_back(get_pack(packs_, pack_id));
+  return ids;
+}
+
+void Retention::add_checkpoint(const CommitRecord& record, const Manifest& manifest) {
+  entries_.insert(entries_.begin(), {record.id, describe_checkpoint(record, manifest)});
+  insert_packs(packs_, manifest.packs);
+  insert_packs(packs_, get_manifest_location(record).packs);
+}
+
+Manifest merge_manifests(const CommitRecord& record, Manifest newest, Manifest selected) {
+  // The order is that of `record.retained`, followed by the selected checkpoint.
+  selected.retained = newest.retained;
+  selected.retained.insert(selected.retained.begin(), describe_checkpoint(record, newest));
+  const auto entry = selected.retained.begin() + record.selected_index;
+  std::rotate(entry, entry + 1, selected.retained.end());
+
+  selected.own_packs = selected.retained.back().packs;
+  selected.outputs = std::move(newest.outputs);
+  selected.output_segments = std::move(newest.output_segments);
+  for (const OutputSegment& segment : selected.output_segments) {
+    for (const Blob* blob : {&segment.records, &segment.packs}) {
+      for (const Block& block : *blob) selected.own_packs.push_back(block.pack);
+    }
+  }
+  selected.packs = std::move(newest.packs);
+  std::ranges::copy(get_manifest_location(record).packs, std::back_inserter(selected.packs));
+  return selected;
+}
+
+void remove_retained_checkpoints(Manifest& manifest) {
+  const std::vector<PackId> ids = list_own_packs(manifest);
+  const std::set<PackId> own_ids(ids.begin(), ids.end());
+  std::erase_if(manifest.packs, [&](const Pack& pack) { return !own_ids.contains(pack.id); });
+  manifest.own_packs.clear();
+  manifest.retained.clear();
+}
+
+}  // namespace reprise::storage

@@ -1,0 +1,83 @@
+#include "cluster/checkpoint_choice.hpp"
+
+#include "reprise/error.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+/// A checkpoint that was resumed before its request has a position one less than that of its output.
+OutputPosition find_output(const Checkpoint& checkpoint, std::uint64_t position) {
+  auto outputs = checkpoint.retained_outputs;
+  outputs[checkpoint.get_record().id.position] = checkpoint.output;
+  const auto output = outputs.lower_bound(position);
+  return output == outputs.end() ? checkpoint.output : output->second;
+}
+
+}  // namespace
+
+bool is_checkpoint_choosable(const EpochState& state) {
+  return state.checkpoint && state.checkpoint->get_record().epoch < state.history.first_epoch;
+}
+
+CommitRecord get_chosen_record(const EpochState& state) {
+  return select_checkpoint(state.checkpoint.value().get_record(),
+                           is_checkpoint_choosable(state) ? state.history.checkpoint_choice : CheckpointChoice{});
+}
+
+OutputPosition get_chosen_output(const EpochState& state) {
+  return find_output(state.checkpoint.value(), get_chosen_record(state).id.position);
+}
+
+std::optional<std::string> choose_first_checkpoint(const AgentConfig& config, EpochState& state) {
+  if (!state.checkpoint) return std::nullopt;
+  const CommitRecord record = state.checkpoint->get_record();
+  // The output position of a final checkpoint follows the error message, so lines before that would be repeated.
+  const bool is_final_skipped =
+      record.epoch == state.history.failed_epoch && !record.retained.empty() && config.resume_name.empty();
+  try {
+    state.history.checkpoint_choice = {is_final_skipped ? 1 : find_checkpoint(record, config.resume_name)};
+  } catch (const Error& error) {
+    return std::string("cannot resume: ") + error.what();
+  }
+  return std::nullopt;
+}
+
+bool choose_next_checkpoint(const AgentConfig& config, const CheckpointMismatch& mismatch, EpochState& state) {
+  if (!is_checkpoint_choosable(state)) return false;
+  const std::vector<CheckpointId> ids = list_checkpoints(state.checkpoint.value().get_record());
+  CheckpointChoice& choice = state.history.checkpoint_choice;
+  const std::size_t end = config.resume_name.empty() ? ids.size() : choice.index + 1;
+  for (std::uint32_t index = choice.index; index < end; ++index) {
+    const CheckpointId& id = ids.at(index);
+    // A longer run does not repeat a request that follows the last step.
+    const bool is_before_request = id.kind == CheckpointKind::requested && id.position > mismatch.last_request_position;
+    const bool is_tried = index == choice.index && (choice.is_before_request || !is_before_request);
+    if (is_tried || id.position - (is_before_request ? 1 : 0) > mismatch.position) continue;
+    choice = {index, is_before_request};
+    return true;
+  }
+  return false;
+}
+
+bool record_failed_end(const Outcome& outcome, NodeState& state) {
+  if (outcome.exit_status == 0 || outcome.is_stopped || !state.checkpoint) return false;
+  const CommitRecord record = state.checkpoint->get_record();
+  if (record.epoch != outcome.epoch || record.id.kind != CheckpointKind::final) return false;
+  state.history.failed_epoch = outcome.epoch;
+  return true;
+}
+
+Checkpoint create_checkpoint(const std::optional<Checkpoint>& previous, std::string record, OutputPosition output) {
+  Checkpoint checkpoint{std::move(record), std::move(output)};
+  if (!previous) return checkpoint;
+  const CommitRecord decoded = checkpoint.get_record();
+  const std::uint64_t previous_position = previous->get_record().id.position;
+  for (const CheckpointId& id : decoded.retained) {
+    const auto known = previous->retained_outputs.find(id.position);
+    const bool is_known = known != previous->retained_outputs.end() && id.position != previous_position;
+    checkpoint.retained_outputs[id.position] = is_known ? known->second : find_output(*previous, id.position);
+  }
+  return checkpoint;
+}
+
+}  // namespace reprise::cluster

@@ -1,0 +1,59 @@
+#include "cluster/system/program_command.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "identity/math_fingerprint.hpp"
+#include "identity/pinned_code.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+/// With LD_AUDIT, the initial-exec thread-local storage of all libraries must fit in this reserve.
+constexpr const char* static_tls_tunable = "glibc.rtld.optional_static_tls=65536";
+
+Path get_pinned_code_directory(const AgentConfig& agent) {
+  return weakly_canonical(Path(agent.directory).parent_path() / pinned_code_directory_name);
+}
+
+}  // namespace
+
+ChildProcess::Options prepare_program_command(const AgentConfig& agent, const std::vector<std::string>& command,
+                                              ProgramConfig& config, const std::function<void(std::string)>& log) {
+  const Path directory = get_pinned_code_directory(agent) / fmt::format("{:016x}", config.invocation_id);
+  config.pin_directory = directory;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory.parent_path(), error), end; entry != end;
+       entry.increment(error)) {
+    if (entry->path() != directory) remove_all(*entry, error);
+  }
+
+  PinnedCommand pinned = plan_pinned_command(directory, find_executable(command[0]).value_or(command[0]));
+  ChildProcess::Options options;
+  options.arguments = command;
+  options.executable = std::move(pinned.executable);
+  options.added_variables = std::move(pinned.variables);
+  std::vector<const char*> tunables;
+  if (config.is_math_portable && !is_math_portable()) tunables.push_back(portable_math_tunable);
+  if (!pinned.changed_paths.empty()) {
+    tunables.push_back(static_tls_tunable);
+    if (config.options.node_index == 0) {
+      log(fmt::format("the program restarts from its pinned code, because these files have changed: {}",
+                      fmt::join(pinned.changed_paths, ", ")));
+    }
+  }
+  if (!tunables.empty()) {
+    if (const char* inherited = std::getenv("GLIBC_TUNABLES")) tunables.insert(tunables.begin(), inherited);
+    options.removed_variable_prefix = "GLIBC_TUNABLES=";
+    options.added_variables.push_back(fmt::format("GLIBC_TUNABLES={}", fmt::join(tunables, ":")));
+  }
+  return options;
+}
+
+void remove_pinned_code(const AgentConfig& agent) {
+  std::error_code error;
+  // An error is usually a file that another agent has just removed.
+  for (int attempt = 0; attempt < 3; ++attempt) remove_all(get_pinned_code_directory(agent), error);
+}
+
+}  // namespace reprise::cluster

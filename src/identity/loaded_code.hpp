@@ -1,0 +1,46 @@
+#pragma once
+
+#include <ctime>
+#include <memory>
+#include <vector>
+
+#include "identity/program_identity.hpp"
+#include "platform/descriptor.hpp"
+#include "platform/disk.hpp"
+
+namespace reprise {
+
+/// The executable and the shared libraries of this process. Thread-safe.
+///
+/// Overwriting a loaded library in place, as `cp` does, would change the code under the running tasks. The process gets
+/// SIGKILL instead, and the recovery uses the pinned copy.
+class LoadedCode {
+ public:
+  explicit LoadedCode(Path pin_directory) : directory_(std::move(pin_directory)) {}
+
+  /// Returns the objects that were loaded since the last call.
+  ComponentHashes scan_objects();
+  /// Pins the objects that scan_objects() has found since the last call, except those of the system.
+  void pin_objects();
+
+ private:
+  struct Object {
+    Path path;
+    Descriptor file;  ///< Not open for a library of the system, or if the file was replaced before the scan.
+    timespec modification_time{};
+  };
+
+  const Path directory_;
+  std::mutex mutex_;
+  std::uint64_t loader_event_count_ = 0;
+  std::map<std::pair<std::uintptr_t, std::string>, std::shared_ptr<Object>> objects_;  ///< By address and name.
+  std::map<std::string, Path> paths_;  ///< Of the first object with each file name.
+  std::vector<std::shared_ptr<Object>> unpinned_objects_;
+};
+
+/// Returns the identity of this process, and starts a thread that pins its code in `pin_directory` for as long as the
+/// process lives. It calls `fail`, which must not return, if the code conflicts with the run's.
+std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options options, const Path& pin_directory,
+                                                        std::function<void(const std::string&)> fail);
+
+}  // namespace reprise

@@ -1,0 +1,133 @@
+#include "identity/pinned_code.hpp"
+
+#include <fmt/format.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <functional>
+#include <random>
+#include <thread>
+
+#include "identity/audit/pin_variable.hpp"
+#include "identity/input_files.hpp"
+
+namespace reprise {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr const char* audit_library_name = "libreprise-audit.so";
+constexpr const char* first_code_name = "components";
+constexpr const char* temporary_extension = ".pinning";
+/// Checkpoints need the space more.
+constexpr std::uint64_t reserved_disk_bytes = std::uint64_t{256} << 20;
+constexpr auto copy_timeout = 5s;
+
+Path get_copy_path(const Path& directory, const Path& path) {
+  return directory / get_original_path(directory, path).relative_path();
+}
+
+/// Creates `target` atomically through `write`, unless it exists. The first process to finish wins.
+void create_once(const Path& target, const std::function<void(const Path&)>& write) {
+  const Path temporary_path = fmt::format("{}.{:x}{}", target.string(), std::random_device()(), temporary_extension);
+  std::error_code error;
+  try {
+    write(temporary_path);
+    create_hard_link(temporary_path, target);
+  } catch (const std::system_error&) {  // Another process was faster, or the disk is full.
+  }
+  remove(temporary_path, error);
+}
+
+void copy_once(const Path& source, const Path& target) {
+  std::error_code error;
+  fs::create_directories(target.parent_path(), error);
+  struct statvfs disk {};
+  if (exists(target, error) || statvfs(target.parent_path().c_str(), &disk) != 0 || (disk.f_flag & ST_NOEXEC) != 0 ||
+      disk.f_bavail * disk.f_frsize < reserved_disk_bytes + file_size(source, error)) {
+    return;
+  }
+  // All nodes get here at once, and one copy is enough unless its process has died.
+  const Path marker = target.string() + temporary_extension;
+  const auto deadline = std::chrono::steady_clock::now() + (create_directory(marker, error) ? 0s : copy_timeout);
+  while (!exists(target, error) && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(50ms);
+  if (!exists(target, error)) {
+    create_once(target, [&](const Path& path) {
+      const auto modification_time = last_write_time(source);
+      copy_file(source, path);
+      last_write_time(path, modification_time);
+      get_system_disk().open_file(path, OpenMode::read)->sync();
+      if (last_write_time(source) != modification_time) remove(path);
+    });
+  }
+  remove(marker, error);
+}
+
+bool is_unchanged(const Path& original, const Path& copy) {
+  std::error_code error;
+  return file_size(original, error) == file_size(copy, error) &&
+         (last_write_time(original, error) == last_write_time(copy, error) || hash_file(original) == hash_file(copy));
+}
+
+}  // namespace
+
+Path get_original_path(const Path& directory, const Path& path) {
+  return path.native().starts_with(directory.native()) ? Path(path.native().substr(directory.native().size())) : path;
+}
+
+void pin_file(const Path& directory, const Path& path, const Path& source) {
+  copy_once(source, get_copy_path(directory, path));
+}
+
+void pin_alias(const Path& directory, const Path& alias, const Path& path) {
+  if (alias.lexically_normal() == path) return;
+  std::error_code error;
+  fs::create_directories(get_copy_path(directory, alias).parent_path(), error);
+  create_symlink(get_copy_path(directory, path), get_copy_path(directory, alias), error);
+}
+
+void pin_audit_library(const Path& directory, const Path& runtime_library) {
+  copy_once(runtime_library.parent_path() / audit_library_name, directory / audit_library_name);
+}
+
+void check_first_code(const Path& directory, const ComponentHashes& components) {
+  const Path path = directory / first_code_name;
+  ComponentHashes first_components;
+  try {
+    first_components = decode_components(read_file(get_system_disk(), path));
+  } catch (const std::exception&) {
+    std::error_code error;
+    fs::create_directories(directory, error);
+    permissions(directory, fs::perms::owner_all, error);  // The originals may be in a private directory.
+    create_once(path, [&](const Path& temporary_path) {
+      get_system_disk().open_file(temporary_path, OpenMode::replace)->write(0, encode_components(components));
+    });
+  }
+  compare_components(first_components, components, "this process and the first one of the run");
+}
+
+PinnedCommand plan_pinned_command(const Path& directory, const Path& executable) {
+  PinnedCommand command;
+  std::error_code error;
+  const Path executable_copy = get_copy_path(directory, absolute(executable));
+  for (fs::recursive_directory_iterator entry(directory, error), end; entry != end; entry.increment(error)) {
+    const Path& copy = entry->path();
+    if (copy.extension() == temporary_extension) {
+      entry.disable_recursion_pending();
+    } else if (entry->is_regular_file(error) && copy != directory / audit_library_name &&
+               copy != directory / first_code_name) {
+      const std::string original = get_original_path(directory, copy);
+      if (is_unchanged(original, copy)) continue;
+      command.changed_paths.push_back(original);
+      if (equivalent(copy, executable_copy, error)) command.executable = executable_copy;
+    }
+  }
+  if (!command.changed_paths.empty() && exists(directory / audit_library_name, error)) {
+    command.variables = {fmt::format("LD_AUDIT={}", (directory / audit_library_name).string()),
+                         fmt::format("{}={}", pin_directory_variable, directory.string())};
+  }
+  return command;
+}
+
+}  // namespace reprise
