@@ -14,20 +14,20 @@ std::string check_forcing_effect(const std::string& mesh_name, const MeshFields&
   const io::ForcingRange range = io::compute_forcing_range(forcing);
   const double boundary_depth = mesh.depths.open_boundary_maximum;
   const bool is_boundary_wet = boundary_depth + std::max(range.maximum_elevation, 0.0) > dry_depth;
-  if (mesh.depths.maximum <= dry_depth && !is_boundary_wet) {
+  if (mesh.depths.maximum <= dry_depth && !is_boundary_wet && mesh.structure_counts.river_count == 0) {
     throw InputError(
         fmt::format("{}: the mesh has no water: its greatest depth is {} m, and depths are positive downwards",
                     mesh_name, mesh.depths.maximum));
   }
   if (range.minimum_elevation == 0 && range.maximum_elevation == 0) {
-    return range.has_wind ? "" : "the forcing is zero at all times, so the water stays at rest";
+    return range.has_wind_or_river ? "" : "the forcing is zero at all times, so the water stays at rest";
   }
   if (is_boundary_wet) return "";
   std::string problem = fmt::format(
       "{}: the tide has no effect, because {}", mesh_name,
       std::isinf(boundary_depth) ? "the mesh has no open boundary"
                                  : fmt::format("the open boundary is dry: its greatest depth is {} m", boundary_depth));
-  if (!range.has_wind) throw InputError(problem + ", and there is no other forcing");
+  if (!range.has_wind_or_river) throw InputError(problem + ", and there is no other forcing");
   return problem;
 }
 

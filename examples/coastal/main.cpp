@@ -28,6 +28,7 @@ struct Arguments {
   std::optional<std::string> forcing_path;
   mesh::Coordinates coordinates = mesh::Coordinates::automatic;
   std::uint64_t step_count = 1100;
+  bool is_storm_surge = false;
   bool is_checking_mesh = false;
   bool should_close_flux_boundaries = false;
 };
@@ -56,7 +57,8 @@ void define_options(CLI::App& app, Arguments& arguments) {
         ->check(create_range_validator(minimum, maximum))
         ->capture_default_str();
   };
-  app.add_option("--mesh", arguments.mesh_path, "ADCIRC fort.14 or SCHISM hgrid.gr3 file (default: a built-in lagoon)");
+  auto* mesh_option = app.add_option("--mesh", arguments.mesh_path,
+                                     "ADCIRC fort.14 or SCHISM hgrid.gr3 file (default: a built-in lagoon)");
   add_choice(app, "--coordinates", arguments.coordinates,
              {{"cartesian", mesh::Coordinates::cartesian}, {"geographic", mesh::Coordinates::geographic}},
              "Metres or degrees in the mesh file (default: detected)");
@@ -73,6 +75,12 @@ void define_options(CLI::App& app, Arguments& arguments) {
   wind->delimiter(',')->default_str("4,3");
   app.add_option("--forcing", arguments.forcing_path, "CSV file with columns of time, boundary elevation and wind")
       ->excludes(tide, wind);
+  app.add_flag("--storm-surge", arguments.is_storm_surge,
+               "A built-in floodplain, mostly dry, and a surge that floods it")
+      ->excludes(mesh_option, tide, wind);
+  add_number("--discharge", model.forcing.discharges, 0, 5e5, "Constant discharge of each river in m3/s")
+      ->delimiter(',')
+      ->default_str("");
   const auto set_start_date = [&model](const std::string& text) {
     const std::vector<double> dates = io::parse_dates(std::array{io::Entry{1, text}}, "--start-date");
     if (dates.empty()) throw CLI::ValidationError("--start-date", text + " is not a date such as 2024-03-01T06:00");
@@ -140,14 +148,17 @@ mesh::MeshInput open_mesh(const Arguments& arguments) {
     return mesh::open_mesh_file(*arguments.mesh_path, arguments.coordinates,
                                 arguments.should_close_flux_boundaries || arguments.is_checking_mesh);
   }
-  mesh::SourceMesh lagoon = mesh::generate_lagoon();
-  if (arguments.coordinates != mesh::Coordinates::automatic) lagoon.coordinates = arguments.coordinates;
-  return mesh::create_mesh_input(std::move(lagoon));
+  mesh::SourceMesh source = arguments.is_storm_surge ? mesh::generate_floodplain() : mesh::generate_lagoon();
+  if (arguments.coordinates != mesh::Coordinates::automatic) source.coordinates = arguments.coordinates;
+  return mesh::create_mesh_input(std::move(source));
 }
 
 void load_forcing(const std::string& path, Arguments& arguments) {
   ModelOptions& model = arguments.model;
   io::ForcingFile file = io::parse_forcing(read_text_file(path), path, model.start_date);
+  if (!file.records[0].discharges.empty() && !model.forcing.discharges.empty()) {
+    throw InputError(fmt::format("{} has discharges, so --discharge must be left out", path));
+  }
   model.forcing.records = std::move(file.records);
   model.forcing.name = path + ": the forcing";
   model.start_date = file.start_date;
@@ -168,6 +179,7 @@ int run_program(int argument_count, char** argument_values) {
                summary.triangle_count, summary.maximum_depth);
     return 0;
   }
+  if (arguments.is_storm_surge) arguments.model.forcing.records = io::create_surge_records();
   if (arguments.forcing_path) load_forcing(*arguments.forcing_path, arguments);
   run_model(input, arguments);
   return 0;

@@ -74,6 +74,13 @@ TEST(Lagoon, ConcurrentStripeWritersEqualSequentialExecution) {
                             {"--refine", "3", "--steps", "4", "--snapshot-interval", "2"});
 }
 
+TEST(Basins, RiverAndWeirsEqualSequentialExecution) {
+  const TemporaryDirectory directory;
+  write_file(directory / "basins.14", format_weir_mesh(0));
+  expect_sequential_outcome({"--nodes", "3", "--workers", "1"}, {"--mesh", directory / "basins.14", "--refine", "2",
+                                                                 "--discharge", "400", "--steps", "500"});
+}
+
 const std::string square_mesh = "title\n1 4\n1 0 0 5\n2 900 0 5\n3 900 900 5\n4 0 900 5\n1 4 1 2 3 4\n";
 
 TEST(MeshFile, MalformedFileOnSeveralNodesGivesLineAndCause) {

@@ -62,6 +62,27 @@ inline std::string format_inlet_mesh() {
   return text;
 }
 
+/// A fort.14 file of two square basins, 1 km wide and 3 m deep. A river enters the first in the west, an internal weir
+/// of height 0.5 m joins it to the second, and an external weir of height `outlet_height` drains that in the east.
+inline std::string format_weir_mesh(double outlet_height) {
+  const auto get_id = [](int column, int row) { return 1 + 5 * column + row; };
+  std::string text = "two basins\n32 50\n";
+  std::string elements;
+  for (int column = 0; column < 10; ++column) {
+    for (int row = 0; row < 5; ++row) {
+      text += fmt::format("{} {} {} 3\n", get_id(column, row), 250 * column - (column < 5 ? 0 : 240), 250 * row);
+      if (row == 4 || column % 5 == 4) continue;
+      elements += fmt::format("{0} 4 {0} {1} {2} {3}\n", get_id(column, row), get_id(column + 1, row),
+                              get_id(column + 1, row + 1), get_id(column, row + 1));
+    }
+  }
+  text += elements + "0\n0\n3\n13\n3 22\n2\n3\n4\n5 24\n";
+  for (int row = 0; row < 5; ++row) text += fmt::format("{} {} 0.5 1 0.9\n", get_id(4, row), get_id(5, row));
+  text += "5 23\n";
+  for (int row = 0; row < 5; ++row) text += fmt::format("{} {} 1\n", get_id(9, row), outlet_height);
+  return text;
+}
+
 /// The model on the sequential runtime.
 struct Simulation {
   Simulation(const mesh::SourceMesh& source, const ModelOptions& options)
@@ -100,7 +121,9 @@ struct Simulation {
         }
       }
     }
-    return centroids;
+    std::vector<Location> ordered;
+    for (const std::uint32_t origin : read_cells(mesh.cell_origins)) ordered.push_back(centroids[origin]);
+    return ordered;
   }
 
   reprise::Runtime runtime;

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "coastal/fixtures.hpp"
-#include "mesh/mesh_plan.hpp"
+#include "mesh/cell_order.hpp"
 
 namespace coastal::mesh {
 namespace {
@@ -89,28 +89,27 @@ TEST(Geometry, TilesAreBalancedAndConsecutiveTilesAreCompact) {
   }
 }
 
-TEST(Geometry, DryTilesAreSpreadEvenly) {
-  Simulation simulation(generate_lagoon(), {.mesh = {.tile_count = 256}});
-  const std::vector<Cell> cells = simulation.read_cells(simulation.mesh.cells);
-  std::vector<int> dry_counts(16);
-  for (std::size_t tile = 0; tile < 256; ++tile) {
-    dry_counts[tile / 16] += std::all_of(cells.begin() + simulation.mesh.cell_tiles.get_offset(tile),
-                                         cells.begin() + simulation.mesh.cell_tiles.get_offset(tile + 1),
-                                         [](const Cell& cell) { return cell.bed >= 0; });
+TEST(Geometry, HalosAreFewRanges) {
+  const MeshPlan plan(generate_lagoon(), {.refinement_level = 3, .tile_count = 64});
+  std::size_t range_count = 0;
+  for (std::size_t tile = 0; tile < 64; ++tile) {
+    std::vector<std::uint32_t> origins(plan.count_patches()[tile] * 64);
+    const std::vector<std::uint8_t> layout =
+        order_cells({origins.data(), origins.size()}, plan.list_patches(tile), plan.get_header());
+    std::span bytes(layout);
+    range_count += decode_layout(bytes).exports.size();
   }
-  const auto [minimum, maximum] = std::ranges::minmax(dry_counts);
-  EXPECT_GT(minimum, 0);
-  EXPECT_LE(maximum - minimum, 1);
+  EXPECT_LT(range_count, 16U * 64);
 }
 
 TEST(Geometry, LargeMeshInRandomOrderHasBalancedAndCompactTiles) {
   SourceMesh source = create_grid(400, 400, [](double x, double y) { return SourceNode{{1e5 * x, 1e5 * y}, 10}; });
   std::ranges::shuffle(source.elements, std::mt19937(1));
-  const MeshPlan plan(source, {.tile_count = 64});
+  const MeshPlan plan(source, {.tile_count = 64, .halo_layer_count = 1});
   std::size_t cut_size = 0;
-  for (const TilePlan& tile : plan.get_tile_plans()) {
-    EXPECT_NEAR(tile.patch_count, 5000, 50);
-    cut_size += tile.layer_offsets[1];
+  for (std::size_t tile = 0; tile < 64; ++tile) {
+    EXPECT_NEAR(plan.count_patches()[tile], 5000, 50);
+    cut_size += plan.list_patches(tile).size() - plan.count_patches()[tile];
   }
   EXPECT_LT(cut_size, 1.4 * 2 * 14 * 400) << "square tiles would have 14 dividing lines of 400 sides";
 }
@@ -118,11 +117,11 @@ TEST(Geometry, LargeMeshInRandomOrderHasBalancedAndCompactTiles) {
 // A tile repeats the arithmetic of its halo. A result that differed from the owner's would create or destroy water.
 TEST(Geometry, ExplicitFlowIsBitIdenticalForEveryTiling) {
   const auto compute_states = [](std::size_t tile_count) {
-    SourceMesh source = create_grid(16, 24, [](double x, double y) {
+    SourceMesh source = create_grid(4, 6, [](double x, double y) {
       return SourceNode{{0.02 * x, 60 + 0.02 * y}, 3 - 5 * y + x};
     });
     source.coordinates = Coordinates::geographic;
-    Simulation simulation(source, {.mesh = {0, tile_count}, .forcing = {.tide_amplitude = 3}});
+    Simulation simulation(source, {.mesh = {2, tile_count}, .forcing = {.tide_amplitude = 3}});
     simulation.advance_steps(200);
     const std::vector<Flow> flow = simulation.read_flow();
     const std::vector<TracerMasses> masses = simulation.read_cells(simulation.model.get_masses());

@@ -27,13 +27,13 @@ std::vector<std::array<double, 6>> describe_triangles(const std::string& text) {
   std::vector<std::array<double, 6>> descriptions;
   const TriangleMesh mesh = connect_triangles(source, surface);
   for (std::uint32_t index = 0; index < mesh.get_triangle_count(); ++index) {
-    const Triangle triangle = mesh.get_triangle(index);
-    const Vertex sum = interpolate_vertex(triangle.corners, 1, 1, 1);
+    const Corners corners = mesh.get_corners(mesh.corners[index]);
+    const Vertex sum = interpolate_vertex(corners, 1, 1, 1);
     const auto count_sides = [&](std::uint32_t kind) {
       return static_cast<double>(
-          std::ranges::count(triangle.neighbors, kind, [](Neighbor neighbor) { return neighbor.triangle; }));
+          std::ranges::count(mesh.neighbors[index], kind, [](Neighbor neighbor) { return neighbor.triangle; }));
     };
-    descriptions.push_back({sum.x / 3, sum.y / 3, sum.depth / 3, surface.compute_area(triangle.corners),
+    descriptions.push_back({sum.x / 3, sum.y / 3, sum.depth / 3, surface.compute_area(corners),
                             count_sides(Neighbor::open_boundary), count_sides(Neighbor::wall)});
   }
   std::ranges::sort(descriptions);
@@ -84,9 +84,9 @@ TEST(MeshReader, MeshWithoutBoundarySectionsIsClosed) {
   for (const auto& description : descriptions) EXPECT_EQ(description[4], 0);
 }
 
-TEST(MeshReader, CountsSegmentsThatAreNotWalls) {
-  EXPECT_EQ(parse_mesh(replace_pattern("5 0\n", "5 21\n"), "mesh.14").flux_segment_count, 0U);
-  EXPECT_EQ(parse_mesh(replace_pattern("5 0\n", "5 22\n"), "mesh.14").flux_segment_count, 1U);
+TEST(MeshReader, CountsUnsupportedSegments) {
+  EXPECT_EQ(parse_mesh(replace_pattern("5 0\n", "5 21\n"), "mesh.14").unsupported_segment_count, 0U);
+  EXPECT_EQ(parse_mesh(replace_pattern("5 0\n", "5 30\n"), "mesh.14").unsupported_segment_count, 1U);
 }
 
 TEST(MeshReader, SplitsConcaveQuadrilateralAlongItsInnerDiagonal) {

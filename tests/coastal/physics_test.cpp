@@ -158,8 +158,9 @@ TEST_P(Physics, TideFloodsAndDrainsABeach) {
   for (const double phase : {0, 90, 270}) {
     simulation.advance_until(phase * degree / io::m2_angular_frequency);
     simulation.model.advance_step();
-    const auto is_wet = simulation.runtime.read(simulation.mesh.is_tile_wet[simulation.mesh.tile_elements.get_whole()]);
-    wet_tile_counts.push_back(std::ranges::count(is_wet, 1));
+    const auto dry_step_counts =
+        simulation.runtime.read(simulation.mesh.dry_step_counts[simulation.mesh.tile_elements.get_whole()]);
+    wet_tile_counts.push_back(std::ranges::count(dry_step_counts, 0));
     // The beach is much shorter than the tidal wave, so the surface is nearly level.
     const double level = 2 * std::sin(phase * degree);
     const double expected_volume = 2000 * (8000.0 / 7) * (4 + level) * (4 + level) / 2;
@@ -180,6 +181,25 @@ TEST_P(Physics, TideFloodsAndDrainsABeach) {
   if (GetParam() == solver::Method::explicit_substeps) {
     EXPECT_LT(wet_tile_counts[2], wet_tile_counts[1]);
   }
+}
+
+TEST_P(Physics, StormSurgeFloodsMostOfADryPlain) {
+  Simulation simulation(mesh::generate_floodplain(),
+                        {.solver = {GetParam()}, .forcing = {.records = io::create_surge_records()}});
+  EXPECT_LT(simulation.model.read_totals()[diagnostics::wet_area_index], 0.3 * 64e6);
+  simulation.advance_until(3900);
+  EXPECT_GT(simulation.model.read_totals()[diagnostics::wet_area_index], 0.8 * 64e6);
+}
+
+TEST(StepControl, SuddenSurgeShortensTheStepAtOnce) {
+  const auto compute_energy = [](std::uint64_t cfl_interval) {
+    Simulation simulation(
+        mesh::generate_floodplain(),
+        {.solver = {.cfl_interval = cfl_interval}, .forcing = {.records = {{0, 0}, {700, 0}, {760, 8}, {1e4, 8}}}});
+    simulation.advance_until(1500);
+    return simulation.model.read_totals()[diagnostics::energy_index];
+  };
+  EXPECT_NEAR(compute_energy(20) / compute_energy(1), 1, 0.01);
 }
 
 TEST(Drying, FilmThatIsWetOnlyInSinglePrecisionIsConserved) {

@@ -100,13 +100,14 @@ TEST(CoastalProgram, SnapshotTimeCountsFromTheFirstDateOfTheForcing) {
               HasSubstr("seconds since 2024-03-01 06:00:00"));
 }
 
-TEST(CoastalProgram, RiverIsRefusedUnlessItIsClosed) {
+TEST(CoastalProgram, RiverNeedsADischargeUnlessItIsClosed) {
   const TemporaryDirectory directory;
   write_file(directory / "river.14", "title\n1 3\n1 0 0 5\n2 900 0 5\n3 0 900 5\n1 3 1 2 3\n0\n0\n1\n2\n2 22\n1\n2\n");
   Arguments arguments{"--mesh", directory / "river.14", "--steps", "2"};
   const CommandResult result = run_coastal(arguments);
   EXPECT_EQ(result.exit_status, 1);
-  EXPECT_THAT(result.standard_error, HasSubstr("river.14: 1 boundary segments are rivers"));
+  EXPECT_THAT(result.standard_error, HasSubstr("river.14: the mesh has 1 rivers, but 0 discharges"));
+  EXPECT_EQ(run_coastal(concatenate(arguments, {"--discharge", "20"})).exit_status, 0);
   arguments.emplace_back("--close-flux-boundaries");
   EXPECT_EQ(run_coastal(arguments).exit_status, 0);
 }

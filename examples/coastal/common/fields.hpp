@@ -75,7 +75,7 @@ struct ShapeBlock {
 /// layer, then its open sides. Across a wall lies the cell itself.
 using NeighborBlock = SideBlock<std::uint32_t>;
 
-/// Layer `k` of a halo holds the cells that are `k + 1` edges away from the tile.
+/// The most layers of a halo. Layer `k` holds the cells that are `k + 1` edges away from the tile.
 inline constexpr std::size_t halo_depth = 4;
 /// The number of halo cells in the first 0, 1, ... layers.
 using LayerOffsets = std::array<std::uint32_t, halo_depth + 1>;
@@ -86,6 +86,37 @@ struct OpenSide {
   SideShape shape;
 };
 
+enum class StructureKind : std::uint32_t { river, external_weir, internal_weir };
+
+/// A river or a weir on one side of a cell.
+struct Structure {
+  StructureKind kind = StructureKind::river;
+  std::uint32_t river = 0;  ///< Counts the rivers in the order of the mesh file.
+  float width = 0;          ///< Of a weir. For a river, the side's fraction of the discharge.
+  float crest = 0;          ///< Elevation, positive upwards.
+  float subcritical_coefficient = 0;
+  float supercritical_coefficient = 0;
+};
+
+/// NeighborBlock describes it as a wall.
+struct StructureSide {
+  std::uint32_t cell = 0;
+  std::uint32_t side = 0;
+  std::uint32_t partner = 0;      ///< Local index of the cell behind an internal weir, else `cell`.
+  std::uint32_t source_side = 0;  ///< `3 * triangle + side` in the unrefined mesh.
+  SideShape shape;
+  Structure structure{};
+};
+
+struct StructureCounts {
+  std::uint32_t river_count = 0;
+  std::uint32_t internal_weir_count = 0;
+  double minimum_river_width = std::numeric_limits<double>::infinity();
+};
+
+/// Stands for a river in MeshFields::donor_neighbors.
+inline constexpr std::uint32_t river_index = std::numeric_limits<std::uint32_t>::max();
+
 /// Each tile's own copy of the geometry of its halo, with which it can advance its neighbours' cells.
 struct HaloFields {
   reprise::Partition cell_tiles;
@@ -94,7 +125,7 @@ struct HaloFields {
 
   reprise::Field<LayerOffsets> layer_offsets;
   reprise::Field<Cell> cells;
-  reprise::Field<std::uint32_t> ordinals;  ///< Of each cell in MeshFields::deep_halos.
+  reprise::Field<std::uint32_t> ordinals;  ///< Of each cell in MeshFields::halos. With one layer, 0, 1, 2, ...
   reprise::Field<NeighborBlock> neighbors;
   reprise::Field<ShapeBlock> shapes;
   reprise::Field<OpenSide> open_sides;  ///< Of the tile and of all layers but the last.
@@ -106,30 +137,45 @@ struct DepthRange {
   double open_boundary_maximum = -std::numeric_limits<double>::infinity();  ///< Keeps this value in a closed basin.
 };
 
-/// A patch is a triangle of the partitioned mesh. Its refined cells and nodes are consecutive in their fields.
+/// A patch is a triangle of the partitioned mesh, and refining it gives cells. A tile is a run of patches. Its first
+/// cells are its border: those with a neighbour in another tile.
 struct MeshFields {
   bool is_geographic = false;
   std::size_t tile_count = 0;
   std::size_t cells_per_patch = 0;
   std::size_t nodes_per_patch = 0;
   DepthRange depths;
+  StructureCounts structure_counts;
 
   reprise::Partition cell_tiles;
   reprise::Partition block_tiles;    ///< One element for every `block_size` cells of a tile.
   reprise::Partition tile_elements;  ///< One element for each tile.
-  reprise::SubsetList halos;         ///< For each tile, the first layer of its halo.
-  reprise::SubsetList deep_halos;    ///< All layers, in ascending order, which the runtime copies in longer runs.
+  reprise::Partition border_tiles;
+  reprise::Partition patch_tiles;
+  reprise::Partition node_tiles;
+  reprise::Partition structure_tiles;
+  reprise::SubsetList halos;  ///< For each tile, a few ranges of cells; first those in the borders of their tiles.
+  reprise::SubsetList border_halos;  ///< Those first cells, which include the first layer, in `border_tiles`.
 
   reprise::Field<Cell> cells;
   reprise::Field<float> cell_sizes;  ///< Area over perimeter.
   reprise::Field<NeighborBlock> neighbors;
+  reprise::Field<NeighborBlock> donor_neighbors;  ///< As `neighbors`, with what lies behind rivers and weirs.
   reprise::Field<ShapeBlock> shapes;
+  reprise::Field<StructureSide> structure_sides;
   HaloFields halo;
-  reprise::Field<std::uint32_t> is_tile_wet;  ///< Zero only if no water has moved in the tile during this step.
-  reprise::Field<Location> nodes;             ///< A node on a side of a patch is repeated in the adjacent patches.
-  reprise::Field<std::array<std::uint32_t, 3>> patch_corners;  ///< Patch-local nodes of each cell of any one patch.
+  /// For each tile, the consecutive steps up to this one in which no water has moved, at most `settled_step_count`.
+  reprise::Field<std::uint32_t> dry_step_counts;
+  reprise::Field<std::uint32_t> cell_origins;  ///< `patch * cells_per_patch + child`, an index in the cell's own tile.
+  /// In the mesh's own order, which no tiling changes, a cell has the index `patch id * cells_per_patch + child`.
+  reprise::Field<std::uint32_t> patch_ids;
+  reprise::Field<Location> nodes;  ///< Patch by patch, so a node on a side of a patch is repeated.
+  reprise::Field<std::array<std::uint32_t, 3>> patch_corners;  ///< Patch-local nodes of each child of any one patch.
   reprise::Subset all_patch_corners;
 };
+
+/// A tile that has been dry for this many steps has equal time levels, so its tasks have nothing to do.
+inline constexpr std::uint32_t settled_step_count = 2;
 
 struct Flow {
   double elevation = 0;  ///< Of the water surface; equal to the bed in a cell with no water.
@@ -155,7 +201,7 @@ struct Forcing {
 
 struct FlowFields {
   reprise::Field<Flow> flow;
-  /// Volume that left through each side during the last step. Stale in a tile that is not wet.
+  /// Volume that left through each side during the last step. Stale in a dry tile.
   reprise::Field<SideBlock<double>> transports;
   double time = 0;  ///< Of `flow`.
 };

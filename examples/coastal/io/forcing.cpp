@@ -10,6 +10,10 @@
 
 namespace coastal::io {
 
+std::vector<ForcingRecord> create_surge_records() {
+  return {{0, 0, 0, 30}, {300, 3, 0, 30}, {3900, 3, 0, 30}, {7500, 0, 0, 0}, {1e18, 0, 0, 0}};
+}
+
 double compute_sine(double angle) {
   const double reduced = std::remainder(angle, 2 * std::numbers::pi);
   double sum = 1;
@@ -20,7 +24,8 @@ double compute_sine(double angle) {
 ForcingRecord evaluate_record(const ForcingOptions& options, double time) {
   const std::span records(options.records);
   if (records.empty()) {
-    return {time, options.tide_amplitude * compute_sine(m2_angular_frequency * time), options.wind[0], options.wind[1]};
+    return {time, options.tide_amplitude * compute_sine(m2_angular_frequency * time), options.wind[0], options.wind[1],
+            options.discharges};
   }
   if (time < records.front().time) {
     throw InputError(fmt::format("{} starts at {} s, after model time {} s", options.name, records.front().time, time));
@@ -31,8 +36,13 @@ ForcingRecord evaluate_record(const ForcingOptions& options, double time) {
   const auto after = std::ranges::lower_bound(records.subspan(1), time, {}, &ForcingRecord::time);
   const ForcingRecord& before = *(after - 1);
   const double fraction = (time - before.time) / (after->time - before.time);
+  std::vector<double> discharges = before.discharges.empty() ? options.discharges : before.discharges;
+  for (std::size_t river = 0; river < before.discharges.size(); ++river) {
+    discharges[river] = std::lerp(discharges[river], after->discharges[river], fraction);
+  }
   return {time, std::lerp(before.elevation, after->elevation, fraction),
-          std::lerp(before.wind_x, after->wind_x, fraction), std::lerp(before.wind_y, after->wind_y, fraction)};
+          std::lerp(before.wind_x, after->wind_x, fraction), std::lerp(before.wind_y, after->wind_y, fraction),
+          std::move(discharges)};
 }
 
 Forcing evaluate_forcing(const ForcingOptions& options, double time, double step_duration) {
@@ -46,12 +56,16 @@ Forcing evaluate_forcing(const ForcingOptions& options, double time, double step
 }
 
 ForcingRange compute_forcing_range(const ForcingOptions& options) {
+  const auto is_positive = [](double discharge) { return discharge > 0; };
+  const bool has_river = std::ranges::any_of(options.discharges, is_positive);
   if (options.records.empty()) {
-    return {-options.tide_amplitude, options.tide_amplitude, options.wind[0] != 0 || options.wind[1] != 0};
+    return {-options.tide_amplitude, options.tide_amplitude, has_river || options.wind[0] != 0 || options.wind[1] != 0};
   }
   const auto [lowest, highest] = std::ranges::minmax_element(options.records, {}, &ForcingRecord::elevation);
-  const auto has_wind = [](const ForcingRecord& record) { return record.wind_x != 0 || record.wind_y != 0; };
-  return {lowest->elevation, highest->elevation, std::ranges::any_of(options.records, has_wind)};
+  const auto has_wind_or_river = [&](const ForcingRecord& record) {
+    return record.wind_x != 0 || record.wind_y != 0 || std::ranges::any_of(record.discharges, is_positive);
+  };
+  return {lowest->elevation, highest->elevation, has_river || std::ranges::any_of(options.records, has_wind_or_river)};
 }
 
 }  // namespace coastal::io

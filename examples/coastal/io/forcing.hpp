@@ -1,4 +1,4 @@
-// The input half of the io library: tide and wind.
+// The input half of the io library: tide, wind and rivers.
 //
 // The program evaluates the forcing and passes it to tasks as an argument. The launch stream therefore depends only on
 // the records that the run has reached, and a resume accepts a file whose later rows differ.
@@ -17,6 +17,7 @@ struct ForcingRecord {
   double elevation = 0;
   double wind_x = 0;  ///< At 10 m, towards the east.
   double wind_y = 0;
+  std::vector<double> discharges{};  ///< For each river, into the mesh.
 
   bool operator==(const ForcingRecord&) const = default;
 };
@@ -26,9 +27,13 @@ struct ForcingOptions {
   std::array<double, 2> wind{4, 3};
   std::vector<ForcingRecord> records{};  ///< None, or at least two, which replace the tide and the wind.
   std::string name = "the forcing";      ///< Of `records`, in errors.
+  std::vector<double> discharges{};      ///< Constant ones, if `records` has none.
 };
 
 inline constexpr double m2_angular_frequency = 1.405257e-4;
+
+/// An onshore gale, and a surge of 3 m that rises in 5 minutes, stays for an hour, and falls in another.
+std::vector<ForcingRecord> create_surge_records();
 
 /// A Taylor series, because libm selects its implementation by processor and nodes must agree on every bit.
 double compute_sine(double angle);
@@ -41,7 +46,7 @@ Forcing evaluate_forcing(const ForcingOptions& options, double time, double step
 struct ForcingRange {
   double minimum_elevation = 0;
   double maximum_elevation = 0;
-  bool has_wind = false;
+  bool has_wind_or_river = false;
 };
 ForcingRange compute_forcing_range(const ForcingOptions& options);
 

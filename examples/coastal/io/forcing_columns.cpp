@@ -1,6 +1,7 @@
 #include "io/forcing_columns.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 
 #include <algorithm>
 #include <array>
@@ -24,7 +25,8 @@ constexpr auto column_names = std::to_array<std::pair<Quantity, std::string_view
      {wind_x, " windx xwind windu uwind u u10 wx windeast eastwardwind "},
      {wind_y, " windy ywind windv vwind v v10 wy windnorth northwardwind "},
      {wind_speed, " windspeed speed wspd "},
-     {wind_direction, " winddirection winddir direction dir wdir windfromdirection "}});
+     {wind_direction, " winddirection winddir direction dir wdir windfromdirection "},
+     {discharge, " discharge riverdischarge river streamflow "}});
 
 struct Unit {
   Quantity quantity;
@@ -44,9 +46,12 @@ constexpr auto units = std::to_array<Unit>({{time, 1, " s sec secs second second
                                             {wind_speed, 1852.0 / 3600, " kn kt kts knot knots "},
                                             {wind_speed, 0.44704, " mph "},
                                             {wind_direction, 1, " deg degt degree degrees degreestrue "},
-                                            {wind_direction, 180 / std::numbers::pi, " rad radians "}});
+                                            {wind_direction, 180 / std::numbers::pi, " rad radians "},
+                                            {discharge, 1, " m3s m3s1 cms cumecs "},
+                                            {discharge, 0.3048 * 0.3048 * 0.3048, " ft3s cfs "}});
 
 std::string normalize_name(std::string name) {
+  absl::StrReplaceAll({{"\u00b3", "3"}}, &name);
   std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
   return absl::AsciiStrToLower(name);
 }
@@ -58,7 +63,12 @@ bool contains_word(std::string_view words, const std::string& word) {
 Quantity find_quantity(const std::string& name) {
   const auto* found =
       std::ranges::find_if(column_names, [&](const auto& row) { return contains_word(row.second, name); });
-  return found == column_names.end() ? unknown : found->first;
+  if (found != column_names.end()) return found->first;
+  const std::size_t stem_size = name.find_last_not_of("0123456789") + 1;
+  const std::size_t digit_count = name.size() - stem_size;
+  if (digit_count == 0 || digit_count > 4 || find_quantity(name.substr(0, stem_size)) != discharge) return unknown;
+  const int number = std::stoi(name.substr(stem_size));
+  return number == 0 ? unknown : get_discharge_quantity(number - 1);
 }
 
 }  // namespace
@@ -68,6 +78,7 @@ std::optional<double> find_unit_factor(Quantity quantity, const std::string& uni
   if (name.empty()) return 1;
   if (quantity == wind_x || quantity == wind_y) quantity = wind_speed;
   if (quantity == predicted_elevation) quantity = elevation;
+  if (quantity > discharge) quantity = discharge;
   if (quantity == date) quantity = time;
   for (const Unit& candidate : units) {
     if (candidate.quantity == quantity && contains_word(candidate.names, name)) return candidate.factor;

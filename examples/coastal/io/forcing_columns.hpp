@@ -6,7 +6,20 @@
 
 namespace coastal::io {
 
-enum class Quantity { unknown, time, date, elevation, predicted_elevation, wind_x, wind_y, wind_speed, wind_direction };
+/// The values from `discharge` upwards stand for the first river, the second, and so on.
+enum class Quantity {
+  unknown,
+  time,
+  date,
+  elevation,
+  predicted_elevation,
+  wind_x,
+  wind_y,
+  wind_speed,
+  wind_direction,
+  discharge
+};
+inline Quantity get_discharge_quantity(int river) { return Quantity{static_cast<int>(Quantity::discharge) + river}; }
 
 struct Column {
   std::string title;  ///< As in the file.

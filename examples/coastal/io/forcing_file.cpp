@@ -22,8 +22,10 @@ constexpr double maximum_time = 1e12;
 constexpr double maximum_elevation = 20;
 /// Below 99, which buoy records use as a fill value.
 constexpr double maximum_wind_speed = 95;
+constexpr double maximum_discharge = 5e5;
 constexpr std::string_view expected_columns =
-    "the columns are time, elevation and, optionally, wind_x and wind_y or wind_speed and wind_direction";
+    "the columns are time, elevation and, optionally, wind_x and wind_y or wind_speed and wind_direction, and "
+    "discharge_1, discharge_2, ...";
 
 bool is_number(const std::string& text) { return parse_decimal(text, '.') || parse_decimal(text, ','); }
 
@@ -52,6 +54,7 @@ class ForcingParser {
     read_times();
     read_elevations();
     read_wind();
+    read_discharges();
     return std::move(file_);
   }
 
@@ -246,6 +249,17 @@ class ForcingParser {
         file_.records[row].wind_x = -speeds[row] * compute_sine(angle);
         file_.records[row].wind_y = -speeds[row] * compute_sine(angle + std::numbers::pi / 2);
       }
+    }
+  }
+
+  void read_discharges() {
+    int river = 0;
+    for (; has_column(get_discharge_quantity(river)); ++river) {
+      const std::vector<double> values = read_numbers(get_discharge_quantity(river), 0, maximum_discharge, "m3/s");
+      for (std::size_t row = 0; row < values.size(); ++row) file_.records[row].discharges.push_back(values[row]);
+    }
+    if (indices_.rbegin()->first > get_discharge_quantity(river)) {
+      throw_error(header_line_number_, "missing column discharge_{}", river + 1);
     }
   }
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -18,8 +19,9 @@ using CornerIndices = std::array<std::uint32_t, 3>;
 constexpr std::size_t maximum_stripe_size = std::size_t{1} << 18;
 constexpr float fill_value = -9999;
 
-void add_topology(NetcdfFile& file, Read<Location> nodes, Read<CornerIndices> patch_corners, std::size_t cell_count,
-                  bool is_geographic) {
+void add_topology(NetcdfFile& file, Read<Location> nodes, Read<CornerIndices> patch_corners,
+                  Read<std::uint32_t> origins, bool is_geographic) {
+  const std::size_t cell_count = origins.size();
   // Patches repeat the nodes on their sides with identical coordinates.
   absl::flat_hash_map<std::pair<double, double>, int> indices_by_location(nodes.size());
   std::vector<int> merged_indices;
@@ -34,9 +36,11 @@ void add_topology(NetcdfFile& file, Read<Location> nodes, Read<CornerIndices> pa
   }
   const std::size_t nodes_per_patch = nodes.size() / (cell_count / patch_corners.size());
   std::vector<int> face_nodes;
-  for (std::size_t first_node = 0; first_node < nodes.size(); first_node += nodes_per_patch) {
-    for (const CornerIndices& corners : patch_corners) {
-      for (const std::uint32_t corner : corners) face_nodes.push_back(merged_indices[first_node + corner]);
+  const std::uint32_t first_origin = std::ranges::min(origins);
+  for (const std::uint32_t origin : origins) {
+    const std::size_t first_node = (origin - first_origin) / patch_corners.size() * nodes_per_patch;
+    for (const std::uint32_t corner : patch_corners[origin % patch_corners.size()]) {
+      face_nodes.push_back(merged_indices[first_node + corner]);
     }
   }
   file.dimensions.insert({{"node", node_x.size()}, {"face", cell_count}, {"face_corner", 3}});
@@ -65,12 +69,12 @@ void add_topology(NetcdfFile& file, Read<Location> nodes, Read<CornerIndices> pa
 }
 
 void write_stripe(Read<Flow> flow, Read<TracerMasses> masses, Read<Cell> cells, Read<Location> nodes,
-                  Read<CornerIndices> patch_corners, double time, std::string_view time_units,
-                  reprise::OutputFile output, bool is_geographic) {
+                  Read<CornerIndices> patch_corners, Read<std::uint32_t> origins, double time,
+                  std::string_view time_units, reprise::OutputFile output, bool is_geographic) {
   NetcdfFile file;
   file.attributes = {{"Conventions", "CF-1.8 UGRID-1.0"}, {"source", "Reprise coastal model"}};
   file.dimensions = {{"time", 0}};
-  add_topology(file, nodes, patch_corners, cells.size(), is_geographic);
+  add_topology(file, nodes, patch_corners, origins, is_geographic);
   file.variables.push_back(
       {"time",
        {"time"},
@@ -109,13 +113,17 @@ void write_stripe(Read<Flow> flow, Read<TracerMasses> masses, Read<Cell> cells, 
   write_netcdf_file(file, output.staging_path);
 }
 
+/// A stripe is a run of whole tiles, because only those hold whole patches.
 reprise::Partition create_stripes(reprise::Runtime& runtime, const MeshFields& mesh, std::size_t elements_per_patch) {
-  const std::size_t cell_count = mesh.cell_tiles.get_element_count();
-  const std::size_t patch_count = cell_count / mesh.cells_per_patch;
-  std::vector<std::size_t> sizes(std::min(1 + (cell_count - 1) / maximum_stripe_size, patch_count));
-  for (std::size_t stripe = 0; stripe < sizes.size(); ++stripe) {
-    sizes[stripe] = (patch_count + stripe) / sizes.size() * elements_per_patch;
+  const reprise::Partition& tiles = mesh.cell_tiles;
+  std::vector<std::size_t> sizes(1 + (tiles.get_element_count() - 1) / maximum_stripe_size);
+  for (std::size_t tile = 0; tile < mesh.tile_count; ++tile) {
+    const std::size_t cell_count = tiles.get_offset(tile + 1) - tiles.get_offset(tile);
+    if (cell_count == 0) continue;
+    const std::size_t stripe = (tiles.get_offset(tile) + cell_count / 2) * sizes.size() / tiles.get_element_count();
+    sizes[stripe] += cell_count / mesh.cells_per_patch * elements_per_patch;
   }
+  std::erase(sizes, 0);
   return runtime.create_partition(sizes);
 }
 
@@ -138,7 +146,7 @@ void SnapshotWriter::write_snapshot(std::uint64_t step, const FlowFields& flow, 
     const reprise::Subset cells = cell_stripes_[stripe];
     runtime_.launch<write_stripe>(flow.flow[cells], masses[cells], mesh_.cells[cells],
                                   mesh_.nodes[node_stripes_[stripe]], mesh_.patch_corners[mesh_.all_patch_corners],
-                                  flow.time, time_units_, path, mesh_.is_geographic);
+                                  mesh_.cell_origins[cells], flow.time, time_units_, path, mesh_.is_geographic);
   }
 }
 

@@ -9,7 +9,7 @@
 
 namespace coastal::io {
 
-/// Divides the mesh into stripes, without regard to its tiles. One task writes each stripe as a complete UGRID file, so
+/// Divides the mesh into stripes of several tiles. One task writes each stripe as a complete UGRID file, so
 /// no node holds more than one stripe for each of its workers.
 class SnapshotWriter {
  public:

@@ -89,6 +89,8 @@ class Connector {
     }
     SideIndex sides = join_sides();
     for (const SourceSegment& segment : source_.open_segments) mark_open_segment(sides, segment);
+    for (const SourceStructureSegment& segment : source_.structure_segments) mark_structure_segment(sides, segment);
+    std::ranges::sort(mesh_.structures, {}, &SourceStructure::side);
     return std::move(mesh_);
   }
 
@@ -186,6 +188,56 @@ class Connector {
     }
     // A segment that surrounds the domain does not always repeat its first node.
     if (nodes.size() > 3) mark_open_edge(sides, nodes.back(), nodes.front());
+  }
+
+  /// Returns the owner of the wall between the nodes `index - 1` and `index` of `nodes`.
+  Neighbor mark_structure_edge(SideIndex& sides, const SourceSegment& segment, std::span<const std::uint32_t> nodes,
+                               std::size_t index) {
+    const std::optional<Neighbor> owner = sides.find_side(nodes[index - 1], nodes[index]);
+    if (!owner || get_neighbor(*owner).triangle != Neighbor::wall || get_neighbor(*owner).is_structure) {
+      throw InputError(source_.name, segment.line_numbers[index],
+                       "no unused boundary edge joins this river or weir node to the previous one");
+    }
+    get_neighbor(*owner).is_structure = 1;
+    return *owner;
+  }
+
+  /// An edge has the mean of the values at its nodes. The two edges of an internal weir become neighbours.
+  void mark_structure_segment(SideIndex& sides, const SourceStructureSegment& segment) {
+    const std::size_t first_structure = mesh_.structures.size();
+    double total_width = 0;
+    for (std::size_t index = 1; index < segment.nodes.size(); ++index) {
+      const std::vector<std::uint32_t>& partner_nodes =
+          segment.partner_nodes.empty() ? segment.nodes : segment.partner_nodes;
+      if (segment.nodes[index - 1] == segment.nodes[index] || partner_nodes[index - 1] == partner_nodes[index])
+        continue;
+      const auto compute_length = [&](const std::vector<std::uint32_t>& nodes) {
+        return surface_.compute_distance(mesh_.vertices[nodes[index - 1]], mesh_.vertices[nodes[index]]);
+      };
+      Structure structure = segment.structures[index];
+      for (const auto member :
+           {&Structure::crest, &Structure::subcritical_coefficient, &Structure::supercritical_coefficient}) {
+        structure.*member = std::midpoint(structure.*member, segment.structures[index - 1].*member);
+      }
+      structure.river = mesh_.structure_counts.river_count;
+      structure.width = static_cast<float>((compute_length(segment.nodes) + compute_length(partner_nodes)) / 2);
+      total_width += structure.width;
+      const Neighbor front = mark_structure_edge(sides, segment, segment.nodes, index);
+      mesh_.structures.push_back({3U * front.triangle + front.side, structure});
+      if (structure.kind != StructureKind::internal_weir) continue;
+      const Neighbor back = mark_structure_edge(sides, segment, partner_nodes, index);
+      mesh_.structures.push_back({3U * back.triangle + back.side, structure});
+      get_neighbor(front) = {back.triangle, back.side, 1};
+      get_neighbor(back) = {front.triangle, front.side, 1};
+    }
+    const std::span added = std::span(mesh_.structures).subspan(first_structure);
+    if (added.empty()) return;
+    StructureCounts& counts = mesh_.structure_counts;
+    if (added[0].structure.kind == StructureKind::internal_weir) ++counts.internal_weir_count;
+    if (added[0].structure.kind != StructureKind::river) return;
+    ++counts.river_count;
+    counts.minimum_river_width = std::min(counts.minimum_river_width, total_width);
+    for (SourceStructure& side : added) side.structure.width = static_cast<float>(side.structure.width / total_width);
   }
 
   SourceMesh source_;  ///< Its nodes and elements are freed as soon as they are converted.

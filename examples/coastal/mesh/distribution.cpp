@@ -1,111 +1,202 @@
 #include "mesh/distribution.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
 
+#include "mesh/cell_order.hpp"
 #include "mesh/tile_geometry.hpp"
 
 namespace coastal::mesh {
 namespace {
 
-/// Bounds the packed triangles that exist at one time, since a future may be of any size.
+/// Bounds the patches that a planning node has packed at one time, since a future may be of any size.
 constexpr std::size_t maximum_batch_bytes = std::size_t{16} << 20;
 
-void create_halo_lists(reprise::Runtime& runtime, const std::vector<TilePlan>& plans,
-                       std::span<const std::uint32_t> halo_cells, MeshFields& mesh) {
-  std::vector<reprise::Subset> halos;
-  std::vector<reprise::Subset> deep_halos;
-  for (const TilePlan& plan : plans) {
-    std::vector<std::size_t> cells(halo_cells.begin(), halo_cells.begin() + plan.layer_offsets.back());
-    halo_cells = halo_cells.subspan(cells.size());
-    halos.push_back(runtime.create_subset(std::span(cells).first(plan.layer_offsets[1])));
-    std::ranges::sort(cells);
-    deep_halos.push_back(runtime.create_subset(cells));
+class Distributor {
+ public:
+  Distributor(reprise::Runtime& runtime, PlanService& service) : runtime_(runtime), service_(service) {
+    const auto header = service.query<&MeshPlan::get_header>("get_header");
+    patch_counts_ = runtime.wait(service.query<&MeshPlan::count_patches>("count_patches"));
+    header_ = runtime.wait(header);
   }
-  mesh.halos = runtime.create_subset_list(halos);
-  mesh.deep_halos = runtime.create_subset_list(deep_halos);
-}
 
-/// Returns the partition of MeshFields::nodes.
-reprise::Partition create_fields(reprise::Runtime& runtime, const std::vector<TilePlan>& plans, MeshFields& mesh) {
-  const auto create_partition = [&](const auto& get_size) {
-    std::vector<std::size_t> sizes(plans.size());
-    std::ranges::transform(plans, sizes.begin(), get_size);
-    return runtime.create_partition(sizes);
+  MeshFields distribute_mesh() && {
+    const Subdivision::Lattice lattice = Subdivision(header_.level).create_lattice();
+    mesh_.is_geographic = header_.surface.is_geographic();
+    mesh_.depths = header_.depths;
+    mesh_.structure_counts = header_.structure_counts;
+    mesh_.tile_count = patch_counts_.size();
+    mesh_.cells_per_patch = lattice.corner_indices.size();
+    mesh_.nodes_per_patch = lattice.first_uses.size();
+    mesh_.cell_tiles = create_partition([this](std::size_t tile) { return count_cells(tile); });
+    mesh_.cell_origins = runtime_.create_field<std::uint32_t>("cell_origins", mesh_.cell_tiles);
+    order_tiles();
+    create_fields();
+    create_halos();
+    runtime_.write(mesh_.patch_corners[mesh_.all_patch_corners], lattice.corner_indices);
+    build_tiles();
+    return std::move(mesh_);
+  }
+
+ private:
+  /// Cells of the tile `source`, by local index.
+  struct Import {
+    std::uint32_t source, begin, end;
   };
-  const auto count_cells = [&](const TilePlan& plan) { return plan.patch_count * mesh.cells_per_patch; };
-  mesh.cell_tiles = create_partition(count_cells);
-  mesh.block_tiles = create_partition([&](const TilePlan& plan) { return count_blocks(count_cells(plan)); });
-  mesh.tile_elements = runtime.create_partition(mesh.tile_count, mesh.tile_count);
-  mesh.cells = runtime.create_field<Cell>("cells", mesh.cell_tiles);
-  mesh.cell_sizes = runtime.create_field<float>("cell_sizes", mesh.cell_tiles);
-  mesh.neighbors = runtime.create_field<NeighborBlock>("neighbors", mesh.block_tiles);
-  mesh.shapes = runtime.create_field<ShapeBlock>("side_shapes", mesh.block_tiles);
-  mesh.is_tile_wet = runtime.create_field<std::uint32_t>("is_tile_wet", mesh.tile_elements);
 
-  HaloFields& halo = mesh.halo;
-  halo.cell_tiles = create_partition([](const TilePlan& plan) { return plan.layer_offsets.back(); });
-  halo.block_tiles =
-      create_partition([](const TilePlan& plan) { return count_blocks(plan.layer_offsets[halo_depth - 1]); });
-  halo.open_side_tiles = create_partition([](const TilePlan& plan) { return plan.open_side_count; });
-  halo.layer_offsets = runtime.create_field<LayerOffsets>("halo_layer_offsets", mesh.tile_elements);
-  halo.cells = runtime.create_field<Cell>("halo_cells", halo.cell_tiles);
-  halo.ordinals = runtime.create_field<std::uint32_t>("halo_ordinals", halo.cell_tiles);
-  halo.neighbors = runtime.create_field<NeighborBlock>("halo_neighbors", halo.block_tiles);
-  halo.shapes = runtime.create_field<ShapeBlock>("halo_side_shapes", halo.block_tiles);
-  halo.open_sides = runtime.create_field<OpenSide>("open_sides", halo.open_side_tiles);
+  [[nodiscard]] std::size_t count_cells(std::size_t tile) const { return patch_counts_[tile] * mesh_.cells_per_patch; }
 
-  const reprise::Partition corner_tiles = runtime.create_partition(mesh.cells_per_patch, 1);
-  mesh.patch_corners = runtime.create_field<NodeTriple>("patch_corners", corner_tiles);
-  mesh.all_patch_corners = corner_tiles[0];
-  reprise::Partition node_tiles =
-      create_partition([&](const TilePlan& plan) { return plan.patch_count * mesh.nodes_per_patch; });
-  mesh.nodes = runtime.create_field<Location>("nodes", node_tiles);
-  return node_tiles;
-}
-
-void build_tiles(reprise::Runtime& runtime, PlanService& service, const PlanHeader& header,
-                 const std::vector<TilePlan>& plans, const MeshFields& mesh, const reprise::Partition& node_tiles) {
-  const std::size_t triangle_count =
-      mesh.cell_tiles.get_element_count() / mesh.cells_per_patch + mesh.halo.cell_tiles.get_element_count();
-  const std::size_t batch_count = std::min(1 + triangle_count * sizeof(Triangle) / maximum_batch_bytes, plans.size());
-  const HaloFields& halo = mesh.halo;
-  for (std::size_t batch = 0; batch < batch_count; ++batch) {
-    std::vector<reprise::Future<std::uint64_t>> cell_counts;
-    // Consecutive tiles have the same home, so a batch takes its tiles at a stride.
-    for (std::size_t tile = batch; tile < plans.size(); tile += batch_count) {
-      const reprise::Subset cells = mesh.cell_tiles[tile];
-      const reprise::Subset blocks = mesh.block_tiles[tile];
-      cell_counts.push_back(runtime.launch<build_tile>(
-          halo.layer_offsets[mesh.tile_elements[tile]], mesh.cells[cells], mesh.cell_sizes[cells],
-          mesh.nodes[node_tiles[tile]], mesh.neighbors[blocks], mesh.shapes[blocks], halo.cells[halo.cell_tiles[tile]],
-          halo.ordinals[halo.cell_tiles[tile]], halo.neighbors[halo.block_tiles[tile]],
-          halo.shapes[halo.block_tiles[tile]], halo.open_sides[halo.open_side_tiles[tile]],
-          service.query<&MeshPlan::pack_tile>("pack_tile", tile), plans[tile], header));
-    }
-    runtime.wait(runtime.reduce(reprise::Reduction::sum, cell_counts));
+  reprise::Partition create_partition(const std::function<std::size_t(std::size_t)>& get_size) {
+    std::vector<std::size_t> sizes(mesh_.tile_count);
+    for (std::size_t tile = 0; tile < sizes.size(); ++tile) sizes[tile] = get_size(tile);
+    return runtime_.create_partition(sizes);
   }
-}
+
+  /// Consecutive tiles have the same home, so batch `i` has the tiles `i`, `i + count`, ...
+  [[nodiscard]] std::size_t count_batches(std::size_t bytes_per_patch) const {
+    const std::size_t bytes = mesh_.cell_tiles.get_element_count() / mesh_.cells_per_patch * bytes_per_patch;
+    return std::min(1 + bytes / (service_.get_planner_count() * maximum_batch_bytes), mesh_.tile_count);
+  }
+
+  void order_tiles() {
+    layouts_.resize(mesh_.tile_count);
+    const std::size_t batch_count = count_batches(sizeof(Patch));
+    for (std::size_t batch = 0; batch < batch_count; ++batch) {
+      std::vector<reprise::Future<std::vector<std::uint8_t>>> results;
+      for (std::size_t tile = batch; tile < mesh_.tile_count; tile += batch_count) {
+        results.push_back(runtime_.launch<order_cells>(
+            mesh_.cell_origins[mesh_.cell_tiles[tile]],
+            service_.query<&MeshPlan::list_patches>("list_patches", tile, mesh_.tile_count), header_));
+      }
+      const std::vector<std::uint8_t> encoded_layouts = runtime_.wait(runtime_.gather(results));
+      std::span bytes(encoded_layouts);
+      for (std::size_t tile = batch; tile < mesh_.tile_count; tile += batch_count)
+        layouts_[tile] = decode_layout(bytes);
+    }
+  }
+
+  void create_fields() {
+    mesh_.block_tiles = create_partition([this](std::size_t tile) { return count_blocks(count_cells(tile)); });
+    mesh_.border_tiles = create_partition([this](std::size_t tile) { return layouts_[tile].border_count; });
+    mesh_.patch_tiles = create_partition([this](std::size_t tile) { return patch_counts_[tile]; });
+    mesh_.node_tiles =
+        create_partition([this](std::size_t tile) { return patch_counts_[tile] * mesh_.nodes_per_patch; });
+    mesh_.structure_tiles = create_partition([this](std::size_t tile) { return layouts_[tile].structure_side_count; });
+    mesh_.tile_elements = runtime_.create_partition(mesh_.tile_count, mesh_.tile_count);
+    const reprise::Partition corner_tiles = runtime_.create_partition(mesh_.cells_per_patch, 1);
+    mesh_.all_patch_corners = corner_tiles[0];
+    mesh_.cells = runtime_.create_field<Cell>("cells", mesh_.cell_tiles);
+    mesh_.cell_sizes = runtime_.create_field<float>("cell_sizes", mesh_.cell_tiles);
+    mesh_.neighbors = runtime_.create_field<NeighborBlock>("neighbors", mesh_.block_tiles);
+    mesh_.shapes = runtime_.create_field<ShapeBlock>("side_shapes", mesh_.block_tiles);
+    mesh_.dry_step_counts = runtime_.create_field<std::uint32_t>("dry_step_counts", mesh_.tile_elements);
+    mesh_.structure_sides = runtime_.create_field<StructureSide>("structure_sides", mesh_.structure_tiles);
+    mesh_.patch_ids = runtime_.create_field<std::uint32_t>("patch_ids", mesh_.patch_tiles);
+    mesh_.patch_corners = runtime_.create_field<NodeTriple>("patch_corners", corner_tiles);
+    mesh_.nodes = runtime_.create_field<Location>("nodes", mesh_.node_tiles);
+  }
+
+  /// `tiles` is the partition of a field that holds the first cells of each tile.
+  reprise::SubsetList create_subset_list(const std::vector<std::vector<Import>>& imports,
+                                         const reprise::Partition& tiles) {
+    std::vector<reprise::Subset> subsets;
+    std::vector<std::size_t> indices;
+    for (const std::vector<Import>& ranges : imports) {
+      indices.clear();
+      for (const auto& [source, begin, end] : ranges) {
+        indices.resize(indices.size() + end - begin);
+        std::iota(indices.end() - (end - begin), indices.end(), tiles.get_offset(source) + begin);
+      }
+      subsets.push_back(runtime_.create_subset(indices));
+    }
+    return runtime_.create_subset_list(subsets);
+  }
+
+  void create_halos() {
+    std::vector<std::vector<Import>> imports(mesh_.tile_count);
+    std::vector<std::size_t> halo_sizes(mesh_.tile_count);
+    const auto add_imports = [&](bool is_border) {
+      for (std::uint32_t source = 0; source < mesh_.tile_count; ++source) {
+        const std::uint32_t border_count = layouts_[source].border_count;
+        for (const auto& [reader, begin, size] : layouts_[source].exports) {
+          const Import range = is_border ? Import{source, begin, std::min(begin + size, border_count)}
+                                         : Import{source, std::max(begin, border_count), begin + size};
+          if (range.begin >= range.end) continue;
+          imports[reader].push_back(range);
+          halo_sizes[reader] += range.end - range.begin;
+        }
+      }
+    };
+    add_imports(true);
+    mesh_.border_halos = create_subset_list(imports, mesh_.border_tiles);
+    add_imports(false);
+    mesh_.halos = create_subset_list(imports, mesh_.cell_tiles);
+
+    HaloFields& halo = mesh_.halo;
+    halo.cell_tiles = runtime_.create_partition(halo_sizes);
+    halo.block_tiles =
+        create_partition([this](std::size_t tile) { return count_blocks(layouts_[tile].inner_halo_count); });
+    halo.open_side_tiles = create_partition([this](std::size_t tile) { return layouts_[tile].open_side_count; });
+    halo.layer_offsets = runtime_.create_field<LayerOffsets>("halo_layer_offsets", mesh_.tile_elements);
+    halo.cells = runtime_.create_field<Cell>("halo_cells", halo.cell_tiles);
+    halo.ordinals = runtime_.create_field<std::uint32_t>("halo_ordinals", halo.cell_tiles);
+    halo.neighbors = runtime_.create_field<NeighborBlock>("halo_neighbors", halo.block_tiles);
+    halo.shapes = runtime_.create_field<ShapeBlock>("halo_side_shapes", halo.block_tiles);
+    halo.open_sides = runtime_.create_field<OpenSide>("open_sides", halo.open_side_tiles);
+  }
+
+  reprise::Future<std::uint64_t> launch_build(std::size_t tile) {
+    const HaloFields& halo = mesh_.halo;
+    const reprise::Subset cells = mesh_.cell_tiles[tile];
+    const reprise::Subset blocks = mesh_.block_tiles[tile];
+    const auto structure_sides = mesh_.structure_sides[mesh_.structure_tiles[tile]];
+    reprise::Future<std::uint64_t> count = runtime_.launch<build_tile>(
+        halo.layer_offsets[mesh_.tile_elements[tile]], mesh_.cells[cells], mesh_.cell_sizes[cells],
+        mesh_.nodes[mesh_.node_tiles[tile]], mesh_.neighbors[blocks], mesh_.shapes[blocks],
+        halo.cells[halo.cell_tiles[tile]], halo.ordinals[halo.cell_tiles[tile]], halo.neighbors[halo.block_tiles[tile]],
+        halo.shapes[halo.block_tiles[tile]], halo.open_sides[halo.open_side_tiles[tile]], structure_sides,
+        mesh_.patch_ids[mesh_.patch_tiles[tile]], mesh_.cell_origins[cells],
+        service_.query<&MeshPlan::list_geometry>("list_geometry", tile, mesh_.tile_count), header_);
+    if (layouts_[tile].structure_side_count == 0) return count;
+    return runtime_.launch<attach_structures>(
+        structure_sides, service_.query<&MeshPlan::list_structures>("list_structures", tile, mesh_.tile_count));
+  }
+
+  void build_tiles() {
+    // One exchange for all batches. build_tile() replaces the origins with the ordinals.
+    runtime_.launch_index<copy_origins>(mesh_.tile_count, mesh_.halo.ordinals[mesh_.halo.cell_tiles],
+                                        mesh_.cell_origins[mesh_.halos]);
+    const std::size_t batch_count = count_batches(sizeof(PatchGeometry));
+    for (std::size_t batch = 0; batch < batch_count; ++batch) {
+      std::vector<reprise::Future<std::uint64_t>> counts;
+      for (std::size_t tile = batch; tile < mesh_.tile_count; tile += batch_count) counts.push_back(launch_build(tile));
+      runtime_.wait(runtime_.reduce(reprise::Reduction::sum, counts));
+    }
+    mesh_.donor_neighbors = mesh_.neighbors;
+    if (mesh_.structure_tiles.get_element_count() == 0) return;
+    mesh_.donor_neighbors = runtime_.create_field<NeighborBlock>("donor_neighbors", mesh_.block_tiles);
+    runtime_.launch_index<connect_structures>(mesh_.tile_count, mesh_.donor_neighbors[mesh_.block_tiles],
+                                              mesh_.neighbors[mesh_.block_tiles],
+                                              mesh_.structure_sides[mesh_.structure_tiles]);
+  }
+
+  static void copy_origins(reprise::Write<std::uint32_t> copy, reprise::Read<std::uint32_t> origins) {
+    std::ranges::copy(origins, copy.begin());
+  }
+
+  reprise::Runtime& runtime_;
+  PlanService& service_;
+  PlanHeader header_;
+  std::vector<std::uint32_t> patch_counts_;
+  std::vector<TileLayout> layouts_;
+  MeshFields mesh_;
+};
 
 }  // namespace
 
 MeshFields distribute_mesh(reprise::Runtime& runtime, PlanService& service) {
-  const PlanHeader header = runtime.wait(service.query<&MeshPlan::get_header>("get_header"));
-  const std::vector<TilePlan> plans = runtime.wait(service.query<&MeshPlan::get_tile_plans>("get_tile_plans"));
-  const Subdivision subdivision(header.level);
-  MeshFields mesh;
-  mesh.is_geographic = header.surface.is_geographic();
-  mesh.depths = header.depths;
-  mesh.tile_count = plans.size();
-  mesh.cells_per_patch = subdivision.get_child_count();
-  mesh.nodes_per_patch = subdivision.get_node_count();
-  const std::vector<std::uint32_t> halo_cells =
-      runtime.wait(service.query<&MeshPlan::get_halo_cells>("get_halo_cells"));
-  const reprise::Partition node_tiles = create_fields(runtime, plans, mesh);
-  create_halo_lists(runtime, plans, halo_cells, mesh);
-  runtime.write(mesh.patch_corners[mesh.all_patch_corners], subdivision.create_corner_indices());
-  build_tiles(runtime, service, header, plans, mesh, node_tiles);
-  return mesh;
+  return Distributor(runtime, service).distribute_mesh();
 }
 
 }  // namespace coastal::mesh

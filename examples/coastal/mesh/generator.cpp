@@ -32,6 +32,13 @@ double compute_lagoon_depth(double x, double y) {
   return shelf - barrier - mainland - island + channel;
 }
 
+double compute_floodplain_depth(double x, double y) {
+  const double sea = 4.2 * compute_smoothstep(0.9 + 0.02 * (x - 4) * (x - 4), 0, y);
+  const double land = 0.2 + 0.25 * y + 4 * compute_bump(x - 4, 1.2) * compute_bump(y - 4.5, 2);
+  const double estuaries = compute_bump(x - 1.5 - 0.02 * y * y, 0.5) + compute_bump(x - 6 - 0.1 * y, 0.4);
+  return std::max(sea, 4.2 * estuaries * compute_smoothstep(8, 2, y)) - land;
+}
+
 }  // namespace
 
 SourceMesh triangulate_grid(std::vector<SourceNode> nodes, std::uint32_t column_count) {
@@ -49,9 +56,10 @@ SourceMesh triangulate_grid(std::vector<SourceNode> nodes, std::uint32_t column_
   return mesh;
 }
 
-SourceMesh generate_lagoon() {
+namespace {
+
+SourceMesh generate_square(const char* name, double spacing_km, double (*compute_depth)(double x, double y)) {
   constexpr std::uint32_t interval_count = 64;
-  constexpr double spacing_km = 0.5;
   std::vector<SourceNode> nodes;
   for (std::uint32_t row = 0; row <= interval_count; ++row) {
     for (std::uint32_t column = 0; column <= interval_count; ++column) {
@@ -59,12 +67,18 @@ SourceMesh generate_lagoon() {
       const double shift = column % interval_count == 0 ? 0 : 0.5 * (row % 2) - 0.25;
       const double x = (column + shift) * spacing_km;
       const double y = row * spacing_km;
-      nodes.push_back({{1000 * x, 1000 * y}, compute_lagoon_depth(x, y)});
+      nodes.push_back({{1000 * x, 1000 * y}, compute_depth(x, y)});
     }
   }
   SourceMesh mesh = triangulate_grid(std::move(nodes), interval_count + 1);
-  mesh.name = "built-in lagoon";
+  mesh.name = name;
   return mesh;
 }
+
+}  // namespace
+
+SourceMesh generate_lagoon() { return generate_square("built-in lagoon", 0.5, compute_lagoon_depth); }
+
+SourceMesh generate_floodplain() { return generate_square("built-in floodplain", 0.125, compute_floodplain_depth); }
 
 }  // namespace coastal::mesh

@@ -17,11 +17,12 @@ struct Mesh {
   std::vector<Probe> transect;  ///< Along the diagonal of the bounding box.
 };
 
-/// One node loads and partitions the coarse mesh, and sends each tile's triangles to its home, where a task refines
+/// A few nodes load and partition the coarse mesh, and send each tile's triangles to its home, where a task refines
 /// them. Blocks. Throws InputError on every node.
 Mesh create_mesh(reprise::Runtime& runtime, const MeshInput& input, const Options& options);
 
-/// Recomputes MeshFields::is_tile_wet. The other libraries skip the arithmetic of dry tiles.
+/// Advances MeshFields::dry_step_counts, which the solver resets where water enters. The other libraries skip the
+/// arithmetic of dry tiles.
 void update_wet_tiles(reprise::Runtime& runtime, const MeshFields& mesh, reprise::Field<Flow> flow);
 
 struct Summary {

@@ -56,22 +56,28 @@ std::size_t count_refined_triangles(std::size_t triangle_count, std::uint32_t re
   return refined_count;
 }
 
-MeshPlan::MeshPlan(SourceMesh source, const Options& options) : surface_(source) {
+MeshPlan::MeshPlan(SourceMesh source, const Options& options) {
+  header_.surface = Surface(source);
   const Bounds bounds = compute_bounds(source);
-  TriangleMesh triangles = connect_triangles(std::move(source), surface_);
-  depths_ = find_depth_range(triangles);
+  TriangleMesh triangles = connect_triangles(std::move(source), header_.surface);
   const std::size_t cell_count = count_refined_triangles(triangles.get_triangle_count(), options.refinement_level);
+  header_.depths = find_depth_range(triangles);
+  header_.structure_counts = triangles.structure_counts;
+  structures_ = std::exchange(triangles.structures, {});
+  for (SourceStructure& side : structures_) side.structure.width /= static_cast<float>(1U << options.refinement_level);
   tiling_ =
       create_tiling(std::move(triangles), options.refinement_level, select_tile_count(options.tile_count, cell_count));
+  header_.level = tiling_.remaining_level;
+  header_.patch_level = options.refinement_level - header_.level;
+  header_.layer_count = options.halo_layer_count;
   find_probes(bounds, options.stations);
-  for (std::size_t tile = 0; tile < tiling_.get_tile_count(); ++tile) plan_tile(tile);
 }
 
 void MeshPlan::find_probes(const Bounds& bounds, const std::vector<Location>& stations) {
-  const ProbeFinder finder(tiling_, surface_);
+  const ProbeFinder finder(tiling_, header_.surface);
   transect_ = finder.find_transect(bounds);
   for (const Location& station : stations) {
-    const std::optional<Probe> probe = finder.find_probe(surface_.create_vertex({station}));
+    const std::optional<Probe> probe = finder.find_probe(header_.surface.create_vertex({station}));
     if (!probe) throw InputError(fmt::format("station ({}, {}) is outside the mesh", station.x, station.y));
     stations_.push_back(*probe);
   }
@@ -80,57 +86,55 @@ void MeshPlan::find_probes(const Bounds& bounds, const std::vector<Location>& st
   }
 }
 
-/// Takes time in proportion to the patches and the halo, not to the cells.
-void MeshPlan::plan_tile(std::size_t tile) {
-  const Subdivision subdivision(tiling_.remaining_level);
-  const std::uint32_t begin = tiling_.offsets[tile];
-  const std::uint32_t end = tiling_.offsets[tile + 1];
-  const auto get_patch = [this](std::uint32_t cell) { return cell >> (2 * tiling_.remaining_level); };
-  const auto is_in_tile = [=](std::uint32_t patch) { return patch >= begin && patch < end; };
-  TilePlan plan{end - begin};
-  std::vector<std::uint32_t> halo;
-  absl::flat_hash_set<std::uint32_t> visited_cells;
-  const auto visit_neighbor = [&](Neighbor neighbor) {
-    const std::uint32_t cell = neighbor.triangle;
-    if (cell == Neighbor::open_boundary) ++plan.open_side_count;
-    if (!neighbor.is_boundary() && !is_in_tile(get_patch(cell)) && visited_cells.insert(cell).second)
-      halo.push_back(cell);
+std::vector<std::uint32_t> MeshPlan::count_patches() const {
+  std::vector<std::uint32_t> counts(tiling_.get_tile_count());
+  for (std::size_t tile = 0; tile < counts.size(); ++tile)
+    counts[tile] = tiling_.offsets[tile + 1] - tiling_.offsets[tile];
+  return counts;
+}
+
+std::vector<Patch> MeshPlan::list_patches(std::size_t tile) const {
+  const std::vector<std::uint32_t>& offsets = tiling_.offsets;
+  std::vector<Patch> patches;
+  const auto add_patch = [&](std::uint32_t index, std::uint32_t owner) {
+    patches.push_back({index, tiling_.patch_ids[index], owner, tiling_.patches.neighbors[index]});
   };
-  for (std::uint32_t patch = begin; patch < end; ++patch) {
-    for (const Neighbor neighbor : tiling_.patches.neighbors[patch]) {
-      if (is_in_tile(neighbor.triangle)) continue;
-      for (std::uint32_t interval = 0; interval < subdivision.get_interval_count(); ++interval) {
-        visit_neighbor(subdivision.get_side_neighbor(neighbor, interval));
+  for (std::uint32_t index = offsets[tile]; index < offsets[tile + 1]; ++index) add_patch(index, tile);
+  absl::flat_hash_set<std::uint32_t> visited;
+  for (std::size_t layer = 0, ordinal = 0; layer < header_.layer_count; ++layer) {
+    for (const std::size_t end = patches.size(); ordinal < end; ++ordinal) {
+      for (const Neighbor neighbor : tiling_.patches.neighbors[patches[ordinal].index]) {
+        const std::uint32_t index = neighbor.triangle;
+        if (neighbor.is_boundary() || (index >= offsets[tile] && index < offsets[tile + 1])) continue;
+        if (visited.insert(index).second)
+          add_patch(index, std::ranges::upper_bound(offsets, index) - offsets.begin() - 1);
       }
     }
   }
-  for (std::size_t layer = 0; layer < halo_depth; ++layer) {
-    std::sort(halo.begin() + plan.layer_offsets[layer], halo.end());
-    plan.layer_offsets[layer + 1] = static_cast<std::uint32_t>(halo.size());
-    if (layer + 1 == halo_depth) break;
-    for (std::uint32_t index = plan.layer_offsets[layer]; index < plan.layer_offsets[layer + 1]; ++index) {
-      const Neighbors& parent = tiling_.patches.neighbors[get_patch(halo[index])];
-      for (const Neighbor neighbor : subdivision.find_child_neighbors(parent, halo[index])) visit_neighbor(neighbor);
-    }
-  }
-  tile_plans_.push_back(plan);
-  halo_offsets_.push_back(halo_cells_.size());
-  halo_cells_.insert(halo_cells_.end(), halo.begin(), halo.end());
+  return patches;
 }
 
-std::vector<Triangle> MeshPlan::pack_tile(std::size_t tile) const {
-  const Subdivision subdivision(tiling_.remaining_level);
-  const auto halo = std::span(halo_cells_).subspan(halo_offsets_[tile], tile_plans_[tile].layer_offsets.back());
-  std::vector<Triangle> triangles;
-  triangles.reserve(tile_plans_[tile].patch_count + halo.size());
-  for (std::uint32_t patch = tiling_.offsets[tile]; patch < tiling_.offsets[tile + 1]; ++patch) {
-    triangles.push_back(tiling_.patches.get_triangle(patch));
+std::vector<PatchGeometry> MeshPlan::list_geometry(std::size_t tile) const {
+  const std::vector<Patch> patches = list_patches(tile);
+  std::vector<PatchGeometry> geometry;
+  geometry.reserve(patches.size());
+  for (const Patch& patch : patches) {
+    geometry.push_back({patch, tiling_.patches.get_corners(tiling_.patches.corners[patch.index])});
   }
-  for (const std::uint32_t cell : halo) {
-    const Triangle patch = tiling_.patches.get_triangle(cell / subdivision.get_child_count());
-    triangles.push_back(subdivision.create_child(patch, cell % subdivision.get_child_count()));
+  return geometry;
+}
+
+std::vector<SourceStructure> MeshPlan::list_structures(std::size_t tile) const {
+  std::vector<SourceStructure> structures;
+  for (std::uint32_t index = tiling_.offsets[tile]; index < tiling_.offsets[tile + 1]; ++index) {
+    const std::uint32_t triangle = Subdivision(header_.patch_level).get_parent(tiling_.patch_ids[index]);
+    for (std::uint32_t side = 0; side < 3; ++side) {
+      if (!tiling_.patches.neighbors[index][side].is_structure) continue;
+      structures.push_back(*std::ranges::lower_bound(structures_, 3 * triangle + side, {}, &SourceStructure::side));
+    }
   }
-  return triangles;
+  std::ranges::sort(structures, {}, &SourceStructure::side);
+  return structures;
 }
 
 }  // namespace coastal::mesh

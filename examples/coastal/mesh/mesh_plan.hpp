@@ -1,4 +1,4 @@
-// The partitioned mesh, which exists on one node during set-up.
+// The partitioned mesh, which exists on a few nodes during set-up.
 #pragma once
 
 #include <cstddef>
@@ -15,41 +15,49 @@ std::size_t count_refined_triangles(std::size_t triangle_count, std::uint32_t re
 
 struct PlanHeader {
   Surface surface;
-  std::uint64_t level = 0;  ///< Refinements from a patch to its cells.
+  std::uint64_t patch_level = 0;  ///< Refinements from a triangle of the source to its patches.
+  std::uint32_t level = 0;        ///< Refinements from a patch to its cells.
+  std::uint32_t layer_count = 0;  ///< Of each halo.
   DepthRange depths;
+  StructureCounts structure_counts;
 };
 
-/// The sizes of a tile's fields.
-struct TilePlan {
-  std::uint32_t patch_count = 0;
-  std::uint32_t open_side_count = 0;
-  LayerOffsets layer_offsets{};
+struct Patch {
+  std::uint32_t index = 0;
+  std::uint32_t id = 0;  ///< See MeshFields::patch_ids.
+  std::uint32_t tile = 0;
+  Neighbors neighbors;
 };
 
+struct PatchGeometry {
+  Patch patch;
+  Corners corners;
+};
+
+/// Its time and memory follow the patches, not the cells.
 class MeshPlan {
  public:
   /// Throws InputError.
   MeshPlan(SourceMesh source, const Options& options);
 
-  [[nodiscard]] PlanHeader get_header() const { return {surface_, tiling_.remaining_level, depths_}; }
-  [[nodiscard]] const std::vector<TilePlan>& get_tile_plans() const { return tile_plans_; }
-  /// The cells of all halos, tile by tile and layer by layer. Each layer is ascending.
-  [[nodiscard]] const std::vector<std::uint32_t>& get_halo_cells() const { return halo_cells_; }
+  [[nodiscard]] const PlanHeader& get_header() const { return header_; }
+  /// For each tile.
+  [[nodiscard]] std::vector<std::uint32_t> count_patches() const;
   [[nodiscard]] const std::vector<Probe>& get_stations() const { return stations_; }
   [[nodiscard]] const std::vector<Probe>& get_transect() const { return transect_; }
-  /// The patches of `tile`, and then the cells of its halo.
-  [[nodiscard]] std::vector<Triangle> pack_tile(std::size_t tile) const;
+  /// The patches of `tile`, and then all that may hold a cell of its halo.
+  [[nodiscard]] std::vector<Patch> list_patches(std::size_t tile) const;
+  /// The same patches with their corners.
+  [[nodiscard]] std::vector<PatchGeometry> list_geometry(std::size_t tile) const;
+  /// Those on the patches of `tile`, ordered by side, with the width of one cell's side.
+  [[nodiscard]] std::vector<SourceStructure> list_structures(std::size_t tile) const;
 
  private:
   void find_probes(const Bounds& bounds, const std::vector<Location>& stations);
-  void plan_tile(std::size_t tile);
 
-  Surface surface_;
-  DepthRange depths_;
+  PlanHeader header_;
   Tiling tiling_;
-  std::vector<TilePlan> tile_plans_;
-  std::vector<std::uint32_t> halo_cells_;
-  std::vector<std::size_t> halo_offsets_;  ///< Of each tile's first entry in `halo_cells_`.
+  std::vector<SourceStructure> structures_;
   std::vector<Probe> stations_;
   std::vector<Probe> transect_;
 };

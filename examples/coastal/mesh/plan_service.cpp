@@ -7,13 +7,27 @@
 #include "mesh/digest.hpp"
 
 namespace coastal::mesh {
+namespace {
+
+/// The default tile count is not known before the plan, and is about that of the lagoon for a small file.
+std::uint32_t count_planners(const MeshInput& input, const Options& options) {
+  constexpr std::size_t tiles_per_planner = 128;
+  constexpr std::size_t maximum_planner_count = 32;
+  const std::size_t tile_count =
+      options.tile_count != 0 ? options.tile_count : std::size_t{1} << (2 * options.refinement_level);
+  return input.is_small ? std::clamp<std::size_t>(tile_count / tiles_per_planner, 1, maximum_planner_count) : 1;
+}
+
+}  // namespace
 
 PlanService::PlanService(reprise::Runtime& runtime, const MeshInput& input, const Options& options)
     : runtime_(runtime),
       input_(input),
       options_(options),
-      digest_(extend_digest(extend_digest(input.digest, options.stations),
-                            std::array<std::uint64_t, 2>{options.refinement_level, options.tile_count})) {}
+      digest_(extend_digest(
+          extend_digest(input.digest, options.stations),
+          std::array<std::uint64_t, 3>{options.refinement_level, options.tile_count, options.halo_layer_count})),
+      planner_count_(count_planners(input, options)) {}
 
 void PlanService::validate_input() {
   const auto find_error = [](const reprise::TaskContext& context) {
@@ -21,13 +35,16 @@ void PlanService::validate_input() {
     try {
       get_service(context).get_plan();
     } catch (const InputError& exception) {
-      error = exception.what();
+      error = std::string(exception.what()) + '\0';
     }
     context.set_result(std::as_bytes(std::span(error)));
   };
-  const reprise::DynamicFuture result = launch_task("plan_mesh", find_error, {}, 0, reprise::CallSite::get_current());
-  const std::string_view error = runtime_.wait_dynamic(result, reprise::CallSite::get_current());
-  if (!error.empty()) throw InputError(std::string(error));
+  std::vector<reprise::Future<std::vector<char>>> results;
+  for (std::uint32_t planner = 0; planner < planner_count_; ++planner) {
+    results.emplace_back(launch_task("plan_mesh", find_error, {}, 0, planner, reprise::CallSite::get_current()));
+  }
+  const std::vector<char> errors = runtime_.wait(runtime_.gather(results));
+  if (!errors.empty()) throw InputError(errors.data());
 }
 
 const MeshPlan& PlanService::get_plan() {
@@ -38,11 +55,12 @@ const MeshPlan& PlanService::get_plan() {
 
 reprise::DynamicFuture PlanService::launch_task(std::string_view name, void (*function)(const reprise::TaskContext&),
                                                 reprise::ElementType result_type, std::uint64_t tile,
-                                                reprise::CallSite site) {
+                                                std::uint32_t planner, reprise::CallSite site) {
   const Arguments arguments{digest_, tile};
   return runtime_.launch_dynamic(
       runtime_.define_task(name, function, this, result_type),
-      {.arguments = std::as_bytes(std::span(&arguments, 1)), .placement = reprise::Placement{}}, site);
+      {.arguments = std::as_bytes(std::span(&arguments, 1)), .placement = reprise::Placement{planner, planner_count_}},
+      site);
 }
 
 }  // namespace coastal::mesh

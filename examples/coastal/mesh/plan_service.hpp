@@ -14,7 +14,8 @@
 
 namespace coastal::mesh {
 
-/// Runs the member functions of MeshPlan as tasks on one node, which alone loads the mesh.
+/// Runs the member functions of MeshPlan as tasks on the planners: the nodes that load the mesh. A large mesh file has
+/// one. Otherwise each group of tiles has its own, so that no node sends to all others.
 ///
 /// The plan is a cache, not state: it is a function of the input and the options, and whichever task needs it first
 /// computes it. So no checkpoint holds it, and a resume after the set-up does not parse the file. Every task has the
@@ -29,9 +30,10 @@ class PlanService {
   /// Call it before any query. Blocks, and throws InputError on every node if the mesh or the options are invalid.
   void validate_input();
 
-  /// Issues `Method`, with `tile` as its argument if it has one. `name` appears in reports.
+  /// Issues `Method`, on the planner of `tile`, with `tile` as its argument if it has one. `name` appears in reports.
   template <auto Method>
-  auto query(std::string_view name, std::uint64_t tile = 0, reprise::CallSite site = reprise::CallSite::get_current()) {
+  auto query(std::string_view name, std::uint64_t tile = 0, std::uint64_t tile_count = 1,
+             reprise::CallSite site = reprise::CallSite::get_current()) {
     using Result = std::remove_cvref_t<decltype(call_method<Method>(*plan_, tile))>;
     constexpr bool is_plain = std::is_trivially_copyable_v<Result>;
     const auto run_query = [](const reprise::TaskContext& context) {
@@ -44,9 +46,11 @@ class PlanService {
         context.set_result(std::as_bytes(std::span(result)));
       }
     };
-    return reprise::Future<Result>(
-        launch_task(name, run_query, is_plain ? reprise::element_type_of<Result> : reprise::ElementType{}, tile, site));
+    return reprise::Future<Result>(launch_task(name, run_query,
+                                               is_plain ? reprise::element_type_of<Result> : reprise::ElementType{},
+                                               tile, tile * planner_count_ / tile_count, site));
   }
+  [[nodiscard]] std::size_t get_planner_count() const { return planner_count_; }
 
  private:
   struct Arguments {
@@ -68,12 +72,14 @@ class PlanService {
   /// Thread-safe. Throws InputError.
   const MeshPlan& get_plan();
   reprise::DynamicFuture launch_task(std::string_view name, void (*function)(const reprise::TaskContext&),
-                                     reprise::ElementType result_type, std::uint64_t tile, reprise::CallSite site);
+                                     reprise::ElementType result_type, std::uint64_t tile, std::uint32_t planner,
+                                     reprise::CallSite site);
 
   reprise::Runtime& runtime_;
   const MeshInput& input_;
   const Options& options_;
   std::uint64_t digest_;
+  std::uint32_t planner_count_;
   std::mutex plan_mutex_;
   std::optional<MeshPlan> plan_;
 };

@@ -35,12 +35,14 @@ bool ProbeFinder::contains_point(const Corners& corners, const Vertex& point) co
          surface_.compute_area({third, first, point}) >= tolerance;
 }
 
-std::optional<Probe> ProbeFinder::search_patch(const Triangle& patch, const Vertex& point) const {
+std::optional<Probe> ProbeFinder::search_patch(std::uint32_t patch, const Vertex& point) const {
+  const Corners patch_corners = tiling_.patches.get_corners(tiling_.patches.corners[patch]);
+  if (!contains_point(patch_corners, point)) return std::nullopt;
   const Subdivision subdivision(tiling_.remaining_level);
   for (std::uint32_t child = 0; child < subdivision.get_child_count(); ++child) {
-    const Triangle cell = subdivision.create_child(patch, child);
-    if (contains_point(cell.corners, point))
-      return Probe{cell.index, surface_.compute_location(compute_centroid(cell.corners))};
+    const Corners corners = subdivision.compute_child_corners(patch_corners, child);
+    if (!contains_point(corners, point)) continue;
+    return Probe{patch * subdivision.get_child_count() + child, surface_.compute_location(compute_centroid(corners))};
   }
   return std::nullopt;
 }
@@ -49,9 +51,7 @@ std::optional<Probe> ProbeFinder::find_probe(const Vertex& point) const {
   for (std::size_t tile = 0; tile < balls_.size(); ++tile) {
     if (surface_.compute_distance(balls_[tile].centre, point) > balls_[tile].radius) continue;
     for (std::uint32_t index = tiling_.offsets[tile]; index < tiling_.offsets[tile + 1]; ++index) {
-      const Triangle patch = tiling_.patches.get_triangle(index);
-      if (!contains_point(patch.corners, point)) continue;
-      if (const std::optional<Probe> probe = search_patch(patch, point)) return probe;
+      if (const std::optional<Probe> probe = search_patch(index, point)) return probe;
     }
   }
   return std::nullopt;
@@ -66,8 +66,9 @@ std::vector<Probe> ProbeFinder::find_transect(const Bounds& bounds) const {
     if (const std::optional<Probe> probe = find_probe(surface_.create_vertex({location}))) probes.push_back(*probe);
   }
   if (probes.empty()) {
-    const Triangle cell = Subdivision(tiling_.remaining_level).create_child(tiling_.patches.get_triangle(0), 0);
-    probes.push_back({cell.index, surface_.compute_location(compute_centroid(cell.corners))});
+    const Corners patch = tiling_.patches.get_corners(tiling_.patches.corners[0]);
+    const Corners corners = Subdivision(tiling_.remaining_level).compute_child_corners(patch, 0);
+    probes.push_back({0, surface_.compute_location(compute_centroid(corners))});
   }
   return probes;
 }

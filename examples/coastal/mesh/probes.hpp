@@ -7,7 +7,8 @@
 
 namespace coastal::mesh {
 
-/// Finds the cells that contain given points. `tiling` and `surface` must outlive it.
+/// Finds the cells that contain given points. The `cell` of each result is an origin. `tiling` and `surface` must
+/// outlive it.
 class ProbeFinder {
  public:
   ProbeFinder(const Tiling& tiling, const Surface& surface);
@@ -24,7 +25,7 @@ class ProbeFinder {
   };
 
   [[nodiscard]] bool contains_point(const Corners& corners, const Vertex& point) const;
-  [[nodiscard]] std::optional<Probe> search_patch(const Triangle& patch, const Vertex& point) const;
+  [[nodiscard]] std::optional<Probe> search_patch(std::uint32_t patch, const Vertex& point) const;
 
   const Tiling& tiling_;
   const Surface& surface_;

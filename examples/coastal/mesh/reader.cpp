@@ -13,11 +13,19 @@ namespace {
 
 constexpr double maximum_absolute_depth = 20'000;
 constexpr double maximum_absolute_coordinate = 1e9;
+constexpr double maximum_weir_coefficient = 10;
 
 bool is_internal_weir(std::int64_t type) { return type % 10 == 4 || type % 10 == 5; }
 /// SCHISM marks the exterior and islands with 0 and 1, or -1 in some tools; ADCIRC adds 10 or 20 for the slip
 /// condition.
 bool is_wall(std::int64_t type) { return type < 30 && type % 10 <= 1; }
+
+std::optional<StructureKind> find_structure_kind(std::int64_t type) {
+  if (type % 10 == 2) return StructureKind::river;
+  if (type % 10 == 3) return StructureKind::external_weir;
+  if (type % 10 == 4) return StructureKind::internal_weir;
+  return std::nullopt;
+}
 
 class MeshParser {
  public:
@@ -132,12 +140,31 @@ class MeshParser {
 
   void parse_land_segment(std::size_t node_count) {
     const std::int64_t type = reader_.has_number() ? reader_.read_integer("land segment type") : 0;
-    if (!is_wall(type)) ++mesh_.flux_segment_count;
+    const std::optional<StructureKind> kind = find_structure_kind(type);
+    if (!kind && !is_wall(type)) ++mesh_.unsupported_segment_count;
+    SourceStructureSegment segment;
     for (std::size_t index = 0; index < node_count; ++index) {
       require_row("land boundary node", index, node_count);
-      read_node_reference();
-      if (is_internal_weir(type)) read_node_reference();
+      segment.nodes.push_back(read_node_reference());
+      segment.line_numbers.push_back(reader_.get_line_number());
+      if (is_internal_weir(type)) segment.partner_nodes.push_back(read_node_reference());
+      if (kind) segment.structures.push_back(parse_structure(*kind));
     }
+    if (kind) mesh_.structure_segments.push_back(std::move(segment));
+  }
+
+  Structure parse_structure(StructureKind kind) {
+    const auto read_coefficient = [this] {
+      const double value = read_bounded_real("weir coefficient", maximum_weir_coefficient);
+      if (value < 0) reader_.throw_error(fmt::format("weir coefficient {} is negative", value));
+      return static_cast<float>(value);
+    };
+    Structure structure{kind};
+    if (kind == StructureKind::river) return structure;
+    structure.crest = static_cast<float>(read_bounded_real("weir height", maximum_absolute_depth));
+    if (kind == StructureKind::internal_weir) structure.subcritical_coefficient = read_coefficient();
+    structure.supercritical_coefficient = read_coefficient();
+    return structure;
   }
 
   RecordReader reader_;

@@ -33,13 +33,19 @@ struct SourceSegment {
   std::vector<std::size_t> line_numbers;
 };
 
+struct SourceStructureSegment : SourceSegment {
+  std::vector<std::uint32_t> partner_nodes;  ///< Behind an internal weir.
+  std::vector<Structure> structures;         ///< The values at each node, without `river` and `width`.
+};
+
 struct SourceMesh {
   std::string name;
   Coordinates coordinates = Coordinates::automatic;
   std::vector<SourceNode> nodes;
   std::vector<SourceElement> elements;
-  std::vector<SourceSegment> open_segments;  ///< Every other boundary edge is a wall.
-  std::size_t flux_segment_count = 0;        ///< River, weir and radiation segments.
+  std::vector<SourceSegment> open_segments;  ///< A boundary edge of no segment is a wall.
+  std::vector<SourceStructureSegment> structure_segments;
+  std::size_t unsupported_segment_count = 0;  ///< Radiation boundaries, and weirs with pipes.
 };
 
 /// Parses an ADCIRC fort.14 or SCHISM hgrid.gr3 file. Throws InputError with the line number and the cause.
@@ -48,6 +54,9 @@ SourceMesh read_mesh(const std::string& path);
 
 /// A 32 km square of 8,192 triangles: a shelf, a barrier island with two inlets, and a lagoon with tidal flats.
 SourceMesh generate_lagoon();
+
+/// An 8 km square of 8,192 triangles: a strip of sea, two estuaries, and a low floodplain that covers most of it.
+SourceMesh generate_floodplain();
 
 /// Triangulates `nodes`, a grid in rows of `column_count` nodes. The first row is the open boundary.
 SourceMesh triangulate_grid(std::vector<SourceNode> nodes, std::uint32_t column_count);

@@ -1,87 +1,83 @@
-#include <cmath>
+#include <map>
+#include <utility>
 
 #include "mesh/triangles.hpp"
 
 namespace coastal::mesh {
+namespace {
 
-std::uint32_t Subdivision::get_side_child(std::uint32_t side, std::uint32_t interval) const {
-  const std::uint32_t reversed = interval_count_ - 1 - interval;
-  if (side == 0) return get_upright_child(interval, 0);
-  return side == 1 ? get_upright_child(reversed, interval) : get_upright_child(0, reversed);
+/// Quarters 0 to 2 lie at the corners of those numbers. Side `i` of every quarter is parallel to the parent's side `i`.
+constexpr std::uint32_t central_quarter = 3;
+
+std::uint32_t get_next(std::uint32_t corner) { return corner == 2 ? 0 : corner + 1; }
+std::uint32_t get_previous(std::uint32_t corner) { return corner == 0 ? 2 : corner - 1; }
+
+Vertex compute_midpoint(const Vertex& first, const Vertex& second) {
+  return {(first.x + second.x) / 2, (first.y + second.y) / 2, (first.z + second.z) / 2,
+          (first.depth + second.depth) / 2};
 }
 
-Neighbor Subdivision::get_side_neighbor(Neighbor neighbor, std::uint32_t interval) const {
-  if (neighbor.is_boundary()) return neighbor;
-  return {neighbor.triangle * get_child_count() + get_side_child(neighbor.side, interval_count_ - 1 - interval),
-          neighbor.side};
+Corners split_corners(const Corners& parent, std::uint32_t quarter) {
+  Corners corners;
+  for (std::uint32_t corner = 0; corner < 3; ++corner) {
+    corners[corner] = quarter == central_quarter
+                          ? compute_midpoint(parent[get_next(corner)], parent[get_previous(corner)])
+                          : compute_midpoint(parent[quarter], parent[corner]);
+  }
+  return corners;
 }
 
-Subdivision::Position Subdivision::find_position(std::uint32_t child) const {
-  // The last `k` rows hold `k * k` children.
-  const auto row = interval_count_ - 1 - static_cast<std::uint32_t>(std::sqrt(get_child_count() - 1 - child));
-  const std::uint32_t offset = child - get_upright_child(0, row);
-  return {offset / 2, row, offset % 2 == 1};
+Neighbors split_neighbors(const Neighbors& parent, std::uint32_t index) {
+  const std::uint32_t quarter = index % 4;
+  const std::uint32_t first = index - quarter;
+  if (quarter == central_quarter) return {{{first + 2, 0}, {first, 1}, {first + 1, 2}}};
+  Neighbors neighbors = parent;
+  neighbors[get_next(quarter)] = {first + central_quarter, get_next(quarter)};
+  // The triangle across a side runs along it in the opposite direction.
+  Neighbor& first_half = neighbors[quarter];
+  Neighbor& second_half = neighbors[get_previous(quarter)];
+  if (!first_half.is_boundary()) first_half.triangle = 4 * first_half.triangle + get_next(first_half.side);
+  if (!second_half.is_boundary()) second_half.triangle = 4 * second_half.triangle + second_half.side;
+  return neighbors;
 }
 
-Vertex Subdivision::create_node(const Corners& corners, std::uint32_t column, std::uint32_t row) const {
-  const double step = 1.0 / interval_count_;
-  return interpolate_vertex(corners, 1 - (column + row) * step, column * step, row * step);
+}  // namespace
+
+Neighbors Subdivision::find_child_neighbors(Neighbors neighbors, std::uint32_t index) const {
+  for (std::uint32_t level = level_; level-- > 0;) neighbors = split_neighbors(neighbors, index >> (2 * level));
+  return neighbors;
 }
 
-std::vector<Vertex> Subdivision::create_nodes(const Corners& corners) const {
-  std::vector<Vertex> nodes;
-  nodes.reserve(get_node_count());
-  for (std::uint32_t row = 0; row <= interval_count_; ++row) {
-    for (std::uint32_t column = 0; column + row <= interval_count_; ++column) {
-      nodes.push_back(create_node(corners, column, row));
+Corners Subdivision::compute_child_corners(Corners corners, std::uint32_t index) const {
+  for (std::uint32_t level = level_; level-- > 0;) corners = split_corners(corners, (index >> (2 * level)) % 4);
+  return corners;
+}
+
+Subdivision::Lattice Subdivision::create_lattice() const {
+  Lattice lattice;
+  std::map<std::pair<double, double>, std::uint32_t> nodes;
+  for (std::uint32_t child = 0; child < get_child_count(); ++child) {
+    const Corners corners = compute_child_corners({{{0, 0}, {1, 0}, {0, 1}}}, child);
+    NodeTriple& indices = lattice.corner_indices.emplace_back();
+    for (std::uint32_t corner = 0; corner < 3; ++corner) {
+      const auto [entry, is_new] = nodes.try_emplace({corners[corner].x, corners[corner].y}, nodes.size());
+      if (is_new) lattice.first_uses.push_back(3 * child + corner);
+      indices[corner] = entry->second;
     }
   }
-  return nodes;
-}
-
-std::vector<NodeTriple> Subdivision::create_corner_indices() const {
-  std::vector<NodeTriple> indices;
-  std::uint32_t node = 0;
-  for (std::uint32_t column_count = interval_count_; column_count > 0; --column_count, ++node) {
-    for (std::uint32_t column = 0; column < column_count; ++column, ++node) {
-      const std::uint32_t above = node + column_count + 1;
-      indices.push_back({node, node + 1, above});
-      if (column + 1 < column_count) indices.push_back({node + 1, above + 1, above});
-    }
-  }
-  return indices;
-}
-
-Neighbors Subdivision::find_child_neighbors(const Neighbors& parent, std::uint32_t index) const {
-  if (interval_count_ == 1) return parent;
-  const std::uint32_t child = index & (get_child_count() - 1);
-  const std::uint32_t first = index - child;
-  const auto [column, row, is_inverted] = find_position(child);
-  if (is_inverted) return {{{index + 1, 2}, {first + get_upright_child(column, row + 1), 0}, {index - 1, 1}}};
-  const std::uint32_t last = interval_count_ - 1;
-  return {row == 0 ? get_side_neighbor(parent[0], column) : Neighbor{first + get_upright_child(column, row - 1) + 1, 1},
-          column + row == last ? get_side_neighbor(parent[1], row) : Neighbor{index + 1, 2},
-          column == 0 ? get_side_neighbor(parent[2], last - row) : Neighbor{index - 1, 0}};
-}
-
-Triangle Subdivision::create_child(const Triangle& parent, std::uint32_t child) const {
-  if (interval_count_ == 1) return parent;
-  const auto [column, row, is_inverted] = find_position(child);
-  const std::uint32_t shift = is_inverted ? 1 : 0;
-  const std::uint32_t index = parent.index * get_child_count() + child;
-  return {{create_node(parent.corners, column + shift, row), create_node(parent.corners, column + 1, row + shift),
-           create_node(parent.corners, column, row + 1)},
-          find_child_neighbors(parent.neighbors, index),
-          index};
+  return lattice;
 }
 
 TriangleMesh Subdivision::refine_mesh(const TriangleMesh& mesh) const {
-  const std::vector<NodeTriple> corner_indices = create_corner_indices();
+  const Lattice lattice = create_lattice();
   TriangleMesh refined;
   for (std::uint32_t parent = 0; parent < mesh.get_triangle_count(); ++parent) {
     const auto first_node = static_cast<std::uint32_t>(refined.vertices.size());
-    for (const Vertex& node : create_nodes(mesh.get_triangle(parent).corners)) refined.vertices.push_back(node);
-    for (const auto& [first, second, third] : corner_indices) {
+    const Corners corners = mesh.get_corners(mesh.corners[parent]);
+    for (const std::uint32_t use : lattice.first_uses) {
+      refined.vertices.push_back(compute_child_corners(corners, use / 3)[use % 3]);
+    }
+    for (const auto& [first, second, third] : lattice.corner_indices) {
       refined.neighbors.push_back(find_child_neighbors(mesh.neighbors[parent], refined.get_triangle_count()));
       refined.corners.push_back({first_node + first, first_node + second, first_node + third});
     }

@@ -1,93 +1,130 @@
 #include "mesh/tile_geometry.hpp"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <utility>
 #include <vector>
+
+#include "mesh/tile_topology.hpp"
 
 namespace coastal::mesh {
 namespace {
 
+using reprise::Read;
 using reprise::Write;
 
+/// Returns the local index of each entry of `topology`. Within a layer, the halo keeps the order of its subset.
+std::vector<std::uint32_t> number_entries(const TileTopology& topology, Read<std::uint32_t> origins,
+                                          std::span<std::uint32_t> halo_ordinals) {
+  const std::vector<std::uint32_t> halo_origins(halo_ordinals.begin(), halo_ordinals.end());
+  std::vector<std::uint32_t> local_indices(topology.origins.size());
+  for (std::uint32_t cell = 0; cell < origins.size(); ++cell) local_indices[origins[cell] - topology.origins[0]] = cell;
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> halo_entries;
+  for (std::uint32_t entry = 0; entry < topology.layer_offsets.back(); ++entry) {
+    halo_entries[topology.origins[topology.cell_count + entry]] = entry;
+  }
+  LayerOffsets next_indices = topology.layer_offsets;
+  for (std::uint32_t ordinal = 0; ordinal < halo_origins.size(); ++ordinal) {
+    const std::uint32_t entry = halo_entries.at(halo_origins[ordinal]);
+    const auto layer = std::ranges::upper_bound(topology.layer_offsets, entry) - topology.layer_offsets.begin() - 1;
+    halo_ordinals[next_indices[layer]] = ordinal;
+    local_indices[topology.cell_count + entry] = topology.cell_count + next_indices[layer]++;
+  }
+  return local_indices;
+}
+
 /// Converts the sides of triangles to local indices and shapes.
-class SideWriter {
- public:
-  SideWriter(const Surface& surface, std::uint32_t first_cell, std::uint32_t cell_count, std::span<const Triangle> halo,
-             std::span<OpenSide> open_sides)
-      : surface_(surface), first_cell_(first_cell), cell_count_(cell_count), open_sides_(open_sides) {
-    for (const Triangle& cell : halo) sorted_halo_.emplace_back(cell.index, sorted_halo_.size());
-    std::ranges::sort(sorted_halo_);
-  }
+struct SideWriter {
+  const Surface& surface;
+  const TileTopology& topology;
+  const std::vector<std::uint32_t>& local_indices;
+  std::span<OpenSide> open_sides;
+  std::span<StructureSide> structure_sides;
+  std::uint32_t open_side_count = 0;
+  std::uint32_t structure_side_count = 0;
 
-  void write_halo_ordinals(std::span<std::uint32_t> ordinals) const {
-    for (std::uint32_t ordinal = 0; ordinal < ordinals.size(); ++ordinal)
-      ordinals[sorted_halo_[ordinal].second] = ordinal;
-  }
-
-  /// `entry` is the position of `triangle` in `neighbors` and `shapes`.
-  void write_sides(const Triangle& triangle, std::size_t entry, std::span<NeighborBlock> neighbors,
-                   std::span<ShapeBlock> shapes) {
-    const std::uint32_t cell = find_local_index(triangle.index);
-    ShapeBlock& block = shapes[entry / block_size];
-    for (std::size_t side = 0; side < 3; ++side) {
-      const SideShape shape = surface_.compute_side_shape(triangle.corners[side], triangle.corners[(side + 1) % 3]);
-      block.normal_x[side][entry % block_size] = shape.normal_x;
-      block.normal_y[side][entry % block_size] = shape.normal_y;
-      block.length[side][entry % block_size] = shape.length;
-      const std::uint32_t neighbor = triangle.neighbors[side].triangle;
-      if (neighbor == Neighbor::open_boundary) {
-        get_side(neighbors, entry, side) = cell_count_ + sorted_halo_.size() + open_side_count_;
-        open_sides_[open_side_count_++] = {cell, shape};
-      } else {
-        get_side(neighbors, entry, side) = neighbor == Neighbor::wall ? cell : find_local_index(neighbor);
+  /// `index` is the position of the entry in `neighbors` and `shapes`.
+  void write_sides(std::uint32_t entry, const Corners& corners, std::uint32_t source_triangle, std::size_t index,
+                   std::span<NeighborBlock> neighbors, std::span<ShapeBlock> shapes) {
+    const std::uint32_t cell = local_indices[entry];
+    ShapeBlock& block = shapes[index / block_size];
+    for (std::uint32_t side = 0; side < 3; ++side) {
+      const SideShape shape = surface.compute_side_shape(corners[side], corners[(side + 1) % 3]);
+      block.normal_x[side][index % block_size] = shape.normal_x;
+      block.normal_y[side][index % block_size] = shape.normal_y;
+      block.length[side][index % block_size] = shape.length;
+      const Neighbor neighbor = topology.neighbors[entry][side];
+      const std::uint32_t outside = neighbor.is_boundary() ? cell : local_indices[neighbor.triangle];
+      get_side(neighbors, index, side) = neighbor.is_structure ? cell : outside;
+      if (neighbor.triangle == Neighbor::open_boundary) {
+        get_side(neighbors, index, side) = local_indices.size() + open_side_count;
+        open_sides[open_side_count++] = {cell, shape};
+      } else if (neighbor.is_structure && entry < topology.cell_count) {
+        structure_sides[structure_side_count++] = {cell, side, outside, 3 * source_triangle + side, shape};
       }
     }
   }
-
- private:
-  [[nodiscard]] std::uint32_t find_local_index(std::uint32_t cell) const {
-    if (cell - first_cell_ < cell_count_) return cell - first_cell_;
-    return cell_count_ + std::ranges::lower_bound(sorted_halo_, std::pair(cell, 0U))->second;
-  }
-
-  const Surface& surface_;
-  std::uint32_t first_cell_;
-  std::uint32_t cell_count_;
-  std::vector<std::pair<std::uint32_t, std::uint32_t>> sorted_halo_;  ///< Indices in the mesh and in the halo.
-  std::span<OpenSide> open_sides_;
-  std::uint32_t open_side_count_ = 0;
 };
 
 }  // namespace
 
 std::uint64_t build_tile(Write<LayerOffsets> layer_offsets, Write<Cell> cells, Write<float> sizes,
                          Write<Location> nodes, Write<NeighborBlock> neighbors, Write<ShapeBlock> shapes,
-                         Write<Cell> halo_cells, Write<std::uint32_t> halo_ordinals,
+                         Write<Cell> halo_cells, reprise::ReadWrite<std::uint32_t> halo_ordinals,
                          Write<NeighborBlock> halo_neighbors, Write<ShapeBlock> halo_shapes, Write<OpenSide> open_sides,
-                         std::span<const Triangle> triangles, const TilePlan& plan, const PlanHeader& header) {
-  if (cells.empty()) return 0;
+                         Write<StructureSide> structure_sides, Write<std::uint32_t> patch_ids,
+                         Read<std::uint32_t> origins, std::span<const PatchGeometry> geometry,
+                         const PlanHeader& header) {
   const Surface& surface = header.surface;
   const Subdivision subdivision(header.level);
-  const std::span<const Triangle> halo = triangles.subspan(plan.patch_count);
-  SideWriter writer(surface, triangles.front().index * subdivision.get_child_count(), cells.size(), halo, open_sides);
-  std::size_t cell = 0;
-  auto node = nodes.begin();
-  for (const Triangle& patch : triangles.first(plan.patch_count)) {
-    for (const Vertex& vertex : subdivision.create_nodes(patch.corners)) *node++ = surface.compute_location(vertex);
-    for (std::uint32_t child = 0; child < subdivision.get_child_count(); ++child, ++cell) {
-      const Triangle triangle = subdivision.create_child(patch, child);
-      cells[cell] = surface.compute_cell(triangle.corners);
-      sizes[cell] = static_cast<float>(cells[cell].area / surface.compute_perimeter(triangle.corners));
-      writer.write_sides(triangle, cell, neighbors, shapes);
+  const Subdivision::Lattice lattice = subdivision.create_lattice();
+  std::vector<Patch> patches(geometry.size());
+  std::ranges::transform(geometry, patches.begin(), &PatchGeometry::patch);
+  std::ranges::transform(std::span(patches).first(patch_ids.size()), patch_ids.begin(), &Patch::id);
+  const TileTopology topology(patches, patch_ids.size(), header);
+  layer_offsets[0] = topology.layer_offsets;
+  const std::vector<std::uint32_t> local_indices = number_entries(topology, origins, halo_ordinals);
+  SideWriter writer{surface, topology, local_indices, open_sides, structure_sides};
+  for (std::uint32_t entry = 0; entry < local_indices.size(); ++entry) {
+    const std::uint32_t ordinal = topology.patch_ordinals[entry];
+    const std::uint32_t source_triangle = Subdivision(header.patch_level).get_parent(patches[ordinal].id);
+    const Corners corners = subdivision.compute_child_corners(geometry[ordinal].corners, topology.origins[entry]);
+    const std::uint32_t cell = local_indices[entry];
+    if (cell >= cells.size()) {
+      const std::uint32_t index = cell - cells.size();
+      halo_cells[index] = surface.compute_cell(corners);
+      if (index < topology.layer_offsets[header.layer_count - 1]) {
+        writer.write_sides(entry, corners, source_triangle, index, halo_neighbors, halo_shapes);
+      }
+      continue;
+    }
+    cells[cell] = surface.compute_cell(corners);
+    sizes[cell] = static_cast<float>(cells[cell].area / surface.compute_perimeter(corners));
+    writer.write_sides(entry, corners, source_triangle, cell, neighbors, shapes);
+    const std::uint32_t child = entry - ordinal * subdivision.get_child_count();
+    for (std::uint32_t corner = 0; corner < 3; ++corner) {
+      const std::uint32_t node = lattice.corner_indices[child][corner];
+      if (lattice.first_uses[node] != 3 * child + corner) continue;
+      nodes[ordinal * lattice.first_uses.size() + node] = surface.compute_location(corners[corner]);
     }
   }
-  layer_offsets[0] = plan.layer_offsets;
-  writer.write_halo_ordinals(halo_ordinals);
-  for (std::size_t index = 0; index < halo.size(); ++index) {
-    halo_cells[index] = surface.compute_cell(halo[index].corners);
-    if (index < plan.layer_offsets[halo_depth - 1]) writer.write_sides(halo[index], index, halo_neighbors, halo_shapes);
-  }
   return cells.size();
+}
+
+std::uint64_t attach_structures(reprise::ReadWrite<StructureSide> sides, std::span<const SourceStructure> structures) {
+  for (StructureSide& side : sides) {
+    side.structure = std::ranges::lower_bound(structures, side.source_side, {}, &SourceStructure::side)->structure;
+  }
+  return sides.size();
+}
+
+void connect_structures(Write<NeighborBlock> donor_neighbors, Read<NeighborBlock> neighbors,
+                        Read<StructureSide> sides) {
+  std::ranges::copy(neighbors, donor_neighbors.begin());
+  for (const StructureSide& side : sides) {
+    get_side(donor_neighbors, side.cell, side.side) =
+        side.structure.kind == StructureKind::river ? river_index : side.partner;
+  }
 }
 
 }  // namespace coastal::mesh

@@ -121,26 +121,62 @@ std::vector<idx_t> compute_parts(Graph graph, idx_t part_count) {
   return parts;
 }
 
-/// Renumbers the parts so that any run of them has the same share of dry land, which costs little to simulate. The wet
-/// parts keep their order, and so do the dry ones.
-void interleave_dry_parts(const TriangleMesh& patches, const Clusters& clusters, std::size_t part_count,
-                          std::vector<idx_t>& parts) {
-  std::vector<bool> is_wet(part_count);
-  for (std::uint32_t patch = 0; patch < patches.get_triangle_count(); ++patch) {
-    const idx_t part = parts[clusters.indices_by_patch[patch]];
-    if (!is_wet[part] && compute_centroid(patches.get_corners(patches.corners[patch])).depth > 0) is_wet[part] = true;
+/// Recursive bisection leaves the order of two halves open, so a run of parts may jump across the mesh. This puts
+/// first the half that is closer to the parts before, and farther from those after, as a space-filling curve does.
+class PartSequencer {
+ public:
+  PartSequencer(const TriangleMesh& patches, const Clusters& clusters, const std::vector<idx_t>& parts,
+                std::size_t part_count)
+      : centres_(part_count), new_parts_(part_count) {
+    std::vector<double> counts(part_count);
+    for (std::uint32_t patch = 0; patch < patches.get_triangle_count(); ++patch) {
+      const idx_t part = parts[clusters.indices_by_patch[patch]];
+      const double weight = 1 / ++counts[part];
+      centres_[part] = interpolate_vertex(
+          {centres_[part], compute_centroid(patches.get_corners(patches.corners[patch]))}, 1 - weight, weight, 0);
+    }
+    append_parts(centres_, {});
   }
-  const std::size_t dry_count = std::count(is_wet.begin(), is_wet.end(), false);
-  std::vector<idx_t> new_parts(part_count);
-  std::array<std::size_t, 2> cursors{};  // The next dry part and the next wet one.
-  for (std::size_t index = 0; index < part_count; ++index) {
-    const bool is_wet_turn = (index + 1) * dry_count / part_count == index * dry_count / part_count;
-    std::size_t& cursor = cursors[is_wet_turn ? 1 : 0];
-    while (is_wet[cursor] != is_wet_turn) ++cursor;
-    new_parts[cursor++] = static_cast<idx_t>(index);
+
+  [[nodiscard]] idx_t get_new_part(idx_t part) const { return new_parts_[part]; }
+
+ private:
+  using Centres = std::span<const Vertex>;
+
+  static double compute_distance(Centres centres, const Vertex& point) {
+    return Surface().compute_distance(find_nearest(centres, point), point);
   }
-  for (idx_t& part : parts) part = new_parts[part];
-}
+  static const Vertex& find_nearest(Centres centres, const Vertex& point) {
+    return *std::ranges::min_element(centres, {},
+                                     [&](const Vertex& centre) { return Surface().compute_distance(centre, point); });
+  }
+  /// Approximates the least distance between two groups.
+  static double compute_gap(Centres first, Centres second) {
+    if (second.empty()) return 0;
+    return compute_distance(second, find_nearest(first, find_nearest(second, first[0])));
+  }
+
+  void append_parts(Centres group, Centres following) {
+    if (group.size() == 1) {
+      new_parts_[group.data() - centres_.data()] = appended_count_++;
+      last_ = group;
+      return;
+    }
+    Centres first = group.first(group.size() / 2);  // As METIS splits.
+    Centres second = group.subspan(first.size());
+    if (compute_gap(second, last_) + compute_gap(first, following) <
+        compute_gap(first, last_) + compute_gap(second, following)) {
+      std::swap(first, second);
+    }
+    append_parts(first, second);
+    append_parts(second, following);
+  }
+
+  std::vector<Vertex> centres_;
+  std::vector<idx_t> new_parts_;
+  Centres last_;
+  idx_t appended_count_ = 0;
+};
 
 /// Returns the new index of each patch. `offsets` receives the first index of each part, and then the patch count.
 std::vector<std::uint32_t> number_by_part(const TriangleMesh& patches, std::size_t part_count,
@@ -149,7 +185,8 @@ std::vector<std::uint32_t> number_by_part(const TriangleMesh& patches, std::size
   const Clusters clusters =
       grow_clusters(patches, std::max<std::size_t>(patches.get_triangle_count() / cluster_count, 1));
   std::vector<idx_t> parts = compute_parts(create_graph(patches, clusters), static_cast<idx_t>(part_count));
-  interleave_dry_parts(patches, clusters, part_count, parts);
+  const PartSequencer sequencer(patches, clusters, parts, part_count);
+  for (idx_t& part : parts) part = sequencer.get_new_part(part);
   offsets.assign(part_count + 1, 0);
   for (std::size_t cluster = 0; cluster < parts.size(); ++cluster) {
     offsets[parts[cluster] + 1] += clusters.get_members(cluster).size();
@@ -190,12 +227,15 @@ Tiling create_tiling(TriangleMesh triangles, std::uint32_t refinement_level, std
 
   const std::size_t part_count = std::clamp<std::size_t>(patch_count / minimum_patches_per_part, 1, tile_count);
   std::vector<std::uint32_t> offsets;
-  renumber_triangles(triangles, number_by_part(triangles, part_count, offsets));
+  const std::vector<std::uint32_t> new_indices = number_by_part(triangles, part_count, offsets);
+  renumber_triangles(triangles, new_indices);
+  std::vector<std::uint32_t> patch_ids(patch_count);
+  for (std::uint32_t id = 0; id < patch_count; ++id) patch_ids[new_indices[id]] = id;
   if (part_count < tile_count) {
     offsets.clear();
     for (std::size_t tile = 0; tile <= tile_count; ++tile) offsets.push_back(tile * patch_count / tile_count);
   }
-  return {std::move(triangles), std::move(offsets), refinement_level - level};
+  return {std::move(triangles), std::move(offsets), std::move(patch_ids), refinement_level - level};
 }
 
 }  // namespace coastal::mesh

@@ -14,36 +14,34 @@ namespace coastal::mesh {
 
 /// What lies across a side: side `side` of triangle `triangle`, or a boundary.
 struct Neighbor {
-  static constexpr std::uint32_t wall = (1U << 30) - 1;
+  static constexpr std::uint32_t wall = (1U << 29) - 1;
   static constexpr std::uint32_t open_boundary = wall - 1;
 
-  std::uint32_t triangle : 30 = wall;
+  std::uint32_t triangle : 29 = wall;
   std::uint32_t side : 2 = 0;
+  std::uint32_t is_structure : 1 = 0;  ///< A river or a weir. `triangle` is behind an internal weir, else `wall`.
 
   [[nodiscard]] bool is_boundary() const { return triangle >= open_boundary; }
 };
 using Neighbors = std::array<Neighbor, 3>;
 using NodeTriple = std::array<std::uint32_t, 3>;
 
-/// Corners are counter-clockwise. Side `i` runs from corner `i` to the next.
-struct Triangle {
-  Corners corners;
-  Neighbors neighbors;
-  std::uint32_t index = 0;
+struct SourceStructure {
+  std::uint32_t side = 0;  ///< `3 * triangle + side` in the unrefined mesh.
+  Structure structure;
 };
 
-/// Triangles that share their vertices.
+/// Triangles that share their vertices. Corners are counter-clockwise, and side `i` runs from corner `i` to the next.
 struct TriangleMesh {
   std::vector<Vertex> vertices;
   std::vector<NodeTriple> corners;
   std::vector<Neighbors> neighbors;
+  std::vector<SourceStructure> structures;  ///< Ordered by side. Only the unrefined mesh has them.
+  StructureCounts structure_counts;
 
   [[nodiscard]] std::uint32_t get_triangle_count() const { return static_cast<std::uint32_t>(corners.size()); }
   [[nodiscard]] Corners get_corners(const NodeTriple& nodes) const {
     return {vertices[nodes[0]], vertices[nodes[1]], vertices[nodes[2]]};
-  }
-  [[nodiscard]] Triangle get_triangle(std::uint32_t index) const {
-    return {get_corners(corners[index]), neighbors[index], index};
   }
 };
 
@@ -51,44 +49,29 @@ struct TriangleMesh {
 /// a degenerate or overlapping element, or of an open boundary node that does not follow the boundary.
 TriangleMesh connect_triangles(SourceMesh source, const Surface& surface);
 
-/// Divides each side of a triangle into `2^level` intervals. Child `c` of triangle `t` has the index
-/// `t * get_child_count() + c`, so any triangle can be refined without knowledge of the others.
+/// Splits a triangle into four, `level` times. Child `c` of triangle `t` has the index `t * get_child_count() + c`.
+/// Two subdivisions in a row give the indices, and the bits of the corners, that one of the summed levels does.
 class Subdivision {
  public:
-  explicit Subdivision(std::uint32_t level) : interval_count_(1U << level) {}
+  /// The nodes of any one subdivided triangle.
+  struct Lattice {
+    std::vector<NodeTriple> corner_indices;  ///< The nodes of each child.
+    std::vector<std::uint32_t> first_uses;   ///< For each node, `3 * child + corner`.
+  };
 
-  [[nodiscard]] std::uint32_t get_interval_count() const { return interval_count_; }
-  [[nodiscard]] std::uint32_t get_child_count() const { return interval_count_ * interval_count_; }
-  [[nodiscard]] std::uint32_t get_node_count() const { return (interval_count_ + 1) * (interval_count_ + 2) / 2; }
-  /// What lies across interval `interval` of a side whose neighbour is `neighbor`.
-  [[nodiscard]] Neighbor get_side_neighbor(Neighbor neighbor, std::uint32_t interval) const;
+  explicit Subdivision(std::uint32_t level) : level_(level) {}
 
-  [[nodiscard]] std::vector<Vertex> create_nodes(const Corners& corners) const;
-  /// For each child, the indices of its corners in create_nodes().
-  [[nodiscard]] std::vector<NodeTriple> create_corner_indices() const;
-  /// `index` is that of a child of the triangle whose neighbours are `parent`.
-  [[nodiscard]] Neighbors find_child_neighbors(const Neighbors& parent, std::uint32_t index) const;
-  /// `child` is less than get_child_count().
-  [[nodiscard]] Triangle create_child(const Triangle& parent, std::uint32_t child) const;
+  [[nodiscard]] std::uint32_t get_child_count() const { return 1U << (2 * level_); }
+  [[nodiscard]] std::uint32_t get_parent(std::uint32_t index) const { return index >> (2 * level_); }
+
+  /// Both take the values of the parent of the triangle `index`.
+  [[nodiscard]] Neighbors find_child_neighbors(Neighbors neighbors, std::uint32_t index) const;
+  [[nodiscard]] Corners compute_child_corners(Corners corners, std::uint32_t index) const;
+  [[nodiscard]] Lattice create_lattice() const;
   [[nodiscard]] TriangleMesh refine_mesh(const TriangleMesh& mesh) const;
 
  private:
-  struct Position {
-    std::uint32_t column = 0;
-    std::uint32_t row = 0;
-    bool is_inverted = false;
-  };
-
-  /// The child that has the parent's orientation. The next index is the inverted child beside it.
-  [[nodiscard]] std::uint32_t get_upright_child(std::uint32_t column, std::uint32_t row) const {
-    return row * (2 * interval_count_ - row) + 2 * column;
-  }
-  /// The child whose side `side` is interval `interval` of the parent's side `side`.
-  [[nodiscard]] std::uint32_t get_side_child(std::uint32_t side, std::uint32_t interval) const;
-  [[nodiscard]] Position find_position(std::uint32_t child) const;
-  [[nodiscard]] Vertex create_node(const Corners& corners, std::uint32_t column, std::uint32_t row) const;
-
-  std::uint32_t interval_count_;
+  std::uint32_t level_;
 };
 
 }  // namespace coastal::mesh

@@ -189,15 +189,16 @@ bool has_wet_surroundings(Read<Flow> halo, Read<Cell> cells, Read<Cell> halo_cel
   });
 }
 
-void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports, ReadWrite<std::uint32_t> is_wet,
-                      Read<Flow> flow, Read<Flow> halo, Read<Cell> cells, Read<NeighborBlock> neighbors,
-                      Read<ShapeBlock> shapes, Read<LayerOffsets> layer_offsets, Read<Cell> halo_cells,
-                      Read<std::uint32_t> halo_ordinals, Read<NeighborBlock> halo_neighbors,
+void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports,
+                      ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Flow> halo, Read<Cell> cells,
+                      Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<LayerOffsets> layer_offsets,
+                      Read<Cell> halo_cells, Read<std::uint32_t> halo_ordinals, Read<NeighborBlock> halo_neighbors,
                       Read<ShapeBlock> halo_shapes, Read<OpenSide> open_sides, const Sources& step,
                       std::uint64_t first_substep) {
   std::ranges::copy(flow, next_flow.begin());
-  if (is_wet[0] == 0 && !has_wet_surroundings(halo, cells, halo_cells, halo_ordinals, open_sides, step.forcing)) return;
-  if (first_substep == 0 || is_wet[0] == 0) std::ranges::fill(transports, SideBlock<double>{});
+  if (dry_step_count[0] != 0 && !has_wet_surroundings(halo, cells, halo_cells, halo_ordinals, open_sides, step.forcing))
+    return;
+  if (first_substep == 0 || dry_step_count[0] != 0) std::ranges::fill(transports, SideBlock<double>{});
   const auto cell_count = static_cast<std::uint32_t>(cells.size());
   const std::size_t state_count = cell_count + halo.size() + open_sides.size();
   thread_local std::vector<State> buffer;
@@ -223,7 +224,7 @@ void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transp
     std::swap(states, next);
   }
   const auto has_transport = [](const SideBlock<double>& block) { return block != SideBlock<double>{}; };
-  if (is_wet[0] == 0 && std::ranges::any_of(transports, has_transport)) is_wet[0] = 1;
+  if (dry_step_count[0] != 0 && std::ranges::any_of(transports, has_transport)) dry_step_count[0] = 0;
 }
 
 class ExplicitScheme final : public Scheme {
@@ -240,9 +241,9 @@ class ExplicitScheme final : public Scheme {
     const HaloFields& halo = mesh_.halo;
     for (std::uint64_t substep = 0; substep < substep_count; substep += halo_depth) {
       runtime_.launch_index<advance_substeps>(
-          mesh_.tile_count, next_flow[cells], fields.transports[blocks], mesh_.is_tile_wet[tiles], fields.flow[cells],
-          fields.flow[mesh_.deep_halos], mesh_.cells[cells], mesh_.neighbors[blocks], mesh_.shapes[blocks],
-          halo.layer_offsets[tiles], halo.cells[halo.cell_tiles], halo.ordinals[halo.cell_tiles],
+          mesh_.tile_count, next_flow[cells], fields.transports[blocks], mesh_.dry_step_counts[tiles],
+          fields.flow[cells], fields.flow[mesh_.halos], mesh_.cells[cells], mesh_.neighbors[blocks],
+          mesh_.shapes[blocks], halo.layer_offsets[tiles], halo.cells[halo.cell_tiles], halo.ordinals[halo.cell_tiles],
           halo.neighbors[halo.block_tiles], halo.shapes[halo.block_tiles], halo.open_sides[halo.open_side_tiles],
           sources, substep);
       if (substep == 0) on_first_iteration();

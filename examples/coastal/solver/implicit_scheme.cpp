@@ -197,7 +197,7 @@ COASTAL_VECTORIZED void update_block(const Stencil& __restrict stencil, const Si
   }
 }
 
-void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, ReadWrite<std::uint32_t> is_wet,
+void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, ReadWrite<std::uint32_t> dry_step_count,
                  Read<Flow> flow, Read<Flow> flow_halo, Read<double> increments, Read<double> increment_halo,
                  Read<double> fractions, Read<double> fraction_halo, Read<Cell> cells, Read<Cell> halo_cells,
                  Read<float> sizes, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, const Sources& sources) {
@@ -213,7 +213,7 @@ void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, Read
       differences[side][lane] = all_increments[neighbor] - increments[cell];
       double& transport = transports[block][side][lane];
       transport *= all_fractions[get_donor(cell, neighbor, transport)];
-      if (neighbor >= cells.size() && transport != 0) is_wet[0] = 1;
+      if (neighbor >= cells.size() && transport != 0) dry_step_count[0] = 0;
     });
     update_block(stencil, differences, transports[block], &sizes[stencil.first_cell], sources,
                  &next[stencil.first_cell]);
@@ -254,7 +254,7 @@ class ImplicitScheme final : public Scheme {
                                               system_.conductances[blocks], fields.flow[cells], mesh_.cells[cells],
                                               mesh_.neighbors[blocks]);
     runtime_.launch_index<update_flow>(mesh_.tile_count, next_flow[cells], fields.transports[blocks],
-                                       mesh_.is_tile_wet[tiles], fields.flow[cells], fields.flow[halos],
+                                       mesh_.dry_step_counts[tiles], fields.flow[cells], fields.flow[halos],
                                        system_.solution[cells], system_.solution[halos], supply_fractions_[cells],
                                        supply_fractions_[halos], mesh_.cells[cells], halo_cells,
                                        mesh_.cell_sizes[cells], mesh_.neighbors[blocks], mesh_.shapes[blocks], sources);

@@ -1,6 +1,7 @@
 #include "solver/solver.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "solver/scheme.hpp"
 
@@ -17,7 +18,8 @@ void initialize_flow(Read<Cell> cells, Write<Flow> flow, double elevation) {
 }  // namespace
 
 Solver::Solver(reprise::Runtime& runtime, const MeshFields& mesh, const Options& options)
-    : friction_(options.friction),
+    : mesh_(mesh),
+      friction_(options.friction),
       fields_{runtime.create_field<Flow>("flow_0", mesh.cell_tiles),
               runtime.create_field<SideBlock<double>>("transports", mesh.block_tiles)},
       next_flow_(runtime.create_field<Flow>("flow_1", mesh.cell_tiles)),
@@ -26,16 +28,22 @@ Solver::Solver(reprise::Runtime& runtime, const MeshFields& mesh, const Options&
       step_control_(runtime, mesh, scheme_->get_wave_courant_number(), options.cfl_interval, {}) {
   runtime.launch_index<initialize_flow>(mesh.tile_count, mesh.cells[mesh.cell_tiles], fields_.flow[mesh.cell_tiles],
                                         options.initial_elevation);
+  if (mesh.structure_tiles.get_element_count() > 0) structures_.emplace(runtime, mesh);
 }
 
 Solver::~Solver() = default;
 
-double Solver::choose_step_duration(std::uint64_t step, double boundary_elevation) {
+double Solver::choose_step_duration(std::uint64_t step, double boundary_elevation, std::span<const double> discharges) {
+  // A change of discharge disturbs the flow too. A river of q m2/s is about sqrt(q) metres deep.
+  for (const double discharge : discharges)
+    boundary_elevation += std::sqrt(discharge / mesh_.structure_counts.minimum_river_width);
   return step_control_.choose_duration(step, fields_.flow, boundary_elevation);
 }
 
-void Solver::advance_step(double duration, const Forcing& forcing, const std::function<void()>& on_first_iteration) {
+void Solver::advance_step(double duration, const Forcing& forcing, std::span<const double> discharges,
+                          const std::function<void()>& on_first_iteration) {
   scheme_->advance_flow(fields_, next_flow_, {duration, friction_, forcing}, on_first_iteration);
+  if (structures_) structures_->exchange_water(fields_, duration, discharges);
   fields_.time += duration;
 }
 

@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "common/fields.hpp"
 #include "solver/step_control.hpp"
+#include "solver/structures.hpp"
 
 namespace coastal::solver {
 
@@ -24,6 +26,9 @@ struct Options {
   std::uint64_t cfl_interval = 20;  ///< Limits the steps between evaluations of the CFL condition.
 };
 
+/// The layers that `method` needs in each halo.
+inline std::uint32_t count_halo_layers(Method method) { return method == Method::semi_implicit ? 1 : halo_depth; }
+
 class Scheme;
 
 class Solver {
@@ -34,21 +39,24 @@ class Solver {
   Solver(const Solver&) = delete;
   Solver& operator=(const Solver&) = delete;
 
-  /// Call it once before each step. `step` counts the earlier steps.
-  double choose_step_duration(std::uint64_t step, double boundary_elevation);
+  /// Call it once before each step. `step` counts the earlier steps. `discharges` has one value for each river.
+  double choose_step_duration(std::uint64_t step, double boundary_elevation, std::span<const double> discharges);
   /// Issues one step. Calls `on_first_iteration` from inside the substep loop or the conjugate gradient loop, at a
   /// point where get_fields() still describes the start of the step.
-  void advance_step(double duration, const Forcing& forcing, const std::function<void()>& on_first_iteration);
+  void advance_step(double duration, const Forcing& forcing, std::span<const double> discharges,
+                    const std::function<void()>& on_first_iteration);
 
   /// `flow` rotates between time levels, so call this again after each step.
   [[nodiscard]] const FlowFields& get_fields() const { return fields_; }
 
  private:
+  const MeshFields& mesh_;
   Friction friction_;
   FlowFields fields_;
   reprise::Field<Flow> next_flow_;
   std::unique_ptr<Scheme> scheme_;
   StepControl step_control_;
+  std::optional<Structures> structures_;
 };
 
 }  // namespace coastal::solver

@@ -22,7 +22,7 @@ class Tracers {
   const MeshFields& mesh_;
   reprise::Field<TracerMasses> masses_;
   reprise::Field<TracerMasses> next_masses_;
-  reprise::Field<double> inverse_volumes_;
+  reprise::Field<TracerMasses> border_concentrations_;
 };
 
 }  // namespace coastal::tracers
