@@ -10,10 +10,9 @@ using diagnostics::volume_index;
 
 class Structures : public ::testing::TestWithParam<solver::Method> {
  protected:
-  static Simulation create_basins(double outlet_height, const io::ForcingOptions& forcing,
-                                  std::uint32_t refinement_level = 2) {
+  static Simulation create_basins(double outlet_height, const io::ForcingOptions& forcing) {
     return {mesh::parse_mesh(format_weir_mesh(outlet_height), "basins.14"),
-            {.mesh = {refinement_level, 7, {{700, 510}, {1500, 510}}}, .solver = {GetParam()}, .forcing = forcing}};
+            {.mesh = {2, 7, {{700, 510}, {1500, 510}}}, .solver = {GetParam()}, .forcing = forcing}};
   }
   static double read_level(Simulation& simulation, std::size_t basin) {
     return simulation.read_flow().at(simulation.model.get_mesh().stations[basin].cell).elevation;
@@ -49,17 +48,13 @@ TEST_P(Structures, FreeWeirsReachTheHeadsOfTheWeirEquation) {
   EXPECT_NEAR(read_level(simulation, 1), compute_free_head(0.2), 0.03);
 }
 
-// A weir moves water once in a step, which adds a head loss of the order of the cell size.
-TEST_P(Structures, SubmergedWeirConvergesToTheWeirEquation) {
-  const auto compute_error = [](std::uint32_t refinement_level) {
-    Simulation simulation = create_basins(0.5, {.wind = {0, 0}, .discharges = {200}}, refinement_level);
-    simulation.advance_until(20000);
-    const double speed = 0.2 / (read_level(simulation, 1) - 0.5);
-    return std::abs(read_level(simulation, 0) - read_level(simulation, 1) - speed * speed / (2 * gravity));
-  };
-  const double fine_error = compute_error(3);
-  EXPECT_LT(fine_error, 0.7 * compute_error(2));
-  EXPECT_LT(fine_error, GetParam() == solver::Method::explicit_substeps ? 0.03 : 0.15);
+// A weir moves water once in a step, which adds a head loss in proportion to the Courant number.
+TEST_P(Structures, SubmergedWeirLosesAboutTheHeadOfTheWeirEquation) {
+  Simulation simulation = create_basins(0.5, {.wind = {0, 0}, .discharges = {200}});
+  simulation.advance_until(20000);
+  const double speed = 0.2 / (read_level(simulation, 1) - 0.5);
+  EXPECT_NEAR(read_level(simulation, 0) - read_level(simulation, 1), speed * speed / (2 * gravity),
+              GetParam() == solver::Method::explicit_substeps ? 0.03 : 0.15);
 }
 
 }  // namespace
