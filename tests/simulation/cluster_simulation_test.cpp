@@ -10,9 +10,11 @@ namespace {
 constexpr int seeds_per_test = 50;
 constexpr const char* simulator_path = REPRISE_BINARY_DIRECTORY "/test-bin/simulate_cluster";
 
-nlohmann::json simulate_seeds(int first_seed, int seed_count, const std::string& schedule = "mixed") {
+nlohmann::json simulate_seeds(int first_seed, int seed_count, const std::string& schedule = "mixed",
+                              bool has_migrations = false) {
   const auto result = testing::run_command({simulator_path, "--jobs", "1", "--seed", std::to_string(first_seed),
-                                            "--count", std::to_string(seed_count), "--schedule", schedule});
+                                            "--count", std::to_string(seed_count), "--schedule", schedule,
+                                            has_migrations ? "--migrations=true" : "--migrations=false"});
   EXPECT_EQ(result.exit_status, 0) << result;
   return nlohmann::json::parse(result.standard_output.substr(result.standard_output.rfind('{')));
 }
@@ -42,6 +44,17 @@ INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationScheduleTest,
 TEST(ClusterSimulationSlowWorkerTest, KeepsEveryPromise) {
   EXPECT_GT(simulate_seeds(0, seeds_per_test, "slow")["replacements"], seeds_per_test / 2);
 }
+
+class ClusterSimulationMigrationTest : public ::testing::TestWithParam<std::string> {};
+
+TEST_P(ClusterSimulationMigrationTest, KeepsEveryPromise) {
+  const int seed_count = GetParam() == "mixed" ? 2 * seeds_per_test : seeds_per_test / 2;
+  EXPECT_GT(simulate_seeds(0, seed_count, GetParam(), true)["migrations"], 5 * seed_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationMigrationTest,
+                         ::testing::Values("mixed", "permanent", "rollback", "outage", "publisher", "corruption"),
+                         [](const auto& information) { return information.param; });
 
 TEST(ClusterSimulationDeterminismTest, DependsOnlyOnSeeds) { EXPECT_EQ(simulate_seeds(0, 15), simulate_seeds(0, 15)); }
 

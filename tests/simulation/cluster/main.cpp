@@ -23,6 +23,7 @@ struct Options {
   std::uint64_t seed_count = 1;
   std::size_t job_count = std::thread::hardware_concurrency();
   Schedule schedule = Schedule::mixed;
+  bool has_migrations = false;
   bool is_verbose = false;
   bool is_fail_fast = false;
 };
@@ -32,7 +33,7 @@ struct Options {
   const rlimit cpu_limit{cpu_limit_seconds, cpu_limit_seconds + 1};
   ::setrlimit(RLIMIT_CPU, &cpu_limit);
   try {
-    statistics = run_scenario(seed, options.schedule, options.is_verbose);
+    statistics = run_scenario(seed, options.schedule, options.has_migrations, options.is_verbose);
   } catch (const std::exception& error) {
     fmt::print("seed {}: {}\n", seed, error.what());
     std::_Exit(1);
@@ -50,17 +51,18 @@ void print_summary(std::span<const ScenarioStatistics> results, std::uint64_t fa
     total.simulated_seconds += result.simulated_seconds;
     total.intervention_count += result.intervention_count;
     total.replacement_count += result.replacement_count;
+    total.migration_count += result.migration_count;
     total.digest += result.digest;
     total.repeated_line_count += result.repeated_line_count;
     total.recovery_milliseconds = std::max(total.recovery_milliseconds, result.recovery_milliseconds);
   }
   fmt::print(R"({{"seeds": {}, "failures": {}, "faults": {}, "epochs": {}, "acknowledgements": {}, )"
              R"("interventions": {}, "replacements": {}, "repeated_lines": {}, "max_recovery_ms": {}, )"
-             R"("replayed_tasks": {}, "simulated_seconds": {}, "digest": "{:016x}"}})"
+             R"("migrations": {}, "replayed_tasks": {}, "simulated_seconds": {}, "digest": "{:016x}"}})"
              "\n",
              results.size(), failure_count, total.fault_count, total.epoch_count, total.acknowledgement_count,
              total.intervention_count, total.replacement_count, total.repeated_line_count, total.recovery_milliseconds,
-             total.replayed_task_count, total.simulated_seconds, total.digest);
+             total.migration_count, total.replayed_task_count, total.simulated_seconds, total.digest);
 }
 
 int run_seeds(const Options& options) {
@@ -107,6 +109,8 @@ int main(int argument_count, char** arguments) {
       {"corruption", Schedule::corruption}};
   application.add_option("--schedule", options.schedule, "The kind of fault schedule [default: mixed]")
       ->transform(CLI::CheckedTransformer(schedules));
+  application.add_flag("--migrations", options.has_migrations,
+                       "Move tiles at random, and aim faults at the migrations too");
   application.add_flag("--verbose", options.is_verbose, "Print the faults and the agents' messages");
   application.add_flag("--fail-fast", options.is_fail_fast, "Start no further seed after a failure");
   CLI11_PARSE(application, argument_count, arguments);

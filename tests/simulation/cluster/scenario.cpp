@@ -43,8 +43,9 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   return config;
 }
 
-Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule) {
+Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule, bool has_migrations) {
   Workload workload = generate_workload(random, config.target_worker_count, fault_free_duration);
+  workload.has_migrations = has_migrations;
   if (schedule == Schedule::publisher) workload.output_directory = "/shared/output";
   if (schedule == Schedule::slow) balance_workload(random, config.target_worker_count, workload);
   return workload;
@@ -53,13 +54,13 @@ Workload generate_workload(Random& random, const cluster::AgentConfig& config, S
 /// Plays the user: starts the run, lets faults strike, and resumes the run when it ends for a valid reason.
 class Scenario {
  public:
-  Scenario(std::uint64_t seed, Schedule schedule, bool is_verbose)
+  Scenario(std::uint64_t seed, Schedule schedule, bool has_migrations, bool is_verbose)
       : schedule_(schedule),
         simulation_(seed),
         scheduler_(simulation_.get_scheduler()),
         random_(~seed),
         config_(generate_config(random_, schedule)),
-        cluster_(simulation_, config_, generate_workload(random_, config_, schedule), is_verbose),
+        cluster_(simulation_, config_, generate_workload(random_, config_, schedule, has_migrations), is_verbose),
         injector_(simulation_, random_, cluster_) {}
 
   ScenarioStatistics run() {
@@ -84,6 +85,7 @@ class Scenario {
 
     statistics_.epoch_count = cluster_.get_checker().get_newest_epoch();
     statistics_.acknowledgement_count = cluster_.get_stage_count(Stage::acknowledgement);
+    statistics_.migration_count = cluster_.get_stage_count(Stage::migration_proposal);
     statistics_.replayed_task_count = cluster_.get_outcome()->report.tasks_replayed;
     statistics_.repeated_line_count = config_.has_launcher ? 0 : cluster_.get_checker().get_repeated_line_count();
     statistics_.replacement_count = count_replacements(*cluster_.get_outcome());
@@ -179,7 +181,9 @@ class Scenario {
       wait_for_outcome(random_.draw_duration(1ms, 30s));
       return;
     }
-    const auto stage = static_cast<Stage>(random_.draw_integer(static_cast<int>(Stage::store_member_start) + 1));
+    auto stage = static_cast<Stage>(random_.draw_integer(static_cast<int>(Stage::store_member_start) + 1));
+    if (cluster_.get_stage_count(Stage::migration_proposal) != 0 && random_.draw_chance(0.4))
+      stage = Stage::migration_proposal;
     cluster_.wait_for_stage(stage, 20s);
     wait_for_outcome(random_.draw_duration(10us, 500ms));
   }
@@ -258,8 +262,8 @@ class Scenario {
 
 }  // namespace
 
-ScenarioStatistics run_scenario(std::uint64_t seed, Schedule schedule, bool is_verbose) {
-  return Scenario(seed, schedule, is_verbose).run();
+ScenarioStatistics run_scenario(std::uint64_t seed, Schedule schedule, bool has_migrations, bool is_verbose) {
+  return Scenario(seed, schedule, has_migrations, is_verbose).run();
 }
 
 }  // namespace reprise::simulation

@@ -23,11 +23,12 @@ struct ScenarioStatistics {
   std::uint64_t recovery_milliseconds = 0;  ///< From a lone permanent fault until tasks run again.
   std::uint64_t intervention_count = 0;     ///< Expected waits that the user had to end.
   std::uint64_t replacement_count = 0;      ///< Restarts for slow workers since the last resume.
+  std::uint64_t migration_count = 0;        ///< Proposed ones, in all epochs.
   std::uint64_t simulated_seconds = 0;
   std::uint64_t digest = 0;
 };
 
 /// Runs a seeded workload on a seeded cluster under a seeded fault schedule. Throws if a promise is broken.
-ScenarioStatistics run_scenario(std::uint64_t seed, Schedule schedule, bool is_verbose);
+ScenarioStatistics run_scenario(std::uint64_t seed, Schedule schedule, bool has_migrations, bool is_verbose);
 
 }  // namespace reprise::simulation

@@ -10,6 +10,7 @@
 #include "cluster/agent.hpp"
 #include "cluster/state_file.hpp"
 #include "simulation/cluster/epoch_checking_transport.hpp"
+#include "support/random_tile_maps.hpp"
 
 namespace reprise::simulation {
 namespace {
@@ -74,13 +75,24 @@ class ProgramPipes final : public AgentLink {
 };
 
 [[noreturn]] void run_program(Simulation& simulation, Process& platform, const ProgramConfig& config,
-                              const Workload& workload, int slowdown, const std::shared_ptr<ProgramPipes>& pipes) {
+                              const Workload& workload, int slowdown, const std::shared_ptr<ProgramPipes>& pipes,
+                              std::uint64_t& proposal_count) {
   platform.get_clock().sleep_for(simulation.get_scheduler().draw_duration(1ms, 500ms));
   std::unique_ptr<Thread> command_thread;
   try {
     SupervisedNode node = create_supervised_node(platform, config, pipes);
     command_thread = platform.start_thread([pipes, handle = node.handle_command] { pipes->deliver_commands(handle); });
     node.context.transport = std::make_shared<EpochCheckingTransport>(simulation, node.context.transport, config.epoch);
+    if (workload.has_migrations) {
+      const auto tile_count = static_cast<std::uint32_t>(workload.tile_count);
+      auto choose =
+          testing::create_random_placement(simulation.get_scheduler().get_digest(), {1, tile_count, tile_count}, 4);
+      node.context.choose_tile_map = [choose, &proposal_count](const TileMap& current) mutable {
+        std::optional<TileMap> target = choose(current);
+        if (target && !current.list_moves(*target).empty()) ++proposal_count;
+        return target;
+      };
+    }
     Runtime runtime(std::move(node.context));
     run_workload(simulation, workload, slowdown, runtime, [&](std::string line) {
       if (config.options.node_index == 0) pipes->push_event(cluster::OutputText{std::move(line)});
@@ -128,7 +140,8 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
                 ++cluster.stage_counts_[Stage::first_task];
             })),
         process_(cluster.get_machine(node).start_process([&cluster, node, config, pipes = pipes_](Process& platform) {
-          run_program(cluster.simulation_, platform, config, cluster.workload_, cluster.nodes_[node].slowdown, pipes);
+          run_program(cluster.simulation_, platform, config, cluster.workload_, cluster.nodes_[node].slowdown, pipes,
+                      cluster.stage_counts_[Stage::migration_proposal]);
         })) {
     process_.add_exit_handler([pipes = pipes_] { pipes->report_exit(); });
     cluster.nodes_[node].program = &process_;

@@ -19,6 +19,7 @@ class SimulatedCluster {
     acknowledgement,
     program_exit,
     store_member_start,
+    migration_proposal,
     publication  ///< On the shared file system.
   };
 
