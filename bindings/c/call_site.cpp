@@ -10,6 +10,7 @@
 
 #include <filesystem>
 #include <mutex>
+#include <span>
 #include <string>
 #include <unordered_map>
 
@@ -53,9 +54,29 @@ SourceLine find_source_line(const void* return_address) {
   return source;
 }
 
-const link_map* find_object(const void* address) {
-  dl_find_object object;
-  return _dl_find_object(const_cast<void*>(address), &object) == 0 ? object.dlfo_link_map : nullptr;
+struct AddressRange {
+  std::uintptr_t start = 0;
+  std::size_t size = 0;
+
+  [[nodiscard]] bool contains(const void* address) const {
+    return reinterpret_cast<std::uintptr_t>(address) - start < size;
+  }
+};
+
+/// The loaded segment that holds this library's code.
+AddressRange find_own_code() {
+  AddressRange code;
+  const auto visit_object = [](dl_phdr_info* object, std::size_t /*size*/, void* result) {
+    for (const ElfW(Phdr) & header : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+      const AddressRange segment{object->dlpi_addr + header.p_vaddr, header.p_memsz};
+      if (header.p_type != PT_LOAD || !segment.contains(reinterpret_cast<void*>(&find_own_code))) continue;
+      *static_cast<AddressRange*>(result) = segment;
+      return 1;
+    }
+    return 0;
+  };
+  dl_iterate_phdr(visit_object, &code);
+  return code;
 }
 
 _Unwind_Reason_Code stop_at_external_frame(_Unwind_Context* frame, void* result) {
@@ -78,7 +99,8 @@ CallSite resolve_call_site(const void* return_address) {
 }
 
 bool is_internal_address(const void* address) {
-  return find_object(address) == find_object(reinterpret_cast<void*>(&find_object));
+  static const AddressRange own_code = find_own_code();
+  return own_code.contains(address);
 }
 
 CallSite find_external_call_site() {

@@ -21,6 +21,7 @@ is_time_limit_near=false
 # shellcheck disable=SC2317  # The traps call it.
 stop_launcher() {
   [[ -n $launcher_pid ]] || exit 143
+  has_trapped=true
   kill -TERM "$launcher_pid" 2>/dev/null
 }
 trap 'is_time_limit_near=true; stop_launcher' USR1
@@ -30,10 +31,11 @@ trap stop_launcher TERM
 run_launcher() {
   reprise run --run-directory "$run_directory" "$@" &
   launcher_pid=$!
-  # A trap interrupts wait, and leaves finished_pid unset.
-  local finished_pid
-  until [[ -n ${finished_pid:-} ]]; do
-    wait -p finished_pid "$launcher_pid"
+  # A trap interrupts wait. A further wait for a process that has ended returns its status again.
+  has_trapped=true
+  while $has_trapped; do
+    has_trapped=false
+    wait "$launcher_pid"
     exit_status=$?
   done
 }

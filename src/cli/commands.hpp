@@ -14,6 +14,7 @@ struct NodeOptions {
   std::optional<NodeId> index;
   std::optional<std::uint16_t> port;
   std::string secret_file;
+  std::string interface;
 };
 
 /// `reprise node`.

@@ -7,8 +7,10 @@
 #include <set>
 #include <sstream>
 
+#include "cli/network_interface.hpp"
 #include "cluster/agent_config.hpp"
 #include "platform/disk.hpp"
+#include "platform/resolver.hpp"
 
 namespace reprise::cli {
 
@@ -24,7 +26,8 @@ std::vector<std::string> read_host_file(const std::string& path) {
 }
 
 std::vector<Address> parse_hosts(const std::vector<std::string>& entries, std::uint16_t default_port) {
-  static const std::regex pattern(R"((?:(\w[\w.-]*)|\[([0-9A-Fa-f:.]+)\])(?::(\d{1,5}))?)");
+  static const std::regex pattern(
+      R"((?:(\w[\w.-]*)|\[([0-9A-Fa-f:.]+)\])(?::(\d{1,5}))?|([0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*))");
   std::vector<Address> nodes;
   std::map<std::string, std::uint32_t> block_counts;
   std::set<Address> used_ports;
@@ -33,7 +36,7 @@ std::vector<Address> parse_hosts(const std::vector<std::string>& entries, std::u
     if (!std::regex_match(entry, match, pattern)) {
       throw std::invalid_argument(fmt::format("invalid host \"{}\": expected HOST, HOST:PORT or [IPV6]:PORT", entry));
     }
-    const std::string host = match.str(1) + match.str(2);
+    const std::string host = match.str(1) + match.str(2) + match.str(4);
     const std::uint32_t port =
         match[3].matched ? std::stoul(match.str(3)) : default_port + cluster::ports_per_node * block_counts[host]++;
     for (std::uint32_t next = port; next < port + cluster::ports_per_node; ++next) {
@@ -55,8 +58,9 @@ bool is_loopback_host(const std::string& host) {
 std::string get_listen_host(const std::string& host) {
   if (host == "localhost") return "127.0.0.1";
   if (is_loopback_host(host)) return host;
-  // A machine's own name often resolves to a loopback address there.
-  return host.find(':') == std::string::npos ? "0.0.0.0" : "::";
+  // A machine's own name often resolves to a loopback address there, so the family that others use may be unknown.
+  const std::string address = get_numeric_host(host);
+  return address.find(':') != std::string::npos || (address != host && has_ipv6_address()) ? "::" : "0.0.0.0";
 }
 
 }  // namespace reprise::cli

@@ -106,6 +106,13 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.positionals_at_end();
 }
 
+void add_interface_option(CLI::App& command, std::string& interface) {
+  command
+      .add_option("--interface", interface,
+                  "The network between the nodes, such as ib0 or 10.1.0.0/16 [default: that of the host names]")
+      ->type_name("NAME|CIDR");
+}
+
 void add_run_command(CLI::App& app, int& exit_status) {
   auto* command = app.add_subcommand("run", "Start all nodes of a run, and exit with the program's status");
   const auto options = std::make_shared<RunOptions>();
@@ -117,6 +124,7 @@ void add_run_command(CLI::App& app, int& exit_status) {
   command->add_option("--ssh-config", launch->ssh_config_file, "Use this file instead of ~/.ssh/config")
       ->check(CLI::ExistingFile)
       ->needs(host_file);
+  add_interface_option(*command, launch->interface);
   command->add_flag("--local", launch->is_local, "Start all nodes on this machine, even in a Slurm allocation")
       ->excludes(host_file);
   command->add_option("--run-directory", options->run_directory,
@@ -136,6 +144,7 @@ void add_node_command(CLI::App& app) {
   command->add_option("--index", node->index,
                       "This node's position among the hosts, from 0 [default: the rank under srun or mpirun]");
   command->add_option("--port", node->port, "The first of the 5 ports of a node [default with --hosts: 7400]");
+  add_interface_option(*command, node->interface);
   command->add_option("--secret-file", node->secret_file, "At least 16 random bytes, with mode 0600");
   command->add_option("--run-directory", options->run_directory, "This node keeps its data in node-INDEX/ there")
       ->required();

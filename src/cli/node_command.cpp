@@ -1,6 +1,8 @@
 #include <fmt/format.h>
+#include <sched.h>
 
 #include <algorithm>
+#include <array>
 
 #include "checkpoint/temporary_files.hpp"
 #include "cli/commands.hpp"
@@ -8,6 +10,7 @@
 #include "cli/node_discovery.hpp"
 #include "cli/run_directory.hpp"
 #include "cli/run_recorder.hpp"
+#include "cli/slurm.hpp"
 #include "cluster/system/agent_process.hpp"
 
 namespace reprise::cli {
@@ -44,28 +47,41 @@ Descriptor lock_when_writable(const Path& directory) {
   }
 }
 
+std::size_t count_bound_cores(pid_t process) {
+  std::array<cpu_set_t, 8> mask{};
+  sched_getaffinity(process, sizeof mask, mask.data());
+  return CPU_COUNT_S(sizeof mask, mask.data());
+}
+
+/// How many of the `colocated_count` nodes on this host run on this node's cores. With `has_launcher`, mpirun or srun
+/// may have bound each node to a part of its own cores.
+std::size_t count_core_sharers(std::size_t colocated_count, bool has_launcher) {
+  const std::size_t core_count = count_bound_cores(0);
+  const std::size_t launcher_core_count = count_bound_cores(getppid());
+  // slurmstepd is outside the job's cpuset, so its own cores say nothing.
+  const std::size_t job_core_count = std::min<std::size_t>(
+      launcher_core_count, get_integer_variable("SLURM_CPUS_ON_NODE").value_or(launcher_core_count));
+  if (!has_launcher || job_core_count <= core_count) return colocated_count;
+  return (colocated_count * core_count + job_core_count - 1) / job_core_count;
+}
+
 }  // namespace
 
 void run_node(const RunOptions& options, const NodeOptions& node_options) {
   const NodeLayout layout = discover_nodes(node_options);
   const NodeId id = layout.index;
   const std::vector<Address>& nodes = layout.nodes;
-  if (id >= nodes.size()) {
-    throw std::invalid_argument(fmt::format("--index {} is not below the number of hosts, {}", id, nodes.size()));
-  }
   check_spare_count(options, nodes.size());
   check_environment(options);
-  cluster::ProcessConfig config =
-      create_process_config(options, nodes, id, std::ranges::count(nodes, nodes[id].host, &Address::host));
+  cluster::ProcessConfig config = create_process_config(
+      options, nodes, id,
+      count_core_sharers(std::ranges::count(nodes, nodes[id].host, &Address::host), !node_options.index));
   config.agent.secret = layout.secret.empty() ? read_secret(node_options.secret_file) : layout.secret;
-  config.agent.listen_host = get_listen_host(nodes[id].host);
+  config.agent.listen_host = node_options.interface.empty() ? get_listen_host(nodes[id].host) : nodes[id].host;
 
   const Path directory = config.agent.directory;
-  Descriptor lock = lock_when_writable(directory);
-  if (options.is_overwrite) {
-    remove_all(directory);
-    lock = lock_when_writable(directory);
-  }
+  const Descriptor lock = lock_when_writable(directory);
+  if (options.is_overwrite) clear_locked_directory(directory);
   // Two runs in one shared directory would delete each other's checkpoints.
   const bool has_shared_lock = id == 0 && !options.checkpoint_directory.empty();
   const Descriptor shared_lock = has_shared_lock ? lock_directory(options.checkpoint_directory) : Descriptor();

@@ -1,7 +1,9 @@
 #include "cli/node_discovery.hpp"
 
 #include <fmt/format.h>
+#ifdef REPRISE_HAS_PMIX
 #include <pmix.h>
+#endif
 
 #include <algorithm>
 #include <array>
@@ -10,14 +12,17 @@
 
 #include "cli/host_list.hpp"
 #include "cli/launcher.hpp"
+#include "cli/network_interface.hpp"
 #include "cli/port_reservation.hpp"
 #include "cli/slurm.hpp"
+#include "platform/resolver.hpp"
 
 namespace reprise::cli {
 namespace {
 
 constexpr std::uint16_t default_port = 7400;
 
+#ifdef REPRISE_HAS_PMIX
 /// Connects to the PMIx server of mpirun or srun. It disconnects before the run starts, because they treat the death of
 /// a connected process as the failure of the whole job.
 class PmixSession {
@@ -62,17 +67,29 @@ class PmixSession {
   pmix_proc_t process_{};
 };
 
+/// The name or address at which the other nodes reach this one.
+std::string select_own_host(const NodeOptions& options) {
+  if (!options.interface.empty()) return find_interface_address(options.interface);
+  std::array<char, HOST_NAME_MAX + 1> host{};
+  check_system_call(gethostname(host.data(), HOST_NAME_MAX), "cannot get the host name");
+  const std::string slurm_name = get_variable("SLURMD_NODENAME");
+  const std::error_code error = resolve_host(host.data()).error;
+  if (!error) return host.data();
+  if (!slurm_name.empty()) return read_slurm_addresses({slurm_name}).at(slurm_name);
+  throw std::invalid_argument(
+      fmt::format("cannot resolve the host name \"{}\": {}; with --interface, the nodes need no names", host.data(),
+                  error.message()));
+}
+
 NodeLayout exchange_through_pmix(const NodeOptions& options) {
   constexpr const char* address_key = "reprise.address";
   constexpr const char* secret_key = "reprise.secret";
   const PmixSession session;
   NodeLayout layout;
   layout.index = session.get_rank();
-  std::array<char, HOST_NAME_MAX + 1> host{};
-  check_system_call(gethostname(host.data(), HOST_NAME_MAX), "cannot get the host name");
-  PmixSession::put_text(address_key, options.port
-                                         ? host.data()
-                                         : fmt::format("{}:{}", host.data(), reserve_ports(layout.port_reservations)));
+  const std::string host = select_own_host(options);
+  PmixSession::put_text(address_key,
+                        options.port ? host : format_address({host, reserve_ports(layout.port_reservations)}));
   const bool has_secret_file = !options.secret_file.empty();
   if (layout.index == 0 && !has_secret_file) PmixSession::put_text(secret_key, generate_secret());
   PmixSession::synchronize(true);
@@ -81,8 +98,14 @@ NodeLayout exchange_through_pmix(const NodeOptions& options) {
   if (!has_secret_file) layout.secret = session.get_text(0, secret_key);
   PmixSession::synchronize(false);
   layout.nodes = parse_hosts(entries, options.port.value_or(default_port));
+  prefetch_hosts(layout.nodes);
   return layout;
 }
+#else
+NodeLayout exchange_through_pmix(const NodeOptions& /*options*/) {
+  throw std::invalid_argument("--hosts or --hostfile is required, because reprise was built without PMIx");
+}
+#endif
 
 /// Expands a list such as "2(x3),1" to 2, 2, 2, 1.
 std::vector<std::size_t> parse_task_counts(const std::string& text) {
@@ -115,10 +138,11 @@ NodeLayout read_slurm_step(const std::string& host_list, const NodeOptions& opti
     throw std::invalid_argument("SLURM_STEP_TASKS_PER_NODE, SLURM_NODEID and SLURM_LOCALID do not match " + host_list);
   }
   NodeLayout layout;
+  const auto addresses = read_slurm_addresses(hosts);
   std::vector<std::string> entries;
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     if (index == *host_index) layout.index = entries.size() + *local_index;
-    entries.insert(entries.end(), task_counts[index], hosts[index]);
+    entries.insert(entries.end(), task_counts[index], addresses.at(hosts[index]));
   }
   layout.nodes = parse_hosts(entries, options.port.value_or(compute_step_port(std::ranges::max(task_counts))));
   return layout;
@@ -133,18 +157,31 @@ NodeId get_index(const NodeOptions& options) {
   throw std::invalid_argument("--index is required unless srun or mpirun starts the node");
 }
 
+/// Completes a layout whose hosts are names from a list.
+NodeLayout resolve_layout(NodeLayout layout, const NodeOptions& options) {
+  if (layout.index >= layout.nodes.size()) {
+    throw std::invalid_argument(
+        fmt::format("--index {} is not below the number of hosts, {}", layout.index, layout.nodes.size()));
+  }
+  prefetch_hosts(layout.nodes);
+  if (!options.interface.empty()) select_interface_addresses(options.interface, layout.nodes, layout.index);
+  return layout;
+}
+
 }  // namespace
 
 NodeLayout discover_nodes(const NodeOptions& options) {
   if (!options.hosts.empty() || !options.host_file.empty()) {
     const auto entries = options.host_file.empty() ? options.hosts : read_host_file(options.host_file);
-    return {get_index(options), parse_hosts(entries, options.port.value_or(default_port)), "", {}};
+    return resolve_layout({get_index(options), parse_hosts(entries, options.port.value_or(default_port)), "", {}},
+                          options);
   }
   if (options.index) throw std::invalid_argument("--index requires --hosts or --hostfile");
   if (!get_variable("PMIX_NAMESPACE").empty()) return exchange_through_pmix(options);
   // MPICH's mpirun sets MPI_LOCALRANKID, and the Slurm step then describes its proxies.
   const std::string host_list = get_variable("SLURM_STEP_NODELIST");
-  if (!host_list.empty() && get_variable("MPI_LOCALRANKID").empty()) return read_slurm_step(host_list, options);
+  if (!host_list.empty() && get_variable("MPI_LOCALRANKID").empty())
+    return resolve_layout(read_slurm_step(host_list, options), options);
   throw std::invalid_argument("--hosts or --hostfile is required unless srun or Open MPI's mpirun starts the node");
 }
 

@@ -1,17 +1,18 @@
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <netdb.h>
 #include <unistd.h>
 
 #include <thread>
 
 #include "cli/launcher.hpp"
+#include "cli/network_interface.hpp"
 #include "cli/port_reservation.hpp"
 #include "cli/remote_protocol.hpp"
 #include "cli/run_directory.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
 #include "cluster/system/child_process.hpp"
+#include "platform/resolver.hpp"
 #include "supervision/agent_link.hpp"
 #include "supervision/line_stream.hpp"
 
@@ -28,12 +29,15 @@ std::string receive_line(LineReader& reader) {
   return *std::move(line);
 }
 
-void check_host_name(const std::string& host) {
-  addrinfo* addresses = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, nullptr, &addresses); error != 0) {
-    throw std::invalid_argument(fmt::format("cannot resolve \"{}\" on that host: {}", host, gai_strerror(error)));
+/// The name or address at which the other nodes reach this one.
+std::string select_host(const SetupRequest& request) {
+  if (!request.interface.empty()) return find_interface_address(request.interface);
+  if (const std::error_code error = resolve_host(request.host).error) {
+    throw std::invalid_argument(
+        fmt::format("cannot resolve \"{}\" on that host: {}; with --interface, the nodes need no names", request.host,
+                    error.message()));
   }
-  freeaddrinfo(addresses);
+  return request.host;
 }
 
 /// Applies --resume and --overwrite to the node directories on this host, which the launcher may not see. No node of
@@ -43,7 +47,7 @@ void prepare_node_directories(const SetupRequest& request) {
   if (request.is_overwrite) remove_temporary_outputs(request.run_directory);
   for (const NodeId id : list_node_directories(request.run_directory)) {
     const Path directory = get_node_directory(request.run_directory, id);
-    if (is_directory_locked(directory)) {
+    if (is_directory_locked(directory, false)) {
       throw std::invalid_argument(directory.string() + " is in use by a run that is still active");
     }
     if (request.is_resume) continue;
@@ -72,13 +76,14 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
   options.command = request.command;
   options.store_endpoints = request.store_endpoints;
   check_environment(options);
-  check_host_name(request.host);
+  const std::string host = select_host(request);
   if (!request.checkpoint_directory.empty() && !is_directory(Path(request.checkpoint_directory))) {
     throw std::invalid_argument("--checkpoint-directory " + request.checkpoint_directory +
                                 " does not exist on that host; it must be on a shared file system");
   }
   if (!request.is_restart) prepare_node_directories(request);
-  SetupReply reply{"", request.port != 0 ? request.port : reserve_ports(reservations), get_allowed_core_count(), {}};
+  SetupReply reply{
+      "", host, request.port != 0 ? request.port : reserve_ports(reservations), get_allowed_core_count(), {}};
   for (const NodeId id : list_node_directories(request.run_directory)) {
     if (id >= request.node_count) reply.extra_directories.push_back(get_node_directory(request.run_directory, id));
   }
@@ -115,6 +120,7 @@ void run_remote_agent() {
   dup2(agent_input.get(), STDIN_FILENO);
   // The agent receives these signals through a descriptor, so every thread must block them.
   const Descriptor signals = block_signals({SIGTERM, SIGUSR1, SIGINT});
+  prefetch_hosts(config.agent.nodes);
   auto [acknowledgements, acknowledgement_writer] = cluster::create_pipe();
   LineReader acknowledgement_reader(acknowledgements.get());
   std::thread(handle_commands, std::ref(reader), std::move(agent_input_writer), std::move(acknowledgement_writer))

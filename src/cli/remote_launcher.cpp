@@ -106,7 +106,7 @@ class RemoteLauncher {
         plan_.wrap_command(address.host, {executable_, "remote-agent", std::to_string(id)}),
         cluster::create_socket_pair());
     SetupRequest request = plan_.request;
-    request.host = address.host;
+    request.host = plan_.host_addresses.contains(address.host) ? plan_.host_addresses[address.host] : address.host;
     request.port = address.port;
     request.is_restart = has_started_;
     send(id, serialize_line(request));
@@ -116,18 +116,22 @@ class RemoteLauncher {
   void start_when_ready() {
     if (is_aborted_ || !std::ranges::all_of(nodes_, is_ready)) return;
     has_started_ = true;
-    for (NodeId id = 0; id < nodes_.size(); ++id) plan_.nodes[id].port = nodes_[id].connection->reply->port;
+    for (NodeId id = 0; id < nodes_.size(); ++id) {
+      const SetupReply& reply = *nodes_[id].connection->reply;
+      plan_.nodes[id].port = reply.port;
+      addresses_.push_back({reply.host, reply.port});
+    }
     for (NodeId id = 0; id < nodes_.size(); ++id) configure(id);
   }
 
   void configure(NodeId id) {
     Connection& connection = *nodes_[id].connection;
-    const std::string& host = plan_.nodes[id].host;
+    const std::string& host = addresses_[id].host;
     cluster::ProcessConfig config =
-        create_process_config(plan_.options, plan_.nodes, id, std::ranges::count(plan_.nodes, host, &Address::host),
+        create_process_config(plan_.options, addresses_, id, std::ranges::count(addresses_, host, &Address::host),
                               connection.reply->core_count);
     config.agent.secret = secret_;
-    config.agent.listen_host = get_listen_host(host);
+    config.agent.listen_host = plan_.request.interface.empty() ? get_listen_host(host) : host;
     config.agent.extra_directories = connection.reply->extra_directories;
     config.agent.has_launcher = true;
     config.agent.is_restart = std::exchange(nodes_[id].is_restart, true);
@@ -226,6 +230,7 @@ class RemoteLauncher {
   RemotePlan plan_;
   RunRecorder& recorder_;
   std::vector<RemoteNode> nodes_;
+  std::vector<Address> addresses_;  ///< As the agents have reported them at the start.
   const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   const std::string secret_ = generate_secret();
   const Descriptor signals_ = block_signals({SIGTERM, SIGINT, SIGHUP, SIGPIPE});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "cli/remote_protocol.hpp"
 #include "cli/run_recorder.hpp"
@@ -14,6 +15,7 @@ struct RemotePlan {
   /// Wraps `command` so that it runs on `host`, with its standard streams connected to the wrapper's.
   std::function<std::vector<std::string>(const std::string& host, const std::vector<std::string>& command)>
       wrap_command;
+  std::map<std::string, std::string> host_addresses{};  ///< For hosts whose name only `wrap_command` knows.
 };
 
 /// Starts an agent on every host, reconnects to lost ones for as long as the run lasts, records their events, and

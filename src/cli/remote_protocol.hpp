@@ -20,7 +20,8 @@ struct SetupRequest {
   std::string version = REPRISE_VERSION;
   std::string working_directory;
   std::vector<std::string> environment;  ///< NAME=VALUE.
-  std::string host;
+  std::string host;                      ///< The name or address that the other nodes use, unless `interface` is set.
+  std::string interface;
   std::string run_directory;
   std::string checkpoint_directory;
   std::vector<std::string> command;
@@ -31,17 +32,18 @@ struct SetupRequest {
   bool is_overwrite = false;
   bool is_restart = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupRequest, version, working_directory, environment, host, run_directory,
-                                   checkpoint_directory, command, store_endpoints, node_count, port, is_resume,
-                                   is_overwrite, is_restart)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupRequest, version, working_directory, environment, host, interface,
+                                   run_directory, checkpoint_directory, command, store_endpoints, node_count, port,
+                                   is_resume, is_overwrite, is_restart)
 
 struct SetupReply {
   std::string error;  ///< Empty on success.
+  std::string host;
   std::uint16_t port = 0;
   std::uint32_t core_count = 0;
   std::vector<std::string> extra_directories;  ///< See AgentConfig.
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupReply, error, port, core_count, extra_directories)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupReply, error, host, port, core_count, extra_directories)
 
 /// The body of `reprise remote-agent`.
 [[noreturn]] void run_remote_agent();

@@ -10,6 +10,7 @@
 #include "cli/commands.hpp"
 #include "cli/explain_command.hpp"
 #include "cli/host_list.hpp"
+#include "cli/network_interface.hpp"
 #include "cli/remote_launcher.hpp"
 #include "cli/run_directory.hpp"
 #include "cli/slurm.hpp"
@@ -117,7 +118,11 @@ int launch_nodes(const RunOptions& options, const LaunchOptions& launch_options)
     plan.request.environment = list_exported_variables();
   } else if (!launch_options.is_local) {
     hosts = list_allocated_hosts();
+    if (!hosts.empty()) plan.host_addresses = read_slurm_addresses(hosts);
   }
+  plan.request.interface = launch_options.interface;
+  // A local run stays on loopback addresses, but a wrong --interface should not go unnoticed.
+  if (hosts.empty() && !launch_options.interface.empty()) find_interface_address(launch_options.interface);
   if (hosts.empty()) return run_local_nodes(options, launch_options.node_count.value_or(1));
 
   if (options.is_sequential) plan.options.spare_count = 0;

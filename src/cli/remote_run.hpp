@@ -9,6 +9,7 @@ struct LaunchOptions {
   std::optional<std::uint32_t> node_count;  ///< Without spares.
   std::string host_file;
   std::string ssh_config_file;
+  std::string interface;
   bool is_local = false;
 };
 

@@ -50,7 +50,10 @@ Descriptor prepare_directory(const RunOptions& options, const Path& directory) {
 
 Path create_default_directory() {
   fs::create_directory(default_parent_directory);
-  const std::string stem = fmt::format("{}/{:%Y%m%d-%H%M%S}", default_parent_directory, fmt::localtime(time(nullptr)));
+  const std::time_t now = std::time(nullptr);
+  std::tm local_time{};
+  localtime_r(&now, &local_time);
+  const std::string stem = fmt::format("{}/{:%Y%m%d-%H%M%S}", default_parent_directory, local_time);
   Path path = stem;
   for (int suffix = 2; !create_directory(path); ++suffix) path = fmt::format("{}-{}", stem, suffix);
   return path;
@@ -98,11 +101,17 @@ Descriptor lock_directory(const Path& directory) {
   return file;
 }
 
-bool is_directory_locked(const Path& directory) {
+bool is_directory_locked(const Path& directory, bool is_assumed_locked) {
   if (!exists(directory / lock_file_name)) return false;
   const Descriptor file = cluster::open_descriptor(directory / lock_file_name, O_RDONLY);
   flock lock = get_whole_file_lock();
-  return fcntl(file.get(), F_OFD_GETLK, &lock) != 0 || lock.l_type != F_UNLCK;
+  return fcntl(file.get(), F_OFD_GETLK, &lock) == 0 ? lock.l_type != F_UNLCK : is_assumed_locked;
+}
+
+void clear_locked_directory(const Path& directory) {
+  for (const Path& path : std::vector<Path>(fs::directory_iterator(directory), {})) {
+    if (path.filename() != lock_file_name) remove_all(path);
+  }
 }
 
 std::vector<Descriptor> prepare_run_directory(RunOptions& options) {

@@ -20,7 +20,10 @@ Path get_diagnostics_path(const Path& run_directory, const std::string& name, st
 
 /// Creates `directory` and locks it until the result is destroyed. Throws if another process holds the lock.
 Descriptor lock_directory(const Path& directory);
-bool is_directory_locked(const Path& directory);
+/// Returns `is_assumed_locked` on a file system without locks.
+bool is_directory_locked(const Path& directory, bool is_assumed_locked = true);
+/// Deletes everything but the lock file, which NFS cannot delete while it is open.
+void clear_locked_directory(const Path& directory);
 
 /// Makes the directories of a launcher's run ready, and returns their locks. Chooses a new run directory if `options`
 /// names none. Throws rather than overwrite anything that the options do not allow.

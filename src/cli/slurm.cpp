@@ -3,11 +3,29 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "cluster/system/child_process.hpp"
 #include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
+namespace {
+
+std::vector<std::string> read_command_lines(std::vector<std::string> command) {
+  auto [output, child_output] = cluster::create_pipe();
+  cluster::ChildProcess::Options options;
+  options.arguments = std::move(command);
+  options.descriptors = {{child_output.get(), STDOUT_FILENO}};
+  options.removed_variable_prefix = "SINFO_";  // They would filter or format the output.
+  const cluster::ChildProcess process(std::move(options));
+  child_output = Descriptor();
+  std::vector<std::string> lines;
+  LineReader reader(output.get());
+  while (const auto line = reader.read_line()) lines.emplace_back(absl::StripAsciiWhitespace(*line));
+  return lines;
+}
+
+}  // namespace
 
 std::string get_variable(const char* name) {
   const char* value = std::getenv(name);
@@ -22,17 +40,20 @@ std::optional<std::uint32_t> get_integer_variable(const char* name) {
 }
 
 std::vector<std::string> expand_slurm_hosts(const std::string& host_list) {
-  auto [output, child_output] = cluster::create_pipe();
-  cluster::ChildProcess::Options options;
-  options.arguments = {"scontrol", "show", "hostnames", host_list};
-  options.descriptors = {{child_output.get(), STDOUT_FILENO}};
-  const cluster::ChildProcess process(std::move(options));
-  child_output = Descriptor();
-  std::vector<std::string> hosts;
-  LineReader reader(output.get());
-  while (const auto line = reader.read_line()) hosts.emplace_back(absl::StripAsciiWhitespace(*line));
+  std::vector<std::string> hosts = read_command_lines({"scontrol", "show", "hostnames", host_list});
   if (hosts.empty()) throw std::invalid_argument("scontrol cannot expand the Slurm host list " + host_list);
   return hosts;
+}
+
+std::map<std::string, std::string> read_slurm_addresses(const std::vector<std::string>& hosts) {
+  std::map<std::string, std::string> addresses;
+  for (const std::string& host : hosts) addresses[host] = host;
+  for (const std::string& line : read_command_lines({"sinfo", "--all", "--Node", "--noheader", "--format=%N %o",
+                                                     fmt::format("--nodes={}", fmt::join(hosts, ","))})) {
+    const std::size_t separator = line.find(' ');
+    if (separator != std::string::npos) addresses[line.substr(0, separator)] = line.substr(separator + 1);
+  }
+  return addresses;
 }
 
 std::vector<std::string> list_allocated_hosts() {
@@ -45,7 +66,10 @@ std::vector<std::string> wrap_in_srun(const std::string& host, const std::vector
   // These variables would make srun alter or redirect the streams.
   std::vector<std::string> arguments{"env", "-uSLURM_LABELIO", "-uSLURM_UNBUFFEREDIO", "-uSLURM_STDINMODE",
                                      "-uSLURM_STDOUTMODE"};
-  // The step gets all of the job's cores on the host, whatever task layout the job was submitted with.
+  // The step gets all of the job's cores on the host, whatever task layout the job was submitted with. srun
+  // ignores --whole if it finds a number of CPUs for each task.
+  arguments.insert(arguments.end(),
+                   {"-uSLURM_CPUS_PER_TASK", "-uSLURM_TRES_PER_TASK", "-uSRUN_CPUS_PER_TASK", "-uSLURM_EXACT"});
   arguments.insert(arguments.end(),
                    {"srun", "--nodelist=" + host, "--nodes=1", "--ntasks=1", "--ntasks-per-node=1", "--overlap",
                     "--whole", "--cpu-bind=none", "--mpi=none", "--export=ALL", "--job-name=reprise", "--quiet"});

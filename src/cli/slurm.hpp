@@ -1,6 +1,8 @@
 // What Slurm tells a job through its environment.
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +16,9 @@ std::optional<std::uint32_t> get_integer_variable(const char* name);
 
 /// Expands a list such as "wave[01-04],tide7".
 std::vector<std::string> expand_slurm_hosts(const std::string& host_list);
+
+/// The NodeAddr of each of `hosts`. A NodeName need not resolve.
+std::map<std::string, std::string> read_slurm_addresses(const std::vector<std::string>& hosts);
 
 /// The hosts of the enclosing allocation. Empty outside one, and if it consists of this machine alone.
 std::vector<std::string> list_allocated_hosts();

@@ -1,5 +1,7 @@
 #include "encoding/document.hpp"
 
+#include <vector>
+
 namespace reprise {
 namespace {
 
@@ -11,37 +13,53 @@ constexpr std::size_t max_nesting_depth = 64;
   throw Json::parse_error::create(101, 0, cause, nullptr);
 }
 
-class RestrictedBuilder : public nlohmann::detail::json_sax_dom_parser<Json> {
+/// Implements the interface of nlohmann::json_sax.
+class RestrictedBuilder {
  public:
-  using json_sax_dom_parser::json_sax_dom_parser;
+  explicit RestrictedBuilder(Json& document) : next_value_(&document) {}
 
+  bool null() { return add_value(nullptr); }
+  bool boolean(bool value) { return add_value(value); }
+  bool number_integer(std::int64_t value) { return add_value(value); }
+  bool number_unsigned(std::uint64_t value) { return add_value(value); }
   static bool number_float(double /*value*/, const std::string& /*text*/) {
     throw_parse_error("a number is not a 64-bit integer");
   }
-  bool start_object(std::size_t size) {
-    increase_depth();
-    return json_sax_dom_parser::start_object(size);
+  bool string(std::string& value) { return add_value(std::move(value)); }
+  bool binary(Json::binary_t& value) { return add_value(std::move(value)); }
+  bool start_object(std::size_t /*size*/) { return open_container(Json::object()); }
+  bool start_array(std::size_t /*size*/) { return open_container(Json::array()); }
+  bool end_object() { return close_container(); }
+  bool end_array() { return close_container(); }
+  bool key(std::string& name) {
+    next_value_ = &(*containers_.back())[std::move(name)];
+    return true;
   }
-  bool start_array(std::size_t size) {
-    increase_depth();
-    return json_sax_dom_parser::start_array(size);
-  }
-  bool end_object() {
-    --depth_;
-    return json_sax_dom_parser::end_object();
-  }
-  bool end_array() {
-    --depth_;
-    return json_sax_dom_parser::end_array();
+  template <class Exception>
+  bool parse_error(std::size_t /*offset*/, const std::string& /*token*/, const Exception& error) {
+    throw error;
   }
 
  private:
-  void increase_depth() {
-    if (++depth_ > max_nesting_depth)
+  bool add_value(Json value) {
+    if (!containers_.empty() && containers_.back()->is_array()) next_value_ = &containers_.back()->emplace_back();
+    *next_value_ = std::move(value);
+    return true;
+  }
+  bool open_container(Json container) {
+    if (containers_.size() == max_nesting_depth)
       throw_parse_error("the nesting depth exceeds " + std::to_string(max_nesting_depth));
+    add_value(std::move(container));
+    containers_.push_back(next_value_);
+    return true;
+  }
+  bool close_container() {
+    containers_.pop_back();
+    return true;
   }
 
-  std::size_t depth_ = 0;
+  Json* next_value_;
+  std::vector<Json*> containers_;  ///< The open ones, from the outermost.
 };
 
 Json decode_document(std::string_view bytes, Json::input_format_t format) {

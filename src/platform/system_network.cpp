@@ -15,6 +15,7 @@
 #include "platform/background_threads.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/network.hpp"
+#include "platform/resolver.hpp"
 
 namespace reprise {
 namespace {
@@ -33,6 +34,7 @@ void set_option(const Descriptor& socket, int level, int name, int value) {
 Descriptor create_socket(int family) {
   Descriptor socket(
       check_system_call(::socket(family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "cannot create a socket"));
+  if (family == AF_INET6) set_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -42,32 +44,22 @@ Descriptor create_socket(int family) {
   return socket;
 }
 
-class ResolverErrorCategory final : public std::error_category {
- public:
-  [[nodiscard]] const char* name() const noexcept override { return "getaddrinfo"; }
-  [[nodiscard]] std::string message(int code) const override { return ::gai_strerror(code); }
-};
-
 struct ResolvedAddress {
-  std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> list{nullptr, ::freeaddrinfo};
-  const addrinfo* selected = nullptr;
+  std::unique_ptr<addrinfo, decltype(&::freeaddrinfo)> selected{nullptr, ::freeaddrinfo};
   std::error_code error;
 };
 
-/// Prefers IPv4, so that a listener and its clients select the same family for one host name.
 ResolvedAddress resolve_address(const Address& address) {
-  static const ResolverErrorCategory category;
+  const ResolvedHost host = resolve_host(address.host);
+  if (host.error) return {.error = host.error};
   addrinfo hints{};
   hints.ai_socktype = SOCK_STREAM;
-  hints.ai_flags = AI_NUMERICSERV;
+  hints.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV;
   addrinfo* list = nullptr;
-  ResolvedAddress result;
-  result.error = {::getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &list), category};
-  result.list.reset(list);
-  result.selected = list;
-  while (list != nullptr && list->ai_family != AF_INET) list = list->ai_next;
-  if (list != nullptr) result.selected = list;
-  return result;
+  if (::getaddrinfo(host.addresses.front().c_str(), std::to_string(address.port).c_str(), &hints, &list) != 0) {
+    return {.error = std::make_error_code(std::errc::address_not_available)};
+  }
+  return {{list, ::freeaddrinfo}, {}};
 }
 
 class SystemSocket final : public Socket {

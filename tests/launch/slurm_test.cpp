@@ -155,5 +155,36 @@ TEST_F(Slurm, NodeNeedsNoSharedFileWithPmixAndSurvivesALostTask) {
   EXPECT_EQ(result.standard_output, get_expected_output("1000")) << result;
 }
 
+TEST_F(Slurm, EachStepGetsAllCoresDespiteCpusPerTask) {
+  const Arguments allocation{"salloc", "--nodes=2",           "--ntasks-per-node=2", "--cpus-per-task=2",
+                             "env",    "SRUN_CPUS_PER_TASK=2"};
+  const auto result = run_command(create_command(allocation, "run", {"--run-directory", run_directory},
+                                                 {"sh", "-c", "scontrol show step $SLURM_JOB_ID.$SLURM_STEP_ID"}));
+  EXPECT_THAT(result.standard_output, HasSubstr("CPUs=4")) << result;
+}
+
+class SlurmWithAliases : public Slurm {
+ protected:
+  void SetUp() override {
+    ClusterTest::SetUp();  // NOLINT(bugprone-parent-virtual-call)
+    if (!IsSkipped()) start_slurm("NodeName=gpu[1-4] NodeHostname=wave[1-4] NodeAddr=192.0.2.[1-4] CPUs=4");
+  }
+};
+
+TEST_F(SlurmWithAliases, NodeNamesNeedNotResolve) {
+  write_file(directory / "names", "127.0.0.1 localhost\n192.0.2.100 login\n");
+  write_file(shared_directory / "secret", "0123456789abcdef");
+  permissions(shared_directory / "secret", fs::perms(0600));
+  const auto expect_output = [&](const Arguments& wrapper, const std::string& subcommand, Arguments options) {
+    options.insert(options.end(), {"--overwrite", "--run-directory", run_directory});
+    const auto result = run_command(create_command(wrapper, subcommand, options, {step_program, "20"}));
+    EXPECT_EQ(result.standard_output, get_expected_output("20")) << result;
+  };
+  expect_output({"salloc", "--nodes=2"}, "run", {});
+  expect_output({"srun", "--nodes=2"}, "node", {"--secret-file", shared_directory / "secret"});
+  expect_output({"srun", "--nodes=2", "--mpi=pmix"}, "node", {});
+  expect_output({"srun", "--nodes=2", "--mpi=pmix"}, "node", {"--interface=eth0"});
+}
+
 }  // namespace
 }  // namespace reprise::testing

@@ -99,7 +99,7 @@ void ClusterTest::run_on_host(const std::string& host, const std::string& script
              {"nsenter", "--all", "--target", std::to_string(get_init_pid(*containers_.at(host)))});
 }
 
-void ClusterTest::start_slurm() {
+void ClusterTest::start_slurm(const std::string& nodes) {
   const std::string path = directory / "slurm.conf";
   write_file(path, fmt::format(R"(ClusterName=test
 SlurmctldHost={1}
@@ -120,10 +120,10 @@ SlurmdParameters=config_overrides
 SchedulerParameters=batch_sched_delay=0,sched_interval=1
 AuthInfo=cred_expire=5
 MessageTimeout=60
-NodeName=wave[1-4] CPUs=4
+{2}
 PartitionName=main Nodes=ALL Default=YES
 )",
-                               directory.get_path().string(), login_host));
+                               directory.get_path().string(), login_host, nodes));
   setenv("SLURM_CONF", path.c_str(), 1);
   containers_[login_host] = start_container({}, "");
   run_on_host(login_host, R"(/usr/sbin/mungekey --keyfile /run/munge/key

@@ -17,7 +17,10 @@ class ClusterTest : public ::testing::Test {
   inline static const Arguments hosts{"wave1", "wave2", "wave3", "wave4"};
 
   void SetUp() override;
-  void start_slurm();
+  /// `nodes` is a line of slurm.conf.
+  void start_slurm(const std::string& nodes = "NodeName=wave[1-4] CPUs=4");
+  /// `script` receives `directory` as $1.
+  void run_on_host(const std::string& host, const std::string& script) const;
 
   /// Kills all processes of `host`.
   void crash_host(const std::string& host);
@@ -45,7 +48,6 @@ class ClusterTest : public ::testing::Test {
 
  private:
   void write_ssh_configuration() const;
-  void run_on_host(const std::string& host, const std::string& script) const;
 
   std::map<std::string, std::unique_ptr<BackgroundCommand>> containers_;
   int link_count_ = 0;

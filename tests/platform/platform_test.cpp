@@ -5,6 +5,7 @@
 
 #include <mutex>
 
+#include "platform/cpu_quota.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace reprise {
@@ -14,6 +15,24 @@ using namespace std::chrono_literals;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
+
+TEST(CpuQuotaTest, IsTheStrictestAmongAncestorsAndVersions) {
+  const testing::TemporaryDirectory root;
+  const auto write = [&](const std::string& path, const std::string& content) {
+    create_directories((root / path).parent_path());
+    testing::write_file(root / path, content);
+  };
+  write("proc/self/cgroup", "4:cpuset:/other\n3:cpu,cpuacct:/docker/a:b\n0::/slurm/job/step\n");
+  write("sys/fs/cgroup/slurm/job/step/cpu.max", "max 100000\n");
+  write("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "-1\n");
+  write("sys/fs/cgroup/cpu/cpu.cfs_period_us", "50000\n");
+  EXPECT_EQ(read_cpu_quota(root.get_path()), std::nullopt);
+  write("sys/fs/cgroup/cpu.max", "1600000 100000\n");
+  write("sys/fs/cgroup/slurm/job/cpu.max", "650000 100000\n");
+  EXPECT_EQ(read_cpu_quota(root.get_path()), 6);
+  write("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "10000\n");
+  EXPECT_EQ(read_cpu_quota(root.get_path()), 1);
+}
 
 TEST(DiskTest, ReadsWhatWasWrittenAtOffsets) {
   const testing::TemporaryDirectory directory;

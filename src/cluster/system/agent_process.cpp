@@ -22,6 +22,7 @@
 #include "cluster/system/system_program.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "output/temporary_directories.hpp"
+#include "platform/resolver.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -60,6 +61,9 @@ class SystemHost final : public Host {
 
   std::unique_ptr<Program> start_program(const ProgramConfig& config) override {
     ProgramConfig pinned_config = config;
+    // The agent has cached the names, so the program never waits for a name server.
+    for (Address& address : pinned_config.addresses) address.host = get_numeric_host(address.host);
+    for (StoragePeer& peer : pinned_config.storage_peers) peer.address.host = get_numeric_host(peer.address.host);
     auto options = prepare_program_command(config_.agent, config_.command, pinned_config,
                                            [this](std::string text) { emit_event(LogMessage{std::move(text)}); });
     auto program = start_system_program(std::move(options), pinned_config,

@@ -6,6 +6,7 @@
 
 #include "cluster/system/etcd.hpp"
 #include "encoding/serialization.hpp"
+#include "platform/resolver.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -24,8 +25,9 @@ std::unique_ptr<httplib::ClientImpl> create_client(const std::string& url, const
   const std::string host = match.str(2) + match.str(3);
   const bool is_secure = match[1] == "https";
   const int port = match[4].matched ? std::stoi(match[4]) : is_secure ? 443 : 80;
-  if (!is_secure) return std::make_unique<httplib::ClientImpl>(host, port);
-  auto client = std::make_unique<httplib::SSLClient>(host, port, tls.certificate, tls.key);
+  auto client = is_secure ? std::make_unique<httplib::SSLClient>(host, port, tls.certificate, tls.key)
+                          : std::make_unique<httplib::ClientImpl>(host, port);
+  client->set_hostname_addr_map({{host, get_numeric_host(host)}});
   if (!client->is_valid()) throw StoreError(fmt::format("cannot use {} with certificate {}", url, tls.certificate));
   if (!tls.authority.empty()) client->set_ca_cert_path(tls.authority);
   return client;

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -102,12 +103,46 @@ std::string find_log_error(const Path& path) {
   return error;
 }
 
+/// etcd needs both kinds of locks, which Lustre and NFS may be mounted without.
+bool supports_locks(const Descriptor& file) {
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  return ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && ::flock(file.get(), LOCK_SH | LOCK_NB) == 0;
+}
+
+/// A directory under TMPDIR. A child process removes it once this object or this process is gone, also after SIGKILL.
+class ScratchDirectory {
+ public:
+  ScratchDirectory() : path_(std::filesystem::temp_directory_path() / "reprise-etcd-XXXXXX") {
+    check_system_call(::mkdtemp(path_.data()) == nullptr ? -1 : 0, "cannot create", path_);
+    auto [input, output] = create_pipe();
+    ChildProcess::Options options;
+    options.arguments = {"sh", "-c", R"(trap '' TERM HUP; read -r line; rm -rf -- "$0")", path_};
+    options.descriptors = {{input.get(), STDIN_FILENO}};
+    options.parent_death_signal = 0;
+    remover_.emplace(std::move(options));
+    remover_input_ = std::move(output);
+  }
+  ~ScratchDirectory() {
+    std::error_code ignored;
+    std::filesystem::remove_all(path_, ignored);
+  }
+
+  [[nodiscard]] const std::string& get_path() const { return path_; }
+
+ private:
+  std::string path_;
+  Descriptor remover_input_;
+  std::optional<ChildProcess> remover_;
+};
+
 class EtcdProcess final : public StoreProcess {
  public:
   EtcdProcess(const AgentConfig& config, std::vector<std::string> arguments)
       : data_directory_(Path(config.directory) / "etcd"), log_path_(Path(config.directory) / "etcd.log") {
     std::filesystem::remove_all(data_directory_);
     const Descriptor log = open_descriptor(log_path_, O_WRONLY | O_CREAT | O_TRUNC);
+    if (!supports_locks(log)) data_directory_ = scratch_directory_.emplace().get_path();
     const Descriptor null_device = open_descriptor("/dev/null", O_RDONLY);
     ChildProcess::Options options;
     options.arguments = std::move(arguments);
@@ -136,6 +171,7 @@ class EtcdProcess final : public StoreProcess {
  private:
   Path data_directory_;
   Path log_path_;
+  std::optional<ScratchDirectory> scratch_directory_;
   std::optional<ChildProcess> process_;
 };
 
