@@ -1,9 +1,10 @@
 cmake_minimum_required(VERSION 3.25)
-project(reprise VERSION 0.2.0 LANGUAGES C CXX Fortran)
+project(reprise VERSION 0.3.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_CXX_SCAN_FOR_MODULES OFF)
 set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)
@@ -13,11 +14,26 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 set(CMAKE_BUILD_RPATH_USE_ORIGIN ON)
 
-option(REPRISE_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+include(CheckLanguage)
+include(CMakeDependentOption)
+check_language(Fortran)
+cmake_dependent_option(REPRISE_BUILD_FORTRAN "Build the Fortran bindings" ON CMAKE_Fortran_COMPILER OFF)
+if(REPRISE_BUILD_FORTRAN)
+  enable_language(Fortran)
+  set(has_tests_by_default ${PROJECT_IS_TOP_LEVEL})
+endif()
+option(REPRISE_BUILD_TESTS "Build the tests, which need the Fortran bindings" ${has_tests_by_default})
+cmake_dependent_option(REPRISE_ALWAYS_OPTIMIZE "Optimize Reprise whatever the build type of the enclosing project" ON
+                       "NOT PROJECT_IS_TOP_LEVEL" OFF)
 option(REPRISE_WARNINGS_AS_ERRORS "Treat compiler warnings as errors" OFF)
 set(REPRISE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
-add_compile_options(-Wall -Wextra -ffp-contract=off $<$<BOOL:${REPRISE_WARNINGS_AS_ERRORS}>:-Werror>)
+add_compile_options("$<$<NOT:$<COMPILE_LANG_AND_ID:Fortran,LLVMFlang>>:-Wall;-Wextra>" -ffp-contract=off
+                    $<$<BOOL:${REPRISE_WARNINGS_AS_ERRORS}>:-Werror>)
+if(REPRISE_ALWAYS_OPTIMIZE)
+  add_compile_options(-O3)
+  add_compile_definitions(NDEBUG)
+endif()
 if(REPRISE_SANITIZERS)
   add_compile_options(-fsanitize=${REPRISE_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer -g)
   add_link_options(-fsanitize=${REPRISE_SANITIZERS})
@@ -31,24 +47,32 @@ find_package(absl REQUIRED)
 find_package(OpenSSL REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 
-# Link this, besides reprise, to use the headers in src/.
-add_library(reprise_internal INTERFACE)
-target_include_directories(reprise_internal INTERFACE ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(reprise_internal INTERFACE Threads::Threads fmt::fmt nlohmann_json::nlohmann_json
-                      absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash)
+# All headers, and the libraries that they and the sources of libreprise use.
+add_library(reprise_dependencies INTERFACE)
+target_include_directories(reprise_dependencies INTERFACE ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(reprise_dependencies INTERFACE Threads::Threads fmt::fmt nlohmann_json::nlohmann_json
+                      absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash OpenSSL::SSL)
 
 # Everything that runs inside a program's process.
 set(reprise_directories platform encoding identity network checkpoint output data placement analysis tracing diagnostics stream
                         messaging execution engine supervision runtime)
 list(TRANSFORM reprise_directories REPLACE "(.+)" "src/\\1/*.cpp" OUTPUT_VARIABLE reprise_patterns)
 file(GLOB reprise_sources CONFIGURE_DEPENDS ${reprise_patterns})
-add_library(reprise SHARED ${reprise_sources})
+add_library(reprise_objects OBJECT ${reprise_sources})
+target_compile_options(reprise_objects PRIVATE -fno-semantic-interposition)
+target_link_libraries(reprise_objects PUBLIC reprise_dependencies)
+
+# A program that links this contains the whole runtime, whose internal symbols libreprise does not export.
+add_library(reprise_internal INTERFACE)
+target_link_libraries(reprise_internal INTERFACE reprise_objects $<TARGET_OBJECTS:reprise_objects>)
+
+add_library(reprise SHARED)
 add_library(reprise::reprise ALIAS reprise)
 target_include_directories(reprise PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_features(reprise PUBLIC cxx_std_20)
-target_compile_options(reprise PRIVATE -fno-semantic-interposition)
 target_link_options(reprise PRIVATE LINKER:-Bsymbolic-functions)
-target_link_libraries(reprise PRIVATE reprise_internal OpenSSL::SSL)
+target_link_libraries(reprise PRIVATE reprise_objects)
+include(cmake/exports.cmake)
 
 # Loaded through LD_AUDIT by a program that restarts from pinned code. A sanitizer's runtime cannot be loaded twice.
 add_library(reprise-audit MODULE src/identity/audit/audit_library.cpp)
@@ -58,6 +82,9 @@ target_link_options(reprise-audit PRIVATE -fno-sanitize=all LINKER:--as-needed)
 add_dependencies(reprise reprise-audit)
 
 if(REPRISE_BUILD_TESTS)
+  if(NOT REPRISE_BUILD_FORTRAN)
+    message(FATAL_ERROR "REPRISE_BUILD_TESTS needs REPRISE_BUILD_FORTRAN and a Fortran compiler")
+  endif()
   enable_testing()
   find_package(GTest REQUIRED)
   include(cmake/testing.cmake)
@@ -65,7 +92,10 @@ endif()
 
 set(reprise_subdirectories src/cluster src/explain src/cli bindings)
 if(PROJECT_IS_TOP_LEVEL)
-  list(APPEND reprise_subdirectories bindings/benchmark examples/heat examples/mixed examples/coastal benchmarks)
+  list(APPEND reprise_subdirectories examples/heat examples/coastal benchmarks)
+  if(REPRISE_BUILD_FORTRAN)
+    list(APPEND reprise_subdirectories bindings/benchmark examples/mixed)
+  endif()
 endif()
 foreach(directory ${reprise_subdirectories})
   if(EXISTS ${PROJECT_SOURCE_DIR}/${directory}/CMakeLists.txt)

@@ -12,7 +12,7 @@ SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run 'cmake/debian/*')
 PYTHON_FILES = $(call list_files,'*.py')
 PYTHON_SOURCE_FILES = $(filter-out tests/%,$(PYTHON_FILES))
 
-.PHONY: build demo demo-programs test test-release test-asan test-tsan
+.PHONY: build demo demo-programs test test-release test-asan test-tsan test-toolchain
 .PHONY: lint lint-includes lint-format lint-scripts lint-tidy lint-packages format clean
 .NOTPARALLEL:
 
@@ -47,6 +47,9 @@ test-asan test-tsan: test-%:
 	$(shell setarch -R echo setarch -R 2>/dev/null) $(CTEST) --test-dir build-$* --label-regex sanitize
 	$(call check_no_skips,build-$*)
 
+test-toolchain:
+	JOBS=$(JOBS) scripts/check-current-toolchain.sh
+
 lint: lint-includes lint-format lint-scripts lint-tidy
 
 lint-includes:
@@ -71,4 +74,4 @@ format: lint-packages
 	@clang-format -i $(CXX_FILES)
 
 clean:
-	rm -rf build build-asan build-tsan
+	rm -rf build build-asan build-tsan build-conda

@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 
 add_library(bench_common STATIC common/digest_task.cpp common/options.cpp common/task_model.cpp)
 target_include_directories(bench_common PUBLIC . ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/examples/support)
-target_link_libraries(bench_common PUBLIC reprise_internal CLI11::CLI11)
+target_link_libraries(bench_common PUBLIC reprise_dependencies CLI11::CLI11)
 
 add_library(bench_grid STATIC dunmere/grid.cpp)
 target_include_directories(bench_grid PUBLIC .)
@@ -30,7 +30,10 @@ endif()
 add_executable(reprise-triad triad.cpp)
 target_link_libraries(reprise-triad PRIVATE bench_common)
 
-add_subdirectory(detectors)
+pkg_check_modules(divsufsort QUIET libdivsufsort)
+if(divsufsort_FOUND)
+  add_subdirectory(detectors)
+endif()
 
 option(REPRISE_BUILD_PEERS "Build the stencil stream on OpenMP, StarPU and MPI" OFF)
 if(REPRISE_BUILD_PEERS)

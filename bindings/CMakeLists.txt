@@ -1,21 +1,36 @@
 # The C and Fortran APIs are part of libreprise, so that one target serves all three languages.
 pkg_check_modules(libdw REQUIRED IMPORTED_TARGET libdw)
 
-add_library(reprise_bindings OBJECT
-  c/call_site.cpp c/data.cpp c/futures.cpp c/launch.cpp c/shared_runtime.cpp c/task.cpp c/values.cpp
-  fortran/descriptor.cpp fortran/entry_points.cpp fortran/launch.cpp)
-target_include_directories(reprise_bindings PRIVATE . ${PROJECT_SOURCE_DIR}/include)
-target_link_libraries(reprise_bindings PRIVATE reprise_internal PkgConfig::libdw)
-# ISO_Fortran_binding.h belongs to the Fortran compiler.
+function(add_bindings language)
+  file(GLOB sources CONFIGURE_DEPENDS ${language}/*.cpp)
+  add_library(reprise_${language}_bindings OBJECT ${sources})
+  target_include_directories(reprise_${language}_bindings PRIVATE .)
+  target_compile_options(reprise_${language}_bindings PRIVATE -fno-semantic-interposition)
+  target_link_libraries(reprise_${language}_bindings PRIVATE reprise_dependencies PkgConfig::libdw)
+  target_link_libraries(reprise PRIVATE reprise_${language}_bindings)
+endfunction()
+
+add_bindings(c)
+if(NOT REPRISE_BUILD_FORTRAN)
+  return()
+endif()
+
+add_bindings(fortran)
+# ISO_Fortran_binding.h belongs to the Fortran compiler. A copy takes precedence over that of the C++ compiler.
 execute_process(COMMAND ${CMAKE_Fortran_COMPILER} -print-file-name=include OUTPUT_VARIABLE fortran_include_directory
-                OUTPUT_STRIP_TRAILING_WHITESPACE COMMAND_ERROR_IS_FATAL ANY)
-target_compile_options(reprise_bindings PRIVATE -fno-semantic-interposition -idirafter ${fortran_include_directory})
+                OUTPUT_STRIP_TRAILING_WHITESPACE ERROR_QUIET)
+file(REAL_PATH ${CMAKE_Fortran_COMPILER} fortran_compiler)
+cmake_path(GET fortran_compiler PARENT_PATH fortran_compiler_directory)
+find_file(fortran_binding_header ISO_Fortran_binding.h REQUIRED NO_DEFAULT_PATH
+          PATHS ${fortran_include_directory} ${fortran_compiler_directory}/../include/flang)
+configure_file(${fortran_binding_header} include/ISO_Fortran_binding.h COPYONLY)
+target_include_directories(reprise_fortran_bindings SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
 
 add_library(reprise_fortran_module OBJECT fortran/reprise.f90)
 set_target_properties(reprise_fortran_module PROPERTIES Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/fortran)
-target_compile_options(reprise_fortran_module PRIVATE -std=f2018 -frecursive)
+target_compile_options(reprise_fortran_module PRIVATE -std=f2018 $<$<Fortran_COMPILER_ID:GNU>:-frecursive>)
 
-target_link_libraries(reprise PRIVATE reprise_bindings reprise_fortran_module PkgConfig::libdw)
+target_link_libraries(reprise PRIVATE reprise_fortran_module)
 target_include_directories(reprise INTERFACE $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/fortran>)
 # For users' Fortran code. Tasks run on several threads, so large local arrays must not be static. A launch is located
 # by its return address, so the optimizer must not merge two calls into one.

@@ -2,7 +2,12 @@
 include(CMakePackageConfigHelpers)
 include(GNUInstallDirs)
 
-set(reprise_module_directory ${CMAKE_INSTALL_LIBDIR}/reprise/fortran)
+set(reprise_pkg_config_names reprise)
+if(REPRISE_BUILD_FORTRAN)
+  list(APPEND reprise_pkg_config_names reprise-fortran)
+  set(reprise_module_directory ${CMAKE_INSTALL_LIBDIR}/reprise/fortran)
+  install(FILES ${PROJECT_BINARY_DIR}/fortran/reprise.mod DESTINATION ${reprise_module_directory})
+endif()
 set(reprise_package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/reprise)
 file(RELATIVE_PATH reprise_bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
 
@@ -12,8 +17,8 @@ set_target_properties(reprise PROPERTIES VERSION ${PROJECT_VERSION}
 install(TARGETS reprise EXPORT reprise_targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${reprise_module_directory})
 install(TARGETS reprise-audit LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
 install(DIRECTORY include/reprise TYPE INCLUDE)
-install(FILES ${PROJECT_BINARY_DIR}/fortran/reprise.mod DESTINATION ${reprise_module_directory})
-install(DIRECTORY docs TYPE DOC)
+install(CODE "set(source_directory [[${PROJECT_SOURCE_DIR}]])\nset(destination [[${CMAKE_INSTALL_DOCDIR}]])")
+install(SCRIPT cmake/install_documentation.cmake)
 install(PROGRAMS examples/slurm/reprise.sbatch DESTINATION ${CMAKE_INSTALL_DATADIR}/reprise)
 
 # A project that includes Reprise through FetchContent builds only the first of these.
@@ -30,7 +35,7 @@ install(FILES ${PROJECT_BINARY_DIR}/reprise-config-version.cmake DESTINATION ${r
 
 file(RELATIVE_PATH reprise_lib_to_include ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 list(JOIN reprise_fortran_options " " reprise_fortran_flags)
-foreach(name reprise reprise-fortran)
+foreach(name ${reprise_pkg_config_names})
   configure_file(cmake/${name}.pc.in ${name}.pc @ONLY)
   install(FILES ${PROJECT_BINARY_DIR}/${name}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 endforeach()

@@ -15,7 +15,7 @@ function(reprise_add_test name)
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_compile_definitions(${name} PRIVATE REPRISE_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                                              REPRISE_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}")
-  target_link_libraries(${name} PRIVATE reprise reprise_internal GTest::gmock GTest::gtest_main ${TEST_LIBRARIES})
+  target_link_libraries(${name} PRIVATE reprise_internal GTest::gmock GTest::gtest_main ${TEST_LIBRARIES})
   if(TEST_DEPENDS)
     add_dependencies(${name} ${TEST_DEPENDS})
   endif()

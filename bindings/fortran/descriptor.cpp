@@ -13,6 +13,16 @@ void visit_elements(const CFI_cdesc_t& array, int rank, std::byte* address, cons
     visit_elements(array, rank - 1, address + index * array.dim[rank - 1].sm, visit);
 }
 
+/// Integer, logical or character, of any kind. The standard has no codes for most logical kinds.
+bool is_integral_type(CFI_type_t type) {
+#ifdef CFI_type_mask
+  const int category = type & CFI_type_mask;
+  return category == CFI_type_Integer || category == CFI_type_Logical || category == CFI_type_Character;
+#else  // Flang gives logical kinds the codes of integer types.
+  return (type >= CFI_type_signed_char && type <= CFI_type_ptrdiff_t) || type == CFI_type_Bool || type == CFI_type_char;
+#endif
+}
+
 reprise_type get_value_type(const CFI_cdesc_t& array, bool allows_handles) {
   switch (array.type) {
     case CFI_type_float:
@@ -29,9 +39,7 @@ reprise_type get_value_type(const CFI_cdesc_t& array, bool allows_handles) {
       if (allows_handles && array.elem_len == sizeof(reprise_field)) return REPRISE_BYTE;
       throw UsageError("a derived type is not allowed, because it can hold padding and addresses: pass its components");
     default:
-      const int category = array.type & CFI_type_mask;
-      if (category == CFI_type_Integer || category == CFI_type_Logical || category == CFI_type_Character)
-        return REPRISE_BYTE;
+      if (is_integral_type(array.type)) return REPRISE_BYTE;
       throw UsageError("the type is not allowed: use real32, real64, integer, logical or character values");
   }
 }

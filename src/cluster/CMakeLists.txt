@@ -1,10 +1,17 @@
 # The agent's logic, which depends only on Platform and Host and so also runs in the simulator.
 file(GLOB cluster_sources CONFIGURE_DEPENDS *.cpp)
 add_library(reprise_cluster STATIC ${cluster_sources})
-target_link_libraries(reprise_cluster PUBLIC reprise reprise_internal absl::strings)
+target_link_libraries(reprise_cluster PUBLIC reprise_internal absl::strings)
 
 # The Host of a real machine: child processes, signals and etcd.
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
+pkg_check_modules(cpp_httplib IMPORTED_TARGET cpp-httplib)
+if(cpp_httplib_FOUND)
+  set(httplib_target PkgConfig::cpp_httplib)
+else()
+  find_package(httplib REQUIRED)
+  set(httplib_target httplib::httplib)
+endif()
 file(GLOB cluster_system_sources CONFIGURE_DEPENDS system/*.cpp)
 add_library(reprise_cluster_system STATIC ${cluster_system_sources})
-target_link_libraries(reprise_cluster_system PUBLIC reprise_cluster PRIVATE PkgConfig::httplib OpenSSL::SSL)
+target_link_libraries(reprise_cluster_system PUBLIC reprise_cluster PRIVATE ${httplib_target})
+target_compile_definitions(reprise_cluster_system PRIVATE CPPHTTPLIB_OPENSSL_SUPPORT)

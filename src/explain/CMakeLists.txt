@@ -1,3 +1,3 @@
 file(GLOB explain_sources CONFIGURE_DEPENDS *.cpp)
 add_library(reprise_explain STATIC ${explain_sources})
-target_link_libraries(reprise_explain PUBLIC reprise reprise_internal absl::strings)
+target_link_libraries(reprise_explain PUBLIC reprise_internal absl::strings)

@@ -7,7 +7,8 @@ endforeach()
 target_compile_options(fortran_program PRIVATE -g -std=f2018)
 target_compile_options(c_program PRIVATE -std=c11 -Wpedantic)
 
-reprise_add_test(bindings_test SOURCES bindings_test.cpp DEPENDS reprise_cli fortran_program c_program mixed PROCESSORS 2)
+reprise_add_test(bindings_test SOURCES bindings_test.cpp LIBRARIES reprise_c_bindings
+                 DEPENDS reprise_cli fortran_program c_program mixed PROCESSORS 2)
 
 foreach(extension c f90)
   add_executable(predicate_program_${extension} predicate_program.${extension})

@@ -27,6 +27,27 @@ TEST_F(InstalledPackage, ProgramsUseTheInstalledLibrary) {
     EXPECT_EQ(compute_checksum("--nodes 3", program), compute_checksum("--sequential", program));
 }
 
+TEST_F(InstalledPackage, LibraryExportsOnlyWhatTheHeadersDeclare) {
+  EXPECT_THAT(run_script("nm -DC --defined-only prefix/lib/libreprise.so"), HasSubstr("reprise::Runtime::finish"));
+  EXPECT_EQ(run_script(R"sh(
+    nm -DCj --defined-only prefix/lib/libreprise.so | grep -Ev '^(__)?reprise_' |
+      sed -E 's/^([A-Za-z ]* for )?reprise::(detail::)?(\w+).*/\3/' | sort -u | while read -r name; do
+        grep -rqwF -- "$name" prefix/include || echo "$name"
+      done)sh"),
+            "create_process_context\n");
+}
+
+TEST_F(InstalledPackage, DocumentationHasTheTargetsOfItsLinks) {
+  EXPECT_TRUE(exists(directory / "prefix/share/doc/reprise/examples/mixed/plankton.f90"));
+  EXPECT_EQ(run_script(R"sh(
+    cd prefix/share/doc/reprise
+    grep -roP --include='*.md' '\]\(\K[^)#:]+(?=[)#])' . | while IFS=: read -r page target; do
+      path=$(dirname "$page")/$target
+      [[ -e $path || ! -e $source/$path ]] || echo "$path"
+    done)sh"),
+            "");
+}
+
 TEST_F(InstalledPackage, FindPackageBuildsThreeLanguages) {
   run_script(configure_consumer + "; cmake --build consumer --parallel 4");
   EXPECT_EQ(run_script("reprise run --nodes 3 -- consumer/example/mixed"), get_mixed_output());
@@ -68,8 +89,11 @@ TEST_F(InstalledPackage, FetchContentBuildsThreeLanguages) {
     cp -r "$source"/{CMakeLists.txt,bindings,cmake,docs,include,src} repository
     git -C repository add .
     git -C repository -c user.name=test -c user.email=test@localhost commit --quiet --message=snapshot)");
-  run_script(configure_consumer +
-             R"( -DREPRISE_GIT_URL="file://$PWD/repository"; cmake --build consumer --parallel 8)");
+  run_script(configure_consumer + R"( -DREPRISE_GIT_URL="file://$PWD/repository")");
+  EXPECT_THAT(run_script("ninja -C consumer -t commands | grep -e '-c .*/scheduler.cpp'"),
+              AllOf(HasSubstr(" -O3 "), HasSubstr(" -DNDEBUG ")));
+  EXPECT_THAT(run_script("ninja -C consumer -t commands | grep -e '-c .*/biomass.cpp'"), Not(HasSubstr(" -O")));
+  run_script("cmake consumer -DREPRISE_ALWAYS_OPTIMIZE=OFF; cmake --build consumer --parallel 8");  // Faster to build.
   EXPECT_EQ(run_script("consumer/_deps/reprise-build/bin/reprise run --nodes 3 -- consumer/example/mixed"),
             get_mixed_output());
 }

@@ -1,0 +1,33 @@
+#!/usr/bin/env bash
+# Builds the runtime, the command and the examples with conda-forge's current compilers and libraries, and runs them on
+# 3 nodes. Needs micromamba and etcd. Usage: check-current-toolchain.sh [BUILD_DIRECTORY]
+set -euo pipefail
+cd "$(dirname "$0")/.."
+build=$(realpath --canonicalize-missing "${1:-build-conda}")
+prefix=$build/environment
+
+if ! cmp --silent scripts/conda-packages.txt "$prefix/conda-packages.txt"; then
+  micromamba create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge --file scripts/conda-packages.txt
+  cp scripts/conda-packages.txt "$prefix"
+fi
+export PATH=$prefix/bin:$PATH PKG_CONFIG_LIBDIR=$prefix/lib/pkgconfig CC=gcc CXX=g++ FC=gfortran
+
+# The build type None has no optimization, which would take most of the time.
+cmake -G Ninja --log-level=WARNING -B "$build" -DCMAKE_BUILD_TYPE=None -DREPRISE_BUILD_TESTS=OFF \
+  -DCMAKE_PREFIX_PATH="$prefix" -DCMAKE_IGNORE_PREFIX_PATH='/;/usr;/usr/local' -DCMAKE_DISABLE_FIND_PACKAGE_MPI=ON
+cmake --build "$build" --parallel "${JOBS:-$(nproc)}" --target reprise_cli coastal mixed reprise-bench -- -k 0
+
+run_program() {
+  "$build/bin/reprise" run --quiet --overwrite --run-directory "$build/run" "$@" | tail -n 1 | sed -E 's/.*"checksum": ?"(\w+)".*/\1/'
+}
+
+check_program() {
+  local expected actual
+  expected=$(run_program --sequential -- "$@")
+  actual=$(run_program --nodes 3 --workers 1 --transport tcp --checkpoint-interval 0.2 -- "$@")
+  [[ $actual == "$expected" ]] || { echo "$* printed $actual on 3 nodes instead of $expected" >&2 && exit 1; }
+}
+
+check_program "$build/bin/mixed"
+check_program "$build/bin/coastal" --steps 20
+check_program "$build/bin/reprise-bench" stencil --tiles 6 --steps 40 --task-us 500:500 --task-mode sleep
