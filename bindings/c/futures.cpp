@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "c/api_call.hpp"
+#include "reprise/input_file.hpp"
 
 using namespace reprise;
 using namespace reprise::bindings;
@@ -53,6 +54,29 @@ LoopVariables save_variables(const FutureTable& table, std::span<const reprise_v
     }
   }
   return saved;
+}
+
+/// As Runtime::register_loop_state(), with the range of each of `variables`. Returns whether it has replaced `saved`.
+bool exchange_variables(Runtime& runtime, LoopVariables& saved, std::span<const reprise_value> variables,
+                        CallSite site) {
+  detail::LoopState state{site};
+  state.save(saved.counter);
+  state.counter_size = state.bytes.size();
+  state.save(saved.bytes);
+  std::size_t offset = state.bytes.size() - saved.bytes.size();
+  for (const reprise_value& variable : variables) {
+    const std::size_t size = variable.type == REPRISE_FUTURE ? 0 : get_bytes(variable).size();
+    state.variables.emplace_back(offset, offset + size);
+    offset += size;
+  }
+  state.save(saved.futures);
+  state.save(saved.future_types);
+  if (!runtime.exchange_loop_state(state)) return false;
+  state.load(saved.counter);
+  state.load(saved.bytes);
+  state.load(saved.futures);
+  state.load(saved.future_types);
+  return true;
 }
 
 void restore_variables(FutureTable& table, const LoopVariables& saved, std::span<const reprise_value> variables) {
@@ -132,12 +156,26 @@ void reprise_request_checkpoint(reprise_future* result) {
   });
 }
 
+void reprise_request_named_checkpoint(const char* name, reprise_future* result) {
+  call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    const DynamicFuture future = state.runtime.request_checkpoint(name != nullptr ? name : "", site);
+    if (result != nullptr) state.futures.store_future({future, element_type_of<std::int64_t>}, *result);
+  });
+}
+
+void reprise_declare_input_file(const char* path) {
+  report_errors(__func__, [&] {
+    if (path == nullptr) throw UsageError("path must not be null");
+    declare_input_file(path);
+  });
+}
+
 void reprise_register_loop_state(const reprise_value* variables, size_t variable_count) {
   call_runtime(__func__, [&](BindingState& state, CallSite site) {
     LoopVariables saved = save_variables(state.futures, {variables, variable_count});
     const std::size_t byte_count = saved.bytes.size();
     const std::size_t future_count = saved.futures.size();
-    state.runtime.register_loop_state({saved.counter, site}, saved.bytes, saved.futures, saved.future_types);
+    if (!exchange_variables(state.runtime, saved, {variables, variable_count}, site)) return;
     if (saved.bytes.size() != byte_count || saved.futures.size() != future_count)
       throw UsageError(fmt::format("the checkpoint holds {} bytes and {} futures, but the variables hold {} and {}",
                                    saved.bytes.size(), saved.futures.size(), byte_count, future_count));

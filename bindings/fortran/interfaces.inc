@@ -217,6 +217,17 @@ interface
     type(reprise_task), intent(in) :: task
   end function
 
+  subroutine c_request_named_checkpoint(name, result) bind(c, name='reprise_request_named_checkpoint')
+    import
+    character(kind=c_char), intent(in) :: name(*)
+    type(reprise_future), intent(inout), optional :: result
+  end subroutine
+
+  subroutine c_declare_input_file(path) bind(c, name='reprise_declare_input_file')
+    import
+    character(kind=c_char), intent(in) :: path(*)
+  end subroutine
+
   subroutine c_fail_task(task, message) bind(c, name='reprise_fail_task')
     import
     type(reprise_task), intent(in) :: task

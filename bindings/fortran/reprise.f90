@@ -22,7 +22,8 @@ module reprise
   public :: reprise_wait, reprise_get_future_length, reprise_reduce, reprise_gather
   public :: reprise_minimum, reprise_maximum
   public :: reprise_copy_future, reprise_destroy_future
-  public :: reprise_request_checkpoint, reprise_register_loop_state
+  public :: reprise_request_checkpoint, reprise_request_named_checkpoint, reprise_register_loop_state
+  public :: reprise_declare_input_file
   public :: reprise_mark_time, reprise_collect_times, reprise_collect_statistics
 
   ! Types of field elements and results.
@@ -210,6 +211,20 @@ contains
     call c_f_pointer(address, characters, [c_strlen(address)])
     allocate (character(size(characters)) :: path)
     path(:) = transfer(characters, path)
+  end subroutine
+
+  ! As reprise_request_checkpoint, for a checkpoint that is kept until another one gets the same `name`.
+  subroutine reprise_request_named_checkpoint(name, result)
+    character(*), intent(in) :: name
+    type(reprise_future), intent(inout), optional :: result
+    call c_request_named_checkpoint(trim(name)//c_null_char, result)
+  end subroutine
+
+  ! Call this in a task, or in the program, before it reads the file `path`. The run ends with an error if the content
+  ! differs from that at an earlier call, on another node, or at --resume.
+  subroutine reprise_declare_input_file(path)
+    character(*), intent(in) :: path
+    call c_declare_input_file(trim(path)//c_null_char)
   end subroutine
 
   ! Ends the run on all nodes with `message`, the task's name and its call site.

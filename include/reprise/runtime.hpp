@@ -188,16 +188,20 @@ class Runtime {
   /// acknowledged, and holds the number of tasks issued before it. A run without a run directory saves nothing.
   /// Blocks while an earlier checkpoint is unacknowledged.
   Future<std::uint64_t> request_checkpoint(CallSite site = CallSite::get_current());
+  /// As above, for a checkpoint that is kept until another one gets the same `name`: 1 to 64 letters, digits, and the
+  /// characters `.:_-`. `--resume-from` and `reprise export` take that name.
+  Future<std::uint64_t> request_checkpoint(std::string_view name, CallSite site = CallSite::get_current());
   /// Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the
   /// loop counter and then every other variable that the loop changes: trivially copyable values (field handles
   /// included), futures, and sequences of either. On resume, the first call overwrites them with their values of the
-  /// iteration before the checkpoint's.
+  /// iteration before the checkpoint's. Their values at that call must be those of the first run.
   template <class... Variables>
   void register_loop_state(detail::FirstLoopVariable first, Variables&... rest) {
     detail::LoopState state{first.site};
     first.save(state, first.address);
     state.counter_size = state.bytes.size();
-    (state.save(rest), ...);
+    state.end_variable();
+    ((state.save(rest), state.end_variable()), ...);
     if (!exchange_loop_state(state)) return;
     first.load(state, first.address);
     (state.load(rest), ...);

@@ -25,8 +25,13 @@ enum class CheckpointKind : std::uint8_t {
   automatic,  ///< At any launch, so perhaps inside a step.
   requested,
   final,
-  before_request  ///< A requested one, resumed by a program that does not make the request.
+  before_request,  ///< A requested one, resumed by a program that does not make the request.
+  before_finish    ///< A final one, resumed by a program that may continue.
 };
+
+constexpr bool is_final(CheckpointKind kind) {
+  return kind == CheckpointKind::final || kind == CheckpointKind::before_finish;
+}
 
 struct CheckpointId {
   std::uint64_t position = 0;    ///< Stream position. It increases strictly from one checkpoint to the next.

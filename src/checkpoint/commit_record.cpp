@@ -33,7 +33,7 @@ std::vector<CheckpointId> list_checkpoints(const CommitRecord& record) {
 
 std::string get_checkpoint_name(const CheckpointId& id) {
   if (!id.name.empty()) return id.name;
-  return id.kind == CheckpointKind::final ? "final" : fmt::format("task-{}", id.task_count);
+  return is_final(id.kind) ? "final" : fmt::format("task-{}", id.task_count);
 }
 
 std::uint32_t find_checkpoint(const CommitRecord& record, std::string_view name) {
@@ -51,7 +51,9 @@ CommitRecord select_checkpoint(CommitRecord record, CheckpointChoice choice) {
   record.id = record.retained.at(choice.index);
   record.retained.erase(record.retained.begin() + choice.index);
   record.selected_index = choice.index;
-  if (choice.is_before_request) {
+  if (choice.is_before_call && is_final(record.id.kind)) {
+    record.id.kind = CheckpointKind::before_finish;
+  } else if (choice.is_before_call) {
     record.id.kind = CheckpointKind::before_request;
     --record.id.position;
   }

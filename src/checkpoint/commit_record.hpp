@@ -23,8 +23,8 @@ inline constexpr std::uint32_t max_kept_checkpoint_count = 1000;
 inline constexpr std::uint32_t max_named_checkpoint_count = 1000;
 
 struct CheckpointChoice {
-  std::uint32_t index = 0;  ///< In list_checkpoints().
-  bool is_before_request = false;
+  std::uint32_t index = 0;      ///< In list_checkpoints().
+  bool is_before_call = false;  ///< Resume it as CheckpointKind::before_request or before_finish.
 };
 
 /// `record.id`, and then the retained ones.

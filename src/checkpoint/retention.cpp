@@ -41,7 +41,7 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId
   // A resumed checkpoint is committed again, and replaces itself.
   if (!entries_.empty() && entries_.front().id.position == id.position) entries_.erase(entries_.begin());
   // A longer run may not match a final checkpoint, so that does not count.
-  std::uint32_t count = id.kind == CheckpointKind::final ? 0 : 1;
+  std::uint32_t count = is_final(id.kind) ? 0 : 1;
   std::vector<CheckpointId> ids;
   std::set<PackId> pack_ids;
   for (Entry& entry : std::exchange(entries_, {})) {

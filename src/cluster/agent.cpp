@@ -305,7 +305,7 @@ class Agent {
     exit_time_ = node_.get_time() + 2 * config_.failure_timeout;
     election_.reset();
     reset_member();
-    if (record_failed_end(outcome, node_.state)) node_.save_state();
+    if (record_program_end(outcome, node_.state)) node_.save_state();
     node_.host.emit_event(outcome);
     if (config_.has_launcher || !is_current_) return;
     // After a completed run, a longer run that resumes from its last checkpoint prints different lines.

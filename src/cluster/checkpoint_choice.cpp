@@ -31,11 +31,15 @@ OutputPosition get_chosen_output(const EpochState& state) {
 std::optional<std::string> choose_first_checkpoint(const AgentConfig& config, EpochState& state) {
   if (!state.checkpoint) return std::nullopt;
   const CommitRecord record = state.checkpoint->get_record();
-  // The output position of a final checkpoint follows the error message, so lines before that would be repeated.
-  const bool is_final_skipped =
-      record.epoch == state.history.failed_epoch && !record.retained.empty() && config.resume_name.empty();
+  const bool has_ended = record.epoch == state.history.end_epoch;
+  CheckpointChoice& choice = state.history.checkpoint_choice;
   try {
-    state.history.checkpoint_choice = {is_final_skipped ? 1 : find_checkpoint(record, config.resume_name)};
+    choice.index = find_checkpoint(record, config.resume_name);
+    // The output position of a failed run's final checkpoint follows its error message, so lines would be repeated.
+    if (has_ended && state.history.end_exit_status != 0 && !record.retained.empty() && config.resume_name.empty())
+      choice.index = 1;
+    // A run that has ended prints its last lines again.
+    choice.is_before_call = has_ended && choice.index == 0;
   } catch (const Error& error) {
     return std::string("cannot resume: ") + error.what();
   }
@@ -49,21 +53,23 @@ bool choose_next_checkpoint(const AgentConfig& config, const CheckpointMismatch&
   const std::size_t end = config.resume_name.empty() ? ids.size() : choice.index + 1;
   for (std::uint32_t index = choice.index; index < end; ++index) {
     const CheckpointId& id = ids.at(index);
-    // A longer run does not repeat a request that follows the last step.
-    const bool is_before_request = id.kind == CheckpointKind::requested && id.position > mismatch.last_request_position;
-    const bool is_tried = index == choice.index && (choice.is_before_request || !is_before_request);
-    if (is_tried || id.position - (is_before_request ? 1 : 0) > mismatch.position) continue;
-    choice = {index, is_before_request};
+    // A longer run does not finish there, nor repeat a request that follows the last step.
+    const bool is_before_call = id.kind == CheckpointKind::final ||
+                                (id.kind == CheckpointKind::requested && id.position > mismatch.last_request_position);
+    const bool is_tried = index == choice.index && (choice.is_before_call || !is_before_call);
+    if (is_tried || id.position - (is_before_call && !is_final(id.kind) ? 1 : 0) > mismatch.position) continue;
+    choice = {index, is_before_call};
     return true;
   }
   return false;
 }
 
-bool record_failed_end(const Outcome& outcome, NodeState& state) {
-  if (outcome.exit_status == 0 || outcome.is_stopped || !state.checkpoint) return false;
+bool record_program_end(const Outcome& outcome, NodeState& state) {
+  if (outcome.is_stopped || !state.checkpoint) return false;
   const CommitRecord record = state.checkpoint->get_record();
   if (record.epoch != outcome.epoch || record.id.kind != CheckpointKind::final) return false;
-  state.history.failed_epoch = outcome.epoch;
+  state.history.end_epoch = outcome.epoch;
+  state.history.end_exit_status = outcome.exit_status;
   return true;
 }
 

@@ -20,8 +20,8 @@ std::optional<std::string> choose_first_checkpoint(const AgentConfig& config, Ep
 /// Replaces the choice that the program has rejected. Returns false if no other checkpoint can match.
 bool choose_next_checkpoint(const AgentConfig& config, const CheckpointMismatch& mismatch, EpochState& state);
 
-/// Sets RunHistory::failed_epoch if `outcome` calls for it, and returns whether it did.
-bool record_failed_end(const Outcome& outcome, NodeState& state);
+/// Sets RunHistory::end_epoch if `outcome` calls for it, and returns whether it did.
+bool record_program_end(const Outcome& outcome, NodeState& state);
 
 /// Returns the successor of `previous`, with the output positions of the checkpoints that `record` retains.
 Checkpoint create_checkpoint(const std::optional<Checkpoint>& previous, std::string record, OutputPosition output);

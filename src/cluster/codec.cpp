@@ -5,7 +5,7 @@
 #include "supervision/agent_link_serialization.hpp"
 
 namespace reprise {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointChoice, index, is_before_request)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointChoice, index, is_before_call)
 }  // namespace reprise
 
 namespace reprise::cluster {
@@ -26,7 +26,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacementHistory, run_time, pending, slow_n
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
                                                 kill_count, link_failure_count, excluded_nodes, replacements,
                                                 first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count,
-                                                failed_epoch)
+                                                end_epoch, end_exit_status)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineHashes, first_index, hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines)

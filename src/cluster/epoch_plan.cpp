@@ -176,7 +176,8 @@ RunHistory create_first_history(const AgentConfig& config, const EpochState& sta
   history.run_id = state.history.run_id;
   history.acknowledged_task_count = state.history.acknowledged_task_count;
   history.first_epoch = state.epoch;
-  history.failed_epoch = state.history.failed_epoch;
+  history.end_epoch = state.history.end_epoch;
+  history.end_exit_status = state.history.end_exit_status;
   history.kept_checkpoint_count = config.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);
   history.is_math_portable =
       state.checkpoint ? state.history.is_math_portable : config.is_math_portable || !config.has_fma;

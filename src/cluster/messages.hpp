@@ -62,7 +62,8 @@ struct RunHistory {
   bool is_math_portable = false;         ///< The run began without the math library's FMA variants.
   CheckpointChoice checkpoint_choice{};  ///< Applies to a record from before `first_epoch`.
   std::uint32_t kept_checkpoint_count = 1;
-  std::uint64_t failed_epoch = 0;  ///< The last one in which the program saved a final checkpoint and then failed.
+  std::uint64_t end_epoch = 0;  ///< The last one in which the program saved a final checkpoint and then exited.
+  int end_exit_status = 0;
 };
 
 /// An agent's durable state.

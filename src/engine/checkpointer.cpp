@@ -1,5 +1,7 @@
 #include "engine/checkpointer.hpp"
 
+#include <cstdio>
+
 namespace reprise {
 namespace {
 
@@ -8,16 +10,18 @@ constexpr Duration max_busy_idle_duration = std::chrono::milliseconds(50);
 
 }  // namespace
 
-Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer)
+Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer, IdentityExchange& identity_exchange)
     : stream_(stream),
       engine_(engine),
       resumer_(resumer),
+      identity_exchange_(identity_exchange),
       service_(stream.context.checkpoints.get()),
       barrier_(engine, {Control::checkpoint_proposal, Control::checkpoint_candidate, Control::checkpoint_decision}) {}
 
 void Checkpointer::on_tick(Duration idle_duration) {
   if (service_ == nullptr) return;
-  const bool is_busy = unacknowledged_position_ && !should_stop_ && idle_duration < max_busy_idle_duration;
+  const bool is_busy = unacknowledged_position_ && !should_stop_ && !stream_.report.is_finishing &&
+                       idle_duration < max_busy_idle_duration;
   service_->set_busy_worker_count(is_busy ? stream_.context.options.worker_count : 0);
   if (unacknowledged_position_ && service_->get_acknowledged_position() >= *unacknowledged_position_) {
     unacknowledged_position_.reset();
@@ -40,42 +44,79 @@ void Checkpointer::start_proposed_checkpoint() {
   engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
   using Request = CheckpointService::Request;
   should_stop_ = parse_payload<Request>(barrier_.take_proposal()) == Request::checkpoint_and_stop;
-  start_checkpoint(nullptr);
+  start_checkpoint(resumer_.create_metadata(), CheckpointKind::automatic);
 }
 
-void Checkpointer::request_checkpoint(FutureState& acknowledgement) {
+void Checkpointer::request_checkpoint(FutureState& acknowledgement, std::string_view name) {
   if (service_ == nullptr) {
     acknowledgement.set_ready();
     return;
   }
   engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
   acknowledgement_.emplace(acknowledgement);
-  start_checkpoint(&acknowledgement);
+  start_checkpoint(resumer_.create_metadata(), CheckpointKind::requested, name);
 }
 
-void Checkpointer::wait_for_request() {
+void Checkpointer::wait_until_idle() {
+  engine_.get_executor().run_until([this] {
+    return !engine_.has_open_collectives() && identity_exchange_.is_verified() &&
+           (service_ == nullptr || !service_->is_checkpoint_pending());
+  });
+}
+
+void Checkpointer::finish_run(CheckpointMetadata metadata) {
   // If one node stopped while the others finished, they would wait for it forever.
   engine_.get_executor().run_until([this] { return !acknowledgement_ && !(should_stop_ && unacknowledged_position_); });
+  const bool is_enabled = service_ != nullptr && service_->prepare_final_checkpoint();
+  // Every other collective finishes first, so that no node exits while another still needs it.
+  wait_until_idle();
+
+  // Only node 0 knows whether the previous checkpoint was abandoned. An exception leaves a state that is of no use.
+  const std::uint64_t position = metadata.stream.position;
+  std::string entries = identity_exchange_.take_new_entries();
+  const bool is_due = stream_.layout.node_index == 0 && is_enabled && std::uncaught_exceptions() == 0 &&
+                      service_->get_acknowledged_position() < position;
+  if (is_due && service_->get_acknowledged_position() >= unacknowledged_position_.value_or(0))
+    append_entry(entries, position, {});
+  bool should_save = false;
+  engine_.start_collective(
+      {.is_fence = true,
+       .contribute = [&] { return entries; },
+       .finish = [this](const std::string& total) { return identity_exchange_.merge_entries(total); },
+       .on_result = [&](const std::string& result) { should_save = !result.empty(); }});
+  wait_until_idle();
+  if (should_save) {
+    start_checkpoint(std::move(metadata), CheckpointKind::final);
+    wait_until_idle();
+    // Node 0 would take the exit of another node for a failure while it waits for the acknowledgement.
+    engine_.start_collective({.purpose = Collectives::Purpose::output});
+    wait_until_idle();
+  }
+  if (is_due && service_->get_acknowledged_position() < position)
+    std::fputs("reprise: the run has no final checkpoint, because too few disks could store it\n", stderr);
 }
 
-void Checkpointer::start_checkpoint(const FutureState* acknowledgement) {
-  const std::uint64_t position = stream_.position;
+void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name) {
+  engine_.get_executor().run_until([this] { return identity_exchange_.is_verified(); });
+  const std::uint64_t position = initial_metadata.stream.position;
   unacknowledged_position_ = position;
   if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
-  service_->begin_checkpoint({position, stream_.report.task_position});
+  service_->begin_checkpoint({position, stream_.report.task_position, kind, std::string(name)});
   engine_.release_snapshots();
 
   Collectives::Request request{.purpose = Collectives::Purpose::checkpoint, .is_fence = true};
-  auto metadata = std::make_shared<CheckpointMetadata>(resumer_.create_metadata());
+  auto metadata = std::make_shared<CheckpointMetadata>(std::move(initial_metadata));
   for (FutureState& future : stream_.live_futures) {
-    if (&future == acknowledgement) {
+    if (acknowledgement_ && &future == &**acknowledgement_) {
       append_entry(metadata->future_values, future.position, future.value);
     } else if (future.is_list || future.owner == stream_.layout.node_index) {
       request.futures.emplace_back(future.position, future);
     }
   }
-  request.finish = [metadata](const std::string& future_values) {
-    metadata->future_values += future_values;
+  request.contribute = [this] { return identity_exchange_.take_new_entries(); };
+  request.finish = [this, metadata](const std::string& entries) {
+    metadata->future_values += identity_exchange_.merge_entries(entries);
+    if (stream_.context.identity) metadata->components = stream_.context.identity->get_known_components();
     return std::string();
   };
   request.on_result = [this, position, metadata](const std::string&) {

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "engine/identity_exchange.hpp"
 #include "engine/stream_barrier.hpp"
 #include "stream/resumer.hpp"
 
@@ -10,7 +11,7 @@ namespace reprise {
 /// Takes checkpoints as snapshots in dataflow order, where the program asks for one and at agreed candidates.
 class Checkpointer {
  public:
-  Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer);
+  Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer, IdentityExchange& identity_exchange);
 
   /// See StreamBarrier.
   void pass_candidate() {
@@ -19,19 +20,23 @@ class Checkpointer {
     }
   }
   /// Starts a checkpoint here. `acknowledgement` becomes ready when it is acknowledged.
-  void request_checkpoint(FutureState& acknowledgement);
-  /// Blocks until a requested checkpoint is acknowledged.
-  void wait_for_request();
+  void request_checkpoint(FutureState& acknowledgement, std::string_view name);
+  /// Blocks until all nodes have finished their tasks, and saves the final checkpoint. `metadata` is that before
+  /// Call::finish.
+  void finish_run(CheckpointMetadata metadata);
   /// `idle_duration` is the time since the node last ran an operation.
   void on_tick(Duration idle_duration);
 
  private:
   void start_proposed_checkpoint();
-  void start_checkpoint(const FutureState* acknowledgement);
+  void start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name = {});
+  /// Blocks until no collective is open and no checkpoint is pending.
+  void wait_until_idle();
 
   Stream& stream_;
   Engine& engine_;
   const Resumer& resumer_;
+  IdentityExchange& identity_exchange_;
   CheckpointService* service_;
   StreamBarrier barrier_;  ///< A proposal is a CheckpointService::Request.
 

@@ -108,7 +108,8 @@ ComponentHashes LoadedCode::scan_objects() {
     const bool is_system = !is_executable && starts_with_any(object->path.lexically_normal(),
                                                              {"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"});
     if (!is_system) {
-      Descriptor file(open(is_executable ? executable_link : object->path.c_str(), O_RDONLY | O_CLOEXEC));
+      Descriptor file(open(is_executable ? executable_link : get_loaded_path(directory_, object->path).c_str(),
+                           O_RDONLY | O_CLOEXEC));
       if (file.get() >= 0 && hash_file_range(file.get(), 0, mapping.header_size, 0) == mapping.header_hash) {
         object->modification_time = get_modification_time(file);
         object->file = std::move(file);

@@ -76,6 +76,11 @@ Path get_original_path(const Path& directory, const Path& path) {
   return path.native().starts_with(directory.native()) ? Path(path.native().substr(directory.native().size())) : path;
 }
 
+Path get_loaded_path(const Path& directory, const Path& path) {
+  const Path copy = get_copy_path(directory, path);
+  return std::getenv(pin_directory_variable) != nullptr && access(copy.c_str(), R_OK) == 0 ? copy : path;
+}
+
 void pin_file(const Path& directory, const Path& path, const Path& source) {
   copy_once(source, get_copy_path(directory, path));
 }

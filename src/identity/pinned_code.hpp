@@ -17,6 +17,8 @@ inline constexpr const char* pinned_code_directory_name = "pinned-code";
 
 /// Returns the path of which `path` is the copy, or `path` itself if it is outside `directory`.
 Path get_original_path(const Path& directory, const Path& path);
+/// Returns the file that the dynamic loader of this process opens for `path`.
+Path get_loaded_path(const Path& directory, const Path& path);
 /// Copies `source` as the content of the absolute `path`, unless that is pinned already.
 void pin_file(const Path& directory, const Path& path, const Path& source);
 /// Records that the absolute path `alias` leads to the pinned `path` through symbolic links.

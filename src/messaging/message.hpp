@@ -53,6 +53,7 @@ enum class Control : std::uint8_t {
   migration_proposal,
   migration_candidate,
   migration_decision,
+  identity,
   count
 };
 

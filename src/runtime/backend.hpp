@@ -29,11 +29,11 @@ class Backend {
   /// Frees the storage of retired fields and subsets soon.
   virtual void collect_retired_keys() = 0;
   virtual void replicate_future(FutureState& future) = 0;
-  virtual void wait_for_future(FutureState& future) = 0;
+  virtual void wait_for_future(FutureState& future, CallSite site) = 0;
   /// `futures` is one list, or any number of plain futures.
   virtual DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
                                         const std::vector<detail::FutureHeader*>& futures) = 0;
-  virtual DynamicFuture request_checkpoint() = 0;
+  virtual DynamicFuture request_checkpoint(std::string_view name) = 0;
   virtual bool exchange_loop_state(detail::LoopState& state) = 0;
   virtual void mark_time() = 0;
   virtual std::vector<double> collect_times() = 0;

@@ -88,7 +88,7 @@ std::uint64_t Frontend::append_launch(std::uint64_t header, std::uint64_t form_v
   for (const DynamicAccess& access : accesses) launch_words_.push_back(state.encode_access(access));
   const LaunchView launch(launch_words_.data());
   validate_launch(registry, launch, accesses, site);
-  return backend_->append_launch(launch, site);
+  return call_backend([&](Backend& backend) { return backend.append_launch(launch, site); });
 }
 
 void IssueState::grow_arena(std::size_t size) const { frontend->get_backend().grow_arena(size); }

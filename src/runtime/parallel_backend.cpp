@@ -68,7 +68,9 @@ class ParallelBackend final : public Backend {
   void hold_futures(const detail::LaunchRecord& record) override { engine_->get_executor().hold_futures(record); }
 
   std::uint64_t append_launch(LaunchView launch, CallSite site) override {
-    const std::uint64_t position_count = tracer_.count_unreleased_positions() + launch.get_position_count();
+    const std::uint64_t offset = tracer_.count_unreleased_positions();
+    resumer_.record_launch(launch, site, offset);
+    const std::uint64_t position_count = offset + launch.get_position_count();
     const Action action = tracer_.append_launch(launch, position_count >= resumer_.get_remaining_positions());
     stream_.diagnostics.get_recorder().record_launch(launch, site);
     return action.word;
@@ -108,15 +110,15 @@ class ParallelBackend final : public Backend {
     end_call_without_candidate();
   }
 
-  void wait_for_future(FutureState& future) override {
+  void wait_for_future(FutureState& future, CallSite site) override {
     begin_call(Call::wait, future.position);
     future.record_use(stream_.position - 1);
     start_replication(future);
     if (is_fast_forwarding()) {
-      future.value = resumer_.read_wait_result();
+      future.value = resumer_.read_wait_result(site);
     } else {
       engine_->get_executor().set_awaited_future(future.position);
-      block_until([&] { return future.is_ready && replicating_count_ == 0; });
+      block_until([&] { return future.is_ready && replicating_count_ == 0 && identity_exchange_->is_verified(); });
       engine_->get_executor().set_awaited_future(std::nullopt);
       resumer_.append_wait_result(future.value);
     }
@@ -148,11 +150,13 @@ class ParallelBackend final : public Backend {
     return result;
   }
 
-  DynamicFuture request_checkpoint() override {
+  DynamicFuture request_checkpoint(std::string_view name) override {
+    const std::uint64_t previous_digest = stream_.state.argument_digest;
     begin_call(Call::checkpoint);
+    resumer_.record_request(previous_digest);
     DynamicFuture result = stream_.create_call_result(element_type_of<std::uint64_t>);
     get_state(result.get_header()).value = view_bytes(stream_.report.task_position);
-    if (!is_fast_forwarding()) checkpointer_->request_checkpoint(get_state(result.get_header()));
+    if (!is_fast_forwarding()) checkpointer_->request_checkpoint(get_state(result.get_header()), name);
     end_call_without_candidate();
     return result;
   }
@@ -193,14 +197,18 @@ class ParallelBackend final : public Backend {
   }
 
   void finish() override {
+    release_launches();
+    if (is_fast_forwarding()) {
+      resumer_.check_final_target();
+      start_engine();
+      resumer_.restore_checkpoint();
+    }
+    CheckpointMetadata final_metadata = resumer_.create_metadata();
     begin_call(Call::finish);
-    if (is_fast_forwarding()) resumer_.refuse_changed_program("it ends before that position");
+    stream_.report.is_finishing = true;
+    stream_.report_progress();
     migrator_->close();
-    checkpointer_->wait_for_request();
-    // Every other collective finishes first, so that no node exits while another still needs it.
-    block_until([this] { return !engine_->has_open_collectives(); });
-    engine_->start_collective({.is_fence = true});
-    block_until([this] { return !engine_->has_open_collectives(); });
+    checkpointer_->finish_run(std::move(final_metadata));
     drain_messages(drain_timeout);
     engine_->get_executor().stop();
     stream_.finish();
@@ -235,7 +243,8 @@ class ParallelBackend final : public Backend {
   void start_engine() {
     stream_.tile_map = resumer_.choose_tile_map();
     engine_ = std::make_unique<Engine>(stream_, tracer_, std::bind_front(&ParallelBackend::on_tick, this));
-    checkpointer_ = std::make_unique<Checkpointer>(stream_, *engine_, resumer_);
+    identity_exchange_ = std::make_unique<IdentityExchange>(stream_, *engine_);
+    checkpointer_ = std::make_unique<Checkpointer>(stream_, *engine_, resumer_, *identity_exchange_);
     migrator_ = std::make_unique<Migrator>(stream_, *engine_);
     engine_->get_messenger().set_control_handler(
         Control::abort, [](std::uint32_t, std::string_view message) { throw Error(std::string(message)); });
@@ -285,7 +294,7 @@ class ParallelBackend final : public Backend {
     if (is_fast_forwarding()) {
       if (resumer_.is_target_reached()) {
         start_engine();
-        resumer_.restore_if_reached();
+        resumer_.restore_checkpoint();
       }
       if (++skipped_count_ % 1024 == 0) stream_.report_periodically(stream_.context.clock->get_time());
     } else {
@@ -366,6 +375,7 @@ class ParallelBackend final : public Backend {
   Resumer resumer_;
   // Null while the process follows the stream.
   std::unique_ptr<Engine> engine_;
+  std::unique_ptr<IdentityExchange> identity_exchange_;
   std::unique_ptr<Checkpointer> checkpointer_;
   std::unique_ptr<Migrator> migrator_;
   std::vector<double> times_;

@@ -4,8 +4,10 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <locale>
 
 #include "data/names.hpp"
 #include "runtime/frontend.hpp"
@@ -107,7 +109,7 @@ std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite sit
   frontend_->call_backend([&](Backend& backend) {
     std::optional<DiagnosticsCollector::WaitScope> scope;
     if (!frontend_->is_following()) scope.emplace(frontend_->diagnostics, site);
-    backend.wait_for_future(state);
+    backend.wait_for_future(state, site);
   });
   return state.value;
 }
@@ -138,7 +140,25 @@ DynamicFuture Runtime::combine_futures(std::optional<Reduction> reduction,
 }
 
 Future<std::uint64_t> Runtime::request_checkpoint(CallSite /*site*/) {
-  return Future<std::uint64_t>(frontend_->call_backend([](Backend& backend) { return backend.request_checkpoint(); }));
+  return Future<std::uint64_t>(
+      frontend_->call_backend([](Backend& backend) { return backend.request_checkpoint({}); }));
+}
+
+Future<std::uint64_t> Runtime::request_checkpoint(std::string_view name, CallSite site) {
+  const auto is_allowed = [](char character) {
+    return std::isalnum(character, std::locale::classic()) ||
+           std::string_view(".:_-").find(character) != std::string_view::npos;
+  };
+  if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, is_allowed)) {
+    refuse_call("request_checkpoint", site,
+                fmt::format("the name \"{}\" is not 1 to 64 letters, digits, and the characters .:_-", name));
+  }
+  if (name == "final" || name.starts_with("task-")) {
+    refuse_call("request_checkpoint", site,
+                fmt::format("the name \"{}\" is reserved for checkpoints without a name", name));
+  }
+  return Future<std::uint64_t>(
+      frontend_->call_backend([&](Backend& backend) { return backend.request_checkpoint(name); }));
 }
 
 bool Runtime::exchange_loop_state(detail::LoopState& state) {

@@ -31,7 +31,8 @@ class SequentialBackend final : public Backend {
     reset_arena();
   }
 
-  std::uint64_t append_launch(LaunchView launch, CallSite /*site*/) override {
+  std::uint64_t append_launch(LaunchView launch, CallSite site) override {
+    resumer_.record_launch(launch, site, 0);
     words_.assign(launch.get_words().begin(), launch.get_words().end());
     return detail::action_is_local | detail::action_is_last;
   }
@@ -63,12 +64,12 @@ class SequentialBackend final : public Backend {
     future.is_replicated = true;
   }
 
-  void wait_for_future(FutureState& future) override {
+  void wait_for_future(FutureState& future, CallSite site) override {
     stream_.add_call(Call::wait, future.position);
     if (tokens_) tokens_->record_wait();
     future.is_replicated = true;
     if (is_fast_forwarding()) {
-      future.value = resumer_.read_wait_result();
+      future.value = resumer_.read_wait_result(site);
     } else {
       resumer_.append_wait_result(future.value);
     }
@@ -77,7 +78,9 @@ class SequentialBackend final : public Backend {
 
   bool exchange_loop_state(detail::LoopState& state) override {
     stream_.add_call(Call::loop_state, 0);
-    return resumer_.exchange_loop_state(state);
+    const bool has_jumped = resumer_.exchange_loop_state(state);
+    restore_if_reached();
+    return has_jumped;
   }
 
   void collect_retired_keys() override {
@@ -98,14 +101,16 @@ class SequentialBackend final : public Backend {
     return result;
   }
 
-  DynamicFuture request_checkpoint() override {
+  DynamicFuture request_checkpoint(std::string_view name) override {
+    const std::uint64_t previous_digest = stream_.state.argument_digest;
     stream_.add_call(Call::checkpoint, 0);
+    resumer_.record_request(previous_digest);
     DynamicFuture result =
         create_ready_result(element_type_of<std::uint64_t>, view_bytes(stream_.report.task_position));
     if (is_fast_forwarding()) {
-      resumer_.restore_if_reached();
+      restore_if_reached();
     } else if (stream_.context.checkpoints) {
-      save_checkpoint();
+      save_checkpoint(CheckpointKind::requested, name);
     }
     return result;
   }
@@ -130,14 +135,28 @@ class SequentialBackend final : public Backend {
   }
 
   void finish() override {
+    if (is_fast_forwarding()) {
+      resumer_.check_final_target();
+      resumer_.restore_checkpoint();
+    }
+    stream_.report.is_finishing = true;
+    stream_.report_progress();
+    CheckpointService* service = stream_.context.checkpoints.get();
+    if (service != nullptr && service->prepare_final_checkpoint() && std::uncaught_exceptions() == 0 &&
+        stream_.position > service->get_acknowledged_position()) {
+      save_checkpoint(CheckpointKind::final);
+    }
     stream_.add_call(Call::finish, 0);
-    if (is_fast_forwarding()) resumer_.refuse_changed_program("it ends before that position");
     if (tokens_) tokens_->flush();
     stream_.finish();
   }
 
  private:
   [[nodiscard]] bool is_fast_forwarding() const { return stream_.is_following(); }
+
+  void restore_if_reached() {
+    if (is_fast_forwarding() && resumer_.is_target_reached()) resumer_.restore_checkpoint();
+  }
 
   void reset_arena() {
     stream_.state.arena_cursor = arena_.data();
@@ -160,21 +179,21 @@ class SequentialBackend final : public Backend {
   /// A point at which an automatic checkpoint may be taken or resumed.
   void pass_candidate() {
     const bool was_fast_forwarding = is_fast_forwarding();
-    if (was_fast_forwarding) resumer_.restore_if_reached();
+    restore_if_reached();
     if (++candidate_count_ % 16 != 0) return;
     const Duration now = stream_.context.clock->get_time();
     stream_.report_periodically(now);
     if (was_fast_forwarding || !stream_.context.checkpoints || now < next_poll_time_) return;
     next_poll_time_ = now + poll_interval;
     const CheckpointService::Request request = stream_.context.checkpoints->poll_request();
-    if (request != CheckpointService::Request::none) save_checkpoint();
+    if (request != CheckpointService::Request::none) save_checkpoint(CheckpointKind::automatic);
     if (request == CheckpointService::Request::checkpoint_and_stop) stream_.context.supervisor->stop_run();
   }
 
   /// Blocks until the checkpoint is acknowledged.
-  void save_checkpoint() {
+  void save_checkpoint(CheckpointKind kind, std::string_view name = {}) {
     CheckpointService& service = *stream_.context.checkpoints;
-    service.begin_checkpoint({stream_.position, stream_.report.task_position});
+    service.begin_checkpoint({stream_.position, stream_.report.task_position, kind, std::string(name)});
     resumer_.for_each_local_tile(
         [&](TileKey key, std::span<std::byte> memory) { service.save_tile(key, view_elements(memory)); });
     CheckpointMetadata metadata = resumer_.create_metadata();
@@ -182,7 +201,9 @@ class SequentialBackend final : public Backend {
       future.append_entries(metadata.future_values, future.position);
     stream_.confirm_outputs(stream_.position);
     service.finish_checkpoint(encode_metadata(metadata));
-    while (service.get_acknowledged_position() < stream_.position) stream_.context.clock->sleep_for(poll_interval);
+    while (kind == CheckpointKind::final ? service.is_checkpoint_pending()
+                                         : service.get_acknowledged_position() < stream_.position)
+      stream_.context.clock->sleep_for(poll_interval);
   }
 
   /// One access of the running task.

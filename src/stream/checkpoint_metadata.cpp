@@ -12,11 +12,13 @@ namespace reprise {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ElementType, size, scalar)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamState, position, task_count, token_digest, argument_digest, log_size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoopFuture, position, point_count, type, is_list)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSample, position, argument_digest, token)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedFieldEntry, slot, name, type)
 
 namespace {
 
 /// Also covers the formulas of the digests and the numbering of stream positions.
-constexpr int format_version = 1;
+constexpr int format_version = 2;
 
 nlohmann::json to_binary(const std::string& bytes) { return nlohmann::json::binary({bytes.begin(), bytes.end()}); }
 std::string from_binary(const nlohmann::json& value) { return {value.get_binary().begin(), value.get_binary().end()}; }
@@ -24,8 +26,15 @@ std::string from_binary(const nlohmann::json& value) { return {value.get_binary(
 }  // namespace
 
 std::string encode_metadata(const CheckpointMetadata& metadata) {
-  nlohmann::json document{
-      {"version", format_version}, {"stream", metadata.stream}, {"future_values", to_binary(metadata.future_values)}};
+  nlohmann::json document{{"version", format_version},
+                          {"stream", metadata.stream},
+                          {"future_values", to_binary(metadata.future_values)},
+                          {"invocation_id", metadata.invocation_id},
+                          {"components", metadata.components},
+                          {"initial_loop_values", to_binary(metadata.initial_loop_values)},
+                          {"launch_samples", metadata.launch_samples},
+                          {"fields", metadata.fields},
+                          {"digest_before_request", metadata.digest_before_request}};
   if (const auto& loop = metadata.loop) {
     document["loop"] = {{"first_call", loop->first_call},
                         {"stream", loop->stream},
@@ -43,8 +52,9 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
 
 CheckpointMetadata decode_metadata(const std::string& bytes) {
   const nlohmann::json document = decode_message_pack(bytes);
-  if (const int version = document.at("version"); version != format_version) {
-    throw Error(fmt::format("the checkpoint has metadata version {}, and this runtime reads version {}", version,
+  const int version = document.at("version");
+  if (version < 1 || version > format_version) {
+    throw Error(fmt::format("the checkpoint has metadata version {}, and this runtime reads versions 1 to {}", version,
                             format_version));
   }
   CheckpointMetadata metadata{document.at("stream"), from_binary(document.at("future_values")), std::nullopt};
@@ -59,6 +69,13 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
       tile_map.set_homes(static_cast<std::uint32_t>(homes.size()), homes.get<std::vector<std::uint32_t>>());
     }
   }
+  if (version == 1) return metadata;
+  document.at("invocation_id").get_to(metadata.invocation_id);
+  document.at("components").get_to(metadata.components);
+  metadata.initial_loop_values = from_binary(document.at("initial_loop_values"));
+  document.at("launch_samples").get_to(metadata.launch_samples);
+  document.at("fields").get_to(metadata.fields);
+  document.at("digest_before_request").get_to(metadata.digest_before_request);
   return metadata;
 }
 

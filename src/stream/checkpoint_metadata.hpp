@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "identity/program_identity.hpp"
 #include "placement/tile_map.hpp"
 #include "reprise/data.hpp"
 
@@ -38,11 +39,34 @@ struct LoopMark {
   std::vector<std::uint64_t> replicated_positions;  ///< Of the live futures that were sent to every node, ascending.
 };
 
+/// See LaunchSampler.
+struct LaunchSample {
+  std::uint64_t position = 0;
+  std::uint64_t argument_digest = 0;
+  std::uint64_t token = 0;
+};
+
+struct SavedFieldEntry {
+  std::uint32_t slot = 0;
+  std::string name;
+  ElementType type;
+};
+
 struct CheckpointMetadata {
   StreamState stream;
   std::string future_values;  ///< Entries of the live futures, keyed by stream position.
   std::optional<LoopMark> loop;
   std::optional<TileMap> tile_map{};  ///< Absent if no tile has moved. A resume may use any other map.
+
+  // Version 1 has none of the following.
+  std::uint64_t invocation_id = 0;
+  ComponentHashes components{};
+  std::string
+      initial_loop_values{};  ///< The variables of the first register_loop_state, then their futures' positions.
+  std::vector<LaunchSample> launch_samples{};
+  std::vector<SavedFieldEntry> fields{};  ///< In creation order.
+  /// The argument digest before the request_checkpoint() that this checkpoint ends with, if it does.
+  std::uint64_t digest_before_request = 0;
 };
 
 std::string encode_metadata(const CheckpointMetadata& metadata);

@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <fmt/ranges.h>
+#include <algorithm>
+#include <cmath>
 #include <cstring>
 #include <map>
 
 #include "data/bytes.hpp"
+#include "identity/input_files.hpp"
 
 namespace reprise {
 namespace {
@@ -16,25 +20,91 @@ struct LogHeader {
   std::uint64_t size = 0;
 };
 
+constexpr const char* digest_evidence = "the digest of the calls and their arguments differs";
+
+std::span<const ValueEntry> find_values(std::span<const ValueEntry> entries, const FutureState& future) {
+  return {std::ranges::lower_bound(entries, future.position, {}, &ValueEntry::key),
+          std::ranges::lower_bound(entries, future.position + future.point_count, {}, &ValueEntry::key)};
+}
+
+/// Whether the program has waited for `future` during the fast-forward.
+bool has_logged_value(const FutureState& future) { return !future.is_list && !future.value.empty(); }
+
+/// The type of a variable is unknown, so one of 4 or 8 bytes appears as the more plausible of an integer and a real.
+std::string format_variable(std::string_view bytes) {
+  const auto format_number = [](auto integer, auto real) {
+    return std::fpclassify(real) == FP_NORMAL ? fmt::format("{}", real) : fmt::format("{}", integer);
+  };
+  if (bytes.size() == 4) return format_number(parse_payload<std::int32_t>(bytes), parse_payload<float>(bytes));
+  if (bytes.size() == 8) return format_number(parse_payload<std::int64_t>(bytes), parse_payload<double>(bytes));
+  const std::vector<unsigned char> prefix(bytes.begin(), bytes.begin() + std::min<std::size_t>(bytes.size(), 64));
+  return fmt::format("the bytes {:02x}{}", fmt::join(prefix, ""), prefix.size() < bytes.size() ? "..." : "");
+}
+
 }  // namespace
 
 Resumer::Resumer(Stream& stream, MemoryLookup get_memory) : stream_(stream), get_memory_(std::move(get_memory)) {
   if (!stream_.context.checkpoints) return;
   if (const auto point = stream_.context.checkpoints->get_resume_point()) {
-    target_ = decode_metadata(point->metadata);
+    load_target(*point);
     stream_.set_mode(StreamMode::follow);
   }
+}
+
+void Resumer::load_target(const ResumePoint& point) {
+  target_ = decode_metadata(point.metadata);
+  target_kind_ = point.id.kind;
+  if (target_kind_ == CheckpointKind::before_request) {
+    --target_->stream.position;
+    target_->stream.argument_digest = target_->digest_before_request;
+  }
+  launch_sampler_.set_samples(std::move(target_->launch_samples));
+  ProgramIdentity* identity = stream_.context.identity.get();
+  if (identity == nullptr) return;
+  is_recovery_ = target_->invocation_id == identity->get_invocation_id();
+  identity->add_components_of_checkpoint(target_->components, target_->invocation_id);
+  // A recovery checks a file only if a task declares it again, as a run without the fault would.
+  if (is_recovery_) return;
+  const RuntimeOptions& options = stream_.context.options;
+  if (const auto path = find_changed_input_file(target_->components, options.node_index, options.node_count))
+    refuse_changed_program(fmt::format("the content of the input file {} differs", *path));
+}
+
+CheckpointMetadata Resumer::create_metadata() const {
+  CheckpointMetadata metadata{get_stream_state(), {}, previous_loop_mark_};
+  if (stream_.context.options.node_index != 0) return metadata;
+  if (ProgramIdentity* identity = stream_.context.identity.get()) {
+    identity->add_loaded_code();
+    metadata.invocation_id = identity->get_invocation_id();
+    metadata.components = identity->get_known_components();
+  }
+  if (stream_.tile_map.get_version() != 0) metadata.tile_map = stream_.tile_map;
+  metadata.initial_loop_values = initial_loop_values_;
+  metadata.launch_samples = launch_sampler_.get_samples();
+  for (const Handle handle : stream_.registry.list_live_fields()) {
+    const FieldEntry& field = stream_.registry.get_field(stream_.registry.find_field_key(handle));
+    metadata.fields.push_back({field.slot, field.name, field.type});
+  }
+  metadata.digest_before_request = digest_before_request_;
+  return metadata;
+}
+
+void Resumer::record_launch(LaunchView launch, CallSite site, std::uint64_t offset) {
+  if (!stream_.context.checkpoints || (!target_ && stream_.context.options.node_index != 0)) return;
+  if (const auto evidence =
+          launch_sampler_.add_launch(launch, site, stream_.position + offset, stream_.state.argument_digest);
+      evidence && target_)
+    refuse_changed_program(*evidence, offset);
+}
+
+void Resumer::record_request(std::uint64_t previous_digest) {
+  digest_before_request_ = previous_digest;
+  last_request_position_ = stream_.position;
 }
 
 StreamState Resumer::get_stream_state() const {
   return {stream_.position, stream_.report.task_position, stream_.token_digest, stream_.state.argument_digest,
           log_size_};
-}
-
-CheckpointMetadata Resumer::create_metadata() const {
-  CheckpointMetadata metadata{get_stream_state(), {}, previous_loop_mark_};
-  if (stream_.tile_map.get_version() != 0) metadata.tile_map = stream_.tile_map;
-  return metadata;
 }
 
 TileMap Resumer::choose_tile_map() const {
@@ -43,16 +113,45 @@ TileMap Resumer::choose_tile_map() const {
   return target_->tile_map->get_node_count() == node_count ? *target_->tile_map : TileMap(node_count);
 }
 
-void Resumer::refuse_changed_program(std::string_view evidence) const {
-  throw Error(
-      fmt::format("cannot resume from the checkpoint after {} tasks, because the program or its input has changed: {}",
-                  target_->stream.task_count, evidence));
+void Resumer::refuse_changed_program(std::string_view evidence, std::uint64_t offset) const {
+  const std::string message = fmt::format(
+      "cannot resume from the {}checkpoint after {} tasks, because the program or its input has changed: {}",
+      is_final(target_kind_) ? "final " : "", target_->stream.task_count, evidence);
+  if (stream_.context.supervisor)
+    stream_.context.supervisor->reject_checkpoint(message, stream_.position + offset, last_request_position_);
+  throw Error(message);
 }
 
-bool Resumer::restore_if_reached() {
+bool Resumer::can_continue_here() const {
+  const std::vector<ValueEntry> entries = parse_entries(target_->future_values);
+  return get_stream_state() == target_->stream &&
+         std::ranges::all_of(stream_.live_futures, [&](const FutureState& future) {
+           return find_values(entries, future).size() == future.point_count || has_logged_value(future);
+         });
+}
+
+void Resumer::check_final_target() const {
+  if (!is_final(target_kind_) || get_stream_state() != target_->stream) {
+    refuse_changed_program(stream_.position < target_->stream.position ? "it ends before that position"
+                                                                       : digest_evidence);
+  }
+}
+
+bool Resumer::is_target_reached() const {
   if (stream_.position < target_->stream.position) return false;
-  if (get_stream_state() != target_->stream)
-    refuse_changed_program("the digest of the calls and their arguments differs");
+  // Between its last call and its end, a program may print, and destroy fields and futures. A recovery must not repeat
+  // that, and a longer run cannot do without them.
+  if (is_final(target_kind_) && stream_.position == target_->stream.position &&
+      (target_kind_ != CheckpointKind::before_finish || !can_continue_here()))
+    return false;
+  if (get_stream_state() != target_->stream) refuse_changed_program(digest_evidence);
+  if (target_kind_ == CheckpointKind::before_request && !can_continue_here())
+    refuse_changed_program("it holds a future that the checkpoint lacks");
+  return true;
+}
+
+void Resumer::restore_checkpoint() {
+  if (stream_.context.identity) stream_.context.identity->add_loaded_code();
   restore_futures();
   restore_fields();
   target_.reset();
@@ -60,20 +159,18 @@ bool Resumer::restore_if_reached() {
 
   stream_.context.checkpoints->finish_resume();
   stream_.report_progress();
-  return true;
 }
 
 void Resumer::restore_futures() {
   const std::vector<ValueEntry> entries = parse_entries(target_->future_values);
-  const auto find_entry = [&](std::uint64_t key) {
-    return std::ranges::lower_bound(entries, key, {}, &ValueEntry::key);
-  };
+  const bool is_after_last_call = is_final(target_kind_) || target_kind_ == CheckpointKind::before_request;
   for (FutureState& future : stream_.live_futures) {
-    const std::span values(find_entry(future.position), find_entry(future.position + future.point_count));
-    future.is_missing = values.size() != future.point_count;
+    const auto values = find_values(entries, future);
+    const bool is_logged = is_after_last_call && values.empty() && has_logged_value(future);
+    future.is_missing = values.size() != future.point_count && !is_logged;
     // A launch checks only the futures that are not replicated.
     if (future.is_missing) future.is_replicated = false;
-    future.value.clear();
+    if (!is_logged) future.value.clear();
     for (const ValueEntry& entry : values) {
       if (!future.is_list) {
         future.value = entry.value;
@@ -121,15 +218,17 @@ void Resumer::append_wait_result(std::string_view value) {
   stream_.context.checkpoints->append_log(value);
 }
 
-std::string Resumer::read_wait_result() {
-  const auto read = [this](std::uint64_t size) {
+std::string Resumer::read_wait_result(CallSite site) {
+  const auto read = [&](std::uint64_t size) {
     if (size > target_->stream.log_size - log_size_)
-      refuse_changed_program("it waits for more values than the checkpoint's log holds");
+      refuse_changed_program(
+          fmt::format("the checkpoint's log has no value for the wait at {}:{}", site.file, site.line));
     return stream_.context.checkpoints->read_log(std::exchange(log_size_, log_size_ + size), size);
   };
   const auto header = parse_payload<LogHeader>(read(sizeof(LogHeader)));
   if (header.digest != stream_.get_logical_digest()) {
-    refuse_changed_program(fmt::format("the digest differs at a wait after {} tasks", stream_.report.task_position));
+    refuse_changed_program(fmt::format("the digest differs at the wait at {}:{}, after {} tasks", site.file, site.line,
+                                       stream_.report.task_position));
   }
   return header.size == 0 ? std::string() : read(header.size);
 }
@@ -140,7 +239,11 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   const bool is_first_call = !loop_;
   if (is_first_call) {
     loop_ = {state.site, live_digest, get_stream_state(), std::string(counter)};
+    initial_loop_values_ = state.bytes;
+    for (const DynamicFuture& future : state.futures)
+      initial_loop_values_ += view_bytes(future.is_empty() ? 0 : future.get_header()->position + 1);
     if (target_ && target_->loop) {
+      if (!is_recovery_) check_initial_values(state);
       previous_loop_mark_ = loop_mark_ = target_->loop;
       jump_to(*loop_mark_, state);
       return true;
@@ -152,6 +255,10 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   if (!is_first_call && counter == loop_->first_counter) loop_->is_reentered = true;
   if (stream_.layout.node_index != 0 || live_digest != loop_->live_digest || loop_->is_reentered) return false;
   previous_loop_mark_ = std::move(loop_mark_);
+  if (stream_.context.checkpoints && !target_) {
+    const std::uint64_t begin = loop_->first_call.log_size;
+    stream_.context.checkpoints->discard_log(begin, previous_loop_mark_ ? previous_loop_mark_->stream.log_size : begin);
+  }
   loop_mark_ = {loop_->first_call, get_stream_state(), state.bytes, {}, {}};
   for (const FutureState& future : stream_.live_futures) {
     if (future.is_replicated) loop_mark_->replicated_positions.push_back(future.position);
@@ -166,15 +273,32 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   return false;
 }
 
+void Resumer::check_initial_values(const detail::LoopState& state) const {
+  const std::string_view saved = target_->initial_loop_values;
+  if (saved.empty() || saved == initial_loop_values_) return;
+  const std::size_t offset = std::ranges::mismatch(saved, initial_loop_values_).in1 - saved.begin();
+  const std::string call = fmt::format("register_loop_state at {}:{}", state.site.file, state.site.line);
+  for (std::size_t index = 0; index < state.variables.size(); ++index) {
+    const auto [begin, end] = state.variables[index];
+    if (offset >= end || begin == end || begin > saved.size()) continue;
+    refuse_changed_program(fmt::format("variable {} of {} has the initial value {}, and had {}", index + 1, call,
+                                       format_variable(state.bytes.substr(begin, end - begin)),
+                                       format_variable(saved.substr(begin, end - begin))));
+  }
+  refuse_changed_program(call + " has other variables or other initial futures");
+}
+
 void Resumer::jump_to(const LoopMark& mark, detail::LoopState& state) {
   if (get_stream_state() != mark.first_call)
-    refuse_changed_program("the digest differs at the first register_loop_state");
+    refuse_changed_program(
+        fmt::format("the digest differs at the first register_loop_state at {}:{}", state.site.file, state.site.line));
 
   stream_.position = mark.stream.position;
   stream_.state.argument_digest = mark.stream.argument_digest;
   stream_.token_digest = mark.stream.token_digest;
   stream_.report.task_position = mark.stream.task_count;
   log_size_ = mark.stream.log_size;
+  last_request_position_ = mark.stream.position;  // The skipped iterations may make requests.
 
   std::map<std::uint64_t, FutureState*> futures;
   for (FutureState& future : stream_.live_futures) futures[future.position] = &future;

@@ -5,6 +5,7 @@
 
 #include "reprise/detail/values.hpp"
 #include "stream/checkpoint_metadata.hpp"
+#include "stream/launch_samples.hpp"
 #include "stream/stream.hpp"
 
 namespace reprise {
@@ -23,16 +24,21 @@ class Resumer {
   [[nodiscard]] std::uint64_t get_remaining_positions() const {
     return target_ ? target_->stream.position - stream_.position : ~std::uint64_t{0};
   }
-  [[nodiscard]] bool is_target_reached() const { return target_ && stream_.position >= target_->stream.position; }
+  /// While fast-forwarding, call this after each fragment and each call. Refuses a program that misses the checkpoint.
+  [[nodiscard]] bool is_target_reached() const;
   /// The map with which the checkpoint was saved, if that fits the run's options; otherwise consecutive blocks.
   [[nodiscard]] TileMap choose_tile_map() const;
-  /// While fast-forwarding, call this after each fragment and each call. At the checkpoint's position it loads the
-  /// fields and the futures, ends the fast-forward and returns true.
-  bool restore_if_reached();
-  [[noreturn]] void refuse_changed_program(std::string_view evidence) const;
+  /// Loads the fields and the futures, and ends the fast-forward.
+  void restore_checkpoint();
+  /// Call this if the program ends while it is fast-forwarding, before Call::finish. Only a final checkpoint matches.
+  void check_final_target() const;
+  /// Call this for each launch that was not predicted. `offset` is its distance from the stream's position.
+  void record_launch(LaunchView launch, CallSite site, std::uint64_t offset);
+  /// Call this after Call::checkpoint, with the argument digest before it.
+  void record_request(std::uint64_t previous_digest);
 
   void append_wait_result(std::string_view value);
-  std::string read_wait_result();
+  std::string read_wait_result(CallSite site);
   /// See Runtime::exchange_loop_state.
   bool exchange_loop_state(detail::LoopState& state);
   /// The tasks that a resume from the current position would jump over. Known on node 0 only.
@@ -55,6 +61,11 @@ class Resumer {
   };
 
   [[nodiscard]] StreamState get_stream_state() const;
+  [[noreturn]] void refuse_changed_program(std::string_view evidence, std::uint64_t offset = 0) const;
+  void load_target(const ResumePoint& point);
+  /// Whether a program that makes other calls than the one that saved the checkpoint can continue from it here.
+  [[nodiscard]] bool can_continue_here() const;
+  void check_initial_values(const detail::LoopState& state) const;
   void restore_futures();
   void restore_fields();
   void jump_to(const LoopMark& mark, detail::LoopState& state);
@@ -62,6 +73,12 @@ class Resumer {
   Stream& stream_;
   MemoryLookup get_memory_;
   std::optional<CheckpointMetadata> target_;
+  CheckpointKind target_kind_ = CheckpointKind::automatic;
+  bool is_recovery_ = false;  ///< The target was saved since the user's latest command.
+  LaunchSampler launch_sampler_{stream_.registry};
+  std::uint64_t digest_before_request_ = 0;
+  std::uint64_t last_request_position_ = 0;
+  std::string initial_loop_values_;
   std::uint64_t log_size_ = 0;
   std::optional<Loop> loop_;
   std::optional<LoopMark> loop_mark_;

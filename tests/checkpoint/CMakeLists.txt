@@ -7,5 +7,5 @@ reprise_add_test(checkpoint_system_test SOURCES model_program.cpp client_test.cp
 add_executable(compatibility_program compatibility_program.cpp)
 target_link_libraries(compatibility_program PRIVATE reprise::reprise)
 set_target_properties(compatibility_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
-reprise_add_test(resume_command_test SOURCES resume_command_test.cpp
+reprise_add_test(resume_command_test SOURCES resume_command_test.cpp LIBRARIES reprise_cluster
                  DEPENDS reprise_cli coastal reprise-bench compatibility_program PROCESSORS 4)

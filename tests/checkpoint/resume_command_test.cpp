@@ -5,6 +5,7 @@
 #include <csignal>
 #include <map>
 
+#include "cluster/state_file.hpp"
 #include "support/reprise_run.hpp"
 
 namespace reprise::testing {
@@ -55,8 +56,8 @@ class ResumeCommandTest : public ::testing::Test {
     return nlohmann::json::parse(status.standard_output).at("last_acknowledged_position");
   }
 
-  void expect_identical_resume(const Arguments& options, const Arguments& program, const Arguments& reference_program) {
-    const std::uint64_t position = get_acknowledged_position();
+  void expect_identical_resume(const Arguments& options, const Arguments& program, const Arguments& reference_program,
+                               std::uint64_t position) {
     ASSERT_GT(position, 0);
     const RunResult result = run_reprise(concatenate(options, {"--resume"}), program);
     EXPECT_EQ(result.parse_summary().at("checksum"),
@@ -64,8 +65,13 @@ class ResumeCommandTest : public ::testing::Test {
     EXPECT_EQ(result.report.at("recoveries").at(0).at("resumed_position"), position);
   }
 
+  /// A longer run does not match the final checkpoint, so it continues from the one before that.
   void expect_identical_resume(const Arguments& options, const Arguments& program) {
-    expect_identical_resume(options, program, program);
+    cluster::AgentConfig config;
+    config.directory = directory / "run/node-0";
+    const CommitRecord record = cluster::load_state(get_system_disk(), config).checkpoint.value().get_record();
+    EXPECT_EQ(record.id.kind, CheckpointKind::final);
+    expect_identical_resume(options, program, program, record.retained.at(0).task_count);
   }
 
   void expect_refused_resume(const Arguments& program) {
@@ -166,7 +172,8 @@ TEST_F(ResumeCommandTest, CoastalRecreatesNoArchivedOutputFileAfterLosingTwoNode
   const int step_count = start_and_stop_coastal();
   fs::rename(directory / "output", directory / "archive");
   for (const int node : {0, 1}) fs::remove_all(get_store(node).parent_path());
-  expect_identical_resume(get_options(4), get_coastal(step_count, "output"), get_coastal(step_count, "expected"));
+  expect_identical_resume(get_options(4), get_coastal(step_count, "output"), get_coastal(step_count, "expected"),
+                          get_acknowledged_position());
   auto files = read_files(directory / "output");
   EXPECT_FALSE(fs::exists(directory / "output/snapshot_0000100.nc"));
   files.merge(read_files(directory / "archive"));

@@ -118,7 +118,7 @@ TEST(RunCommand, OverwritesARunOnlyOnRequestAndKeepsOtherFiles) {
   const TemporaryDirectory directory;
   write_file(directory / "notes.txt", "mine");
   const Arguments options{"--workers", "1", "--run-directory", directory.get_path()};
-  ASSERT_EQ(run_reprise(options, {step_program, "1"}).exit_status, 0);
+  ASSERT_EQ(run_reprise(concatenate(options, {"--checkpoint-interval", "0"}), {step_program, "1"}).exit_status, 0);
   const RunResult refused = run_reprise(options, {step_program, "1"});
   EXPECT_EQ(refused.exit_status, 1);
   EXPECT_THAT(refused.standard_error, HasSubstr("--overwrite"));

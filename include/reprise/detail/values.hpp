@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "reprise/data.hpp"
@@ -100,6 +101,9 @@ struct LoopState {
   std::size_t counter_size = 0;  ///< The bytes of the first variable.
   std::size_t byte_offset = 0;
   std::size_t future_offset = 0;
+  std::vector<std::pair<std::size_t, std::size_t>> variables{};  ///< The range of each within `bytes`, for errors.
+
+  void end_variable() { variables.emplace_back(variables.empty() ? 0 : variables.back().second, bytes.size()); }
 
   template <class T>
   void save(const T& variable) {

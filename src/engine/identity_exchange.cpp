@@ -1,0 +1,55 @@
+#include "engine/identity_exchange.hpp"
+
+#include <fmt/format.h>
+
+#include "identity/program_identity.hpp"
+
+namespace reprise {
+
+namespace {
+
+constexpr std::uint64_t first_entry_key = ~std::uint64_t{0} << 32;
+
+}  // namespace
+
+IdentityExchange::IdentityExchange(const Stream& stream, Engine& engine)
+    : identity_(stream.context.identity.get()),
+      node_index_(stream.layout.node_index),
+      messenger_(engine.get_messenger()),
+      parent_(engine.get_control_tree().parent) {
+  if (identity_ == nullptr) return;
+  missing_child_count_ = engine.get_control_tree().children.size();
+  messenger_.set_control_handler(Control::identity, [this](std::uint32_t child, std::string_view payload) {
+    compare_components(identity_->get_initial_components(), decode_components(payload),
+                       fmt::format("the nodes with ranks {} and {}", node_index_, child));
+    --missing_child_count_;
+    report_if_verified();
+  });
+  report_if_verified();
+}
+
+std::string IdentityExchange::take_new_entries() {
+  std::string entries;
+  const ComponentHashes components = identity_ != nullptr ? identity_->take_new_components() : ComponentHashes{};
+  if (!components.empty()) append_entry(entries, first_entry_key + node_index_, encode_components(components));
+  return entries;
+}
+
+std::string IdentityExchange::merge_entries(std::string_view entries) {
+  std::string other_entries;
+  for (const ValueEntry& entry : parse_entries(entries)) {
+    if (entry.key < first_entry_key || identity_ == nullptr) {
+      append_entry(other_entries, entry.key, entry.value);
+    } else {
+      identity_->add_components_of_node(decode_components(entry.value), entry.key - first_entry_key);
+    }
+  }
+  return other_entries;
+}
+
+void IdentityExchange::report_if_verified() {
+  if (parent_ && is_verified())
+    messenger_.send_control(*parent_, Control::identity, encode_components(identity_->get_initial_components()));
+}
+
+}  // namespace reprise

@@ -1,0 +1,1 @@
+extern "C" [[gnu::visibility("default")]] long get_increment() { return INCREMENT; }
