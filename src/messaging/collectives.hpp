@@ -16,7 +16,7 @@ namespace reprise {
 class Collectives {
  public:
   /// Tells apart collectives that start at one stream position.
-  enum class Purpose : std::uint8_t { call, output, checkpoint, tree_rebuild, migration };
+  enum class Purpose : std::uint8_t { call, output, checkpoint, tree_rebuild, migration, skew_limit };
 
   struct Request {
     Purpose purpose = Purpose::call;
