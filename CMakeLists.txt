@@ -25,6 +25,7 @@ endif()
 option(REPRISE_BUILD_TESTS "Build the tests, which need the Fortran bindings" ${has_tests_by_default})
 cmake_dependent_option(REPRISE_ALWAYS_OPTIMIZE "Optimize Reprise whatever the build type of the enclosing project" ON
                        "NOT PROJECT_IS_TOP_LEVEL" OFF)
+option(REPRISE_BUILD_PYTHON "Build the Python module if its dependencies are found" ${PROJECT_IS_TOP_LEVEL})
 option(REPRISE_WARNINGS_AS_ERRORS "Treat compiler warnings as errors" OFF)
 set(REPRISE_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined or thread")
 
@@ -46,6 +47,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(absl REQUIRED)
 find_package(OpenSSL REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(compressors REQUIRED IMPORTED_TARGET blosc libzstd zlib)
 
 # All headers, and the libraries that they and the sources of libreprise use.
 add_library(reprise_dependencies INTERFACE)
@@ -54,13 +56,13 @@ target_link_libraries(reprise_dependencies INTERFACE Threads::Threads fmt::fmt n
                       absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash OpenSSL::SSL)
 
 # Everything that runs inside a program's process.
-set(reprise_directories platform encoding identity network checkpoint output data placement analysis tracing diagnostics stream
+set(reprise_directories platform encoding identity network checkpoint output zarr data placement analysis tracing diagnostics stream
                         messaging execution engine supervision runtime)
 list(TRANSFORM reprise_directories REPLACE "(.+)" "src/\\1/*.cpp" OUTPUT_VARIABLE reprise_patterns)
 file(GLOB reprise_sources CONFIGURE_DEPENDS ${reprise_patterns})
 add_library(reprise_objects OBJECT ${reprise_sources})
 target_compile_options(reprise_objects PRIVATE -fno-semantic-interposition)
-target_link_libraries(reprise_objects PUBLIC reprise_dependencies)
+target_link_libraries(reprise_objects PUBLIC reprise_dependencies PkgConfig::compressors)
 
 # A program that links this contains the whole runtime, whose internal symbols libreprise does not export.
 add_library(reprise_internal INTERFACE)
@@ -91,6 +93,9 @@ if(REPRISE_BUILD_TESTS)
 endif()
 
 set(reprise_subdirectories src/cluster src/explain src/cli bindings)
+if(REPRISE_BUILD_PYTHON AND NOT REPRISE_SANITIZERS)
+  list(APPEND reprise_subdirectories bindings/python)
+endif()
 if(PROJECT_IS_TOP_LEVEL)
   list(APPEND reprise_subdirectories examples/heat examples/coastal benchmarks)
   if(REPRISE_BUILD_FORTRAN)

@@ -106,6 +106,8 @@ SharedRuntime::SharedRuntime() {
 
 SharedRuntime::~SharedRuntime() { delete std::exchange(binding_state, nullptr); }
 
+bool SharedRuntime::has_instance() { return binding_state != nullptr; }
+
 SharedRuntime& SharedRuntime::get_instance() { return get_binding_state().runtime; }
 
 }  // namespace reprise

@@ -45,6 +45,34 @@ interface
     type(*), intent(in) :: values(..)
   end subroutine
 
+  ! Writes an array of reprise_named_field and one of reprise_attribute as a Zarr store. Does not block.
+  subroutine reprise_save_fields(path, fields, attributes) bind(c, name='reprise_fortran_save_fields')
+    import
+    character(*, c_char), intent(in) :: path
+    type(*), intent(in) :: fields(..)
+    type(*), intent(in), optional :: attributes(..)
+  end subroutine
+
+  ! Blocks, and reads an array of reprise_named_field from a Zarr store under any partition.
+  subroutine reprise_load_fields(path, fields) bind(c, name='reprise_fortran_load_fields')
+    import
+    character(*, c_char), intent(in) :: path
+    type(*), intent(in) :: fields(..)
+  end subroutine
+
+  ! Blocks, and returns a numeric attribute of a Zarr store.
+  real(c_double) function reprise_load_attribute(path, name) bind(c, name='reprise_fortran_load_attribute')
+    import
+    character(*, c_char), intent(in) :: path, name
+  end function
+
+  ! As in reprise/python.h. `function_name` ends with c_null_char.
+  subroutine reprise_call_python(function_name, argument) bind(c)
+    import
+    character(kind=c_char), intent(in) :: function_name(*)
+    integer(c_int64_t), value :: argument
+  end subroutine
+
   ! Blocks, and returns a hash of the bytes of all live fields in creation order.
   integer(c_int64_t) function reprise_compute_checksum() bind(c)
     import

@@ -16,6 +16,7 @@ module reprise
   public :: reprise_create_field, reprise_import_partition
   public :: reprise_destroy_partition, reprise_destroy_subset, reprise_destroy_subset_list, reprise_destroy_field
   public :: reprise_read_field, reprise_write_field, reprise_compute_checksum
+  public :: reprise_save_fields, reprise_load_fields, reprise_load_attribute, reprise_call_python
   public :: reprise_task_procedure, reprise_define_task, reprise_launch
   public :: reprise_get_view, reprise_get_view_count, reprise_get_argument, reprise_get_argument_length
   public :: reprise_get_point, reprise_get_staging_path, reprise_set_result, reprise_fail_task
@@ -76,6 +77,21 @@ module reprise
   type, bind(c), public :: reprise_task
     type(c_ptr), private :: context, views, access_types
     integer(c_size_t), private :: view_count
+  end type
+
+  ! A field as an array of a Zarr store. `dimensions` is one name, or a shape such as 'x=300 y=200'.
+  type, public :: reprise_named_field
+    character(256) :: name
+    type(reprise_field) :: field
+    character(256) :: dimensions = ''
+  end type
+
+  ! The value is `text`, unless that is blank. With a blank `field_name`, the attribute is one of the store itself.
+  type, public :: reprise_attribute
+    character(256) :: name
+    real(c_double) :: number = 0
+    character(1024) :: text = ''
+    character(256) :: field_name = ''
   end type
 
   type, bind(c), public :: reprise_statistics

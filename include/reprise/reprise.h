@@ -105,6 +105,20 @@ typedef struct reprise_launch_options {
   const reprise_predicate* predicate;  ///< See REPRISE_PREDICATE.
 } reprise_launch_options;
 
+/// A field as an array of a Zarr store.
+typedef struct reprise_named_field {
+  const char* name;
+  reprise_field field;
+  const char* dimensions;  ///< Optional: one name, or a row-major shape such as "y=200 x=300".
+} reprise_named_field;
+
+typedef struct reprise_attribute {
+  const char* name;
+  double number;
+  const char* text;        ///< The value, unless it is null.
+  const char* field_name;  ///< Null for an attribute of the store itself.
+} reprise_attribute;
+
 typedef struct reprise_statistics {
   uint64_t tasks_issued, tasks_analyzed, tasks_replayed, mismatch_count;
 } reprise_statistics;
@@ -138,6 +152,14 @@ void reprise_read_field(reprise_field field, reprise_subset subset, reprise_valu
 void reprise_write_field(reprise_field field, reprise_subset subset, reprise_value values);
 /// Blocks, and returns a hash of the bytes of all live fields in creation order.
 uint64_t reprise_compute_checksum(void);
+
+/// Writes `fields` as a Zarr store, which is published as a whole like an output file. Does not block.
+void reprise_save_fields(const char* path, const reprise_named_field* fields, size_t field_count,
+                         const reprise_attribute* attributes, size_t attribute_count);
+/// Blocks, and reads `fields` from a Zarr store under any partition.
+void reprise_load_fields(const char* path, const reprise_named_field* fields, size_t field_count);
+/// Blocks, and returns a numeric attribute of a Zarr store.
+double reprise_load_attribute(const char* path, const char* name);
 
 // Tasks
 

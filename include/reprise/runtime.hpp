@@ -11,6 +11,7 @@
 #include "reprise/detail/issue_state.hpp"
 #include "reprise/detail/signature.hpp"
 #include "reprise/error.hpp"
+#include "reprise/field_store.hpp"
 #include "reprise/future.hpp"
 #include "reprise/predicate.hpp"
 #include "reprise/task.hpp"
@@ -95,6 +96,15 @@ class Runtime {
   }
   /// Blocks, and returns a hash of the bytes of all live fields in creation order.
   std::uint64_t compute_checksum(CallSite site = CallSite::get_current());
+
+  /// Writes `fields` as a Zarr store, which is published as a whole like an output file. Does not block.
+  void save_fields(std::string_view path, const std::vector<NamedField>& fields, const Attributes& attributes = {},
+                   CallSite site = CallSite::get_current());
+  /// Blocks, reads `fields` from a Zarr store under any partition, and returns the store's attributes.
+  Attributes load_fields(std::string_view path, const std::vector<NamedField>& fields,
+                         CallSite site = CallSite::get_current());
+  /// Blocks.
+  StoreDescription describe_store(std::string_view path, CallSite site = CallSite::get_current());
 
   // Tasks
   //
@@ -231,6 +241,9 @@ class Runtime {
                                CallSite site = CallSite::get_current());
   Handle create_dynamic_field(std::string_view name, ElementType type, const Partition& tiles, CallSite site);
   ElementType get_element_type(Handle field, CallSite site);
+  /// Throws Error unless exactly one live field has `name`.
+  Handle find_field(std::string_view name, CallSite site);
+  std::vector<std::size_t> get_tile_sizes(Handle field, CallSite site);
   void destroy_dynamic_field(Handle field, CallSite site);
   /// The bytes that a read returns.
   std::size_t get_read_size(Handle field, Handle subset, CallSite site);

@@ -15,6 +15,7 @@ class SharedRuntime : public Runtime {
   SharedRuntime(const SharedRuntime&) = delete;
   SharedRuntime& operator=(const SharedRuntime&) = delete;
 
+  static bool has_instance();
   /// Throws Error if there is none.
   static SharedRuntime& get_instance();
 };

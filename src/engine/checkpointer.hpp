@@ -25,6 +25,7 @@ class Checkpointer {
   /// Call::finish.
   void finish_run(CheckpointMetadata metadata);
   /// `idle_duration` is the time since the node last ran an operation.
+  [[nodiscard]] bool is_acknowledged() const { return !unacknowledged_position_; }
   void on_tick(Duration idle_duration);
 
  private:

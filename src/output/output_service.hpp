@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -23,6 +24,7 @@ struct DirectoryPart {
 
   std::uint64_t point_count = 1;  ///< Of the launch.
   std::vector<File> files;
+  std::shared_ptr<const void> owner{};  ///< Of the bytes that are not in a field.
 };
 
 /// Publishes the files that tasks declare. Failures are thrown as reprise::Error.

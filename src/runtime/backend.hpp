@@ -34,6 +34,10 @@ class Backend {
   virtual DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
                                         const std::vector<detail::FutureHeader*>& futures) = 0;
   virtual DynamicFuture request_checkpoint(std::string_view name) = 0;
+  /// Blocks until the checkpoint in progress is acknowledged. Is not part of the stream.
+  virtual void wait_for_checkpoint() {}
+  /// Blocks until the files of all earlier tasks are published.
+  virtual void flush_outputs() = 0;
   virtual bool exchange_loop_state(detail::LoopState& state) = 0;
   virtual void mark_time() = 0;
   virtual std::vector<double> collect_times() = 0;

@@ -40,6 +40,8 @@ class Frontend : public Stream {
                               CallSite site);
   Backend& get_backend() { return *backend_; }
 
+  bool has_loaded_store = false;  ///< Since the last save_fields.
+
  private:
   [[noreturn]] void throw_unusable() const;
   [[noreturn]] void fail(const std::string& message);

@@ -161,6 +161,25 @@ class ParallelBackend final : public Backend {
     return result;
   }
 
+  void wait_for_checkpoint() override {
+    release_launches();
+    if (!is_fast_forwarding()) block_until([this] { return checkpointer_->is_acknowledged(); });
+    predict();
+  }
+
+  void flush_outputs() override {
+    begin_call(Call::flush_outputs);
+    if (!is_fast_forwarding() && stream_.context.outputs) {
+      bool is_confirmed = false;
+      engine_->start_collective({.is_fence = true, .on_result = [&](const std::string&) { is_confirmed = true; }});
+      block_until([&] { return is_confirmed; });
+      stream_.confirm_outputs(stream_.position);
+      stream_.context.outputs->start_flush();
+      block_until([this] { return stream_.context.outputs->is_flushed(); });
+    }
+    pass_candidate();
+  }
+
   bool exchange_loop_state(detail::LoopState& state) override {
     begin_call(Call::loop_state);
     const bool has_jumped = resumer_.exchange_loop_state(state);
@@ -198,6 +217,7 @@ class ParallelBackend final : public Backend {
 
   void finish() override {
     release_launches();
+    predict();
     if (is_fast_forwarding()) {
       resumer_.check_final_target();
       start_engine();

@@ -115,6 +115,15 @@ class SequentialBackend final : public Backend {
     return result;
   }
 
+  void flush_outputs() override {
+    stream_.add_call(Call::flush_outputs, 0);
+    if (!is_fast_forwarding() && stream_.context.outputs) {
+      stream_.context.outputs->start_flush();
+      while (!stream_.context.outputs->is_flushed()) stream_.context.clock->sleep_for(poll_interval);
+    }
+    pass_candidate();
+  }
+
   void mark_time() override {
     stream_.add_call(Call::mark_time, 0);
     if (!is_fast_forwarding())

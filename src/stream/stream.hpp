@@ -20,7 +20,8 @@ enum class Call : std::uint8_t {
   mark_time,
   collect_times,
   statistics,
-  finish
+  finish,
+  flush_outputs
 };
 
 DiagnosticsCollector::Options get_diagnostics_options(const NodeContext& context);

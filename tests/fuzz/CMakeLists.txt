@@ -1,4 +1,5 @@
-add_library(fuzz_targets STATIC endpoint_targets.cpp message_targets.cpp checkpoint_targets.cpp coastal_targets.cpp)
+add_library(fuzz_targets STATIC endpoint_targets.cpp message_targets.cpp checkpoint_targets.cpp coastal_targets.cpp
+                                output_targets.cpp)
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_targets PUBLIC reprise_cluster coastal_mesh coastal_io)
 

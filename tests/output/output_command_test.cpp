@@ -1,8 +1,7 @@
 // Output files under the reprise command.
 #include <gmock/gmock.h>
 
-#include <map>
-
+#include "output/read_tree.hpp"
 #include "support/reprise_run.hpp"
 
 namespace reprise::testing {
@@ -12,16 +11,6 @@ namespace fs = std::filesystem;
 using ::testing::IsEmpty;
 
 const std::string output_program = REPRISE_BINARY_DIRECTORY "/test-bin/output_program";
-
-/// The mode and the content of everything below `directory`.
-auto read_tree(const fs::path& directory) {
-  std::map<std::string, std::pair<fs::perms, std::size_t>> files;
-  for (const auto& entry : fs::recursive_directory_iterator(directory)) {
-    files[entry.path().lexically_relative(directory)] = {
-        entry.status().permissions(), entry.is_directory() ? 0 : std::hash<std::string>()(read_file(entry.path()))};
-  }
-  return files;
-}
 
 std::vector<std::string> list_hidden_names(const fs::path& directory) {
   std::vector<std::string> names;

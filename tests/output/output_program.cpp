@@ -1,6 +1,7 @@
 // Usage: output_program DIRECTORY STEP_COUNT [GATE_STEP GATE_PATH]
 //
-// Writes files from every node in every step. A task of step GATE_STEP does not finish its file until GATE_PATH exists.
+// Writes files and stores from every node in every step. A task of step GATE_STEP does not finish its file until
+// GATE_PATH exists. If LOAD_STORE is set, the program ends by loading its last store.
 #include <sys/stat.h>
 
 #include <chrono>
@@ -47,6 +48,12 @@ int main(int argument_count, char** arguments) {
     runtime.launch<write_tile>(state[tiles[3]], directory + "/script", 0750U, no_gate);
     runtime.launch<write_tile>(state[tiles[tile_count - 1]], directory + "/private", 0600U,
                                step == gate_step ? arguments[4] : no_gate);
+    if (step % 2 == 0) runtime.save_fields(prefix + ".zarr", {{"state", state}});
+    runtime.save_fields(directory + "/latest.zarr", {{"state", state}}, {{"step", static_cast<std::int64_t>(step)}});
     if (step % 4 == 3) runtime.wait(runtime.request_checkpoint());
   }
+  if (std::getenv("LOAD_STORE") == nullptr) return 0;
+  const auto copy = runtime.create_field<std::uint32_t>("copy", runtime.create_partition(element_count, 5));
+  runtime.load_fields(directory + "/latest.zarr", {{"state", copy}});
+  return runtime.read(copy[tiles.get_whole()]) == runtime.read(state[tiles.get_whole()]) ? 0 : 2;
 }

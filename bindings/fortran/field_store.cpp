@@ -1,0 +1,102 @@
+// Converts the blank-padded texts of the Fortran calls for Zarr stores to those of the C API.
+#include <array>
+#include <deque>
+#include <sstream>
+
+#include "c/api_call.hpp"
+#include "fortran/descriptor.hpp"
+
+using namespace reprise::bindings;
+
+namespace {
+
+// These mirror the types of reprise.f90.
+
+struct FortranNamedField {
+  std::array<char, 256> name;
+  reprise_field field;
+  std::array<char, 256> dimensions;
+};
+
+struct FortranAttribute {
+  std::array<char, 256> name;
+  double number;
+  std::array<char, 1024> text;
+  std::array<char, 256> field_name;
+};
+
+/// Owns the converted texts.
+class Converter {
+ public:
+  const char* convert_text(std::string_view text) { return texts_.emplace_back(text).c_str(); }
+
+  /// Returns null for a blank component.
+  const char* convert_component(std::span<const char> characters) {
+    const std::string_view text(characters.data(), characters.size());
+    if (text.back() != ' ') {
+      throw UsageError("the text \"" + std::string(text.substr(0, 20)) + "...\" has more than " +
+                       std::to_string(text.size() - 1) + " characters");
+    }
+    const std::size_t length = text.find_last_not_of(' ') + 1;
+    return length == 0 ? nullptr : convert_text(text.substr(0, length));
+  }
+
+  std::vector<reprise_named_field> convert_fields(std::span<const FortranNamedField> fields) {
+    std::vector<reprise_named_field> converted;
+    for (const FortranNamedField& field : fields) {
+      // The first dimension of a Fortran array varies fastest, and so is the last one of the store.
+      std::string dimensions;
+      std::istringstream words(std::string(field.dimensions.begin(), field.dimensions.end()));
+      for (std::string word; words >> word;) dimensions.insert(0, word + ' ');
+      converted.push_back({convert_component(field.name), field.field, convert_text(dimensions)});
+    }
+    return converted;
+  }
+
+ private:
+  std::deque<std::string> texts_;
+};
+
+template <class T>
+std::span<const T> get_elements(ArrayPacker& packer, Descriptor array, const char* name) {
+  if (array == nullptr) return {};
+  if (array->elem_len != sizeof(T)) throw UsageError(std::string("the argument ") + name + " has the wrong type");
+  const std::span<std::byte> bytes = packer.pack_bytes(*array);
+  return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
+}
+
+}  // namespace
+
+extern "C" {
+
+void reprise_fortran_save_fields(Descriptor path, Descriptor fields, Descriptor attributes) {
+  report_errors("reprise_save_fields", [&] {
+    ArrayPacker packer;
+    Converter converter;
+    const auto named_fields = converter.convert_fields(get_elements<FortranNamedField>(packer, fields, "fields"));
+    std::vector<reprise_attribute> converted;
+    for (const FortranAttribute& attribute : get_elements<FortranAttribute>(packer, attributes, "attributes")) {
+      converted.push_back({converter.convert_component(attribute.name), attribute.number,
+                           converter.convert_component(attribute.text),
+                           converter.convert_component(attribute.field_name)});
+    }
+    reprise_save_fields(converter.convert_text(get_trimmed_text(*path)), named_fields.data(), named_fields.size(),
+                        converted.data(), converted.size());
+  });
+}
+
+void reprise_fortran_load_fields(Descriptor path, Descriptor fields) {
+  report_errors("reprise_load_fields", [&] {
+    ArrayPacker packer;
+    Converter converter;
+    const auto named_fields = converter.convert_fields(get_elements<FortranNamedField>(packer, fields, "fields"));
+    reprise_load_fields(converter.convert_text(get_trimmed_text(*path)), named_fields.data(), named_fields.size());
+  });
+}
+
+double reprise_fortran_load_attribute(Descriptor path, Descriptor name) {
+  Converter converter;
+  return reprise_load_attribute(converter.convert_text(get_trimmed_text(*path)),
+                                converter.convert_text(get_trimmed_text(*name)));
+}
+}

@@ -1,0 +1,28 @@
+// For the calls of Runtime that issue tasks of their own.
+#pragma once
+
+#include "runtime/frontend.hpp"
+
+namespace reprise {
+
+constexpr TaskType define_internal_task(std::string_view name, void (*function)(const TaskContext&),
+                                        std::optional<ElementType> result_type = std::nullopt) {
+  return {name,    detail::hash_name(name), function,
+          nullptr, result_type.has_value(), result_type.value_or(ElementType{}),
+          true};
+}
+
+/// Creation and destruction determine which keys are equal, so their order is part of the digest.
+inline Handle finish_subset_creation(detail::Frontend& frontend, Handle handle) {
+  frontend.add_to_digest(frontend.registry.get_subset(frontend.registry.find_subset_key(handle)).hash);
+  if (frontend.registry.should_collect())
+    frontend.call_backend([](Backend& backend) { backend.collect_retired_keys(); });
+  return handle;
+}
+
+inline Subset register_subset(detail::Frontend& frontend, IndexSet indices) {
+  frontend.check_usable();
+  return {finish_subset_creation(frontend, frontend.registry.create_subset(std::move(indices)))};
+}
+
+}  // namespace reprise

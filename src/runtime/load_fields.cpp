@@ -1,0 +1,231 @@
+// Only tasks read a store, and the program learns about it from their results. So all nodes decide alike, and a resume
+// needs the store no longer.
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "checkpoint/format.hpp"
+#include "runtime/store_layout.hpp"
+#include "zarr/chunk_reader.hpp"
+
+namespace reprise {
+namespace storage {
+
+/// A store as one node sees it.
+struct StoreView {
+  zarr::MetadataFiles metadata;
+  std::int64_t modification_time = 0;  ///< Tells it from another version at the same path on another machine.
+  std::string error;
+  static auto get_fields(auto& self) { return std::tie(self.metadata, self.modification_time, self.error); }
+};
+
+struct LoadArguments {
+  std::string path;
+  StoreView view;  ///< With the metadata of one array.
+  std::uint64_t scalars_per_piece = 0;
+  std::uint64_t first_piece = 0;
+  static auto get_fields(auto& self) {
+    return std::tie(self.path, self.view, self.scalars_per_piece, self.first_piece);
+  }
+};
+
+}  // namespace storage
+
+namespace {
+
+using storage::LoadArguments;
+using storage::StoreView;
+
+constexpr Placement coordinator_placement{0, 1};
+constexpr std::size_t min_piece_length = std::size_t{1} << 16;
+constexpr std::size_t max_piece_bytes = std::size_t{16} << 20;
+
+std::int64_t get_modification_time(const Path& path) {
+  std::error_code ignored;
+  return std::filesystem::last_write_time(path / ".zgroup", ignored).time_since_epoch().count();
+}
+
+void read_store_view(const TaskContext& context) {
+  const Path path = view_elements(context.get_arguments());
+  StoreView view;
+  try {
+    view = {zarr::read_metadata(path), get_modification_time(path), ""};
+  } catch (const Error& error) {
+    view.error = error.what();
+  }
+  const std::string bytes = storage::encode(view);
+  context.set_result(std::as_bytes(std::span(bytes)));
+}
+
+/// Returns 0 if this node does not see the store.
+void load_piece(const TaskContext& context) {
+  const auto arguments = storage::decode<LoadArguments>(view_elements(context.get_arguments()));
+  const Path path = arguments.path;
+  const std::uint32_t is_visible = get_modification_time(path) == arguments.view.modification_time ? 1 : 0;
+  context.set_result(std::as_bytes(std::span(&is_visible, 1)));
+  if (is_visible == 0) return;
+  const std::span destination(static_cast<std::byte*>(context.views[0].data),
+                              context.views[0].size * context.access_types[0].element.size);
+  try {
+    zarr::read_scalars(zarr::parse_metadata(arguments.view.metadata).arrays.at(0),
+                       (arguments.first_piece + context.point) * arguments.scalars_per_piece, destination,
+                       [&](const std::string& name) {
+                         Disk& disk = get_system_disk();
+                         return disk.exists(path / name) ? std::optional(read_file(disk, path / name)) : std::nullopt;
+                       });
+  } catch (const Error& error) {
+    throw Error(fmt::format("'{}': {}", arguments.path, error.what()));
+  }
+}
+
+constexpr TaskType store_view_task = define_internal_task("describe_store", read_store_view, ElementType{});
+constexpr TaskType load_task = define_internal_task("load_fields", load_piece, element_type_of<std::uint32_t>);
+
+StoreView fetch_store_view(Runtime& runtime, detail::Frontend& frontend, std::string_view path, CallSite site) {
+  frontend.call_backend([](Backend& backend) { backend.flush_outputs(); });  // The program may have saved the store.
+  const DynamicFuture view = runtime.launch_dynamic(
+      store_view_task, {.arguments = std::as_bytes(std::span(path)), .placement = coordinator_placement}, site);
+  return storage::decode<StoreView>(runtime.wait_dynamic(view, site));
+}
+
+zarr::Store parse_store_view(const StoreView& view) {
+  if (!view.error.empty()) throw Error(view.error);
+  return zarr::parse_metadata(view.metadata);
+}
+
+/// Returns the array of `store` for `field`. Throws Error unless it has the field's type and shape.
+zarr::Array match_array(const detail::Frontend& frontend, const zarr::Store& store, const NamedField& field) {
+  const zarr::Array expected = describe_field(frontend, field);
+  const auto entry = std::ranges::find(store.arrays, field.name, &zarr::Array::name);
+  if (entry == store.arrays.end()) {
+    std::vector<std::string> names(store.arrays.size());
+    std::ranges::transform(store.arrays, names.begin(), &zarr::Array::name);
+    throw Error(fmt::format("it has no array \"{}\", only [{}]", field.name, fmt::join(names, ", ")));
+  }
+  zarr::Array array = *entry;
+  zarr::check_readable(array);
+  if (array.data_type != expected.data_type) {
+    throw Error(
+        fmt::format("\"{}\" has the type {}, but the field has {}", field.name, array.data_type, expected.data_type));
+  }
+  const bool has_components =
+      expected.component_count == 1 || (!array.shape.empty() && array.shape.back() == expected.component_count);
+  if (field.shape.empty() ? array.get_scalar_count() != expected.get_scalar_count() || !has_components
+                          : array.shape != expected.shape) {
+    throw Error(fmt::format("\"{}\" has the shape ({}), but the field has ({})", field.name,
+                            fmt::join(array.shape, ", "), fmt::join(expected.shape, ", ")));
+  }
+  for (std::size_t index = 0; index < field.dimensions.size(); ++index) {
+    const auto dimension = std::ranges::find(array.dimensions, field.dimensions[index]);
+    if (dimension == array.dimensions.end() ||
+        (index < array.dimensions.size() && array.dimensions[index] == *dimension))
+      continue;
+    throw Error(fmt::format("\"{}\" has the dimensions ({}), but the field has ({})", field.name,
+                            fmt::join(array.dimensions, ", "), fmt::join(field.dimensions, ", ")));
+  }
+  for (const char* name : {"scale_factor", "add_offset"}) {
+    if (!array.attributes.contains(name) || field.attributes.contains(name)) continue;
+    throw Error(
+        fmt::format("\"{}\" holds packed values: it has the attribute {}, and the field has not", field.name, name));
+  }
+  std::vector<ElementRange> ranges = field.order;
+  std::erase_if(ranges, [](ElementRange range) { return range.begin == range.end; });
+  std::ranges::sort(ranges, {}, &ElementRange::begin);
+  const auto overlap =
+      std::ranges::adjacent_find(ranges, [](ElementRange left, ElementRange right) { return right.begin < left.end; });
+  if (overlap != ranges.end()) {
+    throw Error(fmt::format("the order of \"{}\" has the element {} twice", field.name, std::next(overlap)->begin));
+  }
+  array.component_count = expected.component_count;
+  return array;
+}
+
+/// The tasks that load one array.
+class ArrayLoad {
+ public:
+  ArrayLoad(Runtime& runtime, detail::Frontend& frontend, const NamedField& field, const zarr::Array& array,
+            LoadArguments arguments, CallSite site)
+      : runtime_(runtime), field_(field.field), arguments_(std::move(arguments)), site_(site) {
+    // Pieces of whole chunks decompress each only once.
+    const std::size_t chunk_length = array.get_chunk_length();
+    const std::size_t piece_length = std::min(chunk_length * std::max<std::size_t>(1, min_piece_length / chunk_length),
+                                              max_piece_bytes / (array.component_count * array.get_scalar_size()));
+    arguments_.scalars_per_piece = piece_length * array.component_count;
+    for (auto& runs : split_into_pieces(field, array.get_element_count(), piece_length)) {
+      pieces_.push_back(register_subset(frontend, IndexSet(std::move(runs))));
+    }
+    if (pieces_.empty()) return;
+    const SubsetList list = runtime.create_subset_list(pieces_, site);
+    const DynamicFuture results = launch_task(list.handle, {.point_count = pieces_.size()});
+    are_loaded_ = runtime.gather(FutureList<std::uint32_t>(results), site);
+    runtime.destroy(list, site);
+  }
+
+  /// Blocks. Node 0 reads the pieces of the nodes that do not see the store.
+  void finish_load() {
+    if (pieces_.empty()) return;
+    const std::vector<std::uint32_t> are_loaded = runtime_.wait(are_loaded_, site_);
+    std::vector<Future<std::uint32_t>> results;
+    for (std::size_t piece = 0; piece < pieces_.size(); ++piece) {
+      arguments_.first_piece = piece;
+      if (are_loaded[piece] == 0)
+        results.emplace_back(launch_task(pieces_[piece].handle, {.placement = coordinator_placement}));
+      runtime_.destroy(pieces_[piece], site_);
+    }
+    if (results.empty() || runtime_.wait(runtime_.reduce(Reduction::min, results, site_), site_) != 0) return;
+    call_with_store_errors("load_fields", site_, arguments_.path, [] {
+      throw Error("it changed while it was loaded, or the machine that held it has failed");
+    });
+  }
+
+ private:
+  DynamicFuture launch_task(Handle subset, DynamicLaunch launch) {
+    const DynamicAccess access{field_, subset, Privilege::write};
+    const std::string bytes = storage::encode(arguments_);
+    launch.accesses = {&access, 1};
+    launch.arguments = std::as_bytes(std::span(bytes));
+    return runtime_.launch_dynamic(load_task, launch, site_);
+  }
+
+  Runtime& runtime_;
+  Handle field_;
+  LoadArguments arguments_;
+  CallSite site_;
+  std::vector<Subset> pieces_;
+  Future<std::vector<std::uint32_t>> are_loaded_;
+};
+
+}  // namespace
+
+StoreDescription Runtime::describe_store(std::string_view path, CallSite site) {
+  const StoreView view = fetch_store_view(*this, *frontend_, path, site);
+  zarr::Store store;
+  call_with_store_errors("describe_store", site, path, [&] { store = parse_store_view(view); });
+  StoreDescription description{store.attributes, {}};
+  for (const zarr::Array& array : store.arrays) description.shapes[array.name] = array.shape;
+  return description;
+}
+
+Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedField>& fields, CallSite site) {
+  const StoreView view = fetch_store_view(*this, *frontend_, path, site);
+  zarr::Store store;
+  std::vector<zarr::Array> arrays;
+  call_with_store_errors("load_fields", site, path, [&] {
+    store = parse_store_view(view);
+    for (const NamedField& field : fields) arrays.push_back(match_array(*frontend_, store, field));
+  });
+  std::vector<ArrayLoad> loads;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    const StoreView array_view{{*view.metadata.find(arrays[index].name + "/.zarray")}, view.modification_time, ""};
+    loads.emplace_back(*this, *frontend_, fields[index], arrays[index], LoadArguments{std::string(path), array_view},
+                       site);
+  }
+  for (ArrayLoad& load : loads) load.finish_load();
+  loads.clear();
+  request_checkpoint(site);
+  frontend_->has_loaded_store = true;
+  return store.attributes;
+}
+
+}  // namespace reprise

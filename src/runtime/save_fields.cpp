@@ -1,0 +1,112 @@
+// A store is saved by a single index launch, so no checkpoint falls inside it. Each point writes at most one chunk of
+// each array, at the home of the first of them.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "checkpoint/format.hpp"
+#include "runtime/store_layout.hpp"
+
+namespace reprise {
+namespace storage {
+
+struct SavedArray : zarr::Array {
+  static auto get_fields(auto& self) { return std::tie(self.name, self.data_type, self.shape, self.chunk_shape); }
+};
+
+struct SaveArguments {
+  std::uint64_t point_count = 1;
+  std::vector<SavedArray> arrays;
+  zarr::MetadataFiles metadata;
+  static auto get_fields(auto& self) { return std::tie(self.point_count, self.arrays, self.metadata); }
+};
+
+}  // namespace storage
+
+namespace {
+
+void list_store_files(const TaskContext& context) {
+  auto& part = *static_cast<DirectoryPart*>(context.user_data);
+  const auto arguments = std::make_shared<storage::SaveArguments>(
+      storage::decode<storage::SaveArguments>(view_elements(context.get_arguments())));
+  part.owner = arguments;
+  part.point_count = arguments->point_count;
+  if (context.point == 0) {
+    for (const auto& [name, text] : arguments->metadata) part.files.push_back({name, text});
+  }
+  for (std::size_t index = 0; index < context.views.size(); ++index) {
+    const storage::SavedArray& array = arguments->arrays[index];
+    const std::string_view bytes(static_cast<const char*>(context.views[index].data),
+                                 context.views[index].size * context.access_types[index].element.size);
+    if (bytes.empty()) continue;
+    const std::size_t chunk = (context.point * array.get_chunk_count() + part.point_count - 1) / part.point_count;
+    part.files.push_back({array.get_chunk_name(chunk), bytes, array.get_chunk_bytes() - bytes.size()});
+  }
+}
+
+constexpr TaskType save_task = define_internal_task("save_fields", list_store_files);
+
+/// Spreads the chunks evenly over the points, so that fields of different sizes have a point's chunks on one node.
+SubsetList create_chunk_list(Runtime& runtime, detail::Frontend& frontend, std::vector<std::vector<IndexRange>> chunks,
+                             std::size_t point_count, CallSite site) {
+  std::vector<Subset> subsets{register_subset(frontend, IndexSet())};
+  std::vector<Subset> members(point_count, subsets.front());
+  for (std::size_t chunk = 0; chunk < chunks.size(); ++chunk) {
+    subsets.push_back(register_subset(frontend, IndexSet(std::move(chunks[chunk]))));
+    members[chunk * point_count / chunks.size()] = subsets.back();
+  }
+  const SubsetList list = runtime.create_subset_list(members, site);
+  for (const Subset subset : subsets) runtime.destroy(subset, site);
+  return list;
+}
+
+}  // namespace
+
+void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& fields, const Attributes& attributes,
+                          CallSite site) {
+  frontend_->check_usable();
+  while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
+  zarr::Store store{{}, attributes};
+  storage::SaveArguments arguments;
+  call_with_store_errors("save_fields", site, path, [&] {
+    if (fields.size() > detail::max_access_count) {
+      throw Error(fmt::format("{} fields exceed the limit of {}", fields.size(), detail::max_access_count));
+    }
+    for (const NamedField& field : fields) store.arrays.push_back(describe_field(*frontend_, field));
+    arguments.metadata = zarr::format_metadata(store);
+  });
+  for (const zarr::Array& array : store.arrays) {
+    arguments.arrays.push_back({array});
+    arguments.point_count = std::max(arguments.point_count, array.get_chunk_count());
+  }
+  // A recovery must not repeat a load_fields once its store may have been replaced.
+  if (std::exchange(frontend_->has_loaded_store, false)) {
+    frontend_->call_backend([](Backend& backend) { backend.wait_for_checkpoint(); });
+  }
+
+  std::vector<SubsetList> lists;
+  std::vector<DynamicAccess> accesses;
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    const auto get_layout = [&](std::size_t array_index) {
+      const zarr::Array& array = store.arrays[array_index];
+      return std::pair(array.get_element_count(), array.get_chunk_length());
+    };
+    if (index == 0 || get_layout(index) != get_layout(index - 1) || fields[index].order != fields[index - 1].order) {
+      const auto [element_count, chunk_length] = get_layout(index);
+      lists.push_back(create_chunk_list(*this, *frontend_,
+                                        split_into_pieces(fields[index], element_count, chunk_length),
+                                        arguments.point_count, site));
+    }
+    accesses.push_back({fields[index].field, lists.back().handle, Privilege::read});
+  }
+  const std::string encoded_arguments = storage::encode(arguments);
+  launch_dynamic(save_task,
+                 {.accesses = accesses,
+                  .arguments = std::as_bytes(std::span(encoded_arguments)),
+                  .point_count = arguments.point_count,
+                  .output_path = path},
+                 site);
+  for (const SubsetList list : lists) destroy(list, site);
+}
+
+}  // namespace reprise

@@ -1,0 +1,23 @@
+// What save_fields and load_fields have in common: the arrays of fields, and the subsets of their pieces.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "runtime/internal_tasks.hpp"
+#include "zarr/zarr_format.hpp"
+
+namespace reprise {
+
+/// Calls `body`, and prefixes the message of its Error with the call, its site and `path`.
+void call_with_store_errors(std::string_view call, CallSite site, std::string_view path,
+                            const std::function<void()>& body);
+
+/// Returns the array that `field` is saved as. Throws Error if its members contradict the field.
+zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& field);
+
+/// Returns the field's elements in each piece of `piece_length` consecutive elements of its array.
+std::vector<std::vector<IndexRange>> split_into_pieces(const NamedField& field, std::size_t element_count,
+                                                       std::size_t piece_length);
+
+}  // namespace reprise

@@ -1,0 +1,122 @@
+#include "zarr/zarr_format.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <numeric>
+
+#include "output/local_outputs.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::zarr {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+// A chunk is one node's work and one file: small enough for most nodes of a large run to have one, and large enough for
+// the file system.
+constexpr std::size_t preferred_chunk_length = std::size_t{1} << 16;
+constexpr std::size_t preferred_max_chunk_count = 2048;
+constexpr std::size_t preferred_max_chunk_bytes = std::size_t{8} << 20;
+
+/// By ScalarType.
+constexpr std::array data_types{"|u1", "<f4", "<f8", "<i4", "<i8", "<u4", "<u8"};
+
+std::size_t multiply_lengths(const std::vector<std::size_t>& lengths, std::size_t first_index = 0) {
+  return std::accumulate(lengths.begin() + std::min(first_index, lengths.size()), lengths.end(), std::size_t{1},
+                         std::multiplies());
+}
+
+std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) { return (dividend + divisor - 1) / divisor; }
+
+/// Returns the shape of chunks that are consecutive ranges of about `chunk_length` elements.
+std::vector<std::size_t> choose_chunk_shape(std::vector<std::size_t> shape, std::size_t chunk_length) {
+  std::ranges::replace(shape, std::size_t{0}, std::size_t{1});
+  bool has_several_blocks = false;
+  for (std::size_t dimension = 0;; ++dimension) {
+    const std::size_t row_length = multiply_lengths(shape, dimension + 1);
+    if (row_length >= 2 * chunk_length) {
+      has_several_blocks |= std::exchange(shape[dimension], 1) != 1;
+      continue;
+    }
+    std::size_t row_count = std::clamp<std::size_t>(chunk_length / row_length, 1, shape[dimension]);
+    // Only the last chunk of the array may be short.
+    while (has_several_blocks && shape[dimension] % row_count != 0) ++row_count;
+    shape[dimension] = row_count;
+    return shape;
+  }
+}
+
+}  // namespace
+
+std::size_t Array::get_scalar_size() const { return data_type.back() - '0'; }
+std::size_t Array::get_scalar_count() const { return multiply_lengths(shape); }
+std::size_t Array::get_chunk_bytes() const { return multiply_lengths(chunk_shape) * get_scalar_size(); }
+
+std::size_t Array::get_chunk_length() const {
+  std::size_t dimension = 0;
+  while (dimension < shape.size() && chunk_shape[dimension] == 1) ++dimension;
+  if (dimension == shape.size()) return 1;
+  const std::size_t row_count = std::min(chunk_shape[dimension], shape[dimension]);
+  return std::max<std::size_t>(1, row_count * multiply_lengths(shape, dimension + 1) / component_count);
+}
+
+std::size_t Array::get_chunk_count() const {
+  return std::transform_reduce(shape.begin(), shape.end(), chunk_shape.begin(), std::size_t{1}, std::multiplies(),
+                               divide_rounding_up);
+}
+
+std::vector<std::size_t> Array::get_chunk_indices(std::size_t chunk) const {
+  std::vector<std::size_t> indices(shape.size());
+  for (std::size_t dimension = shape.size(); dimension-- != 0;) {
+    const std::size_t count = divide_rounding_up(shape[dimension], chunk_shape[dimension]);
+    indices[dimension] = chunk % count;
+    chunk /= count;
+  }
+  return indices;
+}
+
+std::string Array::get_chunk_name(std::size_t chunk) const {
+  if (shape.empty()) return name + "/0";
+  return fmt::format("{}/{}", name, fmt::join(get_chunk_indices(chunk), std::string(1, separator)));
+}
+
+Array describe_array(std::string name, ElementType type, std::vector<std::size_t> element_shape) {
+  Array array{std::move(name), data_types.at(static_cast<std::size_t>(type.scalar)), std::move(element_shape)};
+  if (type.size % array.get_scalar_size() != 0) {
+    throw Error(fmt::format("an element of \"{}\" has {} bytes, which is no multiple of the {} bytes of its scalar",
+                            array.name, type.size, array.get_scalar_size()));
+  }
+  const std::size_t chunk_length = std::min(
+      std::max(preferred_chunk_length, std::bit_ceil(multiply_lengths(array.shape) / preferred_max_chunk_count)),
+      preferred_max_chunk_bytes / type.size);
+  array.component_count = type.size / array.get_scalar_size();
+  array.chunk_shape = choose_chunk_shape(array.shape, chunk_length);
+  if (array.component_count != 1) {
+    array.shape.push_back(array.component_count);
+    array.chunk_shape.push_back(array.component_count);
+  }
+  return array;
+}
+
+void write_store(const std::string& path, const Store& store,
+                 const std::function<std::string(std::size_t array_index, ElementRange elements)>& read_elements) {
+  const auto outputs = create_local_output_service();
+  for (const auto& [name, text] : format_metadata(store)) outputs->stage_directory_part(0, path, {1, {{name, text}}});
+  for (std::size_t array_index = 0; array_index < store.arrays.size(); ++array_index) {
+    const Array& array = store.arrays[array_index];
+    for (std::size_t chunk = 0; chunk < array.get_chunk_count(); ++chunk) {
+      const std::size_t begin = chunk * array.get_chunk_length();
+      const std::string bytes =
+          read_elements(array_index, {begin, std::min(begin + array.get_chunk_length(), array.get_element_count())});
+      outputs->stage_directory_part(
+          0, path, {1, {{array.get_chunk_name(chunk), bytes, array.get_chunk_bytes() - bytes.size()}}});
+    }
+  }
+  outputs->confirm_outputs(1);
+}
+
+}  // namespace reprise::zarr

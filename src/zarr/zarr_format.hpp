@@ -1,0 +1,64 @@
+// The metadata of a store in version 2 of the Zarr format, with xarray's convention for dimension names. Failures are
+// thrown as reprise::Error.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "platform/disk.hpp"
+#include "reprise/field_store.hpp"
+
+namespace reprise::zarr {
+
+struct Array {
+  std::string name;
+  std::string data_type;  ///< In NumPy's notation, such as "<f8".
+  std::vector<std::size_t> shape{};
+  std::vector<std::size_t> chunk_shape{};
+  std::vector<std::string> dimensions{};  ///< format_metadata() names those that are missing or empty.
+  Attributes attributes{};
+  std::size_t component_count = 1;  ///< The scalars of a field's element. Several are the last dimension.
+
+  // Only arrays that other programs have written differ in these.
+  std::string compressor{};
+  std::string fill_value{};  ///< The bytes of one scalar, or empty if every chunk must exist.
+  bool is_column_major = false;
+  char separator = '.';
+  std::string unsupported_feature{};
+
+  [[nodiscard]] std::size_t get_scalar_size() const;
+  [[nodiscard]] std::size_t get_scalar_count() const;
+  [[nodiscard]] std::size_t get_element_count() const { return get_scalar_count() / component_count; }
+  /// The fewest consecutive elements that make up whole chunks. In an array of describe_array(), that is one chunk.
+  [[nodiscard]] std::size_t get_chunk_length() const;
+  [[nodiscard]] std::size_t get_chunk_bytes() const;
+  [[nodiscard]] std::size_t get_chunk_count() const;
+  /// The position in each dimension of the chunk with the row-major index `chunk`.
+  [[nodiscard]] std::vector<std::size_t> get_chunk_indices(std::size_t chunk) const;
+  [[nodiscard]] std::string get_chunk_name(std::size_t chunk) const;  ///< The path within the store.
+};
+
+struct Store {
+  std::vector<Array> arrays;
+  Attributes attributes;
+};
+
+/// The content of metadata files, by their path within the store.
+using MetadataFiles = std::map<std::string, std::string>;
+
+/// The array for elements of `type` in `element_shape`. Its chunks are consecutive ranges of elements,
+/// and depend on nothing else, so that stores are equal under any partition.
+Array describe_array(std::string name, ElementType type, std::vector<std::size_t> element_shape);
+MetadataFiles format_metadata(Store store);
+/// Returns the files that parse_metadata() needs.
+MetadataFiles read_metadata(const Path& path);
+Store parse_metadata(const MetadataFiles& files);
+
+/// Writes a whole store from this process, atomically. `read_elements` returns the bytes of a range of an array.
+void write_store(const std::string& path, const Store& store,
+                 const std::function<std::string(std::size_t array_index, ElementRange elements)>& read_elements);
+
+}  // namespace reprise::zarr

@@ -1,0 +1,256 @@
+// save_fields and load_fields, on nodes that are threads of this process.
+#include <gmock/gmock.h>
+
+#include <numeric>
+#include <random>
+
+#include "output/local_outputs.hpp"
+#include "output/read_tree.hpp"
+#include "runtime/modes.hpp"
+#include "support/command.hpp"
+
+namespace reprise::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+using ::testing::ThrowsMessage;
+
+using Vector = std::array<float, 3>;
+struct Pair {
+  double first, second;
+  bool operator==(const Pair&) const = default;
+};
+
+constexpr std::size_t element_count = 150'000;
+
+template <class T>
+std::vector<T> create_values(std::size_t count, const auto& get_value) {
+  std::vector<T> values(count);
+  for (std::size_t index = 0; index < count; ++index) values[index] = get_value(static_cast<float>(index));
+  return values;
+}
+
+/// Fields of each kind, whose values follow from the index in their array.
+struct State {
+  State(Runtime& runtime, std::size_t tile_count)
+      : runtime(runtime),
+        tiles(runtime.create_partition(element_count, tile_count)),
+        few_tiles(runtime.create_partition(std::array<std::size_t, 3>{2, 0, 3})) {
+    fields[0].shape = {300, 500};
+    fields[2].scalar = ScalarType::float64;
+    fields[2].order = {{100'000, element_count}, {0, 100'000}};
+  }
+
+  void write_values() const {
+    runtime.write(height[tiles.get_whole()], heights);
+    runtime.write(velocity[tiles.get_whole()], velocities);
+    runtime.write(pair[tiles.get_whole()], pairs);
+    runtime.write(label[few_tiles.get_whole()], labels);
+  }
+
+  void expect_values() const {
+    EXPECT_TRUE(runtime.read(height[tiles.get_whole()]) == heights);
+    EXPECT_TRUE(runtime.read(velocity[tiles.get_whole()]) == velocities);
+    EXPECT_TRUE(runtime.read(pair[tiles.get_whole()]) == pairs);
+    EXPECT_EQ(runtime.read(label[few_tiles.get_whole()]), labels);
+  }
+
+  Runtime& runtime;
+  Partition tiles;
+  Partition few_tiles;
+  Field<double> height = runtime.create_field<double>("height", tiles);
+  Field<Vector> velocity = runtime.create_field<Vector>("velocity", tiles);
+  Field<Pair> pair = runtime.create_field<Pair>("pair", tiles);
+  Field<int> label = runtime.create_field<int>("label", few_tiles);
+  Field<int> empty = runtime.create_field<int>("empty", runtime.create_partition(0, 1));
+  std::vector<NamedField> fields{{"height", height, {"y", "x"}, {{"units", "m"}}},
+                                 {"velocity", velocity},
+                                 {"pair", pair},
+                                 {"label", label},
+                                 {"empty", empty}};
+
+  std::vector<double> heights = create_values<double>(element_count, [](float index) { return index; });
+  std::vector<Vector> velocities = create_values<Vector>(element_count, [](float index) {
+    return Vector{index, -index, 0};
+  });
+  std::vector<Pair> pairs = create_values<Pair>(element_count, [](float index) {
+    return Pair{index < 100'000 ? index + 50'000 : index - 100'000, 1};
+  });
+  std::vector<int> labels{0, 0, -2, 3, 4};
+};
+
+const Attributes attributes{{"title", "\"Tide\" \\ é {}"}, {"step", std::int64_t{1} << 60}, {"time", 0.1 + 0.2}};
+
+class FieldStoreTest : public ::testing::Test {
+ protected:
+  static std::string run_program(ClusterConfig config, const std::function<void(Runtime&)>& program) {
+    config.configure_node = [outputs = create_local_output_service()](NodeContext& context) {
+      context.outputs = outputs;
+    };
+    return run_cluster(config, [&](Node& node) { program(node.runtime); }).nodes.at(0).error;
+  }
+
+  static void save_state(const ClusterConfig& config, const std::string& path, std::size_t tile_count) {
+    EXPECT_EQ(run_program(config,
+                          [&](Runtime& runtime) {
+                            const State state(runtime, tile_count);
+                            state.write_values();
+                            runtime.save_fields(path, state.fields, attributes);
+                          }),
+              "");
+  }
+
+  void run_python(const std::string& script) {
+    const CommandResult result =
+        run_command({"/usr/bin/python3", "-c", "import numcodecs, numpy, xarray, zarr\n" + script}, default_timeout,
+                    directory.get_path());
+    ASSERT_EQ(result.exit_status, 0) << result;
+  }
+
+  TemporaryDirectory directory;
+  std::string path = directory / "state.zarr";
+};
+
+class FieldStores : public FieldStoreTest, public ::testing::WithParamInterface<Mode> {};
+INSTANTIATE_FOR_ALL_MODES(FieldStores);
+
+TEST_P(FieldStores, StoreEqualsThatOfASequentialRunWithAnotherPartition) {
+  save_state(create_sequential_config(), directory / "expected", 1);
+  save_state(GetParam().config, directory / "{}/", 13);
+  EXPECT_EQ(read_tree(directory / "{}"), read_tree(directory / "expected"));
+}
+
+TEST_P(FieldStores, ProgramLoadsTheLastVersionThatItSaved) {
+  EXPECT_EQ(run_program(GetParam().config,
+                        [&](Runtime& runtime) {
+                          const State saved(runtime, 5);
+                          const State loaded(runtime, 11);
+                          runtime.save_fields(path, {{"removed", saved.label}});
+                          saved.write_values();
+                          runtime.save_fields(path, saved.fields, attributes);
+                          EXPECT_EQ(runtime.load_fields(path, loaded.fields), attributes);
+                          loaded.expect_values();
+                          const StoreDescription description = runtime.describe_store(path);
+                          EXPECT_FALSE(description.shapes.contains("removed"));
+                          EXPECT_THAT(description.shapes.at("velocity"), ::testing::ElementsAre(element_count, 3));
+                        }),
+            "");
+}
+
+TEST_F(FieldStoreTest, AnyShapeRoundTripsInChunksOfBoundedSize) {
+  std::mt19937 random(1);
+  std::vector<std::vector<std::size_t>> shapes{{1, 400'001}, {3, 300'000}, {2, 2, 400, 400}};
+  for (int count = 0; count < 8; ++count) shapes.push_back({1 + random() % 4, 1 + random() % 600, 1 + random() % 600});
+  for (const std::vector<std::size_t>& shape : shapes) {
+    std::vector<int> values(std::accumulate(shape.begin(), shape.end(), std::size_t{1}, std::multiplies()));
+    std::iota(values.begin(), values.end(), 0);
+    EXPECT_EQ(run_program(create_sequential_config(),
+                          [&](Runtime& runtime) {
+                            const Partition tiles = runtime.create_partition(values.size(), 3);
+                            const auto source = runtime.create_field<int>("source", tiles);
+                            const auto target = runtime.create_field<int>("target", tiles);
+                            runtime.write(source[tiles.get_whole()], values);
+                            NamedField field("values", source);
+                            field.shape = shape;
+                            runtime.save_fields(path, {field});
+                            runtime.load_fields(path, {{"values", target}});
+                            EXPECT_TRUE(runtime.read(target[tiles.get_whole()]) == values);
+                          }),
+              "");
+    for (const auto& chunk : fs::directory_iterator(path + "/values")) EXPECT_LT(chunk.file_size(), 1'500'000U);
+  }
+}
+
+TEST_F(FieldStoreTest, XarrayReadsAStoreAndItsRewrittenFormsLoad) {
+  save_state(create_config(3), path, 7);
+  run_python(R"(
+data = xarray.open_zarr('state.zarr', chunks=None, consolidated=True).load()
+indices = numpy.arange(150000)
+assert data.attrs == {'title': '"Tide" \\ \xe9 {}', 'step': 2**60, 'time': 0.1 + 0.2}, data.attrs
+assert data.height.dims == ('y', 'x') and data.height.units == 'm' and (data.height == indices.reshape(300, 500)).all()
+assert (data.velocity == numpy.stack([indices, -indices, 0 * indices], 1)).all() and data.velocity.dtype == 'f4'
+assert (data.pair[:, 0] == indices).all() and (zarr.open('state.zarr', 'r').pair[:, 1] == 1).all()
+assert data.label.values.tolist() == [0, 0, -2, 3, 4] and data.empty.size == 0
+data.to_zarr('same')
+for variable in data.values():
+    variable.encoding = {}
+data.assign_attrs(missing=numpy.nan, levels=[1, 2]).assign(name=('letter', ['a', 'b'])).to_zarr('default')
+data.transpose('x', 'y', ...).to_zarr('transposed')
+for name, options in {'zlib': dict(compressor=numcodecs.Zlib(), order='F'),
+                      'gzip': dict(compressor=numcodecs.GZip(), dimension_separator='/'),
+                      'zstd': dict(compressor=numcodecs.Zstd(), write_empty_chunks=False)}.items():
+    group = zarr.open_group(name, 'w')
+    for key, variable in data.items():
+        group.array(key, variable.values, chunks=[length * 2 // 7 + 1 for length in variable.shape], **options)
+)");
+  for (const std::string name : {"same", "default", "zlib", "gzip", "zstd", "transposed"}) {
+    const std::string error = run_program(create_config(2), [&](Runtime& runtime) {
+      const State state(runtime, 4);
+      runtime.load_fields((directory / name).string(), state.fields);
+      state.expect_values();
+    });
+    if (name == "transposed") {
+      EXPECT_THAT(error, HasSubstr("has the shape (500, 300), but the field has (300, 500)"));
+    } else {
+      EXPECT_EQ(error, "") << name;
+    }
+  }
+}
+
+TEST_F(FieldStoreTest, MisuseIsRefusedWithTheCallSiteAndTheCause) {
+  save_state(create_sequential_config(), path, 1);
+  EXPECT_EQ(
+      run_program(create_config(2),
+                  [&](Runtime& runtime) {
+                    const State state(runtime, 2);
+                    const auto expect_save_error = [&](const std::vector<NamedField>& fields, const char* cause) {
+                      EXPECT_THAT([&] { runtime.save_fields(path, fields); },
+                                  ThrowsMessage<Error>(AllOf(HasSubstr("save_fields at " __FILE__), HasSubstr(cause))));
+                    };
+                    expect_save_error({{"../height", state.height}}, "no slash");
+                    expect_save_error({{"a", state.height}, {"a", state.label}}, "two fields have the name \"a\"");
+                    expect_save_error({{"a", state.height, {"x"}}, {"b", state.label, {"x"}}},
+                                      "\"x\" has the lengths 5 and 150000");
+                    expect_save_error({{"a", state.height, {}, {{"units", "\xff"}}}}, "not UTF-8");
+                    expect_save_error({{"a", Field<int>{}}}, "destroyed or never created");
+                    NamedField wrong_shape("label", state.label);
+                    wrong_shape.shape = {2, 3};
+                    expect_save_error({wrong_shape}, "has 5 elements, but the shape (2, 3)");
+
+                    const auto expect_load_error = [&](const std::string& store, const NamedField& field,
+                                                       const char* cause) {
+                      EXPECT_THAT([&] { runtime.load_fields(store, {field}); },
+                                  ThrowsMessage<Error>(AllOf(HasSubstr(store), HasSubstr(cause))));
+                    };
+                    expect_load_error(path + "x", {"label", state.label}, "it does not exist");
+                    expect_load_error(directory.get_path(), {"label", state.label}, "it is no Zarr store");
+                    expect_load_error(path, {"salt", state.label}, "no array \"salt\", only [empty, height, label");
+                    expect_load_error(path, {"label", state.height}, "has the type <i4, but the field has <f8");
+                    expect_load_error(path, {"empty", state.label}, "has the shape (0), but the field has (5)");
+                  }),
+      "");
+}
+
+TEST_F(FieldStoreTest, MissingOrTruncatedChunkIsAnError) {
+  save_state(create_sequential_config(), path, 1);
+  const auto load_state = [&](Runtime& runtime) { runtime.load_fields(path, State(runtime, 2).fields); };
+  fs::resize_file(path + "/velocity/1.0", 10);
+  EXPECT_THAT(run_program(create_config(2), load_state), HasSubstr("the chunk velocity/1.0 has 10 bytes"));
+  fs::remove(path + "/velocity/1.0");
+  EXPECT_THAT(run_program(create_config(2), load_state), HasSubstr("the chunk velocity/1.0 is missing"));
+}
+
+TEST_F(FieldStoreTest, OnlyAStoreIsReplaced) {
+  fs::create_directory(path);
+  write_file(path + "/thesis.tex", "text");
+  for (const std::string& target : {path, path + "/thesis.tex"}) {
+    EXPECT_THAT(run_program(create_config(2), [&](Runtime& runtime) { runtime.save_fields(target, {}); }),
+                HasSubstr("exists and is not a Zarr store"));
+  }
+  EXPECT_EQ(read_file(path + "/thesis.tex"), "text");
+}
+
+}  // namespace
+}  // namespace reprise::testing
