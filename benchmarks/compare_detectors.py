@@ -55,8 +55,9 @@ def compare_detectors(harness: Harness, arguments: argparse.Namespace) -> None:
 
     def capture_tokens(name: str) -> Path:
         path = harness.scratch_directory / f"{list(workloads).index(name)}.tokens"
-        harness.run_unverified(Reprise(options=f"--sequential --option token_path={path}"),
-                               f"{workloads[name]} --tiles {arguments.tiles} --steps {arguments.steps}")
+        harness.run_unverified(Reprise(options="--sequential"),
+                               f"{workloads[name]} --tiles {arguments.tiles} --steps {arguments.steps} "
+                               f"--token-file {path}")
         return path
 
     def evaluate_detector(options: str, path: Path) -> Summary:

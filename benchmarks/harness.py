@@ -20,7 +20,7 @@ Key = TypeVar("Key")
 
 # Options that change the speed of a workload but not its checksum, with their number of values.
 TIMING_OPTIONS = {"--task-us": 1, "--task-mode": 1, "--launch": 1, "--baseline": 1, "--latency-us": 1,
-                  "--checkpoint-every": 1, "--early-step": 1, "--loop-state": 0}
+                  "--checkpoint-every": 1, "--early-step": 1, "--loop-state": 0, "--analysis-delay-us": 1}
 
 
 class BenchmarkError(Exception):
@@ -183,7 +183,7 @@ def divide_values(numerators: Sequence[float], denominators: Sequence[float]) ->
 
 
 def print_header() -> None:
-    print("| Target | Measurement | Median | Range | Goal | Result |\n| --- | --- | --- | --- | --- | --- |")
+    print("| Measurement | Median | Range | Goal | Result |\n| --- | --- | --- | --- | --- |")
 
 
 def format_number(value: float) -> str:
@@ -192,12 +192,12 @@ def format_number(value: float) -> str:
     return f"{value:.4f}" if 99 < value < 100 else f"{value:.3g}" if value < 100 else f"{value:.0f}"
 
 
-def print_row(target: str, measurement: str, values: Sequence[float], goal: str = "") -> None:
+def print_row(measurement: str, values: Sequence[float], goal: str = "") -> None:
     """`goal` is empty, or a comparison of the median such as "<= 50"."""
     median = statistics.median(values)
     result = ""
     if goal:
         comparison, limit = goal.split()
         result = "met" if {"<=": operator.le, ">=": operator.ge}[comparison](median, float(limit)) else "**missed**"
-    print(f"| {target} | {measurement} | {format_number(median)} | {format_number(min(values))} to "
+    print(f"| {measurement} | {format_number(median)} | {format_number(min(values))} to "
           f"{format_number(max(values))} | {goal} | {result} |", flush=True)

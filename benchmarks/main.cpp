@@ -18,7 +18,7 @@ struct Workload {
 };
 
 Workload add_workload(CLI::App& application, const char* name, const char* description, void (*run)(const RingOptions&),
-                      const RingOptions& defaults = {}) {
+                      const RingOptions& defaults = RingOptions()) {
   CLI::App& command = *application.add_subcommand(name, description);
   const auto options = std::make_shared<RingOptions>(defaults);
   add_workload_options(command, *options);

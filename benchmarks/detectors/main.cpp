@@ -15,7 +15,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Evaluation, task_count, replayed_fraction, st
 }
 
 int main(int argc, char** argv) {
-  CLI::App application("Runs a repeat detector on the tokens from `reprise run --sequential --option token_path=FILE`.",
+  CLI::App application("Runs a repeat detector on the tokens from `reprise-bench --token-file FILE`.",
                        "reprise-detectors");
   application.require_subcommand(1);
   application.option_defaults()->always_capture_default();

@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "cli/run_directory.hpp"
+#include "cluster/shared_options.hpp"
 #include "cluster/system/child_process.hpp"
 #include "supervision/agent_link_serialization.hpp"
 
@@ -36,6 +37,13 @@ void apply_runtime_option(const std::string& assignment, NodeId id, RuntimeOptio
   if (has_type) target = value;
   if (!has_type || nlohmann::json(values.get<RuntimeOptions>()) != values) {
     throw std::invalid_argument(fmt::format("--option {}: the value must be {}", assignment, type_name));
+  }
+  cluster::AgentConfig old_config;
+  cluster::AgentConfig new_config;
+  old_config.options = options;
+  new_config.options = values.get<RuntimeOptions>();
+  if (match[1].matched && list_shared_options(old_config) != list_shared_options(new_config)) {
+    throw std::invalid_argument(fmt::format("--option {}: {} must be equal on all nodes", assignment, match.str(2)));
   }
   if (!match[1].matched || std::stoul(match.str(1)) == id) options = values.get<RuntimeOptions>();
 }

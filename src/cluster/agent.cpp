@@ -8,6 +8,7 @@
 #include "cluster/checkpoint_choice.hpp"
 #include "cluster/coordinator.hpp"
 #include "cluster/election.hpp"
+#include "cluster/shared_options.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -160,7 +161,8 @@ class Agent {
             node_.get_store_config(),
             node_.is_store_member_running(),
             last_failure_,
-            silent_neighbours_};
+            silent_neighbours_,
+            list_shared_options(config_)};
   }
 
   void handle_probe(NodeId peer, const Probe& probe) {

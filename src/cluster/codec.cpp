@@ -41,7 +41,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, is_in_progress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, store,
-                                   is_store_member_running, failure, silent_neighbours)
+                                   is_store_member_running, failure, silent_neighbours, shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, presence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, store, spares,

@@ -216,6 +216,18 @@ std::optional<std::string> add_recovery(const AgentConfig& config, const EpochPr
   return std::nullopt;
 }
 
+/// Returns the message that ends the run if an option differs between nodes.
+std::optional<std::string> find_option_conflict(const Presences& promises) {
+  const auto& [first_node, first_promise] = *promises.begin();
+  for (const auto& [node, promise] : promises) {
+    const auto option = std::ranges::mismatch(promise.shared_options, first_promise.shared_options).in1;
+    if (option == promise.shared_options.end()) continue;
+    return fmt::format("{} differs between node {} and node {}, but must be equal on all nodes", option->first,
+                       first_node, node);
+  }
+  return std::nullopt;
+}
+
 Outcome create_failure_outcome(std::uint64_t epoch, std::string message, std::vector<Recovery> recoveries = {}) {
   return {epoch, 1, false, std::move(message), {}, std::move(recoveries)};
 }
@@ -249,6 +261,7 @@ const ProbeResponse& find_latest_state(const AgentConfig& config, const Presence
 
 std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const EpochProposal& proposal,
                                              const Presences& promises) {
+  if (const auto message = find_option_conflict(promises)) return create_failure_outcome(0, *message);
   const NodeState& last_state = find_latest_state(config, promises).state;
   const auto certain_run_id = find_certain_run_id(config, promises);
   EpochStart start;

@@ -171,6 +171,7 @@ struct ProbeResponse {
   bool is_store_member_running = false;
   std::optional<Failure> failure;         ///< What ended `state.last_epoch`.
   std::vector<NodeId> silent_neighbours;  ///< Those in the tree whose heartbeats were overdue at that time.
+  std::map<std::string, std::uint64_t> shared_options{};  ///< From list_shared_options().
 };
 struct Prepare {
   std::uint64_t epoch = 0;

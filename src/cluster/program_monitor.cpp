@@ -183,10 +183,11 @@ void ProgramMonitor::handle_tick() {
       ++unreachable_tick_count_ >= heartbeats_per_timeout / 2) {
     const NodeId suspect = workers_.at(unreachable_peer_->node_index);
     const bool is_timed_out = unreachable_peer_->is_timed_out;
-    failure_ = Failure{
-        epoch_, is_timed_out ? Failure::Kind::link_silent : Failure::Kind::link_lost, suspect,
-        fmt::format("the program on {} cannot reach {}", node_.describe(node_.config.id), node_.describe(suspect)),
-        unreachable_tick_count_ * interval + (is_timed_out ? node_.config.failure_timeout : Duration(0))};
+    failure_ =
+        Failure{epoch_, is_timed_out ? Failure::Kind::link_silent : Failure::Kind::link_lost, suspect,
+                fmt::format("the program on {} cannot reach {}: {}", node_.describe(node_.config.id),
+                            node_.describe(suspect), unreachable_peer_->reason),
+                unreachable_tick_count_ * interval + (is_timed_out ? node_.config.failure_timeout : Duration(0))};
   }
 }
 

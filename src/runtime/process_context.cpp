@@ -10,7 +10,6 @@
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
-#include <fstream>
 #include <iostream>
 #include <mutex>
 #include <thread>
@@ -21,6 +20,7 @@
 #include "identity/loaded_code.hpp"
 #include "network/transport_factory.hpp"
 #include "output/local_outputs.hpp"
+#include "platform/cpu_quota.hpp"
 #include "reprise/error.hpp"
 #include "runtime/signal_handlers.hpp"
 #include "supervision/agent_link_serialization.hpp"
@@ -141,12 +141,8 @@ NodeContext join_run() {
 std::uint32_t get_allowed_core_count() {
   std::array<cpu_set_t, 8> mask{};
   sched_getaffinity(0, sizeof(mask), mask.data());
-  std::int64_t core_count = CPU_COUNT_S(sizeof(mask), mask.data());
-  // A container's quota is "max PERIOD" or "QUOTA PERIOD".
-  std::int64_t quota = 0;
-  std::int64_t period = 0;
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period) core_count = std::min(core_count, quota / period);
-  return static_cast<std::uint32_t>(std::max<std::int64_t>(1, core_count));
+  const std::uint32_t core_count = std::max(1, CPU_COUNT_S(sizeof(mask), mask.data()));
+  return std::min(core_count, read_cpu_quota().value_or(core_count));
 }
 
 NodeContext create_process_context() {

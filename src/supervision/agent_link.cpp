@@ -97,7 +97,7 @@ std::shared_ptr<Transport> connect_nodes(Platform& platform, const ProgramConfig
   options.is_shared_memory_enabled = config.is_shared_memory_enabled;
   options.unreachable_timeout = config.peer_timeout;
   options.on_connection_lost = [link](std::uint32_t peer, std::string_view reason) {
-    link->send_message(UnreachablePeer{peer, reason == unreachable_timeout_reason});
+    link->send_message(UnreachablePeer{peer, reason == unreachable_timeout_reason, std::string(reason)});
   };
   return create_transport(platform, platform.get_network().listen(config.listen_address), std::move(options));
 }

@@ -76,6 +76,7 @@ struct ProgramStop {
 struct UnreachablePeer {
   std::uint32_t node_index = 0;
   bool is_timed_out = false;  ///< Its machine has not answered for `peer_timeout`. Otherwise the connection was closed.
+  std::string reason;
 };
 /// The time spent loading tiles.
 struct RestoreTime {

@@ -5,12 +5,11 @@
 
 namespace reprise {
 
-// Every member listed here can be set with `--option NAME=VALUE`.
+// Every member listed here can be set with `--option NAME=VALUE`, so the hooks for tests are left out.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worker_count, is_sequential, is_tracing,
                                    may_spin, mean_fragment_length, trace_cache_bytes, window_size, window_bytes,
-                                   peer_credit_bytes, stall_report_interval, is_hash_constant, is_replay_disabled,
-                                   analysis_delay, initial_position, is_checked, is_profiling, profile_event_limit,
-                                   token_path)
+                                   peer_credit_bytes, stall_report_interval, is_checked, is_profiling,
+                                   profile_event_limit)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, tasks_analyzed, tasks_replayed, mismatch_count,
                                    boundary_digest, is_fast_forwarding, is_final, elapsed_time, idle_time, issue_time,
                                    loop_task_count, is_finishing)
@@ -34,7 +33,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointMismatch, message, position, last_r
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, message)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Diagnostics, node_index, name, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramStop, is_stopped)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnreachablePeer, node_index, is_timed_out)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnreachablePeer, node_index, is_timed_out, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RestoreTime, duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SnapshotEnd, is_ended)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LongTask, description, is_blocking_stop)

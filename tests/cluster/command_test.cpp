@@ -31,7 +31,7 @@ TEST(RunCommand, PrintsTheSequentialOutputOnceAndReportsTheTasks) {
 }
 
 TEST(RunCommand, PassesOptionsToTheRuntime) {
-  for (const Arguments& options : {Arguments{"--tracing", "off"}, Arguments{"--option", "is_replay_disabled=true"}}) {
+  for (const Arguments& options : {Arguments{"--tracing", "off"}, Arguments{"--option", "is_tracing=false"}}) {
     const RunResult result = run_reprise(concatenate(options, {"--nodes", "2", "--workers", "1", "--transport", "tcp"}),
                                          {step_program, "50"});
     ASSERT_EQ(result.exit_status, 0) << result;
@@ -97,14 +97,17 @@ TEST(RunCommand, ATaskThatOutlastsTheFailureTimeoutIsNotAFailure) {
 }
 
 TEST(RunCommand, RefusesInvalidOptions) {
-  const std::vector<std::pair<Arguments, std::string>> cases{{{"--nodes", "0"}, "--nodes"},
-                                                             {{"--workers", "0"}, "--workers"},
-                                                             {{"--tracing", "maybe"}, "--tracing"},
-                                                             {{"--checkpoint-interval", "nan"}, "seconds"},
-                                                             {{"--option", "unknown=1"}, "window_size"},
-                                                             {{"--option", "window_size=-1"}, "non-negative"},
-                                                             {{"--option", "window_size=4294967296"}, "range"},
-                                                             {{"--resume"}, "no acknowledged checkpoint"}};
+  const std::vector<std::pair<Arguments, std::string>> cases{
+      {{"--nodes", "0"}, "--nodes"},
+      {{"--workers", "0"}, "--workers"},
+      {{"--tracing", "maybe"}, "--tracing"},
+      {{"--checkpoint-interval", "nan"}, "seconds"},
+      {{"--option", "unknown=1"}, "window_size"},
+      {{"--option", "is_hash_constant=true"}, "expected [NODE:]NAME=VALUE"},
+      {{"--option", "1:mean_fragment_length=16"}, "mean_fragment_length must be equal"},
+      {{"--option", "window_size=-1"}, "non-negative"},
+      {{"--option", "window_size=4294967296"}, "range"},
+      {{"--resume"}, "no acknowledged checkpoint"}};
   for (const auto& [options, expected_text] : cases) {
     const RunResult result = run_reprise(options, {step_program, "1"});
     EXPECT_NE(result.exit_status, 0) << options[0];
@@ -216,6 +219,19 @@ TEST(RunCommand, ALongerRunResumesFromAFinishedOne) {
   const std::string expected_output = run_command({step_program, "1510"}).standard_output;
   EXPECT_THAT(longer.standard_output, HasSubstr("step 1500 "));
   EXPECT_TRUE(expected_output.ends_with(longer.standard_output)) << longer;
+}
+
+TEST(NodeCommand, NamesAnOptionThatDiffersBetweenNodes) {
+  const TemporaryDirectory directory;
+  write_file(directory / "secret", "0123456789abcdef");
+  permissions(directory / "secret", std::filesystem::perms(0600));
+  const std::string host = get_private_loopback_prefix() + "1";
+  const Arguments command{get_program_path("reprise"), "node",    "--run-directory", directory / "run", "--secret-file",
+                          directory / "secret",        "--hosts", host + ',' + host};
+  const BackgroundCommand other(concatenate(command, {"--index=1", "--tracing=off", "--", step_program, "3"}));
+  const CommandResult result = run_command(concatenate(command, {"--index=0", "--", step_program, "3"}));
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("--tracing differs between node 0 and node 1"));
 }
 
 TEST(NodeCommand, RefusesInvalidHostsAndSecrets) {

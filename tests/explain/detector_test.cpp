@@ -86,8 +86,9 @@ TEST(ChunkingDetector, ReplaysWhatTheRuntimeReplays) {
                           "0:0",
                           "--solver",
                           "implicit"};
-  const RunResult capture =
-      run_reprise({"--sequential", "--option", "token_path=" + (directory / "tokens").string()}, program);
+  Arguments capturing_program = program;
+  capturing_program.push_back("--token-file=" + (directory / "tokens").string());
+  const RunResult capture = run_reprise({"--sequential"}, capturing_program);
   ASSERT_EQ(capture.exit_status, 0) << capture;
   const nlohmann::json report = run_reprise({"--workers", "1"}, program).report;
   const Evaluation result = evaluate_chunking(bench::read_token_file(directory / "tokens"));

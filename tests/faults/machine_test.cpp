@@ -101,8 +101,12 @@ INSTANTIATE_TEST_SUITE_P(MachineRun, ReturningDisk, ::testing::Values("old", "em
 
 TEST(MachineRun, ASpareReplacesASlowWorkerWhichRemainsASpare) {
   MachineRun run(Workload::dunmere, 4, 2);
-  run.start_all_nodes({"--spares", "1", "--replace-slow-workers", "on", "--option", "2:is_replay_disabled=true",
-                       "--option", "2:analysis_delay=1000000"});
+  const Arguments options{"--spares", "1", "--replace-slow-workers", "on"};
+  for (const int node : {0, 1, 3}) run.start_node(node, options);
+  setenv("REPRISE_BENCH_NO_REPLAY", "1", 1);
+  setenv("REPRISE_BENCH_ANALYSIS_DELAY_US", "1000", 1);
+  run.start_node(2, options);
+  for (const char* name : {"REPRISE_BENCH_NO_REPLAY", "REPRISE_BENCH_ANALYSIS_DELAY_US"}) unsetenv(name);
   const Json status =
       run.wait_for([](const Json& status) { return is_running(status) && status["nodes"][2]["state"] == "spare"; });
   EXPECT_EQ(status["nodes"][3]["rank"], 2);
