@@ -4,6 +4,9 @@ foreach(program fortran_program c_program)
   target_link_libraries(${program} PRIVATE reprise::reprise)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
+# Its module re-exports the module reprise, and CMake does not track that dependency through libreprise.
+file(GLOB fortran_module_sources ${PROJECT_SOURCE_DIR}/bindings/fortran/*.f90 ${PROJECT_SOURCE_DIR}/bindings/fortran/*.inc)
+set_source_files_properties(fortran_tasks.f90 PROPERTIES OBJECT_DEPENDS "${fortran_module_sources}")
 target_compile_options(fortran_program PRIVATE -g -std=f2018)
 target_compile_options(c_program PRIVATE -std=c11 -Wpedantic)
 
