@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "cli/checkpoint_commands.hpp"
 #include "cli/commands.hpp"
 #include "cli/explain_command.hpp"
 #include "cli/launcher.hpp"
@@ -160,6 +161,13 @@ void add_status_command(CLI::App& app, int& exit_status) {
       [=, &exit_status] { exit_status = print_status(run_directory->as<std::string>(), !json->empty()); });
 }
 
+void add_checkpoints_command(CLI::App& app) {
+  auto* command = app.add_subcommand("checkpoints", "List the checkpoints of a run, newest first");
+  auto* run_directory = command->add_option("--run-directory")->description("The run's directory")->required();
+  auto* json = command->add_flag("--json")->description("Print one line of JSON");
+  command->callback([=] { print_checkpoints(run_directory->as<std::string>(), !json->empty()); });
+}
+
 void add_explain_command(CLI::App& app) {
   auto* command =
       app.add_subcommand("explain", "Show what repeats in a run, what interrupts replay, and where the time went");
@@ -198,6 +206,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_run_command(app, exit_status);
   add_node_command(app);
   add_status_command(app, exit_status);
+  add_checkpoints_command(app);
   add_explain_command(app);
   try {
     parse_verbatim(app, {arguments + 1, arguments + argument_count});

@@ -1,60 +1,28 @@
 #include "cluster/state_file.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <algorithm>
-#include <array>
 #include <mutex>
-#include <sstream>
 
+#include "checkpoint/agent_state_file.hpp"
 #include "cluster/codec.hpp"
-#include "reprise/error.hpp"
 
 namespace reprise::cluster {
 namespace {
 
-constexpr std::string_view format_name = "reprise-agent-state";
-constexpr std::uint32_t format_version = 1;
-constexpr std::array<const char*, 2> copy_names{"agent-state.0", "agent-state.1"};
+using storage::shared_state_directory_name;
+using storage::state_copy_names;
+
 constexpr std::size_t reserved_bytes = std::size_t{64} << 10;
-constexpr const char* shared_state_directory_name = "agent-states";
-
-std::uint64_t compute_checksum(std::string_view body, std::uint32_t version) {
-  return XXH3_64bits_withSeed(body.data(), body.size(), version);
-}
-
-/// The file is "reprise-agent-state VERSION SIZE CHECKSUM\n", SIZE bytes of MessagePack, and padding.
-std::string format_state(const NodeState& state) {
-  const std::string body = encode(state);
-  return fmt::format("{} {} {} {}\n{}", format_name, format_version, body.size(),
-                     compute_checksum(body, format_version), body);
-}
 
 std::optional<NodeState> read_state(Disk& disk, const Path& path) {
-  std::string text;
-  try {
-    text = read_file(disk, path);
-  } catch (const std::system_error&) {
-    return std::nullopt;
-  }
-  const std::size_t newline = text.find('\n');
-  std::string name;
-  std::uint32_t version = 0;
-  std::size_t size = 0;
-  std::uint64_t checksum = 0;
-  if (!(std::istringstream(text.substr(0, newline)) >> name >> version >> size >> checksum)) return std::nullopt;
-  const std::string_view body = std::string_view(text).substr(newline + 1, size);
-  if (name != format_name || checksum != compute_checksum(body, version)) return std::nullopt;
-  if (version != format_version) {
-    throw Error(fmt::format("{} has format version {}, but this release reads only version {}", path.string(), version,
-                            format_version));
-  }
-  return decode<NodeState>(body);
+  const auto body = storage::read_state_file(disk, path);
+  return body ? std::optional(decode<NodeState>(*body)) : std::nullopt;
 }
 
 std::optional<NodeState> read_first_copy(Disk& disk, const Path& directory) {
-  for (const char* name : copy_names) {
+  for (const char* name : state_copy_names) {
     if (auto state = read_state(disk, directory / name)) return state;
   }
   return std::nullopt;
@@ -152,13 +120,13 @@ void StateFile::write_states() {
 }
 
 void StateFile::write_state(const NodeState& state) {
-  const std::string text = format_state(state);
+  const std::string text = storage::format_state_file(encode(state));
   const Path node_directory = config_.directory;
-  if (!std::ranges::all_of(copy_names, [&](const char* name) { return disk_.exists(node_directory / name); }))
+  if (!std::ranges::all_of(state_copy_names, [&](const char* name) { return disk_.exists(node_directory / name); }))
     is_directory_synced_ = false;
   if (!is_directory_synced_) create_directories(disk_, node_directory);
   // A power loss can tear only one of the two copies.
-  for (const char* name : copy_names) overwrite_copy(disk_, node_directory / name, text);
+  for (const char* name : state_copy_names) overwrite_copy(disk_, node_directory / name, text);
   if (!is_directory_synced_) disk_.sync_directory(config_.directory);
   is_directory_synced_ = true;
   if (config_.shared_directory.empty() || state.rank != 0) return;

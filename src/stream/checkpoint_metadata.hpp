@@ -22,6 +22,12 @@ struct StreamState {
   bool operator==(const StreamState&) const = default;
 };
 
+/// Precedes each value in the log. The digest finds a changed program before it acts on another program's value.
+struct LogHeader {
+  std::uint64_t digest = 0;
+  std::uint64_t size = 0;
+};
+
 /// A future among the registered loop variables. A point count of 0 without `is_list` stands for an empty future.
 struct LoopFuture {
   std::uint64_t position = 0;

@@ -14,12 +14,6 @@
 namespace reprise {
 namespace {
 
-/// Precedes each value in the log. The digest finds a changed program before it acts on another program's value.
-struct LogHeader {
-  std::uint64_t digest = 0;
-  std::uint64_t size = 0;
-};
-
 constexpr const char* digest_evidence = "the digest of the calls and their arguments differs";
 
 std::span<const ValueEntry> find_values(std::span<const ValueEntry> entries, const FutureState& future) {

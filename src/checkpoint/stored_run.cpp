@@ -1,0 +1,91 @@
+#include "checkpoint/stored_run.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "checkpoint/agent_state_file.hpp"
+#include "checkpoint/pack_file.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::storage {
+namespace {
+
+std::optional<CommitRecord> read_record(const Path& state_path) {
+  const auto body = read_state_file(get_system_disk(), state_path);
+  const nlohmann::json checkpoint = body ? decode_message_pack(*body).at("checkpoint") : nlohmann::json();
+  return checkpoint.is_null() ? std::nullopt : decode_commit_record(checkpoint.at("record").get<std::string>());
+}
+
+}  // namespace
+
+StoredRun::StoredRun(Path directory) : directory_(std::move(directory)) {
+  Disk& disk = get_system_disk();
+  if (!is_directory(directory_)) throw Error(directory_.string() + " is not a directory");
+  std::vector<Path> node_directories{directory_};
+  for (const std::string& name : disk.list_directory(directory_)) {
+    if (name.starts_with("node-")) node_directories.push_back(directory_ / name);
+  }
+  std::vector<Path> state_paths;
+  for (const Path& node_directory : node_directories) {
+    pack_directories_.push_back(node_directory / "checkpoints");
+    for (const char* name : state_copy_names) state_paths.push_back(node_directory / name);
+  }
+  if (const Path shared = directory_ / shared_state_directory_name; disk.exists(shared)) {
+    for (const std::string& name : disk.list_directory(shared)) state_paths.push_back(shared / name);
+  }
+  for (const Path& path : state_paths) {
+    if (auto record = read_record(path); record && is_newer(*record, record_)) record_ = *std::move(record);
+  }
+  if (record_.epoch == 0) throw Error(directory_.string() + " holds no acknowledged checkpoint");
+
+  const ManifestLocation location = get_manifest_location(record_);
+  insert_packs(packs_, location.packs);
+  manifest_ = decode<Manifest>(read_blob(location.manifest));
+  insert_packs(packs_, manifest_.packs);
+}
+
+Manifest StoredRun::read_manifest(std::uint32_t index) const {
+  if (index == 0) return manifest_;
+  const CommitRecord record{0, record_.retained.at(index - 1), manifest_.retained.at(index - 1).manifest_location};
+  return decode<Manifest>(read_blob(get_manifest_location(record).manifest));
+}
+
+template <class Function>
+auto StoredRun::read_any_copy(const Pack& pack, const Function& read_copy) const {
+  std::vector<Path> holder_directories;
+  holder_directories.reserve(pack.holders.size());
+  for (const NodeId holder : pack.holders)
+    holder_directories.push_back(directory_ / fmt::format("node-{}/checkpoints", holder));
+  for (const auto* directories : {&std::as_const(holder_directories), &pack_directories_}) {
+    for (const Path& directory : *directories) {
+      try {
+        return read_copy(directory);
+      } catch (const std::runtime_error&) {  // This copy is missing or corrupt.
+      }
+    }
+  }
+  throw Error(fmt::format(
+      "{} has no intact copy of the checkpoint file {}, which nodes {} stored. Copy the directories of nodes on other "
+      "machines there, or name the run's --checkpoint-directory. If the run is active, a newer checkpoint may have "
+      "replaced it",
+      directory_.string(), format_file_name(pack), fmt::join(pack.holders, ", ")));
+}
+
+std::filesystem::file_time_type StoredRun::get_time(const Manifest& manifest) const {
+  const Pack& pack = get_pack(packs_, manifest.metadata.at(0).pack);
+  return read_any_copy(pack,
+                       [&](const Path& directory) { return last_write_time(directory / format_file_name(pack)); });
+}
+
+std::string StoredRun::read_blob(std::span<const Block> blocks) const {
+  std::string content;
+  for (const Block& block : blocks) {
+    const Pack& pack = get_pack(packs_, block.pack);
+    content += read_any_copy(pack, [&](const Path& directory) {
+      return read_blocks(*open_pack(get_system_disk(), directory, pack), {&block, 1});
+    });
+  }
+  return content;
+}
+
+}  // namespace reprise::storage

@@ -1,0 +1,140 @@
+// Final, named and kept checkpoints, and the choice among them.
+#include <gmock/gmock.h>
+
+#include "cluster/run_observer.hpp"
+#include "reprise/detail/values.hpp"
+#include "reprise/saved_checkpoint.hpp"
+
+namespace reprise::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::Each;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+constexpr const char* history_program = REPRISE_BINARY_DIRECTORY "/test-bin/history_program";
+
+/// The parameter selects the sequential mode or a node count.
+class HistoryTest : public ::testing::TestWithParam<Arguments> {
+ protected:
+  CommandResult run_program(const Arguments& options, const Arguments& arguments) {
+    const Arguments launcher{get_program_path("reprise"), "run", "--workers", "1", "--run-directory", "run"};
+    return run_command(concatenate(concatenate(concatenate(launcher, GetParam()), options),
+                                   concatenate({"--", history_program}, arguments)),
+                       default_timeout, directory.get_path());
+  }
+
+  /// Expects the lines of an uninterrupted run, from the one of `first_step` on.
+  CommandResult expect_output_from(int first_step, const Arguments& options, const Arguments& arguments) {
+    std::string expected = run_command(concatenate({history_program}, arguments)).standard_output;
+    for (int step = 1; step < first_step; ++step) expected.erase(0, expected.find('\n') + 1);
+    CommandResult result = run_program(options, arguments);
+    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_EQ(result.standard_output, expected) << result;
+    return result;
+  }
+
+  std::vector<std::string> list_names() {
+    const auto result =
+        run_command({get_program_path("reprise"), "checkpoints", "--json", "--run-directory", directory / "run"});
+    std::vector<std::string> names;
+    for (const auto& entry : nlohmann::json::parse(result.standard_output)) names.push_back(entry.at("name"));
+    return names;
+  }
+
+  std::vector<double> read_depth(const std::string& name) {
+    const SavedCheckpoint checkpoint(directory / "run", name);
+    return detail::decode_result<std::vector<double>>(checkpoint.read_tile(checkpoint.get_fields().at(0), 3));
+  }
+
+  std::uintmax_t get_stored_bytes() {
+    std::uintmax_t size = 0;
+    for (const auto& entry : fs::directory_iterator(directory / "run/node-0/checkpoints")) size += entry.file_size();
+    return size;
+  }
+
+  TemporaryDirectory directory;
+};
+INSTANTIATE_TEST_SUITE_P(, HistoryTest, ::testing::Values(Arguments{"--sequential"}, Arguments{"--nodes", "3"}),
+                         [](const auto& info) { return info.index == 0 ? "Sequential" : "ThreeNodes"; });
+
+TEST_P(HistoryTest, LongerRunContinuesFromTheFinalCheckpointIfItMatches) {
+  expect_output_from(1, {}, {"5"});
+  EXPECT_THAT(list_names(), ElementsAre("final"));
+  expect_output_from(5, {"--resume"}, {"9"});
+  expect_output_from(9, {"--resume"}, {"12"});
+  EXPECT_THAT(read_depth("final"), ElementsAre(12, 12));
+}
+
+TEST_P(HistoryTest, LongerRunTakesThePrecedingCheckpointAndSaysSo) {
+  expect_output_from(1, {}, {"15", "request", "summary"});
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-40"));
+  expect_output_from(16, {"--resume"}, {"15", "request", "summary"});
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-40"));
+  const CommandResult result = expect_output_from(11, {"--resume"}, {"18", "request", "summary"});
+  EXPECT_THAT(result.standard_error, HasSubstr("from the checkpoint at task 40; cause: --resume takes the newest"));
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-40"));
+}
+
+TEST_P(HistoryTest, RequestAfterTheLastStepLetsALongerRunRepeatNothing) {
+  for (const char* option : {"", "loop-state"}) {
+    expect_output_from(1, {"--overwrite"}, {"5", "request-end", "summary", option});
+    expect_output_from(5, {"--resume"}, {"9", "request-end", "summary", option});
+    expect_output_from(9, {"--resume"}, {"10", "request-end", "summary", option});
+    EXPECT_THAT(list_names(), ElementsAre("final", "task-40"));
+  }
+}
+
+TEST_P(HistoryTest, RunThatMatchesNoCheckpointIsRefusedAndKeepsThem) {
+  expect_output_from(1, {}, {"15", "request", "summary"});
+  const CommandResult result = run_program({"--resume"}, {"7", "request", "summary"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("history_program.cpp:"));
+  EXPECT_THAT(run_program({"--resume-from", "spinup"}, {"15"}).standard_error, HasSubstr("final, task-40"));
+  EXPECT_THAT(read_depth("final"), ElementsAre(15, 15));
+  EXPECT_THAT(read_depth("task-40"), ElementsAre(10, 10));
+}
+
+TEST_P(HistoryTest, ResumeOfAFailedRunRepeatsNoLine) {
+  write_file(directory / "fail", "");
+  EXPECT_EQ(run_program({}, {"18", "request", "fail"}).exit_status, 1);
+  remove(directory / "fail");
+  expect_output_from(16, {"--resume"}, {"18", "request", "fail"});
+}
+
+TEST_P(HistoryTest, KeepsNamedAndRecentCheckpointsAcrossResumes) {
+  expect_output_from(1, {"--keep-checkpoints", "2"}, {"55", "request", "summary"});
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-200", "task-160", "spin-up"));
+  expect_output_from(51, {"--resume"}, {"65", "request", "summary"});
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-240", "task-200", "spin-up"));
+  EXPECT_THAT(read_depth("spin-up"), ElementsAre(20, 20));
+
+  // A short branch does not delete the later checkpoints, and a long one replaces them.
+  expect_output_from(21, {"--resume-from", "spin-up"}, {"25", "request", "summary"});
+  EXPECT_THAT(read_depth("final"), ElementsAre(25, 25));
+  EXPECT_THAT(read_depth("task-240"), ElementsAre(60, 60));
+  expect_output_from(51, {"--resume-from", "task-200"}, {"85", "request", "summary"});
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-320", "task-280", "spin-up"));
+}
+
+TEST_P(HistoryTest, ResumeRebuildsTheLostCopiesOfANamedCheckpoint) {
+  expect_output_from(1, {}, {"35", "request"});
+  for (const char* node : {"run/node-1", "run/node-2"}) fs::remove_all(directory / node / "checkpoints");
+  expect_output_from(35, {"--resume"}, {"45", "request"});
+  if (exists(directory / "run/node-1")) fs::remove_all(directory / "run/node-0");
+  EXPECT_THAT(read_depth("spin-up"), ElementsAre(20, 20));
+}
+
+TEST_P(HistoryTest, WaitLogKeepsOnlyTheIterationsThatAResumeReads) {
+  expect_output_from(1, {"--checkpoint-interval", "0"}, {"40", "large", "loop-state", "request-end"});
+  // The reads before the loop and in two iterations have 3 MiB, and the fields less than that.
+  EXPECT_LT(get_stored_bytes(), 7 << 20);
+  expect_output_from(40, {"--resume"}, {"41", "large", "loop-state", "request-end"});
+  expect_output_from(41, {"--resume"}, {"80", "large", "loop-state", "request-end"});
+  EXPECT_THAT(read_depth(""), Each(80));
+  EXPECT_LT(get_stored_bytes(), 7 << 20);
+}
+
+}  // namespace
+}  // namespace reprise::testing
