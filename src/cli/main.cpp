@@ -168,6 +168,16 @@ void add_checkpoints_command(CLI::App& app) {
   command->callback([=] { print_checkpoints(run_directory->as<std::string>(), !json->empty()); });
 }
 
+void add_export_command(CLI::App& app) {
+  auto* command = app.add_subcommand("export", "Write the fields of a checkpoint as a Zarr store");
+  auto* run_directory = command->add_option("--run-directory")->description("The run's directory")->required();
+  auto* name =
+      command->add_option("--checkpoint")->description("A name that reprise checkpoints lists [default: the newest]");
+  auto* path = command->add_option("path")->description("The store to write")->required();
+  command->callback(
+      [=] { export_checkpoint(run_directory->as<std::string>(), name->as<std::string>(), path->as<std::string>()); });
+}
+
 void add_explain_command(CLI::App& app) {
   auto* command =
       app.add_subcommand("explain", "Show what repeats in a run, what interrupts replay, and where the time went");
@@ -207,6 +217,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_node_command(app);
   add_status_command(app, exit_status);
   add_checkpoints_command(app);
+  add_export_command(app);
   add_explain_command(app);
   try {
     parse_verbatim(app, {arguments + 1, arguments + argument_count});
