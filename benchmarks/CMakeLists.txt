@@ -12,18 +12,19 @@ add_library(bench_commands OBJECT
   baselines/gather_plan.cpp baselines/latency.cpp baselines/local_model.cpp baselines/schedules.cpp
   baselines/static_placement.cpp
   dunmere/bound.cpp dunmere/program.cpp dunmere/storm.cpp
+  messages/workloads.cpp
   workloads/library_workloads.cpp workloads/ring.cpp workloads/sequence_workloads.cpp workloads/step_loop.cpp
   workloads/shape_workload.cpp workloads/sweep_workloads.cpp)
 target_link_libraries(bench_commands PUBLIC bench_common bench_grid reprise)
 
-add_executable(reprise-bench baselines/transport_communicator.cpp)
+add_executable(reprise-bench baselines/transport_communicator.cpp messages/on_reprise.cpp)
 target_link_libraries(reprise-bench PRIVATE bench_commands)
 
 # The same command, whose baselines run under mpirun.
 set(MPI_CXX_SKIP_MPICXX ON)
 find_package(MPI QUIET COMPONENTS CXX)
 if(MPI_CXX_FOUND)
-  add_executable(reprise-bench-mpi baselines/mpi_communicator.cpp)
+  add_executable(reprise-bench-mpi baselines/mpi_communicator.cpp messages/on_mpi.cpp)
   target_link_libraries(reprise-bench-mpi PRIVATE bench_commands MPI::MPI_CXX)
 endif()
 

@@ -45,6 +45,17 @@ class Peer:
     options: str = ""
 
 
+@dataclass(frozen=True)
+class Mpi:
+    """A configuration of `mpirun reprise-bench-mpi`. `options` follow those of the workload."""
+    rank_count: int
+    is_tcp: bool = False
+    options: str = ""
+
+
+System = Reprise | Peer | Mpi
+
+
 def get_cpus(count: int) -> list[int]:
     """Returns up to `count` allowed CPUs, using a second hardware thread of a core only when no core is left."""
     def get_rank_in_core(cpu: int) -> int:
@@ -57,10 +68,12 @@ def pin_command(command: Sequence[str], cpus: Sequence[int]) -> list[str]:
     return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *command]
 
 
-def create_mpi_command(command: Sequence[str], rank_count: int, core_count: int | None) -> list[str]:
-    """Gives each rank its own share of the cores. The ranks communicate through shared memory."""
+def create_mpi_command(command: Sequence[str], rank_count: int, core_count: int | None,
+                       is_tcp: bool = False) -> list[str]:
+    """Gives each rank its own share of the cores. The ranks communicate through shared memory or TCP."""
     cpus = get_cpus(core_count or len(os.sched_getaffinity(0)))
-    arguments = "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1 --mca btl self,vader".split()
+    arguments = "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca pml ob1".split()
+    arguments += ("--mca btl self,tcp --mca btl_tcp_if_include lo" if is_tcp else "--mca btl self,vader").split()
     for rank in range(rank_count):
         begin, end = (index * len(cpus) // rank_count for index in (rank, rank + 1))
         arguments += ["-n", "1", *pin_command(command, cpus[begin:max(end, begin + 1)]), ":"]
@@ -131,11 +144,15 @@ class Harness:
             # StarPU's communication thread shares a core with a worker.
             "OMPI_MCA_mpi_yield_when_idle": str(int(peer.program == "starpu-mpi"))})
 
-    def run(self, system: Reprise | Peer, workload: str, core_count: int | None = None,
+    def run(self, system: System, workload: str, core_count: int | None = None,
             run_directory: Path | None = None) -> Summary:
         """Runs `workload` on at most `core_count` cores, and compares its checksum with the sequential one."""
         if isinstance(system, Peer):
             summary = self.run_peer(system, workload, core_count)
+        elif isinstance(system, Mpi):
+            command = [str(self.bin_directory / "reprise-bench-mpi"), *workload.split(), *system.options.split()]
+            summary = self.run_command(create_mpi_command(command, system.rank_count, core_count, system.is_tcp),
+                                       core_count, {})
         else:
             summary = self.run_unverified(system, workload, core_count, run_directory)
         reference = remove_timing_options(workload)
@@ -158,11 +175,11 @@ class Harness:
         rounds = [[measure(key) for key in keys] for _ in range(self.repeat_count)]
         return [list(results) for results in zip(*rounds)]
 
-    def compare(self, cases: Sequence[tuple[Reprise | Peer, str]],
+    def compare(self, cases: Sequence[tuple[System, str]],
                 core_count: int | None = None) -> list[list[Summary]]:
         return self.repeat(lambda case: self.run(case[0], case[1], core_count), cases)
 
-    def measure(self, system: Reprise | Peer, workload: str, core_count: int | None = None) -> list[Summary]:
+    def measure(self, system: System, workload: str, core_count: int | None = None) -> list[Summary]:
         return self.compare([(system, workload)], core_count)[0]
 
 

@@ -4,6 +4,7 @@
 
 #include "baselines/baselines.hpp"
 #include "dunmere/model.hpp"
+#include "messages/workloads.hpp"
 #include "workloads/shape_workload.hpp"
 #include "workloads/workloads.hpp"
 
@@ -114,6 +115,7 @@ int main(int argc, char** argv) {
   bench::add_sweep_workloads(application);
   bench::add_irregular_workloads(application);
   bench::add_shape_workload(application);
+  bench::add_message_workloads(application);
   application.add_subcommand("latency", "One-way message latency between the first node and the last one")
       ->callback(bench::measure_latency);
   return bench::run_command(application, argc, argv);

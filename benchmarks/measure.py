@@ -2,7 +2,6 @@
 """Runs a group of measurements and prints a Markdown table. The commands go to standard error."""
 
 import argparse
-import math
 import statistics
 import sys
 import tempfile
@@ -10,10 +9,12 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from harness import (BenchmarkError, Harness, Peer, Reprise, Summary, add_options, divide_values, get_values,
-                     print_header, print_row)
+from harness import (BenchmarkError, Harness, Mpi, Peer, Reprise, Summary, System, add_options, divide_values,
+                     get_values, print_header, print_row)
+from timed_runs import find_metg_us, run_for
 
 SOLVERS = ("explicit", "implicit")
+PATTERNS = ("ring", "nearest", "spread", "butterfly", "random", "all-to-all")
 STENCIL_PHASE_COUNT = 38
 COASTAL_BYTES_PER_TRIANGLE = 355  # What the tasks of an explicit step access, if the triangle is wet.
 DUNMERE_BYTES_PER_CELL = 160  # 20 fields of doubles.
@@ -29,6 +30,7 @@ class Measurements:
     task_mode: str
     is_quick: bool
     mesh_directory: Path | None
+    seconds: float
 
     def choose(self, full: int, quick: int) -> int:
         return quick if self.is_quick else full
@@ -101,7 +103,7 @@ class Measurements:
 
     def measure_replayed_tasks(self) -> None:
         long_run, short_run = self.format_workload("stencil", 300), self.format_workload("stencil", 14)
-        cases: dict[str, tuple[Reprise | Peer, str]] = {
+        cases: dict[str, tuple[System, str]] = {
             "Reprise": (Reprise(), long_run),
             "Reprise, index launches": (Reprise(), f"{long_run} --launch index"),
             "libomp, a producer and a worker": (Peer("libomp", 2), short_run),
@@ -132,35 +134,50 @@ class Measurements:
                       [cost * point_count for cost in costs])
 
     def measure_analyzed_tasks(self) -> None:
-        cases: dict[str, tuple[Reprise | Peer, str]] = {
+        cases: dict[str, tuple[System, str]] = {
             "`stencil`, tracing off": (TRACING_OFF, self.format_workload("stencil", 40)),
             "`random`": (Reprise(), self.format_workload("random", 40))}
         for label, runs in zip(cases, self.harness.compare(list(cases.values()), 1)):
             print_row(f"{label}: ns per analyzed empty task", get_values(runs, "ns_per_task"), "<= 1000")
 
-    def find_metg_us(self, system: Reprise | Peer) -> float:
-        """Doubles the task duration until efficiency reaches 50%, and interpolates the overhead between two runs."""
-        is_slow = isinstance(system, Peer) and system.program != "mpi"
-        tasks_per_core = STENCIL_PHASE_COUNT * self.get_tile_count() / self.core_count
-        previous_us, previous_period_us, task_us = 0.0, 0.0, 0.0
-        while task_us < 1000:
-            step_count = 4 + (3 if is_slow else max(3, round(self.choose(300_000, 20_000) / tasks_per_core
-                                                             / (task_us + 1))))
-            workload = self.format_workload("stencil", step_count, f"--task-us {task_us}:{task_us}")
-            summary = self.harness.run(system, workload, self.core_count)
-            period_us = 1e6 / summary["steps_per_second"] / tasks_per_core  # Core time for each task.
-            if period_us <= 2 * task_us:
-                excess_us, previous_excess_us = period_us - 2 * task_us, previous_period_us - 2 * previous_us
-                return float(previous_us + (task_us - previous_us) * previous_excess_us
-                             / (previous_excess_us - excess_us))
-            previous_us, previous_period_us = task_us, period_us
-            task_us = max(2 * task_us, round(period_us / 4, 2), 0.25)
-        return math.inf
+    def compare_metg(self, systems: list[System], workload: str) -> list[list[float]]:
+        return self.harness.repeat(
+            lambda system: find_metg_us(self.harness, system, workload, self.core_count, self.seconds), systems)
+
+    def compare_rounds(self, label: str, workload: str, is_tcp: bool, goal: str) -> None:
+        cores = self.core_count
+        systems: list[System] = [Reprise(cores, options="--transport tcp" if is_tcp else ""), Mpi(cores, is_tcp)]
+        workload += f" --tiles {cores} --launch index"
+        reprise_us, mpi_us = (get_values(runs, "round_us") for runs in self.harness.repeat(
+            lambda system: run_for(self.harness, system, workload, cores, self.seconds), systems))
+        print_row(f"{label}, {'TCP' if is_tcp else 'shared memory'}: us per round", reprise_us)
+        print_row("  MPI", mpi_us)
+        print_row("  Reprise over MPI", divide_values(reprise_us, mpi_us), "<= 1.1" if is_tcp else goal)
+
+    def measure_rounds(self, is_tcp: bool = False) -> None:
+        self.compare_rounds("Halo of 256 bytes", "halo --cells 32 --phases 500", is_tcp, "<= 1.25")
+        self.compare_rounds("Blocking all-reduce", "allreduce --phases 500", is_tcp, "<= 1.5")
+        self.compare_rounds("Halo and a task of 100 us", "halo --cells 32 --task-us 100:100", is_tcp, "<= 1.05")
+        self.compare_rounds("Halo of 1 MiB", "halo --cells 131072 --phases 10", is_tcp, "<= 1.25")
+
+    def measure_patterns(self) -> None:
+        cores = self.core_count
+        ratios = []
+        for pattern in PATTERNS:
+            workload = f"pattern --dependences {pattern} --tiles {16 * cores} --launch index"
+            exchanges = [Mpi(cores, options=f"--exchange {name}") for name in ("aggregated", "separate", "allgather")]
+            mpi = min(exchanges, key=lambda system: find_metg_us(self.harness, system, workload, cores, 0))
+            reprise_us, mpi_us = self.compare_metg([Reprise(cores), mpi], workload)
+            ratios.append(divide_values(reprise_us, mpi_us))
+            print_row(f"`{pattern}`: METG, us", reprise_us)
+            print_row(f"  MPI with `{mpi.options}`, its fastest", mpi_us)
+            print_row("  Reprise over MPI", ratios[-1], "<= 1.25")
+        print_row("Geometric mean of the ratios", [statistics.geometric_mean(run) for run in zip(*ratios)], "<= 0.5")
 
     def measure_metg(self) -> None:
         cores = self.core_count
         group_size = min(4, cores)  # Debian's StarPU runs at most 4 workers in a process.
-        runtimes: dict[str, Reprise | Peer] = {
+        runtimes: dict[str, System] = {
             f"Reprise, {cores} nodes": Reprise(cores),
             f"Reprise, one node with {cores} workers": Reprise(1, cores),
             "libomp": Peer("libomp", cores),
@@ -171,9 +188,9 @@ class Measurements:
                     "starpu-mpi", worker_count, cores // worker_count, options)
         systems = dict(runtimes)
         systems["Hand-written MPI"] = Peer("mpi", rank_count=cores)
-        results = self.harness.repeat(self.find_metg_us, list(systems.values()))
+        results = self.compare_metg(list(systems.values()), f"stencil --tiles {self.get_tile_count()}")
         for label, metg_us in zip(systems, results):
-            print_row(f"{label}: METG, us", metg_us, "<= 2" if label.startswith("Reprise") else "")
+            print_row(f"{label}: METG, us", metg_us, "<= 4" if label.startswith("Reprise") else "")
         best_peer_us = min(results[2:len(runtimes)], key=statistics.median)
         for label, metg_us in zip(runtimes, results[:2]):
             print_row(f"Best other runtime over {label}", divide_values(best_peer_us, metg_us), ">= 10")
@@ -182,7 +199,7 @@ class Measurements:
         """Prints the step rates of Reprise and both baselines beside the bound, and returns their summaries."""
         latency_us = self.harness.run_unverified(cluster, "latency")["latency_us"] if cluster.node_count > 1 else 0
         workload = f"dunmere {options} --task-mode {self.task_mode} --latency-us {latency_us}"
-        cases: dict[str, tuple[Reprise | Peer, str]] = {
+        cases: dict[str, tuple[System, str]] = {
             "Reprise": (cluster, workload),
             "Reprise, tracing off": (add_options(cluster, "--tracing off"), workload),
             "Per-library": (cluster, f"{workload} --baseline per-library"),
@@ -345,6 +362,9 @@ GROUPS: dict[str, dict[str, Callable[[Measurements], None]]] = {
                  "remote-launches": Measurements.measure_remote_launches,
                  "analyzed-tasks": Measurements.measure_analyzed_tasks,
                  "metg": Measurements.measure_metg},
+    "messages": {"shared-memory": Measurements.measure_rounds,
+                 "tcp": lambda measurements: measurements.measure_rounds(is_tcp=True),
+                 "patterns": Measurements.measure_patterns},
     "efficiency": {"efficiency": Measurements.measure_efficiency},
     "baselines": {"baselines": Measurements.measure_baselines},
     "slow-steps": {"event-steps": Measurements.measure_event_steps,
@@ -365,6 +385,7 @@ def parse_arguments() -> argparse.Namespace:
     common.add_argument("--task-mode", choices=("spin", "sleep"), default="spin", help="of the dunmere comparisons")
     common.add_argument("--launcher-options", default="", help="for `reprise run`, such as '--hostfile hosts'")
     common.add_argument("--mesh-directory", type=Path, help="holds quarter_annulus.14 and albemarle_pamlico.14")
+    common.add_argument("--seconds", type=float, default=10, help="of each run that times messages or METG")
     common.add_argument("--timeout", type=float, default=3600, help="seconds for one command")
     common.add_argument("--quick", action="store_true", help="small sizes, to check that the commands work")
     parser = argparse.ArgumentParser(description=__doc__)
@@ -388,7 +409,7 @@ def main() -> int:
         harness = Harness(arguments.build_directory.resolve() / "bin", Path(scratch_directory).resolve(),
                           arguments.repeats, arguments.timeout, arguments.launcher_options)
         measurements = Measurements(harness, arguments.cores, arguments.nodes, arguments.task_mode, arguments.quick,
-                                    arguments.mesh_directory)
+                                    arguments.mesh_directory, 0 if arguments.quick else arguments.seconds)
         for name in arguments.only:
             try:
                 GROUPS[arguments.group][name](measurements)

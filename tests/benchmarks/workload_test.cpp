@@ -67,6 +67,9 @@ INSTANTIATE_TEST_SUITE_P(
         Workload{"shape",
                  "shape --tiles 4 --blocks 60 --interleaved --shared-input --temporary --transients 2 --future-lag 2"},
         Workload{"shape_loops", "shape --tiles 4 --reduce --variants 3 --max-repeats 20", 0.1},
+        Workload{"pattern", "pattern --dependences random --tiles 24 --phases 5 --steps 60"},
+        Workload{"halo", "halo --tiles 3 --cells 20000 --phases 7 --steps 60"},
+        Workload{"allreduce", "allreduce --tiles 5 --phases 3 --steps 30"},
         Workload{"scatter", "scatter --tiles 40 --phases 4 --steps 30"},
         Workload{"dunmere", "dunmere --tiles 19 --cells 40 --steps 60 --dump-every 25 --task-us 0:0"},
         Workload{"dunmere_storm", "dunmere --tiles 60 --cells 40 --steps 200 --storm --task-us 0:0"},
@@ -156,6 +159,27 @@ TEST(CommandLine, RefusesInvalidValues) {
     EXPECT_THAT(result.standard_error, HasSubstr(message));
   }
 }
+
+class MpiMessageTest : public ::testing::TestWithParam<std::string> {};
+
+TEST_P(MpiMessageTest, EqualsSequentialExecution) {
+  const std::string workload = GetParam() + " --phases 5 --steps 3";
+  const CommandResult result =
+      run_command(split_words("mpirun --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 "
+                              "--mca pml ob1 --mca btl self,vader -n 3 " +
+                              get_program_path("reprise-bench-mpi") + ' ' + workload));
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(parse_last_line(result.standard_output)["checksum"], run_workload("--sequential", workload)["checksum"]);
+}
+
+INSTANTIATE_TEST_SUITE_P(Benchmarks, MpiMessageTest,
+                         ::testing::Values("halo --tiles 3", "allreduce --tiles 3",
+                                           "pattern --tiles 3 --dependences ring",
+                                           "pattern --tiles 18 --dependences nearest --exchange separate",
+                                           "pattern --tiles 18 --dependences spread",
+                                           "pattern --tiles 18 --dependences butterfly",
+                                           "pattern --tiles 18 --dependences random --exchange separate",
+                                           "pattern --tiles 18 --dependences all-to-all --exchange allgather"));
 
 }  // namespace
 }  // namespace reprise::testing
