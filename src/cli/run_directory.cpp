@@ -50,10 +50,7 @@ Descriptor prepare_directory(const RunOptions& options, const Path& directory) {
 
 Path create_default_directory() {
   fs::create_directory(default_parent_directory);
-  const std::time_t now = std::time(nullptr);
-  std::tm local_time{};
-  localtime_r(&now, &local_time);
-  const std::string stem = fmt::format("{}/{:%Y%m%d-%H%M%S}", default_parent_directory, local_time);
+  const std::string stem = fmt::format("{}/{:%Y%m%d-%H%M%S}", default_parent_directory, get_local_time());
   Path path = stem;
   for (int suffix = 2; !create_directory(path); ++suffix) path = fmt::format("{}-{}", stem, suffix);
   return path;
@@ -130,6 +127,13 @@ std::vector<Descriptor> prepare_run_directory(RunOptions& options) {
     locks.push_back(prepare_directory(options, options.checkpoint_directory));
   }
   return locks;
+}
+
+std::tm get_local_time() {
+  const std::time_t now = std::time(nullptr);
+  std::tm local_time{};
+  localtime_r(&now, &local_time);
+  return local_time;
 }
 
 void replace_file(const Path& path, std::string_view content) {

@@ -1,6 +1,7 @@
 // The layout of a run directory. docs/running.md lists its files.
 #pragma once
 
+#include <ctime>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ void clear_locked_directory(const Path& directory);
 /// Makes the directories of a launcher's run ready, and returns their locks. Chooses a new run directory if `options`
 /// names none. Throws rather than overwrite anything that the options do not allow.
 std::vector<Descriptor> prepare_run_directory(RunOptions& options);
+
+/// For the names of run directories and the lines of their logs.
+std::tm get_local_time();
 
 /// Replaces `path` atomically, but not durably.
 void replace_file(const Path& path, std::string_view content);

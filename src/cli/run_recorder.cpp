@@ -64,8 +64,7 @@ void RunRecorder::handle(const cluster::ErrorText& error) { write_all(STDERR_FIL
 
 void RunRecorder::handle(const cluster::LogMessage& message) {
   write_all(STDERR_FILENO, "reprise: " + message.text + '\n');
-  cluster::append_log(status_directory_ / "reprise.log",
-                      fmt::format("{:%F %T} {}\n", fmt::localtime(time(nullptr)), message.text));
+  cluster::append_log(status_directory_ / "reprise.log", fmt::format("{:%F %T} {}\n", get_local_time(), message.text));
 }
 
 void RunRecorder::handle(const cluster::Progress& progress) {

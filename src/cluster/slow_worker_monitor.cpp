@@ -1,6 +1,7 @@
 #include "cluster/slow_worker_monitor.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

@@ -1,5 +1,6 @@
 // Faults of separate machines under `reprise node`. Partitions and full disks need root, for namespaces.
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/mount.h>

@@ -1,6 +1,7 @@
 #include "simulation/cluster/checker.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <utility>

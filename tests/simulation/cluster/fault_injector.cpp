@@ -1,6 +1,7 @@
 #include "simulation/cluster/fault_injector.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <array>
 

@@ -1,6 +1,7 @@
 #include "simulation/cluster/staged_faults.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>

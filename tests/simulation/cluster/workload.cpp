@@ -1,6 +1,7 @@
 #include "simulation/cluster/workload.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <deque>
 #include <utility>
