@@ -18,7 +18,8 @@ endforeach()
 target_link_libraries(coastal_mesh PRIVATE ${metis_library} absl::flat_hash_map absl::flat_hash_set PkgConfig::xxhash)
 target_link_libraries(coastal_io PRIVATE PkgConfig::netcdf absl::flat_hash_map absl::strings absl::time Boost::headers)
 
-add_library(coastal_model STATIC input_check.cpp model.cpp)
+add_library(coastal_model STATIC input_check.cpp model.cpp state/run_import.cpp state/saved_run.cpp
+            state/state_store.cpp)
 target_link_libraries(coastal_model PUBLIC coastal_mesh coastal_solver coastal_tracers coastal_io coastal_diagnostics)
 
 add_executable(coastal main.cpp)

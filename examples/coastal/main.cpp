@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <exception>
 #include <map>
+#include <reprise/input_file.hpp>
 #include <string>
 
 #include "common/record_reader.hpp"
@@ -26,6 +27,7 @@ struct Arguments {
   ModelOptions model;
   std::optional<std::string> mesh_path;
   std::optional<std::string> forcing_path;
+  std::optional<std::string> saved_state_path;
   mesh::Coordinates coordinates = mesh::Coordinates::automatic;
   std::uint64_t step_count = 1100;
   bool is_storm_surge = false;
@@ -97,6 +99,8 @@ void define_options(CLI::App& app, Arguments& arguments) {
       ->delimiter(',');
   app.add_option("--output-directory", model.output_directory,
                  "Directory for NetCDF and CSV files (default: no files)");
+  app.add_option("--save-state", arguments.saved_state_path, "Zarr store for the state after the last step");
+  app.add_option("--initial-state", model.initial_state, "Start from a store of --save-state, or from a run directory");
   add_number("--snapshot-interval", model.snapshot_interval, 1, 1e15, "Steps between NetCDF snapshots");
   app.add_flag("--close-flux-boundaries", arguments.should_close_flux_boundaries,
                "Treat river, weir and radiation boundaries as walls");
@@ -117,9 +121,9 @@ void print_setup(const std::string& mesh_name, const mesh::Mesh& mesh) {
   std::fflush(stdout);
 }
 
-void print_progress(Model& model, std::uint64_t step) {
+void print_progress(Model& model) {
   const diagnostics::Totals totals = model.read_totals();
-  fmt::print("step {}: time {:.3f} h, volume {:.10g} m3, energy {:.5g} J\n", step, model.get_time() / 3600,
+  fmt::print("step {}: time {:.3f} h, volume {:.10g} m3, energy {:.5g} J\n", model.get_step(), model.get_time() / 3600,
              totals[diagnostics::volume_index], totals[diagnostics::energy_index]);
   std::fflush(stdout);
 }
@@ -127,17 +131,22 @@ void print_progress(Model& model, std::uint64_t step) {
 void run_model(const mesh::MeshInput& input, const Arguments& arguments) {
   reprise::Runtime runtime;
   Model model(runtime, input, arguments.model);
-  print_warning(check_forcing_effect(input.name, model.get_mesh().fields, arguments.model.forcing));
+  if (arguments.model.initial_state.empty())
+    print_warning(check_forcing_effect(input.name, model.get_mesh().fields, arguments.model.forcing));
   print_setup(input.name, model.get_mesh());
+  if (!arguments.model.initial_state.empty()) print_progress(model);
   examples::StepTimer timer(runtime, warmup_step_count);
   for (std::uint64_t step = 0; step < arguments.step_count; ++step) {
     model.advance_step();
     timer.mark_step(step);
-    if ((step + 1) % report_interval == 0) print_progress(model, step + 1);
+    if ((step + 1) % report_interval == 0) print_progress(model);
   }
+  // A longer run issues the same launches up to here, so it can resume from this checkpoint.
+  runtime.request_checkpoint();
   timer.finish();
-  if (arguments.step_count % report_interval != 0) print_progress(model, arguments.step_count);
+  if (arguments.step_count % report_interval != 0) print_progress(model);
   model.write_final_outputs();
+  if (arguments.saved_state_path) model.save_state(*arguments.saved_state_path);
   const std::uint64_t checksum = runtime.compute_checksum();
   runtime.finish();
   fmt::print("{}\n", timer.format_json(checksum));
@@ -145,6 +154,7 @@ void run_model(const mesh::MeshInput& input, const Arguments& arguments) {
 
 mesh::MeshInput open_mesh(const Arguments& arguments) {
   if (arguments.mesh_path) {
+    if (std::filesystem::is_regular_file(*arguments.mesh_path)) reprise::declare_input_file(*arguments.mesh_path);
     return mesh::open_mesh_file(*arguments.mesh_path, arguments.coordinates,
                                 arguments.should_close_flux_boundaries || arguments.is_checking_mesh);
   }
@@ -155,13 +165,13 @@ mesh::MeshInput open_mesh(const Arguments& arguments) {
 
 void load_forcing(const std::string& path, Arguments& arguments) {
   ModelOptions& model = arguments.model;
-  io::ForcingFile file = io::parse_forcing(read_text_file(path), path, model.start_date);
+  io::ForcingFile file = io::parse_forcing(read_text_file(path), path);
   if (!file.records[0].discharges.empty() && !model.forcing.discharges.empty()) {
     throw InputError(fmt::format("{} has discharges, so --discharge must be left out", path));
   }
   model.forcing.records = std::move(file.records);
   model.forcing.name = path + ": the forcing";
-  model.start_date = file.start_date;
+  model.forcing.start_date = file.start_date;
   if (!file.ignored_columns.empty())
     print_warning(fmt::format("{}: ignoring the columns {}", path, file.ignored_columns));
 }

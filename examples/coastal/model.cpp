@@ -2,9 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "common/record_reader.hpp"
 
 namespace coastal {
+namespace {
+
+void store_progress(reprise::Write<state::ProgressRecord> field, const state::ProgressRecord& record) {
+  field[0] = record;
+}
+
+}  // namespace
 namespace {
 
 mesh::Options get_mesh_options(const ModelOptions& options) {
@@ -21,7 +30,8 @@ Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const Mode
       mesh_(mesh::create_mesh(runtime, input, get_mesh_options(options))),
       solver_(runtime, mesh_.fields, options.solver),
       tracers_(runtime, mesh_.fields, get_flow()),
-      snapshots_(runtime, mesh_.fields, options.output_directory, options.start_date.value_or(0)),
+      start_date_(initialize_state()),
+      snapshots_(runtime, mesh_.fields, options.output_directory, std::isnan(start_date_) ? 0 : start_date_),
       diagnostics_(runtime, mesh_.fields, mesh_.stations, mesh_.transect, options.output_directory) {
   const io::ForcingOptions& forcing = options.forcing;
   const std::size_t river_count = mesh_.fields.structure_counts.river_count;
@@ -33,7 +43,41 @@ Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const Mode
                     "--forcing or a value in --discharge, unless --close-flux-boundaries makes it a wall",
                     input.name, river_count, discharge_count));
   }
-  diagnostics_.record_sample(0, get_flow(), get_masses());
+  if (step_ % diagnostics::sample_interval == 0) diagnostics_.record_sample(step_, get_flow(), get_masses());
+  const reprise::Partition progress_tiles = runtime.create_partition(1, 1);
+  progress_ = runtime.create_field<state::ProgressRecord>("progress", progress_tiles)[progress_tiles[0]];
+  record_progress();
+}
+
+double Model::initialize_state() {
+  state::Progress progress;
+  if (!options_.initial_state.empty()) {
+    const state::StateFields fields{get_flow(), get_masses()};
+    const std::optional<state::LoadedRun> run = state::load_run(runtime_, mesh_.fields, fields, options_.initial_state);
+    progress = run ? run->progress : state::load_store(runtime_, mesh_.fields, fields, options_.initial_state);
+    if (run && run->needs_tracer_step) tracers_.advance_step(get_flow());
+    step_ = progress.step;
+    solver_.set_time(progress.time);
+    solver_.get_step_control().restore_state(progress.step_control);
+  }
+  const double start_date = options_.start_date.value_or(progress.start_date);
+  io::ForcingOptions& forcing = options_.forcing;
+  if (!forcing.start_date) return start_date;
+  if (std::isnan(start_date)) return *forcing.start_date;
+  for (io::ForcingRecord& record : forcing.records) record.time += *forcing.start_date - start_date;
+  return start_date;
+}
+
+void Model::record_progress() {
+  runtime_.launch<store_progress>(
+      progress_, state::ProgressRecord{{step_, get_time(), start_date_, solver_.get_step_control().get_state()},
+                                       get_flow().flow.handle == first_flow_level_ ? 0U : 1U,
+                                       get_masses().handle == first_mass_level_ ? 0U : 1U});
+}
+
+void Model::save_state(const std::string& path) {
+  state::save_store(runtime_, mesh_.fields, {get_flow(), get_masses()},
+                    {step_, get_time(), start_date_, solver_.get_step_control().read_state()}, path);
 }
 
 void Model::advance_step() {
@@ -49,6 +93,7 @@ void Model::advance_step() {
   if (step_ % diagnostics::sample_interval == 0) diagnostics_.record_sample(step_, get_flow(), get_masses());
   if (step_ % diagnostics::dump_interval == 0) diagnostics_.write_series(step_);
   if (step_ % options_.snapshot_interval == 0) write_snapshot();
+  record_progress();
 }
 
 void Model::write_final_outputs() {

@@ -9,6 +9,7 @@
 #include "io/snapshots.hpp"
 #include "mesh/mesh.hpp"
 #include "solver/solver.hpp"
+#include "state/state.hpp"
 #include "tracers/tracers.hpp"
 
 namespace coastal {
@@ -20,6 +21,7 @@ struct ModelOptions {
   std::filesystem::path output_directory{};  ///< If empty, no file is written.
   std::uint64_t snapshot_interval = 1000;
   std::optional<double> start_date{};  ///< Of model time 0, in seconds since 1970.
+  std::string initial_state{};         ///< A Zarr store or a run directory. If empty, the water starts at rest.
 };
 
 /// Composes the five libraries. It is the only code that knows more than one of them.
@@ -30,7 +32,10 @@ class Model {
   void advance_step();
   /// Writes the outputs that the last step did not.
   void write_final_outputs();
+  /// Blocks.
+  void save_state(const std::string& path);
 
+  [[nodiscard]] std::uint64_t get_step() const { return step_; }
   [[nodiscard]] double get_time() const { return get_flow().time; }
   /// Blocks.
   diagnostics::Totals read_totals();
@@ -39,6 +44,9 @@ class Model {
   [[nodiscard]] reprise::Field<TracerMasses> get_masses() const { return tracers_.get_masses(); }
 
  private:
+  /// Returns the start date, or NaN.
+  double initialize_state();
+  void record_progress();
   void write_snapshot();
 
   reprise::Runtime& runtime_;
@@ -46,9 +54,13 @@ class Model {
   mesh::Mesh mesh_;
   solver::Solver solver_;
   tracers::Tracers tracers_;
+  std::uint64_t step_ = 0;
+  reprise::Handle first_flow_level_ = get_flow().flow.handle;
+  reprise::Handle first_mass_level_ = get_masses().handle;
+  double start_date_;
   io::SnapshotWriter snapshots_;
   diagnostics::Diagnostics diagnostics_;
-  std::uint64_t step_ = 0;
+  reprise::Access<state::ProgressRecord> progress_;
 };
 
 }  // namespace coastal

@@ -112,10 +112,31 @@ TEST(MeshFile, ResumeAcceptsAMovedFileAndRefusesAChangedOne) {
         run_square(options, "square.14", square_mesh, {"--refine", "2", "--steps", "3000"}),
         run_square(options, "square.14", square_mesh, concatenate(arguments, {"--station", "1,2"}))}) {
     EXPECT_NE(result.exit_status, 0);
-    EXPECT_THAT(result.standard_error, ::testing::HasSubstr("the program or its input has changed")) << result;
+    EXPECT_THAT(result.standard_error,
+                ::testing::ContainsRegex("the program or its input has changed|square.14 differs"))
+        << result;
   }
   EXPECT_EQ(run_square(options, "moved.14", square_mesh, arguments).parse_summary().at("checksum"),
             first.parse_summary().at("checksum"));
+}
+
+TEST(ForcingFile, FinishedRunContinuesWithAppendedRowsAndRefusesChangedOnes) {
+  const TemporaryDirectory directory;
+  const auto run_lagoon = [&](const Arguments& options, const std::string& rows, const std::string& step_count) {
+    write_file(directory / "tide.csv", "time,elevation\n0,0\n" + rows);
+    return run_reprise(options,
+                       {get_program_path("coastal"), "--forcing", directory / "tide.csv", "--steps", step_count});
+  };
+  const Arguments options{"--nodes", "2", "--workers", "1", "--run-directory", directory / "run"};
+  ASSERT_EQ(run_lagoon(options, "5000,0.2\n", "100").exit_status, 0);
+  const RunResult changed = run_lagoon(concatenate(options, {"--resume"}), "5000,0.3\n40000,0\n", "400");
+  EXPECT_NE(changed.exit_status, 0);
+  EXPECT_THAT(changed.standard_error, ::testing::HasSubstr("has changed")) << changed;
+  const RunResult resumed = run_lagoon(concatenate(options, {"--resume"}), "5000,0.2\n40000,0\n", "400");
+  ASSERT_EQ(resumed.exit_status, 0) << resumed;
+  EXPECT_GT(resumed.report.at("recoveries").back().at("resumed_position"), 100 * 16);
+  EXPECT_EQ(resumed.parse_summary().at("checksum"),
+            run_lagoon({"--sequential"}, "5000,0.2\n40000,0\n", "400").parse_summary().at("checksum"));
 }
 
 }  // namespace

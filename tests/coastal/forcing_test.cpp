@@ -72,9 +72,11 @@ TEST(Forcing, WindIsMatchedByNameAndConverted) {
 }
 
 TEST(Forcing, DatesCountFromTheStartDate) {
-  const std::string text = "time,elevation\n1970-01-02,0\n1970-01-03,1\n";
-  EXPECT_EQ(parse_forcing(text, "tide.csv").start_date, 86400);
-  EXPECT_EQ(parse_forcing(text, "tide.csv", 90000).records[0].time, -3600);
+  const ForcingFile file = parse_forcing("time,elevation\n1970-01-02,0\n1970-01-03,1\n", "tide.csv");
+  EXPECT_EQ(file.start_date, 86400);
+  Simulation simulation(mesh::generate_lagoon(),
+                        {.forcing = {.records = file.records, .start_date = file.start_date}, .start_date = 86000});
+  EXPECT_THAT([&] { simulation.advance_steps(1); }, throws_input_error("the forcing starts at 400 s"));
 }
 
 TEST(Forcing, MalformedFileGivesLineAndCause) {

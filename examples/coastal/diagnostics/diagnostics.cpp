@@ -56,7 +56,8 @@ void append_row(reprise::ReadWrite<double> series, Read<Flow> stations, double t
   }
 }
 
-void write_rows(Read<double> series, reprise::OutputFile output, std::uint64_t station_count, std::uint64_t row_count) {
+void write_rows(Read<double> series, reprise::OutputFile output, std::uint64_t station_count, std::uint64_t first_row,
+                std::uint64_t last_row) {
   fmt::ostream file = fmt::output_file(output.staging_path);
   file.print("step,time,volume,energy,wet_area");
   for (const TracerDescription& tracer : tracer_descriptions) file.print(",{}_mass", tracer.name);
@@ -64,7 +65,7 @@ void write_rows(Read<double> series, reprise::OutputFile output, std::uint64_t s
     file.print(",elevation_{0},velocity_x_{0},velocity_y_{0}", station);
   }
   const std::size_t column_count = get_column_count(station_count);
-  for (std::uint64_t row = 0; row < row_count; ++row) {
+  for (std::uint64_t row = first_row; row <= last_row; ++row) {
     file.print("\n{}", fmt::join(series.subspan(row * column_count, column_count), ","));
   }
   file.print("\n");
@@ -116,15 +117,18 @@ reprise::Future<Totals> Diagnostics::compute_totals(const FlowFields& flow, repr
 }
 
 void Diagnostics::record_sample(std::uint64_t step, const FlowFields& flow, reprise::Field<TracerMasses> masses) {
+  first_sample_step_ = std::min(first_sample_step_, step);
   runtime_.launch<append_row>(series_[series_tiles_[0]], flow.flow[station_cells_], flow.time,
                               compute_totals(flow, masses), step);
 }
 
 void Diagnostics::write_series(std::uint64_t step) {
-  if (output_directory_.empty()) return;
+  if (output_directory_.empty() || step < first_sample_step_) return;
   step -= step % sample_interval;
-  const std::string path = output_directory_ / fmt::format("series_{:07}.csv", get_first_step(step));
-  runtime_.launch<write_rows>(series_[series_tiles_[0]], path, station_count_, get_row_index(step) + 1);
+  const std::uint64_t first_step = std::max(first_sample_step_, get_first_step(step));
+  const std::string path = output_directory_ / fmt::format("series_{:07}.csv", first_step);
+  runtime_.launch<write_rows>(series_[series_tiles_[0]], path, station_count_, get_row_index(first_step),
+                              get_row_index(step));
 }
 
 void Diagnostics::dump_transect(std::uint64_t step, const FlowFields& flow) {

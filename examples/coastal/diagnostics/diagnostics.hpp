@@ -43,6 +43,7 @@ class Diagnostics {
   reprise::Subset transect_cells_;
   reprise::Subset station_cells_;
   std::uint64_t station_count_;
+  std::uint64_t first_sample_step_ = UINT64_MAX;
   reprise::Partition series_tiles_;
   reprise::Field<double> series_;
 };

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,7 @@ struct ForcingOptions {
   std::vector<ForcingRecord> records{};  ///< None, or at least two, which replace the tide and the wind.
   std::string name = "the forcing";      ///< Of `records`, in errors.
   std::vector<double> discharges{};      ///< Constant ones, if `records` has none.
+  std::optional<double> start_date{};    ///< Of time 0 of `records`, in seconds since 1970.
 };
 
 inline constexpr double m2_angular_frequency = 1.405257e-4;

@@ -46,8 +46,7 @@ class ForcingParser {
  public:
   ForcingParser(std::string_view text, const std::string& name) : name_(name), lines_(split_lines(text, name)) {}
 
-  ForcingFile parse_file(std::optional<double> start_date) && {
-    file_.start_date = start_date;
+  ForcingFile parse_file() && {
     find_header();
     select_columns();
     read_rows();
@@ -206,7 +205,7 @@ class ForcingParser {
     if (times.empty()) {
       times = read_numbers(time, -maximum_time, maximum_time, "s");
     } else {
-      const double start_date = file_.start_date.value_or(times[0]);
+      const double start_date = times[0];
       file_.start_date = start_date;
       for (double& value : times) value -= start_date;
     }
@@ -279,8 +278,8 @@ class ForcingParser {
 
 }  // namespace
 
-ForcingFile parse_forcing(std::string_view text, const std::string& name, std::optional<double> start_date) {
-  return ForcingParser(text, name).parse_file(start_date);
+ForcingFile parse_forcing(std::string_view text, const std::string& name) {
+  return ForcingParser(text, name).parse_file();
 }
 
 }  // namespace coastal::io

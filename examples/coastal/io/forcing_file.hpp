@@ -11,12 +11,12 @@ namespace coastal::io {
 
 struct ForcingFile {
   std::vector<ForcingRecord> records;
-  std::optional<double> start_date;  ///< Of model time 0, in seconds since 1970.
+  std::optional<double> start_date;  ///< Of time 0, in seconds since 1970.
   std::vector<std::string> ignored_columns;
 };
 
 /// Matches columns by the header. Without one they are time, elevation and, optionally, two wind components. Dates
-/// count from `start_date`, or else from the first row. Throws InputError with the line number.
-ForcingFile parse_forcing(std::string_view text, const std::string& name, std::optional<double> start_date = {});
+/// count from the first row. Throws InputError with the line number.
+ForcingFile parse_forcing(std::string_view text, const std::string& name);
 
 }  // namespace coastal::io

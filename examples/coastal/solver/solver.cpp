@@ -25,7 +25,7 @@ Solver::Solver(reprise::Runtime& runtime, const MeshFields& mesh, const Options&
       next_flow_(runtime.create_field<Flow>("flow_1", mesh.cell_tiles)),
       scheme_(options.method == Method::semi_implicit ? create_implicit_scheme(runtime, mesh)
                                                       : create_explicit_scheme(runtime, mesh)),
-      step_control_(runtime, mesh, scheme_->get_wave_courant_number(), options.cfl_interval, {}) {
+      step_control_(runtime, mesh, scheme_->get_wave_courant_number(), options.cfl_interval) {
   runtime.launch_index<initialize_flow>(mesh.tile_count, mesh.cells[mesh.cell_tiles], fields_.flow[mesh.cell_tiles],
                                         options.initial_elevation);
   if (mesh.structure_tiles.get_element_count() > 0) structures_.emplace(runtime, mesh);

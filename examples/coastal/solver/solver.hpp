@@ -48,6 +48,9 @@ class Solver {
 
   /// `flow` rotates between time levels, so call this again after each step.
   [[nodiscard]] const FlowFields& get_fields() const { return fields_; }
+  StepControl& get_step_control() { return step_control_; }
+  /// For a hot start, after `flow` has been loaded.
+  void set_time(double time) { fields_.time = time; }
 
  private:
   const MeshFields& mesh_;

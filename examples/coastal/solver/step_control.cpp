@@ -45,23 +45,29 @@ COASTAL_VECTORIZED float find_maximum_rate(Read<Cell> cells, Read<float> sizes, 
   return std::bit_cast<float>(maximum_bits);
 }
 
-double estimate_step_duration(Read<Cell> cells, Read<float> sizes, Read<Flow> flow, reprise::PointIndex tile,
+double estimate_step_duration(reprise::ReadWrite<TileEstimates> estimates, std::uint32_t estimate_index,
+                              Read<Cell> cells, Read<float> sizes, Read<Flow> flow, reprise::PointIndex tile,
                               double wave_courant_number) {
   const double rate = find_maximum_rate(cells, sizes, flow, wave_courant_number);
   if (!std::isfinite(rate)) {
     throw std::runtime_error(fmt::format("the solver is unstable: tile {} has a negative depth or NaN", tile.value));
   }
-  return 1 / std::max(rate, 1 / maximum_step_duration);
+  return estimates[0][estimate_index] = 1 / std::max(rate, 1 / maximum_step_duration);
 }
 
 }  // namespace
 
 StepControl::StepControl(reprise::Runtime& runtime, const MeshFields& mesh, double wave_courant_number,
-                         std::uint64_t maximum_interval, const StepControlState& state)
-    : runtime_(runtime), mesh_(mesh), maximum_interval_(maximum_interval), state_(state) {
-  if (std::exchange(state_.wave_courant_number, wave_courant_number) != wave_courant_number) {
-    state_.current.duration = state_.next.duration = 0;
-  }
+                         std::uint64_t maximum_interval)
+    : runtime_(runtime),
+      mesh_(mesh),
+      maximum_interval_(maximum_interval),
+      estimates_(runtime.create_field<TileEstimates>("step_estimates", mesh.tile_elements)) {
+  state_.wave_courant_number = wave_courant_number;
+}
+
+void StepControl::restore_state(const StepControlState& state) {
+  if (state.wave_courant_number == state_.wave_courant_number) state_ = state;
 }
 
 double StepControl::choose_duration(std::uint64_t step, reprise::Field<Flow> flow, double boundary_elevation) {
@@ -78,13 +84,16 @@ double StepControl::choose_duration(std::uint64_t step, reprise::Field<Flow> flo
     }
     state_.current = next;
     state_.next.boundary_elevation = boundary_elevation;
+    state_.is_next_pending = 1;
+    state_.estimate_index = 1 - state_.estimate_index;
     next_duration_ = estimate_duration(flow);
   }
   return state_.current.duration;
 }
 
 StepControlState StepControl::read_state() {
-  if (!next_duration_.is_empty()) state_.next.duration = runtime_.wait(std::exchange(next_duration_, {}));
+  if (std::exchange(state_.is_next_pending, 0) != 0)
+    state_.next.duration = runtime_.wait(std::exchange(next_duration_, {}));
   return state_;
 }
 
@@ -99,9 +108,11 @@ std::uint64_t StepControl::choose_interval(std::uint64_t step) const {
 
 reprise::Future<double> StepControl::estimate_duration(reprise::Field<Flow> flow) {
   const reprise::Partition& cells = mesh_.cell_tiles;
-  return runtime_.reduce(reprise::Reduction::min, runtime_.launch_index<estimate_step_duration>(
-                                                      mesh_.tile_count, mesh_.cells[cells], mesh_.cell_sizes[cells],
-                                                      flow[cells], reprise::point_index, state_.wave_courant_number));
+  return runtime_.reduce(
+      reprise::Reduction::min,
+      runtime_.launch_index<estimate_step_duration>(mesh_.tile_count, estimates_[mesh_.tile_elements],
+                                                    state_.estimate_index, mesh_.cells[cells], mesh_.cell_sizes[cells],
+                                                    flow[cells], reprise::point_index, state_.wave_courant_number));
 }
 
 }  // namespace coastal::solver
