@@ -7,11 +7,8 @@ namespace {
 
 /// Small tiles share a snapshot operation, whose plan would otherwise be larger than their data.
 constexpr std::size_t max_snapshot_group_bytes = std::size_t{16} << 10;
-
-/// 1 + the index of the last write to `tile` in `writes`, or 0.
-std::uint32_t find_last_write(const std::vector<Coherence::Invalidation>& writes, const Tile& tile) {
-  return tile.analyzer_index < writes.size() && writes[tile.analyzer_index].tile == &tile ? tile.analyzer_index + 1 : 0;
-}
+/// Testing each point of a smaller index launch costs less than looking up the relevant ones.
+constexpr std::uint64_t min_looked_up_point_count = 8;
 
 }  // namespace
 
@@ -23,86 +20,148 @@ void Analyzer::reset() {
   draft_.operations.clear();
   draft_.views.clear();
   draft_.access_types.clear();
-  draft_.staged_plans.clear();
+  draft_.coherence.written_ranges.resize(0);
   draft_.task_count = 0;
   draft_.transfer_bytes = 0;
   links_.reset();
   copy_uses_.clear();
-  previous_writes_.clear();
+  access_type_offsets_.clear();
+  plan_views_.clear();
+  logged_tiles_.clear();
 }
 
 std::shared_ptr<Recording> Analyzer::finish() {
   for (const CopyUse& use : copy_uses_) {
     if (!is_overwritten(*use.copy->slice, use.write_count)) draft_.coherence.valid_copies.push_back(use.copy);
   }
+  draft_.views.insert(draft_.views.end(), plan_views_.begin(), plan_views_.end());
   auto recording = std::make_shared<Recording>(draft_);
   recording->id = ++recording_count_;
   if (!recording->operations.empty()) recording->links = links_.finish();
   std::size_t offset = 0;
+  auto access_type_offset = access_type_offsets_.begin();
   for (OperationPlan& operation : recording->operations) {
+    if (operation.kind != OperationKind::task) continue;
+    operation.plan_offset = static_cast<std::uint32_t>(plan_views_.size());
     operation.views = recording->views.data() + offset;
-    operation.access_types = recording->access_types.data() + offset;
-    operation.staged_plans = recording->staged_plans.data() + offset;
+    operation.access_types = recording->access_types.data() + *access_type_offset++;
     offset += operation.access_count;
   }
   return recording;
 }
 
+bool Analyzer::list_relevant_points(LaunchView launch) {
+  points_.clear();
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    const AccessWord access = launch.get_access(index);
+    if (!registry_.get_subset(access.get_subset_key()).is_list) {
+      if (find_relevant_plan(access, 0, false) != nullptr) return false;
+      continue;
+    }
+    const LocalField& field = local_data_.get_field(access.get_field_key());
+    field.partition->find_points(registry_, access.get_subset_key(), field.local_elements, points_);
+    if (!access.is_read_only())
+      field.partition->find_points(registry_, access.get_subset_key(), field.watched_remote_elements, points_);
+  }
+  // A point with no element is placed by its index.
+  for (const IndexRange tiles :
+       local_data_.get_local_tile_ranges(static_cast<std::uint32_t>(launch.get_point_count()))) {
+    for (auto tile = static_cast<std::uint32_t>(tiles.begin); tile < tiles.end; ++tile) points_.push_back(tile);
+  }
+  std::ranges::sort(points_);
+  points_.erase(std::unique(points_.begin(), points_.end()), points_.end());
+  return true;
+}
+
+template <class Visitor>
+void Analyzer::for_each_relevant_point(LaunchView launch, const Visitor& visit) {
+  if (launch.get_point_count() >= min_looked_up_point_count && layout_.node_count > 2 && list_relevant_points(launch)) {
+    std::ranges::for_each(points_, visit);
+  } else {
+    for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) visit(point);
+  }
+}
+
+void Analyzer::add_written_ranges(LaunchView launch) {
+  auto& ranges = draft_.coherence.written_ranges;
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    const AccessWord access = launch.get_access(index);
+    if (access.is_read_only()) continue;
+    const LocalField* field = &local_data_.get_field(access.get_field_key());
+    const SubsetEntry& subset = registry_.get_subset(access.get_subset_key());
+    const IndexRange bounds = subset.is_list ? IndexRange{0, max_element_count} : subset.indices.get_bounds();
+    const auto range =
+        std::find_if(ranges.rbegin(), ranges.rend(), [=](const auto& written) { return written.field == field; });
+    if (range == ranges.rend()) {
+      ranges.push_back({field, bounds});
+    } else {
+      range->elements = {std::min(range->elements.begin, bounds.begin), std::max(range->elements.end, bounds.end)};
+    }
+  }
+}
+
 std::shared_ptr<Recording> Analyzer::analyze(std::span<const std::uint64_t> words) {
-  // A first copy of a tile makes earlier writes of the fragment relevant, so the analysis then starts again.
+  // A first copy of a tile makes the fragment's other writes to it relevant, so the analysis then starts again.
   do {
     reset();
     std::uint32_t record_index = 0;
     for_each_launch(words, [&](LaunchView launch) {
-      for (std::uint64_t point = 0; point < launch.get_point_count(); ++point)
-        analyze_point(launch, point, record_index);
+      if (layout_.node_count > 1) add_written_ranges(launch);
+      for_each_relevant_point(launch, [&](std::uint64_t point) { analyze_point(launch, point, record_index); });
       if (launch.get_action().is_local()) ++record_index;
     });
-  } while (draft_.coherence.watch_version != local_data_.get_watch_version());
+  } while (!draft_.coherence.has_all_invalidations());
+  draft_.coherence.watch_version = local_data_.get_watch_version();
   return finish();
 }
 
 void Analyzer::refresh_invalidations(std::span<const std::uint64_t> words, Coherence& coherence) {
   reset();
   for_each_launch(words, [&](LaunchView launch) {
-    for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
-      if (launch.get_access(index).is_read_only()) continue;
-      for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) {
+    for_each_relevant_point(launch, [&](std::uint64_t point) {
+      for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+        if (launch.get_access(index).is_read_only()) continue;
         const AccessPlan* plan = find_relevant_plan(launch.get_access(index), point, false);
         if (plan == nullptr) continue;
         for (const TileSlice& slice : plan->slices) log_write(slice);
       }
-    }
+    });
   });
   coherence.invalidations = draft_.coherence.invalidations;
-  coherence.watch_version = draft_.coherence.watch_version;
-}
-
-const DependenceGraph& Analyzer::compose_links(std::span<const Recording* const> recordings) {
-  links_.reset();
-  for (const Recording* recording : recordings) links_.append_links(recording->links);
-  return links_.finish();
 }
 
 std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field) {
   reset();
-  const std::unique_ptr<AccessPlan> plan = local_data_.create_plan(field, IndexSet(field.local_elements));
-  const std::uint32_t tile_count = field.tile_count;
   auto operations = std::make_shared<TileOperations>();
-  for (auto* slice = plan->slices.begin(); slice != plan->slices.end();) {
-    TileSlice& group = operations->slices.emplace_back();
-    group.tile = slice->tile;
-    const std::uint16_t worker = choose_worker({slice->tile->index, tile_count});
-    do {
-      group.segments.push_back(slice->segments.front());
-      group.byte_count += slice->byte_count;
-      add_slice_use(*slice, false);
-    } while (++slice != plan->slices.end() && group.byte_count + slice->byte_count <= max_snapshot_group_bytes &&
-             slice->tile->index == group.tile->index + group.segments.size() &&
-             choose_worker({slice->tile->index, tile_count}) == worker);
-    draft_.operations.push_back({.kind = OperationKind::snapshot, .worker = worker, .slice = &group});
+  std::vector<Segment> segments;
+  TileSlice* group = nullptr;  // The first slice of an operation has the segments of all.
+  std::uint16_t worker = 0;
+  const auto finish_group = [&] {
+    group->segments = Segments(segments);
+    draft_.operations.push_back({.kind = OperationKind::snapshot,
+                                 .worker = worker,
+                                 .peer = 0,
+                                 .slice = std::exchange(group, nullptr),
+                                 .tag = 0});
     links_.finish_operation();
-  }
+    segments.clear();
+  };
+  for_each_tile_run(IndexSet(field.local_elements), field.entry->offsets, [&](std::uint32_t index, IndexRange) {
+    const std::span<std::byte> memory = field.storage.get_memory(index);
+    const std::uint16_t tile_worker = choose_worker({index, field.tile_count});
+    if (group != nullptr && (group->byte_count + memory.size() > max_snapshot_group_bytes ||
+                             index != group->tile->index + segments.size() || tile_worker != worker)) {
+      finish_group();
+    }
+    Tile& tile = local_data_.get_tile(field, index);
+    TileSlice& slice = operations->slices.emplace_back(TileSlice{.resource = &tile, .tile = &tile});
+    if (group == nullptr) group = &slice;
+    worker = tile_worker;
+    group->byte_count += memory.size();
+    segments.push_back({memory.data(), memory.size()});
+    links_.add_use(slice, false);
+  });
+  if (group != nullptr) finish_group();
   operations->recording = finish();
   return operations;
 }
@@ -112,11 +171,7 @@ std::shared_ptr<TileOperations> Analyzer::plan_transfers(
   reset();
   auto operations = std::make_shared<TileOperations>();
   for (const auto& [tile, memory, peer, is_send] : transfers) {
-    TileSlice& slice = operations->slices.emplace_back();
-    slice.tile = tile;
-    slice.byte_count = memory.size();
-    slice.segments = create_segments({&memory, 1});
-    slice.is_whole_tile = true;
+    TileSlice& slice = operations->slices.emplace_back(TileSlice{tile, nullptr, tile, memory.size(), Segments(memory)});
     add_transfer(is_send ? OperationKind::send : OperationKind::receive,
                  {0, 0, peer, {tile->index, tile->field->tile_count}},
                  make_tag(MessageKind::migration, message_counts[peer]++), peer, slice);
@@ -177,6 +232,7 @@ void Analyzer::fetch_slices(const Point& point, std::size_t access_index, Access
     const std::uint32_t home = slice.tile->home;
     if (is_local == (home == layout_.node_index) || use_copy(local_data_.get_copy(slice, point.owner))) continue;
     const std::uint64_t tag = make_tag(MessageKind::fetch, access_index, &slice - plan.slices.data());
+    if (!is_local) LocalData::prepare_home_slice(plan, slice);
     add_transfer(is_local ? OperationKind::receive : OperationKind::send, point, tag, is_local ? home : point.owner,
                  slice);
   }
@@ -184,6 +240,7 @@ void Analyzer::fetch_slices(const Point& point, std::size_t access_index, Access
 
 void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t record_index) {
   const TaskType& task = launch.get_task();
+  const std::size_t first_type = draft_.access_types.size();
   bool is_plain = !task.has_result && !launch.has_output();
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
     const Privilege privilege = launch.get_access(index).get_privilege();
@@ -192,16 +249,18 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
     if (is_reduction(privilege)) {
       draft_.transfer_bytes += plan.element_count * plan.field->type.size;
     } else {
-      for (const TileSlice& slice : plan.slices) add_slice_use(slice, privilege != Privilege::read);
+      for (const TileSlice& slice : plan.slices) links_.add_use(slice, privilege != Privilege::read);
       const Segments& segments = LocalData::get_view_segments(plan);
-      if (segments.size() == 1 && segments[0].count == 1) direct_memory = segments[0].data;
+      if (segments.is_contiguous()) direct_memory = segments.get_block().data();
     }
     const bool is_staged = direct_memory == nullptr && plan.element_count != 0;
     is_plain = is_plain && !is_staged;
-    draft_.views.push_back({direct_memory, plan.element_count});
+    draft_.views.push_back(is_staged ? DynamicView{&plan, plan.element_count | OperationPlan::staged_flag}
+                                     : DynamicView{direct_memory, plan.element_count});
+    if (layout_.node_count > 1) plan_views_.push_back({&plan, 0});
     draft_.access_types.push_back({plan.field->type, privilege});
-    draft_.staged_plans.push_back(is_staged ? &plan : nullptr);
   }
+  share_access_types(first_type);
   links_.finish_operation();
   draft_.operations.push_back({.is_index = launch.is_index(),
                                .is_plain = is_plain,
@@ -212,8 +271,21 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
                                .record_index = record_index,
                                .position_offset = point.position_offset,
                                .placement = point.placement,
-                               .task = &task});
+                               .plan_offset = 0,
+                               .task = &task,
+                               .views = nullptr});
   if (!task.is_internal) ++draft_.task_count;
+}
+
+void Analyzer::share_access_types(std::size_t first) {
+  const std::span types(draft_.access_types);
+  const std::uint32_t previous = access_type_offsets_.empty() ? 0 : access_type_offsets_.back();
+  const bool is_equal = std::ranges::equal(types.subspan(previous, first - previous), types.subspan(first),
+                                           [](AccessType left, AccessType right) {
+                                             return left.element == right.element && left.privilege == right.privilege;
+                                           });
+  if (is_equal) draft_.access_types.resize(first);
+  access_type_offsets_.push_back(is_equal ? previous : static_cast<std::uint32_t>(first));
 }
 
 void Analyzer::update_slices(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan) {
@@ -222,13 +294,14 @@ void Analyzer::update_slices(const Point& point, std::size_t access_index, Privi
     log_write(slice);
     const bool is_home = slice.tile->home == layout_.node_index;
     const std::uint64_t tag = make_tag(MessageKind::update, access_index, &slice - plan.slices.data());
+    if (is_home && (is_reduction(privilege) || !is_local)) LocalData::prepare_home_slice(plan, slice);
     if (is_reduction(privilege)) {
       if (is_home)
         add_transfer(OperationKind::fold, point, tag, point.owner, slice).reduction = get_reduction(privilege);
     } else if (is_local != is_home) {
       // The task wrote its copy, which therefore stays valid.
       Copy& copy = local_data_.get_copy(slice, point.owner);
-      copy_uses_[copy.analyzer_index].write_count = static_cast<std::uint32_t>(previous_writes_.size());
+      copy_uses_[copy.analyzer_index].write_count = get_write_count();
       add_transfer(is_local ? OperationKind::send : OperationKind::receive, point, tag,
                    is_local ? slice.tile->home : point.owner, slice);
     }
@@ -237,23 +310,16 @@ void Analyzer::update_slices(const Point& point, std::size_t access_index, Privi
 
 OperationPlan& Analyzer::add_transfer(OperationKind kind, const Point& point, std::uint64_t tag, std::uint32_t peer,
                                       TileSlice& slice) {
-  add_slice_use(slice, kind != OperationKind::send);
+  links_.add_use(slice, kind != OperationKind::send);
   links_.finish_operation();
   draft_.transfer_bytes += slice.byte_count;
   return draft_.operations.emplace_back(OperationPlan{.kind = kind,
-                                                      .peer = peer,
+
                                                       .position_offset = point.position_offset,
                                                       .placement = point.placement,
+                                                      .peer = peer,
                                                       .slice = &slice,
                                                       .tag = tag});
-}
-
-void Analyzer::add_slice_use(const TileSlice& slice, bool is_write) {
-  if (slice.tile->home == layout_.node_index) {
-    links_.add_use(*slice.tile, slice.get_elements(), is_write);
-  } else {
-    links_.add_use(*slice.copies.find(layout_.node_index)->second, nullptr, is_write);
-  }
 }
 
 std::uint16_t Analyzer::choose_worker(Placement placement) {
@@ -261,20 +327,22 @@ std::uint16_t Analyzer::choose_worker(Placement placement) {
 }
 
 void Analyzer::log_write(const TileSlice& slice) {
-  if (!slice.tile->has_remote_copies) return;
-  std::vector<Coherence::Invalidation>& writes = draft_.coherence.invalidations;
-  previous_writes_.push_back(find_last_write(writes, *slice.tile));
-  slice.tile->analyzer_index = static_cast<std::uint32_t>(writes.size());
-  writes.push_back({slice.tile, slice.get_elements()});
+  Tile& tile = *slice.tile;
+  if (!tile.has_remote_copies) return;
+  if (!is_logged(tile)) {
+    tile.analyzer_index = static_cast<std::uint32_t>(logged_tiles_.size());
+    logged_tiles_.push_back(&tile);
+    if (logged_writes_.size() == tile.analyzer_index) logged_writes_.emplace_back();
+    logged_writes_[tile.analyzer_index].clear();
+  }
+  logged_writes_[tile.analyzer_index].add_use(UseList::Kind::writes, {slice.elements, get_write_count()}, 0);
+  draft_.coherence.invalidations.push_back({&tile, slice.elements});
 }
 
 bool Analyzer::is_overwritten(const TileSlice& slice, std::uint32_t since_write_count) const {
-  const std::vector<Coherence::Invalidation>& writes = draft_.coherence.invalidations;
-  for (std::uint32_t write = find_last_write(writes, *slice.tile); write > since_write_count;
-       write = previous_writes_[write - 1]) {
-    if (overlaps(writes[write - 1].elements, slice.get_elements())) return true;
-  }
-  return false;
+  return is_logged(*slice.tile) &&
+         logged_writes_[slice.tile->analyzer_index].find_use(UseList::Kind::writes, slice.elements, since_write_count,
+                                                             0, [](UseList::Use) { return true; });
 }
 
 bool Analyzer::use_copy(Copy& copy) {
@@ -283,7 +351,7 @@ bool Analyzer::use_copy(Copy& copy) {
     copy.analyzer_index = static_cast<std::uint32_t>(copy_uses_.size());
     copy_uses_.push_back({&copy, 0});
   }
-  const auto write_count = static_cast<std::uint32_t>(previous_writes_.size());
+  const auto write_count = get_write_count();
   if (is_overwritten(*copy.slice, std::exchange(copy_uses_[copy.analyzer_index].write_count, write_count)))
     return false;
   if (!is_first_use) return true;

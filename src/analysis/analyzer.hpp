@@ -18,14 +18,12 @@ class Analyzer {
         local_data_(local_data),
         layout_(layout),
         worker_count_(worker_count),
-        links_(window_size) {}
+        links_(DependenceGraphBuilder::Scope::fragment, window_size) {}
 
   /// Analyzes the launches of `words` for the current validity of copies.
   std::shared_ptr<Recording> analyze(std::span<const std::uint64_t> words);
   /// Completes the invalidations of a recording of `words` after more tiles have become watched.
   void refresh_invalidations(std::span<const std::uint64_t> words, Coherence& coherence);
-  /// The links of `recordings` in sequence. The result is valid until the next call.
-  const DependenceGraph& compose_links(std::span<const Recording* const> recordings);
   /// Snapshot operations for the local tiles of `field`.
   std::shared_ptr<TileOperations> plan_snapshot(LocalField& field);
   /// One message for each of `transfers`. `message_counts` numbers those of one migration, by peer.
@@ -46,17 +44,30 @@ class Analyzer {
 
   void reset();
   std::shared_ptr<Recording> finish();
+  /// Calls `visit(point)` in order for the points of `launch` that may be in this node's share.
+  template <class Visitor>
+  void for_each_relevant_point(LaunchView launch, const Visitor& visit);
+  /// Fills `points_`, or returns false if every point may be relevant.
+  bool list_relevant_points(LaunchView launch);
+  void add_written_ranges(LaunchView launch);
   void analyze_point(LaunchView launch, std::uint64_t point_index, std::uint32_t record_index);
   /// Returns null if the access is outside this node's share.
   AccessPlan* find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task);
   void fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan);
   void add_task(LaunchView launch, const Point& point, std::uint32_t record_index);
+  /// The current task's access types start at `first`. Replaces them with those of the previous task if they are equal.
+  void share_access_types(std::size_t first);
   void update_slices(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan);
   OperationPlan& add_transfer(OperationKind kind, const Point& point, std::uint64_t tag, std::uint32_t peer,
                               TileSlice& slice);
-  void add_slice_use(const TileSlice& slice, bool is_write);
   [[nodiscard]] std::uint16_t choose_worker(Placement placement);
 
+  [[nodiscard]] std::uint32_t get_write_count() const {
+    return static_cast<std::uint32_t>(draft_.coherence.invalidations.size());
+  }
+  [[nodiscard]] bool is_logged(const Tile& tile) const {
+    return tile.analyzer_index < logged_tiles_.size() && logged_tiles_[tile.analyzer_index] == &tile;
+  }
   void log_write(const TileSlice& slice);
   [[nodiscard]] bool is_overwritten(const TileSlice& slice, std::uint32_t since_write_count) const;
   /// Notes that `copy` is valid from here on, and returns whether it was before.
@@ -73,7 +84,12 @@ class Analyzer {
   DependenceGraphBuilder links_;
   std::vector<AccessPlan*> point_plans_;
   std::vector<CopyUse> copy_uses_;
-  std::vector<std::uint32_t> previous_writes_;  ///< For each invalidation, 1 + the tile's previous one, or 0.
+  std::vector<std::uint32_t> points_;
+  std::vector<DynamicView> plan_views_;             ///< See OperationPlan::plan_offset.
+  std::vector<std::uint32_t> access_type_offsets_;  ///< For each task, into the draft's `access_types`.
+  std::vector<const Tile*> logged_tiles_;
+  /// Parallel to `logged_tiles_`, and never shrunk. The operation of a write is its index among the invalidations.
+  std::vector<UseList> logged_writes_;
 };
 
 }  // namespace reprise

@@ -4,75 +4,117 @@
 
 namespace reprise {
 
+void DependenceGraph::apply_exit(std::uint64_t first_operation, std::uint64_t first_pending) const {
+  // What a finished use would replace has finished too.
+  std::size_t operation = std::max(first_pending, first_operation + first_exit_operation) - first_operation;
+  for (; operation + 1 < offsets.size(); ++operation) {
+    for (const SliceUses use : get_uses(operation)) {
+      if (!use.is_exit) continue;
+      for (const TileSlice& slice : use.get_slices())
+        slice.resource->history.add_use({slice.get_used_elements(), first_operation + operation}, use.is_write,
+                                        first_pending);
+    }
+  }
+}
+
 void DependenceGraphBuilder::reset() {
-  links_.offsets.assign(1, {});
-  links_.distances.clear();
-  links_.entry_uses.clear();
-  links_.exit_uses.clear();
+  graph_.offsets.assign(1, {});
+  graph_.distances.clear();
+  graph_.uses.clear();
+  uses_.clear();
+  finished_use_count_ = use_count_limit_ = 0;
   resources_.clear();
 }
 
-History& DependenceGraphBuilder::get_history(Resource& resource) {
-  if (resource.builder_index >= resources_.size() || resources_[resource.builder_index] != &resource) {
-    resource.builder_index = static_cast<std::uint32_t>(resources_.size());
+inline std::uint32_t DependenceGraphBuilder::find_history(Resource& resource) {
+  std::uint32_t& index = resource.builder_indices[static_cast<std::size_t>(scope_)];
+  if (index >= resources_.size() || resources_[index] != &resource) {
+    index = static_cast<std::uint32_t>(resources_.size());
     resources_.push_back(&resource);
-    if (histories_.size() < resources_.size()) histories_.emplace_back();
-    histories_[resource.builder_index].clear();
+    if (histories_.size() == index) histories_.emplace_back();
+    histories_[index].clear();
   }
-  return histories_[resource.builder_index];
+  return index;
 }
 
-void DependenceGraphBuilder::link_use(Resource& resource, const IndexSet* elements, bool is_write) {
+void DependenceGraphBuilder::add_use(const TileSlice& slice, bool is_write) {
   const std::uint32_t operation = get_operation();
-  const bool is_covered = get_history(resource).find_conflicts(elements, is_write, 0, [&](std::uint64_t predecessor) {
-    if (operation - predecessor < window_size_)
-      links_.distances.push_back(operation - static_cast<std::uint32_t>(predecessor));
-  });
-  if (!is_covered) links_.entry_uses.push_back({&resource, elements, operation, is_write});
+  const std::uint32_t history = find_history(*slice.resource);
+  const bool is_covered = histories_[history].find_conflicts(
+      slice.get_used_elements(), is_write, get_first_pending(), [&](std::uint64_t predecessor) {
+        graph_.distances.push_back(operation - static_cast<std::uint32_t>(predecessor));
+      });
+  uses_.push_back({&slice, operation, history, is_write, !is_covered && operation < window_size_});
 }
 
-void DependenceGraphBuilder::add_use(Resource& resource, const IndexSet* elements, bool is_write) {
-  link_use(resource, elements, is_write);
-  current_uses_.push_back({&resource, elements, get_operation(), is_write});
+void DependenceGraphBuilder::update_histories() {
+  const std::uint32_t first_pending = get_first_pending();
+  for (const Use use : std::span(uses_).subspan(std::exchange(finished_use_count_, uses_.size()))) {
+    histories_[use.history].add_use({use.slice->get_used_elements(), use.operation}, use.is_write, first_pending);
+  }
+}
+
+void DependenceGraphBuilder::finish_distances() {
+  // The latest predecessor comes first, since it is the likeliest to be unfinished.
+  const auto first = graph_.distances.begin() + graph_.offsets.back().distance;
+  if (graph_.distances.end() - first > 1) {
+    std::sort(first, graph_.distances.end());
+    graph_.distances.erase(std::unique(first, graph_.distances.end()), graph_.distances.end());
+  }
+  graph_.offsets.push_back({.distance = static_cast<std::uint32_t>(graph_.distances.size())});
 }
 
 void DependenceGraphBuilder::finish_operation() {
-  for (const ResourceUse& use : current_uses_) {
-    get_history(*use.resource).add_use({use.elements, use.operation}, use.is_write, 0);
-  }
-  current_uses_.clear();
-  // The latest predecessor comes first, since it is the likeliest to be unfinished.
-  const auto first = links_.distances.begin() + links_.offsets.back().distance;
-  std::sort(first, links_.distances.end());
-  links_.distances.erase(std::unique(first, links_.distances.end()), links_.distances.end());
-  links_.offsets.push_back(
-      {static_cast<std::uint32_t>(links_.distances.size()), static_cast<std::uint32_t>(links_.entry_uses.size())});
+  update_histories();
+  finish_distances();
 }
 
-void DependenceGraphBuilder::append_links(const DependenceGraph& links) {
-  const std::uint32_t first_operation = get_operation();
-  for (std::size_t operation = 0; operation + 1 < links.offsets.size(); ++operation) {
-    const std::span<const std::uint32_t> distances = links.get_distances(operation);
-    links_.distances.insert(links_.distances.end(), distances.begin(), distances.end());
-    for (const ResourceUse& use : links.get_entry_uses(operation)) link_use(*use.resource, use.elements, use.is_write);
-    finish_operation();
+void DependenceGraphBuilder::append_graph(const DependenceGraph& graph) {
+  for (std::size_t operation = 0; operation + 1 < graph.offsets.size(); ++operation) {
+    const std::span<const std::uint32_t> distances = graph.get_distances(operation);
+    graph_.distances.insert(graph_.distances.end(), distances.begin(), distances.end());
+    for (const SliceUses use : graph.get_uses(operation)) {
+      for (const TileSlice& slice : use.get_slices()) {
+        if (use.is_entry) {
+          add_use(slice, use.is_write);
+        } else {
+          uses_.push_back({&slice, get_operation(), find_history(*slice.resource), use.is_write != 0, false});
+        }
+      }
+    }
+    finish_distances();
   }
-  for (const ResourceUse& use : links.exit_uses) {
-    get_history(*use.resource).add_use({use.elements, first_operation + use.operation}, use.is_write, 0);
-  }
+  update_histories();
+  if (uses_.size() <= use_count_limit_) return;
+  std::erase_if(uses_, [first = get_first_pending()](Use use) { return !use.is_entry && use.operation < first; });
+  finished_use_count_ = uses_.size();
+  use_count_limit_ = uses_.size() + uses_.size() / 4;
 }
 
 const DependenceGraph& DependenceGraphBuilder::finish() {
-  for (std::size_t index = 0; index < resources_.size(); ++index) {
-    // Writers come first, so that applying them does not remove this sequence's readers.
-    for (const bool is_write : {true, false}) {
-      for (const History::Use& use : is_write ? histories_[index].get_writers() : histories_[index].get_readers()) {
-        links_.exit_uses.push_back(
-            {resources_[index], use.elements, static_cast<std::uint32_t>(use.operation), is_write});
+  const std::uint32_t first_pending = get_first_pending();
+  graph_.first_exit_operation = get_operation();
+  auto use = uses_.begin();
+  for (std::uint32_t operation = 0; operation < graph_.offsets.size(); ++operation) {
+    DependenceGraph::Offsets& offsets = graph_.offsets[operation];
+    offsets.use = graph_.uses.size();
+    for (; use != uses_.end() && use->operation == operation; ++use) {
+      const bool is_exit = operation >= first_pending && !histories_[use->history].is_replaced(operation);
+      if (!is_exit && !use->is_entry) continue;
+      if (is_exit) graph_.first_exit_operation = std::min(graph_.first_exit_operation, operation);
+      offsets.has_entry_use |= use->is_entry;
+      if (graph_.uses.size() != offsets.use) {
+        SliceUses& last = graph_.uses.back();
+        if (last.get_slices().data() + last.count == use->slice && last.is_write == use->is_write &&
+            last.is_entry == use->is_entry && last.is_exit == is_exit && last.count != SliceUses::max_count) {
+          ++last.count;
+          continue;
+        }
       }
+      graph_.uses.push_back({reinterpret_cast<std::uintptr_t>(use->slice), use->is_write, use->is_entry, is_exit, 1});
     }
   }
-  return links_;
+  return graph_;
 }
 
 }  // namespace reprise

@@ -1,105 +1,137 @@
 // Dependence state of one block of memory: the operations that a later access may have to wait for.
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
 #include <cstdint>
 #include <vector>
 
-#include "data/index_set.hpp"
+#include "analysis/region.hpp"
 
 namespace reprise {
 
-// In this directory, a null IndexSet pointer stands for all elements of a tile or a copy.
-
-inline bool overlaps(const IndexSet* left, const IndexSet* right) {
-  return left == nullptr || right == nullptr || left == right || left->find_common_index(*right).has_value();
-}
-inline bool covers(const IndexSet* outer, const IndexSet* inner) {
-  return outer == nullptr || outer == inner || (inner != nullptr && outer->contains_all(*inner));
-}
-
-/// The reads and writes that no later write covers, each in operation order. Overlap is tested per element, so
-/// dependences are exact, and a new subset refines nothing. Operations before `first_pending` have finished: their
-/// entries are dropped lazily and never dereferenced.
-class History {
+/// Accesses to one tile, in operation order. Operations before `first_pending` have finished: their entries are dropped
+/// lazily, and their regions, which may have been freed, are never dereferenced.
+class UseList {
  public:
   struct Use {
-    const IndexSet* elements;
+    const Region* elements;
     std::uint64_t operation;
   };
+  /// A list holds only reads or only writes. A write replaces the earlier ones of its region.
+  enum class Kind : bool { reads, writes };
 
-  /// Calls `depend_on(operation)` for each use that conflicts with the access. Returns whether a write covers the
-  /// access, in which case no use older than this history can matter.
+  /// Calls `visit(Use)`, in any order, for the uses from `first_operation` on that overlap `elements`, until that
+  /// returns true. `first_operation` must not be below `first_pending`.
+  template <class Visitor>
+  bool find_use(Kind kind, const Region* elements, std::uint64_t first_operation, std::uint64_t first_pending,
+                const Visitor& visit) const {
+    if (elements != nullptr && uses_.size() > max_scanned_region_count &&
+        uses_[uses_.size() - max_scanned_region_count - 1].operation >= first_operation &&
+        look_up_uses(kind, *elements, first_operation, first_pending)) [[unlikely]] {
+      return std::ranges::any_of(lookup_->found, visit);
+    }
+    for (auto use = uses_.rbegin(); use != uses_.rend() && use->operation >= first_operation; ++use) {
+      if (overlaps(use->elements, elements) && visit(*use)) return true;
+    }
+    return false;
+  }
+
+  void add_use(Kind kind, Use use, std::uint64_t first_pending) {
+    if (kind == Kind::writes && !lookup_ && uses_.size() <= max_scanned_region_count) {
+      std::erase_if(uses_, [&](const Use& old) { return old.elements == use.elements; });
+    }
+    if (uses_.size() == uses_.capacity()) [[unlikely]] {
+      remove_obsolete_uses(kind, first_pending);
+    }
+    uses_.push_back(use);
+  }
+  void clear() {
+    uses_.clear();
+    lookup_.reset();
+  }
+  [[nodiscard]] bool is_empty() const { return uses_.empty(); }
+
+ private:
+  /// Chains the uses of each region. It covers a prefix of `uses_`, and an index is 1 + that in `uses_`, or 0 for none.
+  struct Lookup {
+    absl::flat_hash_map<const Region*, std::uint32_t> last_indices;
+    std::vector<std::uint32_t> previous_indices;
+    std::vector<Use> found;
+  };
+
+  /// Fills Lookup::found, or returns false if a scan is cheaper.
+  bool look_up_uses(Kind kind, const Region& elements, std::uint64_t first_operation,
+                    std::uint64_t first_pending) const;
+  /// Also makes room for at least one more.
+  void remove_obsolete_uses(Kind kind, std::uint64_t first_pending);
+
+  std::vector<Use> uses_;
+  mutable std::unique_ptr<Lookup> lookup_;
+};
+
+/// The last write of all elements, and the accesses after it. Overlap is tested per element, so dependences are exact,
+/// and a new subset refines nothing.
+class History {
+ public:
+  using Use = UseList::Use;
+
+  /// Calls `depend_on(operation)` for uses that conflict with the access, such that it follows all of them. Returns
+  /// whether a write covers the access, in which case no use older than this history can matter.
   template <class Callback>
-  bool find_conflicts(const IndexSet* elements, bool is_write, std::uint64_t first_pending,
+  bool find_conflicts(const Region* elements, bool is_write, std::uint64_t first_pending,
                       const Callback& depend_on) const {
+    // A write that covers the access already follows every earlier use that overlaps it.
+    const std::uint64_t covering_end =
+        partial_writers_.is_empty() ? whole_write_end_ : find_partial_writers(elements, first_pending, depend_on);
     bool follows_reader = false;
     if (is_write) {
-      for (const Use& reader : readers_) {
-        if (reader.operation < first_pending || !overlaps(reader.elements, elements)) continue;
-        depend_on(reader.operation);
-        follows_reader = true;
-      }
+      readers_.find_use(UseList::Kind::reads, elements, std::max(covering_end, first_pending), first_pending,
+                        [&](Use reader) {
+                          depend_on(reader.operation);
+                          follows_reader = true;
+                          return false;
+                        });
     }
-    if (writers_.size() == 1 && writers_[0].elements == nullptr) {
-      // Every reader already follows this writer.
-      if (!follows_reader && writers_[0].operation >= first_pending) depend_on(writers_[0].operation);
-      return true;
-    }
-    bool is_covered = false;
-    for (const Use& writer : writers_) {
-      if (writer.operation < first_pending || !overlaps(writer.elements, elements)) continue;
-      depend_on(writer.operation);
-      is_covered = is_covered || covers(writer.elements, elements);
-    }
-    return is_covered;
+    if (!follows_reader && covering_end > first_pending) depend_on(covering_end - 1);
+    return covering_end != 0;
   }
 
   void add_use(Use use, bool is_write, std::uint64_t first_pending) {
     if (!is_write) {
-      if (readers_.size() == readers_.capacity()) {
-        erase_uses(readers_, [&](const Use& reader) { return reader.operation < first_pending; });
-        // Most lists are short, and there is one for each tile of each field.
-        readers_.reserve(readers_.size() < 8 ? readers_.size() + 1 : 2 * readers_.size());
-      }
-      readers_.push_back(use);
-    } else if (use.elements == nullptr) {
-      readers_.clear();
-      writers_.resize(1);
-      writers_[0] = use;
+      readers_.add_use(UseList::Kind::reads, use, first_pending);
+    } else if (use.elements != nullptr) {
+      partial_writers_.add_use(UseList::Kind::writes, use, first_pending);
     } else {
-      const auto is_obsolete = [&](const Use& old) {
-        return old.operation < first_pending || covers(use.elements, old.elements);
-      };
-      erase_uses(readers_, is_obsolete);
-      erase_uses(writers_, is_obsolete);
-      writers_.push_back(use);
+      clear();
+      whole_write_end_ = use.operation + 1;
     }
   }
 
-  [[nodiscard]] std::span<const Use> get_writers() const { return writers_; }
-  [[nodiscard]] std::span<const Use> get_readers() const { return readers_; }
+  /// Whether a later write of all elements has replaced the uses of `operation`.
+  [[nodiscard]] bool is_replaced(std::uint64_t operation) const { return operation + 1 < whole_write_end_; }
   void clear() {
-    writers_.clear();
+    whole_write_end_ = 0;
     readers_.clear();
+    if (!partial_writers_.is_empty()) partial_writers_.clear();
   }
 
  private:
-  template <class Uses, class Predicate>
-  static void erase_uses(Uses& uses, const Predicate& predicate) {
-    uses.erase(std::remove_if(uses.begin(), uses.end(), predicate), uses.end());
-  }
+  /// Returns 1 + the last write that covers `elements`, or 0. Calls `depend_on` for the overlapping writes after it.
+  std::uint64_t find_partial_writers(const Region* elements, std::uint64_t first_pending,
+                                     absl::FunctionRef<void(std::uint64_t)> depend_on) const;
 
-  absl::InlinedVector<Use, 1> writers_;
-  std::vector<Use> readers_;
+  std::uint64_t whole_write_end_ = 0;  ///< 1 + the operation, or 0.
+  UseList readers_;
+  UseList partial_writers_;
 };
 
 /// A local tile, or a local copy of remote elements.
 struct Resource {
+  /// Where each DependenceGraphBuilder last put this resource; it verifies the entry.
+  std::array<std::uint32_t, 2> builder_indices{};
   History history;
-  std::uint32_t builder_index = 0;  ///< Where DependenceGraphBuilder last put this resource; it verifies the entry.
 };
 
 }  // namespace reprise

@@ -2,20 +2,62 @@
 
 #include <algorithm>
 
+#include "data/bytes.hpp"
+
 namespace reprise {
 namespace {
 
 /// A plan with no valid copy is freed once this many changes of the share have passed without a use.
 constexpr std::uint32_t max_unused_share_count = 4;
 
+/// Plans of one subset that are searched for one with the same partition.
+constexpr int max_searched_plan_count = 16;
+constexpr std::size_t max_tile_range_cache_size = 1024;
+
+/// Appends the memory of each run of `region`, whose tile is local.
+void append_home_blocks(const LocalField& field, const Region& region, Blocks& blocks) {
+  const std::span<std::byte> memory = field.storage.get_memory(region.tile);
+  const std::size_t first_element = field.entry->offsets[region.tile];
+  for (const IndexRange run : region.elements.get_runs()) {
+    blocks.push_back(memory.subspan((run.begin - first_element) * field.type.size, run.get_size() * field.type.size));
+  }
+}
+
 void allocate_copies(AccessPlan& plan) {
   std::size_t byte_count = 0;
-  for (const TileSlice& slice : plan.slices) byte_count += slice.segments.empty() ? slice.byte_count : 0;
-  plan.copy_storage.resize(byte_count);
-  std::byte* memory = plan.copy_storage.data();
+  for (const TileSlice& slice : plan.slices) byte_count += slice.resource != slice.tile ? slice.byte_count : 0;
+  plan.copy_storage.reset(new std::byte[byte_count]);
+  std::byte* memory = plan.copy_storage.get();
   for (TileSlice& slice : plan.slices) {
-    if (slice.segments.empty()) slice.segments = {{std::exchange(memory, memory + slice.byte_count), slice.byte_count}};
+    if (slice.resource == slice.tile) continue;
+    slice.segments = Segments(std::span(std::exchange(memory, memory + slice.byte_count), slice.byte_count));
   }
+}
+
+/// `blocks` are those of one region after the other. Cuts them at the boundaries of the regions' ordinals, and puts the
+/// cuts in view order.
+void order_blocks(std::span<const Region> regions, std::size_t element_size, Blocks& blocks) {
+  std::vector<std::pair<std::size_t, std::span<std::byte>>> cuts;
+  auto* next_block = blocks.begin();
+  std::span<std::byte> memory;
+  for (const Region& region : regions) {
+    for (IndexRange ordinals : region.ordinals) {
+      while (ordinals.begin < ordinals.end) {
+        if (memory.empty()) memory = *next_block++;
+        const std::size_t count = std::min(ordinals.get_size(), memory.size() / element_size);
+        cuts.emplace_back(ordinals.begin, memory.first(count * element_size));
+        memory = memory.subspan(count * element_size);
+        ordinals.begin += count;
+      }
+    }
+  }
+  std::sort(cuts.begin(), cuts.end(), [](const auto& left, const auto& right) { return left.first < right.first; });
+  blocks.resize(0);
+  for (const auto& cut : cuts) blocks.push_back(cut.second);
+}
+
+bool has_valid_copy(const TileSlice& slice) {
+  return slice.copies && std::ranges::any_of(*slice.copies, [](const auto& entry) { return entry.second.is_valid; });
 }
 
 auto find_first_run_after(const std::vector<IndexRange>& runs, std::size_t index) {
@@ -28,18 +70,6 @@ void watch_remote_tile(const Tile& tile) {
   watched.insert(find_first_run_after(watched, elements.begin), elements);
 }
 
-void invalidate_copies(LocalField& field, std::span<const std::unique_ptr<AccessPlan>> plans) {
-  if (plans.empty()) return;
-  for (const auto& plan : plans) {
-    for (const TileSlice& slice : plan->slices) {
-      for (const auto& [holder, copy] : slice.copies) copy->is_valid = false;
-    }
-  }
-  for (const auto& [index, tile] : field.tiles) {
-    std::erase_if(tile->valid_copies, [](const Copy* copy) { return !copy->is_valid; });
-  }
-}
-
 }  // namespace
 
 struct LocalData::RemovedMemory {
@@ -49,15 +79,18 @@ struct LocalData::RemovedMemory {
   std::vector<std::shared_ptr<void>> storage;
 };
 
-void Tile::invalidate_copies(const IndexSet* written_elements) {
-  std::erase_if(valid_copies, [written_elements](Copy* copy) {
-    copy->is_valid = !overlaps(written_elements, copy->slice->get_elements());
-    return !copy->is_valid;
-  });
+bool LocalField::is_newly_watched(IndexRange elements, std::uint64_t watch_version) const {
+  for (auto entry = watch_log.rbegin(); entry != watch_log.rend() && entry->first > watch_version; ++entry) {
+    if (entry->second.begin < elements.end && elements.begin < entry->second.end) return true;
+  }
+  return false;
 }
 
-void Copy::validate() {
-  if (!std::exchange(is_valid, true)) slice->tile->valid_copies.push_back(this);
+const std::vector<IndexRange>& LocalData::get_local_tile_ranges(std::uint32_t tile_count) {
+  if (local_tile_ranges_.size() > max_tile_range_cache_size) local_tile_ranges_.clear();
+  const auto [entry, is_new] = local_tile_ranges_.try_emplace(tile_count);
+  if (is_new) entry->second = tile_map_.list_tiles(layout_.node_index, tile_count);
+  return entry->second;
 }
 
 LocalField& LocalData::create_field(std::uint32_t key) {
@@ -66,6 +99,12 @@ LocalField& LocalData::create_field(std::uint32_t key) {
   for (const IndexRange tiles : tile_map_.list_tiles(layout_.node_index, field->tile_count))
     field->storage.add_tiles(tiles);
   update_local_elements(*field);
+  if (const auto entry = partitions_.find(view_elements(field->entry->offsets)); entry != partitions_.end()) {
+    field->partition = entry->second;
+  } else {
+    field->partition = std::make_shared<PartitionLayout>(field->entry->offsets);
+    partitions_[view_elements(field->partition->get_offsets())] = field->partition;
+  }
   if (key >= fields_.size()) fields_.resize(key + 1);
   return *(fields_[key] = std::move(field));
 }
@@ -104,87 +143,95 @@ Tile& LocalData::get_tile(LocalField& field, std::uint32_t index) {
   return *tile;
 }
 
-std::unique_ptr<AccessPlan> LocalData::create_plan(LocalField& field, const IndexSet& indices) {
+std::unique_ptr<AccessPlan> LocalData::create_plan(LocalField& field, std::uint32_t subset_key) {
+  const IndexSet& indices = registry_.get_subset(subset_key).indices;
   auto plan = std::make_unique<AccessPlan>();
   plan->field = &field;
   plan->element_count = indices.get_size();
-  std::vector<TilePart> parts = split_by_tile(indices, field.entry->offsets);
-  plan->slices.resize(parts.size());
-  for (std::size_t index = 0; index < parts.size(); ++index) {
-    TileSlice& slice = plan->slices[index];
-    slice.tile = &get_tile(field, parts[index].tile);
-    slice.indices = IndexSet(std::move(parts[index].elements));
-    slice.ordinals = std::move(parts[index].ordinals);
-    slice.byte_count = slice.indices.get_size() * field.type.size;
-    slice.is_whole_tile = !slice.indices.get_duplicate() &&
-                          slice.indices.get_size() == field.get_tile_elements(slice.tile->index).get_size();
-    if (slice.tile->home != layout_.node_index) {
-      plan->is_local = false;
-      continue;
-    }
-    Blocks blocks;
-    const std::span<std::byte> memory = field.storage.get_memory(slice.tile->index);
-    const std::size_t first_element = field.entry->offsets[slice.tile->index];
-    for (const IndexRange run : slice.indices.get_runs()) {
-      blocks.push_back(memory.subspan((run.begin - first_element) * field.type.size, run.get_size() * field.type.size));
-    }
-    slice.segments = create_segments(blocks);
+  if (subset_key >= first_plans_.size()) first_plans_.resize(subset_key + 1);
+  plan->next = std::exchange(first_plans_[subset_key], plan.get());
+  if (plan->next != nullptr) plan->next->previous = plan.get();
+  const AccessPlan* other = plan->next;
+  for (int count = 0; other != nullptr && !plan->layout && count < max_searched_plan_count;
+       ++count, other = other->next) {
+    if (other->field->partition == field.partition) plan->layout = other->layout;
+  }
+  if (!plan->layout) plan->layout = std::make_shared<SubsetLayout>(field.partition, indices);
+
+  plan->slices.reserve(plan->layout->get_regions().size());
+  for (const Region& region : plan->layout->get_regions()) {
+    Tile& tile = get_tile(field, region.tile);
+    const bool is_home = tile.home == layout_.node_index;
+    plan->is_local = plan->is_local && is_home;
+    plan->slices.push_back({is_home ? &tile : nullptr, region.is_whole_tile ? nullptr : &region, &tile,
+                            region.elements.get_size() * field.type.size});
   }
   return plan;
 }
 
 Copy& LocalData::get_copy(TileSlice& slice, std::uint32_t holder) {
-  std::unique_ptr<Copy>& copy = slice.copies[holder];
-  if (copy) return *copy;
-  copy = std::make_unique<Copy>();
-  copy->slice = &slice;
-  if (!std::exchange(slice.tile->has_remote_copies, true)) {
-    ++watch_version_;
-    if (holder == layout_.node_index) watch_remote_tile(*slice.tile);
+  if (!slice.copies) slice.copies = std::make_unique<std::map<std::uint32_t, Copy>>();
+  Copy& copy = (*slice.copies)[holder];
+  if (std::exchange(copy.slice, &slice) != nullptr) return copy;
+  if (holder == layout_.node_index) slice.resource = &copy;
+  if (Tile& tile = *slice.tile; !std::exchange(tile.has_remote_copies, true)) {
+    tile.field->watch_log.emplace_back(++watch_version_, tile.field->get_tile_elements(tile.index));
+    if (holder == layout_.node_index) watch_remote_tile(tile);
   }
-  return *copy;
+  return copy;
+}
+
+void LocalData::prepare_home_slice(const AccessPlan& plan, TileSlice& slice) {
+  if (!slice.segments.is_empty()) return;
+  Blocks blocks;
+  append_home_blocks(*plan.field, plan.get_region(slice), blocks);
+  slice.segments = create_segments(blocks);
 }
 
 const Segments& LocalData::get_view_segments(AccessPlan& plan) {
-  if (!plan.view_segments.empty()) return plan.view_segments;
+  if (!plan.view_segments.is_empty()) return plan.view_segments;
   if (!plan.is_local) allocate_copies(plan);
-  // Cut each slice's memory at the boundaries of its ordinals, then put the cuts of all slices in view order.
-  std::vector<std::pair<std::size_t, std::span<std::byte>>> cuts;
-  const std::size_t element_size = plan.field->type.size;
+  Blocks blocks;
+  bool is_ordered = true;
   for (const TileSlice& slice : plan.slices) {
-    Blocks blocks;
-    for_each_block(slice.segments, [&blocks](std::span<std::byte> block) { blocks.push_back(block); });
-    auto next_block = blocks.begin();
-    std::span<std::byte> memory;
-    for (IndexRange ordinals : slice.ordinals) {
-      while (ordinals.begin < ordinals.end) {
-        if (memory.empty()) memory = *next_block++;
-        const std::size_t count = std::min(ordinals.get_size(), memory.size() / element_size);
-        cuts.emplace_back(ordinals.begin, memory.first(count * element_size));
-        memory = memory.subspan(count * element_size);
-        ordinals.begin += count;
-      }
+    is_ordered = is_ordered && plan.get_region(slice).ordinals.size() == 1;
+    if (slice.resource == slice.tile) {
+      append_home_blocks(*plan.field, plan.get_region(slice), blocks);
+    } else {
+      blocks.push_back(slice.segments.get_block());
     }
   }
-  std::sort(cuts.begin(), cuts.end(), [](const auto& left, const auto& right) { return left.first < right.first; });
-  Blocks blocks;
-  for (const auto& cut : cuts) blocks.push_back(cut.second);
+  if (!is_ordered) order_blocks(plan.layout->get_regions(), plan.field->type.size, blocks);
   plan.view_segments = create_segments(blocks);
   return plan.view_segments;
+}
+
+void LocalData::remove_plan(LocalField& field, std::uint32_t subset_key, RemovedMemory& removed) {
+  const AccessPlan& plan = *removed.plans.emplace_back(std::move(field.plans.extract(subset_key).mapped()));
+  (plan.previous != nullptr ? plan.previous->next : first_plans_[subset_key]) = plan.next;
+  if (plan.next != nullptr) plan.next->previous = plan.previous;
+  for (const TileSlice& slice : plan.slices) {
+    if (has_valid_copy(slice)) slice.tile->valid_copies.remove_slice(slice);
+  }
 }
 
 std::shared_ptr<void> LocalData::remove_keys(const RetiredKeys& keys) {
   auto removed = std::make_shared<RemovedMemory>();
   for (const std::uint32_t key : keys.fields) {
-    if (key < fields_.size()) removed->fields.push_back(std::move(fields_[key]));
+    if (key >= fields_.size() || !fields_[key]) continue;
+    LocalField& field = *removed->fields.emplace_back(std::move(fields_[key]));
+    for (auto entry = field.plans.begin(); entry != field.plans.end();) remove_plan(field, entry++->first, *removed);
   }
-  for (const std::unique_ptr<LocalField>& field : fields_) {
-    if (!field) continue;
-    const std::size_t first_plan = removed->plans.size();
-    for (const std::uint32_t key : keys.subsets) {
-      if (auto node = field->plans.extract(key)) removed->plans.push_back(std::move(node.mapped()));
-    }
-    invalidate_copies(*field, std::span(removed->plans).subspan(first_plan));
+  for (const std::uint32_t key : keys.subsets) {
+    while (key < first_plans_.size() && first_plans_[key] != nullptr)
+      remove_plan(*first_plans_[key]->field, key, *removed);
+  }
+  if (partitions_.size() > partition_count_limit_) {
+    absl::erase_if(partitions_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    partition_count_limit_ = partitions_.size() + partitions_.size() / 8;
+  }
+  if (!keys.subsets.empty()) {
+    for (const auto& [offsets, partition] : partitions_) partition->remove_freed_lists(registry_);
   }
   return removed;
 }
@@ -193,26 +240,21 @@ void LocalData::remove_obsolete_plans(LocalField& field, RemovedMemory& removed)
   const auto has_moved = [&](const TileSlice& slice) {
     return slice.tile->home != get_home({slice.tile->index, field.tile_count});
   };
-  const auto has_valid_copy = [](const TileSlice& slice) {
-    return std::ranges::any_of(slice.copies, [](const auto& entry) { return entry.second->is_valid; });
-  };
-  const std::size_t first_plan = removed.plans.size();
   absl::flat_hash_map<const Tile*, bool> has_copies_by_tile;
   for (auto entry = field.plans.begin(); entry != field.plans.end();) {
     const AccessPlan& plan = *entry->second;
     const bool is_unused = share_version_ - plan.share_version > max_unused_share_count;
     if (std::ranges::any_of(plan.slices, has_moved) ||
         (is_unused && std::ranges::none_of(plan.slices, has_valid_copy))) {
-      removed.plans.push_back(std::move(entry->second));
-      field.plans.erase(entry++);
+      remove_plan(field, entry++->first, removed);
       continue;
     }
-    for (const TileSlice& slice : plan.slices) has_copies_by_tile[slice.tile] |= !slice.copies.empty();
+    for (const TileSlice& slice : plan.slices) has_copies_by_tile[slice.tile] |= slice.copies != nullptr;
     ++entry;
   }
-  invalidate_copies(field, std::span(removed.plans).subspan(first_plan));
 
   field.watched_remote_elements.clear();
+  field.watch_log.clear();
   for (auto entry = field.tiles.begin(); entry != field.tiles.end();) {
     Tile& tile = *entry->second;
     if (tile.home != layout_.node_index && !has_copies_by_tile.contains(&tile)) {
@@ -260,6 +302,7 @@ ShareChange LocalData::apply_moves(std::span<const TileMove> moves) {
 
   ++share_version_;
   local_tiles_.clear();
+  local_tile_ranges_.clear();
   remote_placements_.clear();
   const auto removed = std::make_shared<RemovedMemory>();
   std::vector<std::vector<TileTransfer>> transfers_by_key(fields_.size());

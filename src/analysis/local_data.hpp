@@ -8,64 +8,33 @@
 #include <memory>
 #include <vector>
 
-#include "analysis/history.hpp"
-#include "analysis/segments.hpp"
+#include "analysis/partition_layout.hpp"
+#include "analysis/tile.hpp"
 #include "data/registry.hpp"
 #include "placement/placement.hpp"
 #include "placement/tile_store.hpp"
 
 namespace reprise {
 
-struct Copy;
-struct LocalField;
-
-/// A tile that moves gets a new Tile, so that operations in flight keep the old home.
-struct Tile : Resource {
-  LocalField* field = nullptr;
-  std::uint32_t index = 0;
-  std::uint32_t home = 0;
-  /// This node holds or supplies copies of the tile, so it must see every write to it.
-  bool has_remote_copies = false;
-  std::vector<Copy*> valid_copies;
-  std::uint32_t analyzer_index = 0;  ///< Where Analyzer last logged a write to this tile; it verifies the entry.
-
-  void invalidate_copies(const IndexSet* written_elements);
-};
-
-/// The part of one subset that lies in one tile. It is the unit of transfer.
-struct TileSlice {
-  // A transfer reads these three, which share a cache line.
-  Tile* tile = nullptr;
-  std::size_t byte_count = 0;
-  Segments segments;  ///< On the home, the tile's memory; elsewhere this node's copy, once it exists.
-  IndexSet indices;
-  bool is_whole_tile = false;
-  std::vector<IndexRange> ordinals;                                  ///< Where the elements appear in the task's view.
-  absl::flat_hash_map<std::uint32_t, std::unique_ptr<Copy>> copies;  ///< By holder.
-
-  [[nodiscard]] const IndexSet* get_elements() const { return is_whole_tile ? nullptr : &indices; }
-};
-
-/// A slice on a node other than its home. The home and the holder both keep one, and derive its validity from the
-/// stream alone, so they always agree on whether a transfer is due.
-struct Copy : Resource {
-  const TileSlice* slice = nullptr;
-  bool is_valid = false;
-  std::uint32_t analyzer_index = 0;
-
-  void validate();
-};
-
 /// How one subset maps onto one field.
 struct AccessPlan {
+  /// The memory behind a local task's view. Built when a local task first reads or writes through the plan.
+  Segments view_segments;
   LocalField* field = nullptr;
   std::size_t element_count = 0;
-  absl::InlinedVector<TileSlice, 1> slices;
-  bool is_local = true;             ///< This node is home to every slice.
-  std::uint32_t share_version = 0;  ///< LocalData's when analysis last used the plan.
-  // Built when a local task first reads or writes through the plan.
-  Segments view_segments;
-  std::vector<std::byte> copy_storage;  ///< The remote slices in view order, so a remote halo needs no gathering.
+  absl::InlinedVector<TileSlice, 1> slices;  ///< One for each region of `layout`.
+  bool is_local = true;                      ///< This node is home to every slice.
+  std::uint32_t share_version = 0;           ///< LocalData's when analysis last used the plan.
+  std::shared_ptr<const SubsetLayout> layout;
+  /// The remote slices in view order, so a remote halo needs no gathering.
+  std::unique_ptr<std::byte[]> copy_storage;  // NOLINT(modernize-avoid-c-arrays)
+  // The plans of one subset form a list.
+  AccessPlan* previous = nullptr;
+  AccessPlan* next = nullptr;
+
+  [[nodiscard]] const Region& get_region(const TileSlice& slice) const {
+    return layout->get_regions()[&slice - slices.data()];
+  }
 };
 
 struct LocalField {
@@ -77,10 +46,16 @@ struct LocalField {
   std::uint32_t tile_count = static_cast<std::uint32_t>(entry->get_tile_count());
   std::vector<IndexRange> local_elements;  ///< Ascending.
   TileStore storage;
+  std::shared_ptr<PartitionLayout> partition;
   absl::flat_hash_map<std::uint32_t, std::unique_ptr<Tile>> tiles;
   std::vector<IndexRange> watched_remote_elements;                        ///< One run for each tile, ascending.
   absl::flat_hash_map<std::uint32_t, std::unique_ptr<AccessPlan>> plans;  ///< By subset key.
 
+  /// Each tile that has become watched since the share last changed, with the watch version from then on.
+  std::vector<std::pair<std::uint64_t, IndexRange>> watch_log;
+
+  /// Whether a tile that overlaps `elements` has become watched after `watch_version`.
+  [[nodiscard]] bool is_newly_watched(IndexRange elements, std::uint64_t watch_version) const;
   [[nodiscard]] IndexRange get_tile_elements(std::uint32_t tile) const {
     return {entry->offsets[tile], entry->offsets[tile + 1]};
   }
@@ -120,17 +95,22 @@ class LocalData {
   }
   AccessPlan& get_plan(LocalField& field, std::uint32_t subset_key) {
     std::unique_ptr<AccessPlan>& plan = field.plans[subset_key];
-    if (!plan) plan = create_plan(field, registry_.get_subset(subset_key).indices);
+    if (!plan) plan = create_plan(field, subset_key);
     plan->share_version = share_version_;
     return *plan;
   }
-  std::unique_ptr<AccessPlan> create_plan(LocalField& field, const IndexSet& indices);
+  Tile& get_tile(LocalField& field, std::uint32_t index);
   /// This node is either `holder` or the slice's home.
   Copy& get_copy(TileSlice& slice, std::uint32_t holder);
   /// The memory behind a local task's view. The first call allocates the copies of the remote slices.
   static const Segments& get_view_segments(AccessPlan& plan);
+  /// Sets the segments of `slice`, whose home is this node, unless it has them.
+  static void prepare_home_slice(const AccessPlan& plan, TileSlice& slice);
+  /// Ascending ranges.
+  const std::vector<IndexRange>& get_local_tile_ranges(std::uint32_t tile_count);
 
-  /// Increases whenever a tile becomes watched, which makes the recorded lists of invalidations incomplete.
+  /// Increases whenever a tile becomes watched, which makes the invalidations of the recordings that write it
+  /// incomplete.
   [[nodiscard]] std::uint64_t get_watch_version() const { return watch_version_; }
 
   /// Forgets retired keys. The result owns their memory, and must outlive the operations in flight.
@@ -144,7 +124,9 @@ class LocalData {
 
   LocalField& create_field(std::uint32_t key);
   void update_local_elements(LocalField& field);
-  Tile& get_tile(LocalField& field, std::uint32_t index);
+  std::unique_ptr<AccessPlan> create_plan(LocalField& field, std::uint32_t subset_key);
+  /// Also invalidates the plan's copies.
+  void remove_plan(LocalField& field, std::uint32_t subset_key, RemovedMemory& removed);
   /// Removes the plans that touch a moved tile or are no longer used, and then the remote tiles without a plan.
   void remove_obsolete_plans(LocalField& field, RemovedMemory& removed);
   /// `move` has this node at one end. It stands for `tiles`, which are consecutive.
@@ -155,6 +137,11 @@ class LocalData {
   const TileMap& tile_map_;
   NodeLayout layout_;
   std::vector<std::unique_ptr<LocalField>> fields_;  ///< By key.
+  std::vector<AccessPlan*> first_plans_;             ///< By subset key.
+  absl::flat_hash_map<std::string_view, std::shared_ptr<PartitionLayout>>
+      partitions_;                         ///< By the bytes of the offsets.
+  std::size_t partition_count_limit_ = 0;  ///< Unused partitions are removed when there are more.
+  absl::flat_hash_map<std::uint32_t, std::vector<IndexRange>> local_tile_ranges_;  ///< By tile count.
   std::uint64_t watch_version_ = 0;
   std::uint32_t share_version_ = 0;  ///< The number of migrations that have changed this node's share.
   absl::flat_hash_map<std::uint32_t, std::vector<std::uint32_t>> local_tiles_;  ///< By tile count; ascending.

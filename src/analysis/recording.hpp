@@ -36,19 +36,34 @@ struct OperationPlan {
   std::uint16_t access_count = 0;
   std::uint32_t point = 0;
   std::uint32_t record_index = 0;  ///< Among the fragment's local launch records.
-  std::uint32_t peer = 0;          ///< Of a send, a receive or a fold.
   std::uint64_t position_offset = 0;
   Placement placement{};  ///< Of the task, or of the task for which a transfer moves data.
 
-  // For a task. The arrays have one element for each access.
-  const TaskType* task = nullptr;
-  const DynamicView* views = nullptr;
-  const AccessType* access_types = nullptr;
-  const AccessPlan* const* staged_plans = nullptr;  ///< Null where the view points to the elements directly.
+  // A task has the first member of each union, and the other kinds have the second.
+  union {
+    std::uint32_t plan_offset = 0;  ///< From each view to the one whose data is its AccessPlan.
+    std::uint32_t peer;
+  };
+  union {
+    const TaskType* task = nullptr;
+    const TileSlice* slice;
+  };
+  union {
+    /// One for each access. A staged one has `staged_flag` in its size, and its AccessPlan as its data.
+    const DynamicView* views = nullptr;
+    std::uint64_t tag;
+  };
+  const AccessType* access_types = nullptr;  ///< Of a task; one for each access.
 
-  // For the other kinds.
-  const TileSlice* slice = nullptr;
-  std::uint64_t tag = 0;
+  static constexpr std::size_t staged_flag = std::size_t{1} << 63;
+  /// Only in a run of several nodes, where the balancer needs it.
+  [[nodiscard]] const AccessPlan& get_access_plan(std::size_t access) const {
+    return *static_cast<const AccessPlan*>(views[plan_offset + access].data);
+  }
+  /// Null if the view points to the elements directly.
+  [[nodiscard]] const AccessPlan* get_staged_plan(std::size_t access) const {
+    return (views[access].size & staged_flag) != 0 ? static_cast<const AccessPlan*>(views[access].data) : nullptr;
+  }
 };
 
 /// What a fragment requires of the copies, and does to them.
@@ -59,19 +74,31 @@ struct Coherence {
   };
   struct Invalidation {
     Tile* tile;
-    const IndexSet* elements;
+    const Region* elements;
+  };
+  struct WrittenRange {
+    const LocalField* field;
+    IndexRange elements;
   };
   std::vector<Precondition> preconditions;
   std::vector<Invalidation> invalidations;  ///< Every write to a tile that was watched at `watch_version`.
   std::vector<Copy*> valid_copies;          ///< Valid on exit.
+  /// Bounds of what the fragment writes on any node. Empty on a single node.
+  absl::InlinedVector<WrittenRange, 1> written_ranges;
   std::uint64_t watch_version = 0;
 
+  /// Whether no tile that the fragment may write has become watched since `watch_version`.
+  [[nodiscard]] bool has_all_invalidations() const {
+    return std::ranges::none_of(written_ranges, [this](const WrittenRange& written) {
+      return written.field->is_newly_watched(written.elements, watch_version);
+    });
+  }
   [[nodiscard]] bool is_satisfied() const {
     return std::all_of(preconditions.begin(), preconditions.end(),
                        [](const Precondition& condition) { return condition.copy->is_valid == condition.is_valid; });
   }
   void apply_exit() const {
-    for (const Invalidation& write : invalidations) write.tile->invalidate_copies(write.elements);
+    for (const Invalidation& write : invalidations) write.tile->valid_copies.invalidate_copies(write.elements);
     for (Copy* copy : valid_copies) copy->validate();
   }
 };
@@ -84,13 +111,13 @@ struct Recording {
   std::size_t transfer_bytes = 0;
   DependenceGraph links;
   std::vector<DynamicView> views;
-  std::vector<AccessType> access_types;
-  std::vector<const AccessPlan*> staged_plans;
+  std::vector<AccessType> access_types;  ///< Consecutive tasks share equal ones.
 
   /// Approximate heap size, leaving out the list of invalidations, which can grow later.
   [[nodiscard]] std::size_t get_bytes() const {
     return sizeof(Recording) + links.get_bytes() + operations.size() * sizeof(OperationPlan) +
-           views.size() * (sizeof(DynamicView) + sizeof(AccessType) + sizeof(void*)) +
+           views.size() * sizeof(DynamicView) + access_types.size() * sizeof(AccessType) +
+           coherence.written_ranges.size() * sizeof(Coherence::WrittenRange) +
            coherence.preconditions.size() * 3 * sizeof(Coherence::Precondition);
   }
 };

@@ -15,17 +15,12 @@ std::span<const IndexRange> skip_runs_before(std::span<const IndexRange> runs, s
 
 }  // namespace
 
-void append_run(std::vector<IndexRange>& runs, IndexRange run) {
-  if (run.begin == run.end) return;
-  if (!runs.empty() && runs.back().end == run.begin) {
-    runs.back().end = run.end;
-  } else {
-    runs.push_back(run);
-  }
-}
-
 IndexSet::IndexSet(std::vector<IndexRange> runs) : runs_(std::move(runs)) {
   if (runs_.empty()) return;
+  if (runs_.size() == 1) {
+    *this = create_range(runs_[0]);
+    return;
+  }
   runs_.shrink_to_fit();
   for (const IndexRange run : runs_) size_ += run.get_size();
   const auto is_unordered = [](IndexRange left, IndexRange right) { return left.end > right.begin; };
@@ -71,30 +66,37 @@ bool IndexSet::contains_all(const IndexSet& other) const {
 }
 
 std::uint32_t find_tile(std::span<const std::size_t> offsets, std::size_t index) {
+  // Most partitions are even, and a binary search mispredicts half of its branches.
+  const std::size_t guess = index * (offsets.size() - 1) / offsets.back();
+  if (offsets[guess] <= index && index < offsets[guess + 1]) return static_cast<std::uint32_t>(guess);
   return static_cast<std::uint32_t>(std::upper_bound(offsets.begin(), offsets.end(), index) - offsets.begin() - 1);
 }
 
-std::vector<TilePart> split_by_tile(const IndexSet& indices, std::span<const std::size_t> offsets) {
-  std::vector<TilePart> parts;
-  absl::flat_hash_map<std::uint32_t, std::size_t> part_indices;
-  TilePart* part = nullptr;
+void split_by_tile(const IndexSet& indices, std::span<const std::size_t> offsets,
+                   absl::FunctionRef<void(TilePart&&)> add_part) {
   std::size_t ordinal = 0;
-  for (IndexRange run : indices.get_runs()) {
-    while (run.begin < run.end) {
-      if (part == nullptr || run.begin < offsets[part->tile] || run.begin >= offsets[part->tile + 1]) {
-        const std::uint32_t tile = find_tile(offsets, run.begin);
-        const auto [entry, is_new] = part_indices.try_emplace(tile, parts.size());
-        if (is_new) parts.push_back({tile, {}, {}});
-        part = &parts[entry->second];
-      }
-      const std::size_t count = std::min(run.end, offsets[part->tile + 1]) - run.begin;
-      append_run(part->elements, {run.begin, run.begin + count});
-      append_run(part->ordinals, {ordinal, ordinal + count});
-      run.begin += count;
-      ordinal += count;
-    }
+  const auto take_ordinals = [&](IndexRange run) { return IndexRange{ordinal, ordinal += run.get_size()}; };
+  if (indices.get_runs().size() == 1) {
+    for_each_tile_run(indices, offsets, [&](std::uint32_t tile, IndexRange run) {
+      add_part({tile, IndexSet::create_range(run), {take_ordinals(run)}});
+    });
+    return;
   }
-  return parts;
+  std::vector<std::pair<TilePart, std::vector<IndexRange>>> parts;
+  absl::flat_hash_map<std::uint32_t, std::size_t> part_indices;
+  std::size_t index = 0;
+  for_each_tile_run(indices, offsets, [&](std::uint32_t tile, IndexRange run) {
+    if (parts.empty() || parts[index].first.tile != tile) {
+      index = part_indices.try_emplace(tile, parts.size()).first->second;
+      if (index == parts.size()) parts.emplace_back().first.tile = tile;
+    }
+    append_run(parts[index].first.ordinals, take_ordinals(run));
+    append_run(parts[index].second, run);
+  });
+  for (auto& [part, runs] : parts) {
+    part.elements = IndexSet(std::move(runs));
+    add_part(std::move(part));
+  }
 }
 
 }  // namespace reprise

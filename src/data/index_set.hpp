@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
@@ -18,7 +21,15 @@ struct IndexRange {
 };
 
 /// Appends `run`, merging it into the last run if it continues that one.
-void append_run(std::vector<IndexRange>& runs, IndexRange run);
+template <class Runs>
+void append_run(Runs& runs, IndexRange run) {
+  if (run.begin == run.end) return;
+  if (!runs.empty() && runs.back().end == run.begin) {
+    runs.back().end = run.end;
+  } else {
+    runs.push_back(run);
+  }
+}
 
 /// An immutable, ordered list of indices, stored as runs of consecutive indices.
 class IndexSet {
@@ -26,8 +37,20 @@ class IndexSet {
   IndexSet() = default;
   /// `runs` must have been built by append_run.
   explicit IndexSet(std::vector<IndexRange> runs);
+  static IndexSet create_range(IndexRange range) {
+    IndexSet indices;
+    indices.size_ = range.get_size();
+    if (indices.size_ != 0) indices.bounds_ = range;
+    return indices;
+  }
 
-  [[nodiscard]] std::span<const IndexRange> get_runs() const { return runs_; }
+  [[nodiscard]] std::span<const IndexRange> get_runs() const {
+    return runs_.empty() ? std::span(&bounds_, size_ != 0 ? 1 : 0) : std::span(runs_);
+  }
+  /// Ascending and disjoint.
+  [[nodiscard]] std::span<const IndexRange> get_sorted_runs() const {
+    return sorted_runs_.empty() ? get_runs() : sorted_runs_;
+  }
   [[nodiscard]] std::size_t get_size() const { return size_; }
   /// The smallest run that holds every index.
   [[nodiscard]] IndexRange get_bounds() const { return bounds_; }
@@ -43,15 +66,12 @@ class IndexSet {
   }
   [[nodiscard]] std::optional<std::size_t> find_common_index(const IndexSet& other) const;
   [[nodiscard]] bool contains_all(const IndexSet& other) const;
-  bool operator==(const IndexSet& other) const { return runs_ == other.runs_; }
+  bool operator==(const IndexSet& other) const { return bounds_ == other.bounds_ && runs_ == other.runs_; }
 
  private:
-  [[nodiscard]] std::span<const IndexRange> get_sorted_runs() const {
-    return sorted_runs_.empty() ? runs_ : sorted_runs_;
-  }
   [[nodiscard]] bool search_intersection(IndexRange run) const;
 
-  std::vector<IndexRange> runs_;
+  std::vector<IndexRange> runs_;         ///< Empty if bounds_ is the only run.
   std::vector<IndexRange> sorted_runs_;  ///< Ascending and disjoint; empty if runs_ already is.
   std::size_t size_ = 0;
   IndexRange bounds_;
@@ -61,13 +81,26 @@ class IndexSet {
 /// The indices of an IndexSet that lie in one tile, in their original order.
 struct TilePart {
   std::uint32_t tile = 0;
-  std::vector<IndexRange> elements;
-  std::vector<IndexRange> ordinals;  ///< Their ordinals within the IndexSet.
+  IndexSet elements;
+  absl::InlinedVector<IndexRange, 1> ordinals;  ///< Their ordinals within the IndexSet.
 };
 
-/// The tile that holds `index`. `offsets` has each tile's first index, then the element count.
+/// The tile that holds `index`, which must be below the element count. `offsets` has each tile's first index, then the
+/// element count.
 std::uint32_t find_tile(std::span<const std::size_t> offsets, std::size_t index);
-/// One part for each tile that `indices` touches, in order of first appearance.
-std::vector<TilePart> split_by_tile(const IndexSet& indices, std::span<const std::size_t> offsets);
+/// Cuts the runs of `indices` at the boundaries of tiles, and calls `visit(tile, run)` for each result in order.
+template <class Visitor>
+void for_each_tile_run(const IndexSet& indices, std::span<const std::size_t> offsets, const Visitor& visit) {
+  std::uint32_t tile = 0;
+  for (IndexRange run : indices.get_runs()) {
+    for (; run.begin < run.end; run.begin = offsets[tile + 1]) {
+      if (run.begin < offsets[tile] || run.begin >= offsets[tile + 1]) tile = find_tile(offsets, run.begin);
+      visit(tile, IndexRange{run.begin, std::min(run.end, offsets[tile + 1])});
+    }
+  }
+}
+/// Calls `add_part` for each tile that `indices` touches, in order of first appearance.
+void split_by_tile(const IndexSet& indices, std::span<const std::size_t> offsets,
+                   absl::FunctionRef<void(TilePart&&)> add_part);
 
 }  // namespace reprise

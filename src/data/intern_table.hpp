@@ -4,8 +4,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <boost/intrusive/list.hpp>
 #include <cstdint>
-#include <list>
 #include <memory>
 #include <vector>
 
@@ -15,19 +15,27 @@ namespace reprise {
 /// A key passes through these states, always as a pure function of the calls:
 ///   pinned -> retained (unpinned, but found again by intern) -> retired (never found again, still readable)
 ///   -> quarantined (freed; recorded launches may still hold the key) -> free.
-/// `Entry` has `hash`, operator== and get_weight(). Key 0 is never used.
+/// An entry that has not recurred is retained only while such guesses pay off, so that entries which are used once
+/// leave the memory and the processor's cache to the others. `Entry` has `hash`, operator== and get_weight(). Key 0 is
+/// never used.
 template <class Entry>
 class InternTable {
  public:
+  /// `max_credit` is the weight of new entries that are retained although none recurs.
+  explicit InternTable(std::size_t max_credit) : max_credit_(max_credit) {}
+
   const Entry& operator[](std::uint32_t key) const { return nodes_[key]->entry; }
   Entry& operator[](std::uint32_t key) { return nodes_[key]->entry; }
   [[nodiscard]] bool contains(std::uint32_t key) const { return nodes_[key] != nullptr; }
 
   /// Pins and returns the key of `entry`, and whether the key is new.
-  std::pair<std::uint32_t, bool> intern(Entry entry) {
+  std::pair<std::uint32_t, bool> intern(Entry&& entry) {
     auto& candidates = keys_by_hash_[entry.hash];
     for (const std::uint32_t key : candidates) {
-      if (nodes_[key]->entry == entry) return {pin(key), false};
+      if (!(nodes_[key]->entry == entry)) continue;
+      nodes_[key]->is_worth_retaining = true;
+      if (nodes_[key]->pin_count == 0) credit_ += std::min(max_credit_ - credit_, entry.get_weight());
+      return {pin(key), false};
     }
     if (free_keys_.empty()) {
       free_keys_.push_back(static_cast<std::uint32_t>(nodes_.size()));
@@ -37,14 +45,16 @@ class InternTable {
     free_keys_.pop_back();
     candidates.push_back(key);
     pinned_weight_ += entry.get_weight();
-    nodes_[key] = std::make_unique<Node>(Node{std::move(entry), 1, {}});
+    const auto fingerprint = static_cast<std::uint16_t>(entry.hash >> 48);
+    const bool has_recurred = std::exchange(seen_hashes_[entry.hash % seen_hashes_.size()], fingerprint) == fingerprint;
+    nodes_[key].reset(new Node{{}, key, has_recurred, 1, std::move(entry)});
     return {key, true};
   }
 
   std::uint32_t pin(std::uint32_t key) {
     Node& node = *nodes_[key];
     if (node.pin_count++ == 0) {
-      retained_keys_.erase(node.retention);
+      retained_.erase(retained_.iterator_to(node));
       retained_weight_ -= node.entry.get_weight();
       pinned_weight_ += node.entry.get_weight();
     }
@@ -54,7 +64,11 @@ class InternTable {
   void unpin(std::uint32_t key) {
     Node& node = *nodes_[key];
     if (--node.pin_count != 0) return;
-    node.retention = retained_keys_.insert(retained_keys_.end(), key);
+    if (!node.is_worth_retaining && credit_ != 0) {
+      credit_ -= std::min(credit_, node.entry.get_weight());
+      node.is_worth_retaining = true;
+    }
+    retained_.insert(node.is_worth_retaining ? retained_.end() : retained_.begin(), node);
     retained_weight_ += node.entry.get_weight();
     pinned_weight_ -= node.entry.get_weight();
   }
@@ -62,10 +76,10 @@ class InternTable {
   /// Retires the oldest retained entries until the others weigh at most `weight_limit`. Calls `on_retire(entry)`.
   template <class Callback>
   void trim(std::size_t weight_limit, const Callback& on_retire) {
-    while (retained_weight_ > weight_limit) {
-      const std::uint32_t key = retained_keys_.front();
-      const Entry& entry = nodes_[key]->entry;
-      retained_keys_.pop_front();
+    while (!retained_.empty() && (retained_weight_ > weight_limit || !retained_.front().is_worth_retaining)) {
+      const std::uint32_t key = retained_.front().key;
+      const Entry& entry = retained_.front().entry;
+      retained_.pop_front();
       retained_weight_ -= entry.get_weight();
       retired_weight_ += entry.get_weight();
       auto& candidates = keys_by_hash_[entry.hash];
@@ -95,15 +109,19 @@ class InternTable {
   [[nodiscard]] std::size_t get_quarantined_count() const { return quarantined_keys_.size(); }
 
  private:
-  struct Node {
-    Entry entry;
+  struct Node : boost::intrusive::list_base_hook<> {
+    std::uint32_t key;
+    bool is_worth_retaining;
     std::uint64_t pin_count;
-    std::list<std::uint32_t>::iterator retention;
+    Entry entry;
   };
 
+  std::size_t max_credit_;
+  std::size_t credit_ = max_credit_;
+  std::vector<std::uint16_t> seen_hashes_ = std::vector<std::uint16_t>(1 << 15);
   std::vector<std::unique_ptr<Node>> nodes_ = std::vector<std::unique_ptr<Node>>(1);
   absl::flat_hash_map<std::uint64_t, absl::InlinedVector<std::uint32_t, 1>> keys_by_hash_;
-  std::list<std::uint32_t> retained_keys_;
+  boost::intrusive::list<Node> retained_;  ///< In the order in which they will be retired.
   std::vector<std::uint32_t> retired_keys_;
   std::vector<std::uint32_t> quarantined_keys_;
   std::vector<std::uint32_t> free_keys_;

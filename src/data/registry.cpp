@@ -54,6 +54,13 @@ std::vector<Handle> HandleTable::list_live_handles() const {
   return handles;
 }
 
+Registry::Registry(detail::IssueState& state)
+    : state_(state),
+      field_handles_(state.fields),
+      subset_handles_(state.subsets),
+      fields_(~std::size_t{0}),
+      subsets_(retained_subset_bytes) {}
+
 Handle Registry::create_field(std::string_view name, ElementType type, std::vector<std::size_t> offsets) {
   FieldEntry entry{field_handles_.get_next_slot(), type, std::move(offsets)};
   entry.hash = detail::hash_bytes(std::as_bytes(std::span(entry.offsets)));

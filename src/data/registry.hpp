@@ -80,8 +80,7 @@ struct RetiredKeys {
 
 class Registry {
  public:
-  explicit Registry(detail::IssueState& state)
-      : state_(state), field_handles_(state.fields), subset_handles_(state.subsets) {}
+  explicit Registry(detail::IssueState& state);
 
   Handle create_field(std::string_view name, ElementType type, std::vector<std::size_t> offsets);
   Handle create_subset(IndexSet indices);

@@ -47,6 +47,7 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
                 {.is_enabled = !stream.context.options.is_replay_disabled,
                  // A launch that runs here takes about four times more memory recorded than as words.
                  .cache_bytes = 4 * stream.context.options.trace_cache_bytes,
+                 .window_size = get_window_size(stream.context.options),
                  .retain = [this](std::shared_ptr<void> memory) { executor_.retain(std::move(memory)); },
                  .get_first_pending = [this] { return executor_.get_first_pending(); }}),
       messenger_(get_transport(stream.context), stream.layout, stream.context.options.peer_credit_bytes,

@@ -3,15 +3,12 @@
 namespace reprise {
 
 std::span<const std::uint32_t> OperationIssuer::link_entry_uses(std::span<const std::uint32_t> distances,
-                                                                std::span<const ResourceUse> uses) {
+                                                                const DependenceGraph& links, std::size_t operation) {
   entry_distances_.clear();
   const std::uint64_t index = scheduler_.get_issued_count();
-  for (const ResourceUse& use : uses) {
-    use.resource->history.find_conflicts(use.elements, use.is_write, scheduler_.get_first_pending(),
-                                         [&](std::uint64_t predecessor) {
-                                           entry_distances_.push_back(static_cast<std::uint32_t>(index - predecessor));
-                                         });
-  }
+  links.find_entry_conflicts(operation, scheduler_.get_first_pending(), [&](std::uint64_t predecessor) {
+    entry_distances_.push_back(static_cast<std::uint32_t>(index - predecessor));
+  });
   if (entry_distances_.empty()) return distances;
   const std::size_t count = distances.size() + entry_distances_.size();
   auto* merged = reinterpret_cast<std::uint32_t*>(arena_.allocate(count * sizeof(std::uint32_t)));
@@ -33,8 +30,8 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
     for (; begin < end; ++begin) {
       const OperationPlan& plan = plans[begin];
       std::span<const std::uint32_t> distances = release.links->get_distances(release.link_offset + begin);
-      if (const auto uses = release.links->get_entry_uses(release.link_offset + begin); !uses.empty()) {
-        distances = link_entry_uses(distances, uses);
+      if (release.links->has_entry_use(release.link_offset + begin)) {
+        distances = link_entry_uses(distances, *release.links, release.link_offset + begin);
       }
       const detail::LaunchRecord* record = arena_.get_record(plan.record_index);
       Operation& operation = scheduler_.add_operation({&plan, record, position + plan.position_offset}, distances);

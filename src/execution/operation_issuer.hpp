@@ -15,8 +15,8 @@ class OperationIssuer {
   void release(const Release& release, std::uint64_t position);
 
  private:
-  std::span<const std::uint32_t> link_entry_uses(std::span<const std::uint32_t> distances,
-                                                 std::span<const ResourceUse> uses);
+  std::span<const std::uint32_t> link_entry_uses(std::span<const std::uint32_t> distances, const DependenceGraph& links,
+                                                 std::size_t operation);
   void gate_operation(Operation& operation);
   void open_gate(std::uint64_t index);
 

@@ -9,32 +9,37 @@ namespace {
 constexpr std::size_t staging_alignment = 16;
 
 std::size_t get_view_bytes(const OperationPlan& plan, std::size_t access) {
-  return plan.views[access].size * plan.access_types[access].element.size;
+  return (plan.views[access].size & ~OperationPlan::staged_flag) * plan.access_types[access].element.size;
 }
 
-/// Gives each staged access its private buffer, filled with the elements or with the reduction's identity.
-void stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
-  const auto get_padded_bytes = [&](std::size_t access) {
-    return plan.staged_plans[access] == nullptr
-               ? 0
-               : (get_view_bytes(plan, access) + staging_alignment - 1) & ~(staging_alignment - 1);
-  };
+/// Gives each staged access its private buffer, filled with the elements or with the reduction's identity. Returns
+/// whether the task changes one of them.
+bool stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
+  const auto add_padding = [](std::size_t size) { return (size + staging_alignment - 1) & ~(staging_alignment - 1); };
   std::size_t total_bytes = 0;
-  for (std::size_t access = 0; access < plan.access_count; ++access) total_bytes += get_padded_bytes(access);
-  if (scratch.staging.size() < total_bytes) scratch.staging.resize(total_bytes);
-  scratch.views.assign(plan.views, plan.views + plan.access_count);
-  std::byte* buffer = scratch.staging.data();
   for (std::size_t access = 0; access < plan.access_count; ++access) {
-    if (plan.staged_plans[access] == nullptr) continue;
-    const AccessType& type = plan.access_types[access];
-    if (is_reduction(type.privilege)) {
-      fill_identity(get_reduction(type.privilege), type.element.scalar, {buffer, get_view_bytes(plan, access)});
-    } else {
-      gather_segments(plan.staged_plans[access]->view_segments, buffer);
-    }
-    scratch.views[access].data = buffer;
-    buffer += get_padded_bytes(access);
+    if (plan.get_staged_plan(access) != nullptr) total_bytes += add_padding(get_view_bytes(plan, access));
   }
+  if (scratch.staging.size() < total_bytes) scratch.staging = std::vector<std::byte>(total_bytes);
+  if (scratch.views.size() < plan.access_count) scratch.views.resize(plan.access_count);
+  std::byte* buffer = scratch.staging.data();
+  bool has_staged_output = false;
+  for (std::size_t access = 0; access < plan.access_count; ++access) {
+    DynamicView& view = scratch.views[access] = plan.views[access];
+    const AccessPlan* staged_plan = plan.get_staged_plan(access);
+    if (staged_plan == nullptr) continue;
+    view = {buffer, view.size & ~OperationPlan::staged_flag};
+    const AccessType& type = plan.access_types[access];
+    const std::size_t size = view.size * type.element.size;
+    if (is_reduction(type.privilege)) {
+      fill_identity(get_reduction(type.privilege), type.element.scalar, {buffer, size});
+    } else {
+      gather_segments(staged_plan->view_segments, buffer);
+    }
+    has_staged_output = has_staged_output || type.privilege != Privilege::read;
+    buffer += add_padding(size);
+  }
+  return has_staged_output;
 }
 
 }  // namespace
@@ -76,9 +81,9 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
 
 void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scratch) {
   const OperationPlan& plan = *input.plan;
-  stage_views(plan, scratch);
+  const bool has_staged_output = stage_views(plan, scratch);
   TaskContext context = create_context(input);
-  context.views = scratch.views;
+  context.views = {scratch.views.data(), plan.access_count};
   context.result = &scratch.bytes;
   if (plan.has_output) {
     invoke_output_task(*plan.task, context, plan.is_index, options_.outputs, input.position, options_.is_checked);
@@ -86,24 +91,24 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
     invoke_task(*plan.task, context, plan.is_index, options_.is_checked);
   }
   if (plan.task->has_result) post_result({input.record->result, 0, {input.position, 0}}, scratch);
-  for (std::size_t access = 0; access < plan.access_count; ++access) {
+  for (std::size_t access = 0; has_staged_output && access < plan.access_count; ++access) {
     const Privilege privilege = plan.access_types[access].privilege;
-    if (plan.staged_plans[access] == nullptr || privilege == Privilege::read) continue;
+    if (plan.get_staged_plan(access) == nullptr || privilege == Privilege::read) continue;
     if (is_reduction(privilege)) {
       send_reduction(input, access, scratch);
     } else {
-      scatter_segments(plan.staged_plans[access]->view_segments, scratch.views[access].data);
+      scatter_segments(plan.get_staged_plan(access)->view_segments, scratch.views[access].data);
     }
   }
 }
 
 void OperationRunner::send_reduction(const OperationInput& input, std::size_t access, WorkerScratch& scratch) {
-  const AccessPlan& plan = *input.plan->staged_plans[access];
+  const AccessPlan& plan = *input.plan->get_staged_plan(access);
   const auto* buffer = static_cast<const char*>(scratch.views[access].data);
   const std::size_t element_size = plan.field->type.size;
   for (std::size_t index = 0; index < plan.slices.size(); ++index) {
     scratch.bytes.clear();
-    for (const IndexRange run : plan.slices[index].ordinals) {
+    for (const IndexRange run : plan.layout->get_regions()[index].ordinals) {
       scratch.bytes.append(buffer + run.begin * element_size, run.get_size() * element_size);
     }
     scratch.bytes.append(view_bytes(input.record->float_environment));

@@ -64,9 +64,9 @@ Handle finish_subset_creation(detail::Frontend& frontend, Handle handle) {
   return handle;
 }
 
-Subset create_subset_from_runs(detail::Frontend& frontend, std::vector<IndexRange> runs) {
+Subset register_subset(detail::Frontend& frontend, IndexSet indices) {
   frontend.check_usable();
-  return {finish_subset_creation(frontend, frontend.registry.create_subset(IndexSet(std::move(runs))))};
+  return {finish_subset_creation(frontend, frontend.registry.create_subset(std::move(indices)))};
 }
 
 void destroy_subset(detail::Frontend& frontend, Handle handle, CallSite site) {
@@ -129,9 +129,7 @@ Subset Runtime::create_range(std::size_t begin, std::size_t end, CallSite site) 
     refuse("create_range", site, "begin {} and end {} do not satisfy 0 <= begin <= end <= {}",
            static_cast<std::int64_t>(begin), static_cast<std::int64_t>(end), max_element_count);
   }
-  std::vector<IndexRange> runs;
-  append_run(runs, {begin, end});
-  return create_subset_from_runs(*frontend_, std::move(runs));
+  return register_subset(*frontend_, IndexSet::create_range({begin, end}));
 }
 
 Subset Runtime::create_subset(std::span<const std::size_t> indices, CallSite site) {
@@ -143,7 +141,7 @@ Subset Runtime::create_subset(std::span<const std::size_t> indices, CallSite sit
     }
     append_run(runs, {index, index + 1});
   }
-  return create_subset_from_runs(*frontend_, std::move(runs));
+  return register_subset(*frontend_, IndexSet(std::move(runs)));
 }
 
 SubsetList Runtime::create_subset_list(std::span<const Subset> subsets, CallSite site) {
@@ -234,17 +232,17 @@ void Runtime::write_dynamic(Handle field, Handle subset, std::span<const std::by
   }
   // Every node has the values, so one task for each tile needs no transfer.
   std::vector<std::byte> arguments;
-  for (TilePart& part : split_by_tile(indices, entry.offsets)) {
+  split_by_tile(indices, entry.offsets, [&](TilePart&& part) {
     arguments.clear();
     for (const IndexRange run : part.ordinals) {
       const auto values = bytes.subspan(run.begin * element_size, run.get_size() * element_size);
       arguments.insert(arguments.end(), values.begin(), values.end());
     }
-    const Subset elements = create_subset_from_runs(*frontend_, std::move(part.elements));
+    const Subset elements = register_subset(*frontend_, std::move(part.elements));
     const DynamicAccess access{field, elements.handle, Privilege::write};
     launch_dynamic(write_task, {.accesses = {&access, 1}, .arguments = arguments}, site);
     destroy(elements, site);
-  }
+  });
 }
 
 std::uint64_t Runtime::compute_checksum(CallSite site) {

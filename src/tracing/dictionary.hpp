@@ -19,12 +19,9 @@ struct DictionaryEntry {
   std::uint64_t hash = 0;
   std::size_t bytes = 0;
   std::uint64_t hit_count = 0;
-  bool is_recently_used = false;
-
-  void record_hit() {
-    ++hit_count;
-    is_recently_used = true;
-  }
+  // In the dictionary's time, which counts occurrences of all sequences. 0 stands for none.
+  std::uint64_t last_use_time = 0;
+  std::uint64_t previous_use_time = 0;
 };
 
 /// Refers to a dictionary entry until that is evicted.
@@ -47,6 +44,9 @@ class EntryReference {
 ///
 /// A sequence is admitted at its first occurrence, on probation, as long as earlier admissions have paid off. Otherwise
 /// only its hash is kept, and it is admitted when that recurs. So a stream that never repeats soon stops allocating.
+///
+/// In a full dictionary, a sequence replaces only entries that were not used since its own previous occurrence. So the
+/// stored part of a period that exceeds the capacity stays, where LRU would evict each entry before it recurs.
 template <class Entry>
 class Dictionary {
  public:
@@ -67,15 +67,19 @@ class Dictionary {
       }
       if (bucket->second.size() >= max_bucket_size) evict(*bucket->second.front());
     }
-    const bool has_recurred = test_and_set_seen(candidate.hash);
+    const std::uint64_t previous_use_time = exchange_seen_time(candidate.hash, ++time_);
+    const bool has_recurred = previous_use_time != 0;
     if (candidate.bytes > capacity_bytes_ || (!has_recurred && credit_ < candidate.bytes)) return nullptr;
+    if (!make_room(candidate.bytes, previous_use_time)) return nullptr;
     Entry& entry = insert(candidate);
+    entry.previous_use_time = previous_use_time;
     if (!has_recurred) start_probation(entry);
     return entry.id != 0 ? &entry : nullptr;
   }
 
   void record_hit(Entry& entry) {
-    entry.record_hit();
+    ++entry.hit_count;
+    entry.previous_use_time = std::exchange(entry.last_use_time, ++time_);
     credit_ = std::min(probation_limit_, credit_ + entry.bytes / 4);
   }
 
@@ -90,18 +94,34 @@ class Dictionary {
 
  private:
   static constexpr std::size_t max_bucket_size = 64;
+  static constexpr int max_spared_count = 8;
+
+  struct SeenHash {
+    std::uint32_t fingerprint;  ///< 0 if the slot is empty.
+    std::uint32_t time;         ///< The low bits.
+  };
+
+  /// Evicts entries that were last used before `time_limit` until `bytes` are free. Returns whether they are.
+  bool make_room(std::size_t bytes, std::uint64_t time_limit) {
+    for (int spared_count = 0; bytes_ + bytes > capacity_bytes_;) {
+      Entry& victim = entries_[clock_hand_++ % entries_.size()];
+      if (victim.id == 0) continue;
+      if (victim.last_use_time < time_limit) {
+        evict(victim);
+      } else if (++spared_count == max_spared_count) {
+        return false;
+      }
+    }
+    return true;
+  }
 
   Entry& insert(const Entry& candidate) {
-    while (bytes_ + candidate.bytes > capacity_bytes_) {
-      Entry& victim = entries_[clock_hand_++ % entries_.size()];
-      if (victim.id != 0 && !std::exchange(victim.is_recently_used, false)) evict(victim);
-    }
     if (free_entries_.empty()) free_entries_.push_back(&entries_.emplace_back());
     Entry& entry = *free_entries_.back();
     free_entries_.pop_back();
     entry = candidate;
     entry.id = ++insertion_count_;
-    entry.is_recently_used = true;
+    entry.last_use_time = time_;
     bytes_ += entry.bytes;
     entries_by_hash_[entry.hash].push_back(&entry);
     return entry;
@@ -129,12 +149,18 @@ class Dictionary {
     free_entries_.push_back(&entry);
   }
 
-  bool test_and_set_seen(std::uint64_t hash) {
-    std::array<std::uint32_t, 4>& bucket = seen_hashes_[hash % seen_hashes_.size()];
-    const auto fingerprint = static_cast<std::uint32_t>(hash >> 32) | 1;
-    if (std::find(bucket.begin(), bucket.end(), fingerprint) != bucket.end()) return true;
-    bucket = {fingerprint, bucket[0], bucket[1], bucket[2]};
-    return false;
+  /// Returns when `hash` was last passed, or 0.
+  std::uint64_t exchange_seen_time(std::uint64_t hash, std::uint64_t time) {
+    std::array<SeenHash, 4>& bucket = seen_hashes_[hash % seen_hashes_.size()];
+    const SeenHash seen{static_cast<std::uint32_t>(hash >> 32) | 1, static_cast<std::uint32_t>(time)};
+    for (SeenHash& slot : bucket) {
+      if (slot.fingerprint != seen.fingerprint && slot.fingerprint != 0) continue;
+      const SeenHash previous = std::exchange(slot, seen);
+      return previous.fingerprint == 0 ? 0 : time - (seen.time - previous.time);
+    }
+    // Replacing the oldest would lose every hash of a long period before it recurs.
+    bucket[(time ^ hash >> 40) % bucket.size()] = seen;
+    return 0;
   }
 
   std::size_t capacity_bytes_;
@@ -145,10 +171,11 @@ class Dictionary {
   std::vector<Entry*> free_entries_;
   absl::flat_hash_map<std::uint64_t, absl::InlinedVector<Entry*, 1>> entries_by_hash_;
   std::deque<std::pair<EntryReference<Entry>, std::size_t>> probation_;
-  /// One bucket for each KiB of capacity, and so several times more hashes than the dictionary has entries.
-  std::vector<std::array<std::uint32_t, 4>> seen_hashes_ = decltype(seen_hashes_)(capacity_bytes_ / 1024 + 1);
+  /// One bucket for each 2 KiB of capacity, and so several times more hashes than the dictionary has entries.
+  std::vector<std::array<SeenHash, 4>> seen_hashes_ = decltype(seen_hashes_)(capacity_bytes_ / 2048 + 1);
   std::size_t bytes_ = 0;
   std::size_t probation_bytes_ = 0;
+  std::uint64_t time_ = 0;
   std::uint64_t clock_hand_ = 0;
   std::uint64_t insertion_count_ = 0;
 };

@@ -58,7 +58,6 @@ struct Trace : DictionaryEntry {
 
   std::shared_ptr<TraceLinks> compiled;
   std::uint64_t last_recordings_hash = 0;  ///< Of the recordings that its last occurrence used.
-  std::uint64_t last_occurrence = 0;       ///< The number of traces that had ended when it last occurred without links.
 
   [[nodiscard]] bool has_same_content(const Trace& other) const { return fragments == other.fragments; }
 };

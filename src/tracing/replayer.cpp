@@ -10,6 +10,8 @@ constexpr std::size_t max_recordings_per_fragment = 8;
 constexpr std::size_t max_trace_operations = std::size_t{1} << 18;
 /// The links of a trace that recurs after more traces than this would save too little for their memory.
 constexpr std::uint64_t max_linked_trace_period = 256;
+/// Fragments that are tested for an unused recording before a new one is refused.
+constexpr int max_spared_count = 8;
 
 }  // namespace
 
@@ -17,16 +19,21 @@ Recording* Replayer::find_recording(Fragment& fragment) {
   for (auto recording = fragment.compiled.begin(); recording != fragment.compiled.end(); ++recording) {
     if (!(*recording)->coherence.is_satisfied()) continue;
     std::rotate(fragment.compiled.begin(), recording, recording + 1);
-    Coherence& coherence = fragment.compiled.front()->coherence;
-    if (coherence.watch_version != local_data_.get_watch_version())
-      analyzer_.refresh_invalidations(fragment.get_launches(), coherence);
-    Recording& found = *fragment.compiled.front();
-    if (found.operations.empty() && coherence.preconditions.empty() && coherence.invalidations.empty() &&
-        coherence.valid_copies.empty())
-      fragment.no_effect_version = coherence.watch_version;
-    return &found;
+    return fragment.compiled.front().get();
   }
   return nullptr;
+}
+
+bool Replayer::update_invalidations(Fragment& fragment, Recording& recording) {
+  Coherence& coherence = recording.coherence;
+  const bool is_complete =
+      coherence.watch_version == local_data_.get_watch_version() || coherence.has_all_invalidations();
+  if (!is_complete) analyzer_.refresh_invalidations(fragment.get_launches(), coherence);
+  coherence.watch_version = local_data_.get_watch_version();
+  if (recording.operations.empty() && coherence.preconditions.empty() && coherence.invalidations.empty() &&
+      coherence.valid_copies.empty())
+    fragment.no_effect_version = coherence.watch_version;
+  return is_complete;
 }
 
 Recording* Replayer::analyze_fragment(Fragment& fragment) {
@@ -40,7 +47,7 @@ Recording* Replayer::analyze_fragment(Fragment& fragment) {
     discard_recording(std::move(fragment.compiled.back()));
     fragment.compiled.pop_back();
   }
-  compiled_bytes_ += recording->get_bytes();
+  recording_bytes_ += recording->get_bytes();
   return fragment.compiled.insert(fragment.compiled.begin(), std::move(recording))->get();
 }
 
@@ -60,7 +67,7 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
     }
   }
   Recording* recording = find_recording(*occurrence.fragment);
-  Release release{.is_replayed = recording != nullptr};
+  Release release{.is_replayed = recording != nullptr && update_invalidations(*occurrence.fragment, *recording)};
   if (recording == nullptr) recording = analyze_fragment(*occurrence.fragment);
   recording->coherence.apply_exit();
   release.recording = recording_ = recording;
@@ -81,21 +88,21 @@ void Replayer::end_fragment(const Tracer::Occurrence& occurrence, Tracer& tracer
   if (trace_links_ == nullptr && !recording_->operations.empty()) {
     recording_->links.apply_exit(first_operation_, options_.get_first_pending());
   }
+  if (linking_) continue_linking(recording_->operations.size());
   if (unstored_recording_) {
     if (!unstored_recording_->operations.empty()) options_.retain(std::move(unstored_recording_));
     unstored_recording_.reset();
   }
   if (occurrence.ends_trace) {
-    ++trace_count_;
     if (trace_links_ != nullptr && members_.size() == trace_links_->recording_ids.size()) {
       std::exchange(trace_links_, nullptr)->links.apply_exit(trace_first_operation_, options_.get_first_pending());
       if (occurrence.finished_trace != nullptr) occurrence.finished_trace->last_recordings_hash = 0;
     } else {
       apply_deferred_exits();
-      if (is_composable_ && occurrence.finished_trace != nullptr) compile_trace(*occurrence.finished_trace);
+      if (is_composable_ && occurrence.finished_trace != nullptr) start_linking(*occurrence.finished_trace, tracer);
     }
   }
-  if (compiled_bytes_ > options_.cache_bytes) evict_compiled_shares(tracer);
+  if (recording_bytes_ > options_.cache_bytes) evict_recordings(*occurrence.fragment, tracer);
 }
 
 void Replayer::apply_deferred_exits() {
@@ -111,10 +118,11 @@ void Replayer::apply_deferred_exits() {
 void Replayer::leave_trace() {
   apply_deferred_exits();
   is_composable_ = false;
+  linking_.reset();
 }
 
-/// Compiles the links once two consecutive occurrences, close enough together, have used the same recordings.
-void Replayer::compile_trace(Trace& trace) {
+/// A trace is linked once two consecutive occurrences, close enough together, have used the same recordings.
+void Replayer::start_linking(Trace& trace, Tracer& tracer) {
   std::vector<std::uint64_t> ids;
   std::size_t operation_count = 0;
   for (const Recording* member : members_) {
@@ -122,18 +130,41 @@ void Replayer::compile_trace(Trace& trace) {
     operation_count += member->operations.size();
   }
   const std::uint64_t hash = detail::hash_bytes(std::as_bytes(std::span(ids)));
-  const bool is_frequent = trace_count_ - std::exchange(trace.last_occurrence, trace_count_) <= max_linked_trace_period;
+  const bool is_frequent = trace.last_use_time - trace.previous_use_time <= max_linked_trace_period;
   if (std::exchange(trace.last_recordings_hash, hash) != hash) return;
-  if (!is_frequent || operation_count > max_trace_operations) return;
+  if (linking_ || !is_frequent || operation_count > max_trace_operations) return;
   if (trace.compiled && trace.compiled->recording_ids == ids) return;
   discard_links(trace);
-  trace.compiled = std::make_shared<TraceLinks>(TraceLinks{std::move(ids), analyzer_.compose_links(members_)});
-  compiled_bytes_ += trace.compiled->links.get_bytes();
+  const std::size_t max_link_bytes = options_.cache_bytes / 16;
+  for (auto other = tracer.get_traces().begin(); link_bytes_ > max_link_bytes; ++other) {
+    if (other == tracer.get_traces().end()) return;
+    if (other->last_use_time < trace.previous_use_time) discard_links(*other);
+  }
+  linking_ = {EntryReference(trace), members_};
+  linker_.reset();
+}
+
+void Replayer::continue_linking(std::size_t operation_count) {
+  auto& [trace_reference, members, linked_ids, operation_credit] = *linking_;
+  // Slightly faster than the stream, so that the next trace can be linked too.
+  operation_credit += static_cast<std::int64_t>(operation_count + (operation_count + 3) / 4);
+  while (linked_ids.size() < members.size()) {
+    if (operation_credit <= 0) return;
+    const Recording& member = *members[linked_ids.size()];
+    linker_.append_graph(member.links);
+    linked_ids.push_back(member.id);
+    operation_credit -= std::ssize(member.operations);
+  }
+  if (Trace* trace = trace_reference.get()) {
+    trace->compiled = std::make_shared<TraceLinks>(TraceLinks{std::move(linked_ids), linker_.finish()});
+    link_bytes_ += trace->compiled->links.get_bytes();
+  }
+  linking_.reset();
 }
 
 void Replayer::discard_recording(std::shared_ptr<Recording> recording) {
   leave_trace();
-  compiled_bytes_ -= recording->get_bytes();
+  recording_bytes_ -= recording->get_bytes();
   options_.retain(std::move(recording));
 }
 
@@ -145,7 +176,7 @@ void Replayer::discard_recordings(Fragment& fragment) {
 void Replayer::discard_links(Trace& trace) {
   if (!trace.compiled) return;
   if (trace.compiled.get() == trace_links_) apply_deferred_exits();
-  compiled_bytes_ -= trace.compiled->links.get_bytes();
+  link_bytes_ -= trace.compiled->links.get_bytes();
   options_.retain(std::move(trace.compiled));
 }
 
@@ -157,12 +188,19 @@ void Replayer::discard_all_recordings(Tracer& tracer) {
   }
 }
 
-void Replayer::evict_compiled_shares(Tracer& tracer) {
-  // DependenceGraph save less for each byte than recordings do.
-  for (Trace& trace : tracer.get_traces()) discard_links(trace);
+// As in the Dictionary, a recording replaces only those that were not used since its fragment's previous occurrence.
+void Replayer::evict_recordings(Fragment& fragment, Tracer& tracer) {
   std::deque<Fragment>& fragments = tracer.get_fragments();
-  while (compiled_bytes_ > options_.cache_bytes / 8 * 7)
-    discard_recordings(fragments[clock_hand_++ % fragments.size()]);
+  for (int spared_count = 0; recording_bytes_ > options_.cache_bytes;) {
+    Fragment& victim = fragments[clock_hand_++ % fragments.size()];
+    if (victim.compiled.empty()) continue;
+    if (victim.last_use_time < fragment.previous_use_time) {
+      discard_recordings(victim);
+    } else if (++spared_count == max_spared_count) {
+      discard_recordings(fragment);
+      return;
+    }
+  }
 }
 
 }  // namespace reprise

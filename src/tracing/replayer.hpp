@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "analysis/analyzer.hpp"
 #include "tracing/tracer.hpp"
@@ -14,7 +15,8 @@ class Replayer {
  public:
   struct Options {
     bool is_enabled = true;
-    std::size_t cache_bytes = 0;
+    std::size_t cache_bytes = 0;  ///< For recordings. Links may take a 16th of it in addition.
+    std::uint32_t window_size = 0;
     /// Takes over memory that operations in flight may still use.
     std::function<void(std::shared_ptr<void>)> retain;
     std::function<std::uint64_t()> get_first_pending;
@@ -42,19 +44,34 @@ class Replayer {
   void discard_all_recordings(Tracer& tracer);
 
  private:
-  Recording* find_recording(Fragment& fragment);
+  /// A trace whose links are being built, a part after each fragment, so that no step pays for all of them.
+  struct Linking {
+    EntryReference<Trace> trace;
+    std::vector<const Recording*> members;
+    std::vector<std::uint64_t> linked_ids{};  ///< Of the first members.
+    std::int64_t operation_credit = 0;
+  };
+
+  static Recording* find_recording(Fragment& fragment);
+  /// Brings the invalidations of `recording` up to date. Returns whether that needed no analysis.
+  bool update_invalidations(Fragment& fragment, Recording& recording);
   Recording* analyze_fragment(Fragment& fragment);
   void discard_recording(std::shared_ptr<Recording> recording);
   void apply_deferred_exits();
-  void compile_trace(Trace& trace);
-  void evict_compiled_shares(Tracer& tracer);
+  void start_linking(Trace& trace, Tracer& tracer);
+  /// Links recordings of `linking_` that have about `operation_count` operations, and stores the links after the last.
+  void continue_linking(std::size_t operation_count);
+  /// Makes room for the recordings of `fragment`, or discards them.
+  void evict_recordings(Fragment& fragment, Tracer& tracer);
 
   Analyzer& analyzer_;
   const LocalData& local_data_;
   Options options_;
-  std::size_t compiled_bytes_ = 0;
+  DependenceGraphBuilder linker_{DependenceGraphBuilder::Scope::trace, options_.window_size};
+  std::optional<Linking> linking_;
+  std::size_t recording_bytes_ = 0;
+  std::size_t link_bytes_ = 0;
   std::uint64_t clock_hand_ = 0;
-  std::uint64_t trace_count_ = 0;  ///< Occurrences that have ended.
 
   const Recording* recording_ = nullptr;  ///< Of the current fragment.
   std::uint64_t first_operation_ = 0;

@@ -52,7 +52,8 @@ Chunker::Limits Tracer::get_fragment_limits(const TracerOptions& options) {
   return {.mean_weight = options.mean_fragment_length,
           .min_weight = 1,
           .min_loop_weight = options.mean_fragment_length,
-          .max_length = get_max_fragment_length(options)};
+          .max_length = get_max_fragment_length(options),
+          .ends_after_loops = true};
 }
 
 Tracer::Tracer(const Registry& registry, const TileMap& tile_map, const NodeLayout& layout,

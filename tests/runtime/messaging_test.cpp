@@ -158,7 +158,7 @@ TEST(Segments, DescribeAColumnAsOneAndKeepTheOrderOfAnyList) {
     blocks.reserve(indices.size());
     for (const std::uint64_t index : indices) blocks.push_back(std::as_writable_bytes(std::span(&values[index], 1)));
     const Segments segments = create_segments(blocks);
-    EXPECT_EQ(segments.size(), segment_count);
+    EXPECT_EQ(segments.get_list().size(), segment_count);
     std::vector<std::uint64_t> gathered(indices.size());
     gather_segments(segments, gathered.data());
     EXPECT_EQ(gathered, indices);
@@ -166,8 +166,13 @@ TEST(Segments, DescribeAColumnAsOneAndKeepTheOrderOfAnyList) {
   check_list({3, 13, 23, 33, 43}, 1);
   check_list({43, 33, 23, 13, 3}, 1);
   check_list({7, 7, 7, 7}, 1);
-  check_list({0, 1, 10, 11, 20, 21, 30, 31, 40}, 2);
-  check_list({5, 9, 13, 50, 2}, 5);
+  check_list({0, 1, 10, 11, 20, 21, 30, 31, 40}, 1);
+  check_list({5, 9, 13, 50, 2}, 1);
+  // Scattered elements, a long run, a long column, and scattered elements again.
+  std::vector<std::uint64_t> mixed{97, 4, 90};
+  for (std::uint64_t index = 0; index < 60; ++index) mixed.push_back(index < 30 ? 50 + index : 3 * (index - 30));
+  mixed.insert(mixed.end(), {1, 2, 40});
+  check_list(mixed, 4);
 }
 
 // The index lists of the random programs are irregular, so they seldom contain a strided segment.

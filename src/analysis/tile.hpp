@@ -1,0 +1,73 @@
+// Tiles, the slices that subsets cut from them, and the copies of those slices.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "analysis/history.hpp"
+#include "analysis/segments.hpp"
+
+namespace reprise {
+
+struct LocalField;
+struct TileSlice;
+
+/// A slice on a node other than its home. The home and the holder both keep one, and derive its validity from the
+/// stream alone, so they always agree on whether a transfer is due.
+struct Copy : Resource {
+  const TileSlice* slice = nullptr;
+  bool is_valid = false;
+  std::uint32_t analyzer_index = 0;
+
+  void validate();
+};
+
+/// The valid copies of one tile.
+class ValidCopies {
+ public:
+  void add_copy(Copy& copy) { unindexed_.push_back(&copy); }
+  /// Invalidates and removes the copies that overlap `written_elements`.
+  void invalidate_copies(const Region* written_elements);
+  /// Invalidates and removes the copies of `slice`.
+  void remove_slice(const TileSlice& slice);
+
+ private:
+  void index_copies();
+
+  std::vector<Copy*> unindexed_;
+  /// Exists once a part of the tile was written or removed while it had many copies.
+  std::unique_ptr<absl::flat_hash_map<const Region*, absl::InlinedVector<Copy*, 2>>> copies_by_region_;
+};
+
+/// A tile that moves gets a new Tile, so that operations in flight keep the old home.
+struct Tile : Resource {
+  LocalField* field = nullptr;
+  std::uint32_t index = 0;
+  std::uint32_t home = 0;
+  /// This node holds or supplies copies of the tile, so it must see every write to it.
+  bool has_remote_copies = false;
+  std::uint32_t analyzer_index = 0;  ///< Where Analyzer last logged the writes to this tile; it verifies the entry.
+  ValidCopies valid_copies;
+};
+
+/// One region of one field. It is the unit of transfer.
+struct TileSlice {
+  Resource* resource = nullptr;      ///< On the home, the tile; elsewhere this node's copy, once it exists.
+  const Region* elements = nullptr;  ///< Null if the slice has every element of its tile once.
+  Tile* tile = nullptr;
+  std::size_t byte_count = 0;
+  Segments segments{};                                      ///< The memory of `resource`, once a transfer needs it.
+  std::unique_ptr<std::map<std::uint32_t, Copy>> copies{};  ///< By holder. Null if there are none.
+
+  /// Within `resource`.
+  [[nodiscard]] const Region* get_used_elements() const { return resource == tile ? elements : nullptr; }
+};
+
+inline void Copy::validate() {
+  if (!std::exchange(is_valid, true)) slice->tile->valid_copies.add_copy(*this);
+}
+
+}  // namespace reprise
