@@ -146,7 +146,7 @@ std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field) {
     links_.finish_operation();
     segments.clear();
   };
-  for_each_tile_run(IndexSet(field.local_elements), field.entry->offsets, [&](std::uint32_t index, IndexRange) {
+  for_each_tile_run(field.local_elements, field.entry->offsets, [&](std::uint32_t index, IndexRange) {
     const std::span<std::byte> memory = field.storage.get_memory(index);
     const std::uint16_t tile_worker = choose_worker({index, field.tile_count});
     if (group != nullptr && (group->byte_count + memory.size() > max_snapshot_group_bytes ||

@@ -14,15 +14,6 @@ constexpr std::uint32_t max_unused_share_count = 4;
 constexpr int max_searched_plan_count = 16;
 constexpr std::size_t max_tile_range_cache_size = 1024;
 
-/// Appends the memory of each run of `region`, whose tile is local.
-void append_home_blocks(const LocalField& field, const Region& region, Blocks& blocks) {
-  const std::span<std::byte> memory = field.storage.get_memory(region.tile);
-  const std::size_t first_element = field.entry->offsets[region.tile];
-  for (const IndexRange run : region.elements.get_runs()) {
-    blocks.push_back(memory.subspan((run.begin - first_element) * field.type.size, run.get_size() * field.type.size));
-  }
-}
-
 void allocate_copies(AccessPlan& plan) {
   std::size_t byte_count = 0;
   for (const TileSlice& slice : plan.slices) byte_count += slice.resource != slice.tile ? slice.byte_count : 0;
@@ -78,6 +69,12 @@ struct LocalData::RemovedMemory {
   std::vector<std::unique_ptr<Tile>> tiles;
   std::vector<std::shared_ptr<void>> storage;
 };
+
+void LocalField::append_blocks(std::uint32_t tile, std::span<const IndexRange> runs, Blocks& blocks) const {
+  const std::span<std::byte> memory = storage.get_memory(tile);
+  for (const IndexRange run : runs)
+    blocks.push_back(memory.subspan((run.begin - entry->offsets[tile]) * type.size, run.get_size() * type.size));
+}
 
 bool LocalField::is_newly_watched(IndexRange elements, std::uint64_t watch_version) const {
   for (auto entry = watch_log.rbegin(); entry != watch_log.rend() && entry->first > watch_version; ++entry) {
@@ -184,7 +181,7 @@ Copy& LocalData::get_copy(TileSlice& slice, std::uint32_t holder) {
 void LocalData::prepare_home_slice(const AccessPlan& plan, TileSlice& slice) {
   if (!slice.segments.is_empty()) return;
   Blocks blocks;
-  append_home_blocks(*plan.field, plan.get_region(slice), blocks);
+  plan.field->append_blocks(slice.tile->index, plan.get_region(slice).elements.get_runs(), blocks);
   slice.segments = create_segments(blocks);
 }
 
@@ -196,7 +193,7 @@ const Segments& LocalData::get_view_segments(AccessPlan& plan) {
   for (const TileSlice& slice : plan.slices) {
     is_ordered = is_ordered && plan.get_region(slice).ordinals.size() == 1;
     if (slice.resource == slice.tile) {
-      append_home_blocks(*plan.field, plan.get_region(slice), blocks);
+      plan.field->append_blocks(slice.tile->index, plan.get_region(slice).elements.get_runs(), blocks);
     } else {
       blocks.push_back(slice.segments.get_block());
     }

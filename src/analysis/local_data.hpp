@@ -54,6 +54,8 @@ struct LocalField {
   /// Each tile that has become watched since the share last changed, with the watch version from then on.
   std::vector<std::pair<std::uint64_t, IndexRange>> watch_log;
 
+  /// Appends the memory of `runs`, which lie in the local tile `tile`.
+  void append_blocks(std::uint32_t tile, std::span<const IndexRange> runs, Blocks& blocks) const;
   /// Whether a tile that overlaps `elements` has become watched after `watch_version`.
   [[nodiscard]] bool is_newly_watched(IndexRange elements, std::uint64_t watch_version) const;
   [[nodiscard]] IndexRange get_tile_elements(std::uint32_t tile) const {

@@ -77,7 +77,7 @@ void split_by_tile(const IndexSet& indices, std::span<const std::size_t> offsets
   std::size_t ordinal = 0;
   const auto take_ordinals = [&](IndexRange run) { return IndexRange{ordinal, ordinal += run.get_size()}; };
   if (indices.get_runs().size() == 1) {
-    for_each_tile_run(indices, offsets, [&](std::uint32_t tile, IndexRange run) {
+    for_each_tile_run(indices.get_runs(), offsets, [&](std::uint32_t tile, IndexRange run) {
       add_part({tile, IndexSet::create_range(run), {take_ordinals(run)}});
     });
     return;
@@ -85,7 +85,7 @@ void split_by_tile(const IndexSet& indices, std::span<const std::size_t> offsets
   std::vector<std::pair<TilePart, std::vector<IndexRange>>> parts;
   absl::flat_hash_map<std::uint32_t, std::size_t> part_indices;
   std::size_t index = 0;
-  for_each_tile_run(indices, offsets, [&](std::uint32_t tile, IndexRange run) {
+  for_each_tile_run(indices.get_runs(), offsets, [&](std::uint32_t tile, IndexRange run) {
     if (parts.empty() || parts[index].first.tile != tile) {
       index = part_indices.try_emplace(tile, parts.size()).first->second;
       if (index == parts.size()) parts.emplace_back().first.tile = tile;

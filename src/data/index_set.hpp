@@ -88,11 +88,11 @@ struct TilePart {
 /// The tile that holds `index`, which must be below the element count. `offsets` has each tile's first index, then the
 /// element count.
 std::uint32_t find_tile(std::span<const std::size_t> offsets, std::size_t index);
-/// Cuts the runs of `indices` at the boundaries of tiles, and calls `visit(tile, run)` for each result in order.
+/// Cuts `runs` at the boundaries of tiles, and calls `visit(tile, run)` for each result in order.
 template <class Visitor>
-void for_each_tile_run(const IndexSet& indices, std::span<const std::size_t> offsets, const Visitor& visit) {
+void for_each_tile_run(std::span<const IndexRange> runs, std::span<const std::size_t> offsets, const Visitor& visit) {
   std::uint32_t tile = 0;
-  for (IndexRange run : indices.get_runs()) {
+  for (IndexRange run : runs) {
     for (; run.begin < run.end; run.begin = offsets[tile + 1]) {
       if (run.begin < offsets[tile] || run.begin >= offsets[tile + 1]) tile = find_tile(offsets, run.begin);
       visit(tile, IndexRange{run.begin, std::min(run.end, offsets[tile + 1])});

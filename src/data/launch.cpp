@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "data/bytes.hpp"
 #include "data/reduction.hpp"
 
 namespace reprise {
@@ -26,10 +27,12 @@ class Validator {
              max_point_count);
     }
     for (std::size_t index = 0; index < accesses.size(); ++index) validate_handles(index, accesses[index]);
+    if (launch_.is_index() && registry_.is_validated(view_elements(launch_.get_words()))) return;
     for (std::uint64_t point = 0; point < launch_.get_point_count() && !accesses.empty(); ++point) {
       if (launch_.is_index()) point_ = point;
       for (std::size_t index = 0; index < accesses.size(); ++index) validate_indices(index);
     }
+    if (launch_.is_index()) registry_.add_validated_launch(view_elements(launch_.get_words()));
   }
 
  private:

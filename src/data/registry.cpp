@@ -11,6 +11,7 @@ constexpr std::size_t retained_field_bytes = std::size_t{64} << 20;
 constexpr std::size_t retained_subset_bytes = std::size_t{8} << 20;
 /// Most elements of a subset are local or on other nodes, so a copy of all of them counts only in part.
 constexpr std::size_t copy_bytes_per_weight = 32;
+constexpr std::size_t max_validated_bytes = std::size_t{1} << 20;
 constexpr std::size_t max_quarantined_keys = std::size_t{1} << 18;
 /// No handle has generation 0, and this slot differs from that of a default-constructed or all-ones one.
 constexpr std::uint64_t no_handle = 0x9e3779b9;
@@ -129,12 +130,21 @@ std::vector<Handle> Registry::list_live_fields() const {
   return handles;
 }
 
+void Registry::add_validated_launch(std::string_view launch) const {
+  if ((validated_bytes_ += sizeof(std::string) + launch.size()) > max_validated_bytes) {
+    validated_launches_.clear();
+    validated_bytes_ = launch.size();
+  }
+  validated_launches_.insert(std::string(launch));
+}
+
 RetiredKeys Registry::collect_retired_keys() {
   const std::size_t bytes = fields_.get_retired_weight();
   RetiredKeys retired{fields_.quarantine_retired_keys(), subsets_.quarantine_retired_keys(), bytes};
   if (fields_.get_quarantined_count() + subsets_.get_quarantined_count() > max_quarantined_keys) {
     fields_.free_quarantined_keys();
     subsets_.free_quarantined_keys();
+    validated_launches_.clear();
     retired.are_keys_recycled = true;
   }
   return retired;

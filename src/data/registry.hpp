@@ -1,6 +1,8 @@
 // The fields and subsets that exist at the current point of the program. Identical on every node.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <functional>
 #include <queue>
 #include <string>
@@ -107,6 +109,12 @@ class Registry {
     return detail::mix_hash(field_handles_.get_live_digest(), subset_handles_.get_live_digest());
   }
 
+  /// A bounded cache of the index launches whose points were found valid, by the bytes of their words.
+  [[nodiscard]] bool is_validated(std::string_view launch) const {
+    return validated_launches_.contains(absl::string_view(launch.data(), launch.size()));
+  }
+  void add_validated_launch(std::string_view launch) const;
+
   /// Whether enough memory is held by retired keys to be worth collecting.
   [[nodiscard]] bool should_collect() const {
     return fields_.get_retired_weight() != 0 || subsets_.get_retired_weight() > (std::size_t{1} << 20);
@@ -123,6 +131,8 @@ class Registry {
   HandleTable subset_handles_;
   InternTable<FieldEntry> fields_;
   InternTable<SubsetEntry> subsets_;
+  mutable absl::flat_hash_set<std::string> validated_launches_;
+  mutable std::size_t validated_bytes_ = 0;
   std::uint64_t created_field_count_ = 0;
   std::size_t max_element_size_ = 8;  ///< Of the fields so far.
 };

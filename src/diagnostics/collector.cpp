@@ -22,9 +22,9 @@ std::size_t get_default_event_limit(std::uint32_t node_count) {
 
 }  // namespace
 
-DiagnosticsCollector::DiagnosticsCollector(const Registry& registry, const TileMap& tile_map, const NodeLayout& layout,
-                                           Clock& clock, Options options)
-    : recorder_(registry, tile_map, layout, clock, sites_),
+DiagnosticsCollector::DiagnosticsCollector(const Registry& registry, const NodeLayout& layout, Clock& clock,
+                                           Options options)
+    : recorder_(registry, layout, clock, sites_),
       clock_(clock),
       options_(std::move(options)),
       start_time_(clock.get_time()),

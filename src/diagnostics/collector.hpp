@@ -32,8 +32,7 @@ class DiagnosticsCollector {
     std::int64_t start_busy_time_;
   };
 
-  DiagnosticsCollector(const Registry& registry, const TileMap& tile_map, const NodeLayout& layout, Clock& clock,
-                       Options options);
+  DiagnosticsCollector(const Registry& registry, const NodeLayout& layout, Clock& clock, Options options);
 
   StreamRecorder& get_recorder() { return recorder_; }
   /// Null unless the run is profiled.

@@ -63,27 +63,19 @@ void StreamRecorder::record_launch(LaunchView launch, CallSite call_site) {
   }
 }
 
-std::uint64_t StreamRecorder::count_local_tasks(LaunchView launch) const {
-  if (launch.get_task().is_internal) return 0;
-  if (layout_.node_count == 1) return launch.get_point_count();
-  if (!launch.is_index()) return launch.get_action().get_owner() == layout_.node_index ? 1 : 0;
-  std::uint64_t count = 0;
-  for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) {
-    const Placement placement = place_task(registry_, launch, point);
-    if (tile_map_.get_home(placement.tile, placement.tile_count) == layout_.node_index) ++count;
-  }
-  return count;
-}
-
-void StreamRecorder::update_local_task_counts(FragmentUsage& usage) {
+void StreamRecorder::update_local_task_counts(FragmentUsage& usage, std::span<const OperationPlan> operations) {
   add_replayed_tasks(usage, sites_);
   usage.counted_replay_count = usage.fragment->replay_count;
   usage.share_version = share_version_;
   LaunchView launch(usage.fragment->words.data());
+  auto operation = operations.begin();
+  std::uint64_t end_offset = 0;
   for (SiteRun& run : usage.runs) {
-    run.local_task_count = 0;
-    for (std::uint32_t count = 0; count < run.launch_count; ++count, launch = LaunchView(launch.get_next())) {
-      run.local_task_count += count_local_tasks(launch);
+    for (std::uint32_t count = 0; count < run.launch_count; ++count, launch = LaunchView(launch.get_next()))
+      end_offset += launch.get_position_count();
+    for (run.local_task_count = 0; operation != operations.end() && operation->position_offset < end_offset;
+         ++operation) {
+      if (operation->kind == OperationKind::task && !operation->task->is_internal) ++run.local_task_count;
     }
   }
 }
@@ -105,7 +97,8 @@ FragmentUsage& StreamRecorder::attach_usage(Fragment& fragment) {
     ++usage->runs.back().launch_count;
     ++site;
   });
-  update_local_task_counts(*usage);
+  usage->counted_replay_count = fragment.replay_count;
+  usage->share_version = ~std::uint64_t{0};
   return *usage;
 }
 
@@ -117,11 +110,12 @@ void StreamRecorder::record_skipped_fragment(Fragment& fragment) {
   has_new_site_ = false;
 }
 
-void StreamRecorder::record_irregular_fragment(Fragment& fragment, bool is_replayed) {
+void StreamRecorder::record_irregular_fragment(Fragment& fragment, bool is_replayed,
+                                               std::span<const OperationPlan> operations) {
   const std::uint64_t start_position = position_ - fragment.task_count;
   if (samples_.empty()) add_sample(start_position);
   FragmentUsage& usage = attach_usage(fragment);
-  if (usage.share_version != share_version_) update_local_task_counts(usage);
+  if (usage.share_version != share_version_) update_local_task_counts(usage, operations);
   if (fragment.replay_count + usage.analysis_count == 0) usage.first_position = position_;
   fragment.last_position = position_;
   if (expectation_) {

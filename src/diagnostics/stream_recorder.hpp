@@ -36,22 +36,23 @@ struct FragmentUsage {
 /// not involved in a matched launch, and never influences the tracer.
 class StreamRecorder {
  public:
-  StreamRecorder(const Registry& registry, const TileMap& tile_map, const NodeLayout& layout, Clock& clock,
-                 SiteTable& sites)
-      : registry_(registry), tile_map_(tile_map), layout_(layout), clock_(clock), sites_(sites) {}
+  StreamRecorder(const Registry& registry, const NodeLayout& layout, Clock& clock, SiteTable& sites)
+      : registry_(registry), layout_(layout), clock_(clock), sites_(sites) {}
 
   /// The stream has followed `predicted` up to `cursor`, and leaves it there.
   void record_abandoned_prediction(const Fragment& predicted, const std::uint64_t* cursor);
   /// For each launch that was not matched, after record_abandoned_prediction if there was a prediction.
   void record_launch(LaunchView launch, CallSite site);
   /// `position` is the number of tasks launched up to the end of `fragment`.
-  void record_fragment(Fragment& fragment, bool is_replayed, std::uint64_t position) {
+  /// `operations` are this node's.
+  void record_fragment(Fragment& fragment, bool is_replayed, std::uint64_t position,
+                       std::span<const OperationPlan> operations = {}) {
     position_ = position;
     if (is_replayed && position < next_irregular_position_ && fragment.usage != nullptr) [[likely]] {
       ++fragment.replay_count;
       fragment.last_position = position;
     } else {
-      record_irregular_fragment(fragment, is_replayed);
+      record_irregular_fragment(fragment, is_replayed, operations);
     }
   }
   /// For a fragment that is fast-forwarded.
@@ -75,13 +76,12 @@ class StreamRecorder {
   /// Calls `describe()` for the text of a new record.
   template <class Describe>
   MismatchRecord& find_mismatch(MismatchKey key, const Describe& describe);
-  void record_irregular_fragment(Fragment& fragment, bool is_replayed);
+  void record_irregular_fragment(Fragment& fragment, bool is_replayed, std::span<const OperationPlan> operations);
   void record_analysis(const Fragment& fragment, const FragmentUsage& usage);
   void count_mismatch(MismatchRecord& mismatch, std::uint64_t position);
   /// Returns the usage of `fragment`, which is temporary if the fragment is not stored.
   FragmentUsage& attach_usage(Fragment& fragment);
-  [[nodiscard]] std::uint64_t count_local_tasks(LaunchView launch) const;
-  void update_local_task_counts(FragmentUsage& usage);
+  void update_local_task_counts(FragmentUsage& usage, std::span<const OperationPlan> operations);
   void add_position(std::vector<std::uint64_t>& positions, std::uint64_t position) const;
   void add_sample(std::uint64_t position);
   [[nodiscard]] std::vector<FragmentGroup> group_fragments() const;
@@ -90,7 +90,6 @@ class StreamRecorder {
   std::uint64_t next_irregular_position_ = 0;  ///< 0 while a fragment or a mismatch is open.
 
   const Registry& registry_;
-  const TileMap& tile_map_;
   const NodeLayout& layout_;
   std::uint64_t share_version_ = 0;
   Clock& clock_;

@@ -83,7 +83,8 @@ void Engine::release_operations(const Tracer::Occurrence& occurrence) {
   NodeReport& report = stream_.report;
   const Release release = replayer_.begin_fragment(occurrence, executor_.get_issued_count());
   const Recording& recording = *release.recording;
-  stream_.diagnostics.get_recorder().record_fragment(*occurrence.fragment, release.is_replayed, report.task_position);
+  stream_.diagnostics.get_recorder().record_fragment(*occurrence.fragment, release.is_replayed, report.task_position,
+                                                     recording.operations);
   if (release.is_replayed) {
     report.tasks_replayed += recording.task_count;
   } else {

@@ -15,9 +15,15 @@ void LaunchArena::add_block(std::size_t size) {
   state_.arena_end = state_.arena_cursor + block_.size;
 }
 
+inline void LaunchArena::hold_future(FutureState& future) {
+  held_futures_.emplace_back(future);
+  if (!std::exchange(future.is_counted, true))
+    fragment_future_bytes_ += future.type.size != 0 ? future.type.size : value_size_.get_bytes();
+}
+
 void LaunchArena::hold_futures(const detail::LaunchRecord& record) {
-  if (record.result != nullptr) held_futures_.emplace_back(get_state(record.result));
-  for (detail::FutureHeader* future : record.get_futures()) held_futures_.emplace_back(get_state(future));
+  if (record.result != nullptr) hold_future(get_state(record.result));
+  for (detail::FutureHeader* future : record.get_futures()) hold_future(get_state(future));
   fragment_future_count_ += record.get_futures().size() + (record.result != nullptr ? 1 : 0);
 }
 
@@ -26,9 +32,13 @@ void LaunchArena::schedule_deallocation(ExecutionState& execution) {
   full_blocks_.clear();
   if (fragment_future_count_ == 0) return;
   const auto release_futures = [this, count = std::exchange(fragment_future_count_, 0)] {
-    for (std::size_t index = 0; index < count; ++index) held_futures_.pop_front();
+    for (std::size_t index = 0; index < count; ++index) {
+      if (const FutureState& future = *held_futures_.front(); future.type.size == 0)
+        value_size_.add_sample(future.value.size());
+      held_futures_.pop_front();
+    }
   };
-  execution.call_when_retired(release_futures, 0);
+  execution.call_when_retired(release_futures, std::exchange(fragment_future_bytes_, 0));
 }
 
 }  // namespace reprise

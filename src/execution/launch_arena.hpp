@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "messaging/execution_state.hpp"
+#include "stream/size_estimate.hpp"
 
 namespace reprise {
 
@@ -34,6 +35,7 @@ class LaunchArena {
     std::size_t size = 0;
   };
 
+  void hold_future(FutureState& future);
   void schedule_deallocation(ExecutionState& execution);
 
   detail::IssueState& state_;
@@ -41,6 +43,8 @@ class LaunchArena {
   Block block_;
   std::vector<Block> full_blocks_;
   std::deque<FutureReference> held_futures_;
+  SizeEstimate value_size_;
+  std::size_t fragment_future_bytes_ = 0;
   std::size_t fragment_future_count_ = 0;  ///< The unreleased fragment's entries at the end of `held_futures_`.
 };
 

@@ -65,7 +65,7 @@ void Collectives::start(StreamMark mark, Request request) {
     update_tree(mark);
   }
   execution_.block_until([this] { return open_.size() < max_open_count; });
-  const Table::key_type key{mark.position - 1, request.purpose};
+  const Table::key_type key{mark.position - 1, {request.purpose, request.ordinal}};
   const auto collective = open_.try_emplace(key, Collective{std::move(request), tree_, mark.digest}).first;
   const Request& stored = collective->second.request;
   collective->second.pending_count = 1 + tree_->children.size() + stored.futures.size() + (stored.is_fence ? 1 : 0);

@@ -28,6 +28,7 @@ class Collectives {
     std::function<std::string(std::string total)> finish{};  ///< On the root. The default returns `total`.
     std::function<void(std::string result)> on_result{};
     const FutureState* result = nullptr;  ///< The future that `on_result` sets and keeps alive, if any.
+    std::uint32_t ordinal = 0;            ///< Tells apart collectives of one position and purpose.
   };
 
   Collectives(NodeLayout layout, Messenger& messenger, ExecutionState& execution);
@@ -50,10 +51,11 @@ class Collectives {
     std::size_t pending_count = 0;
     std::string total{};
   };
-  using Table = std::map<std::pair<std::uint64_t, Purpose>, Collective>;
+  using Table = std::map<std::pair<std::uint64_t, std::pair<Purpose, std::uint32_t>>, Collective>;
 
   static MessageKey get_key(Table::iterator collective, MessageKind kind) {
-    return {collective->first.first, make_tag(kind, static_cast<std::uint64_t>(collective->first.second))};
+    const auto [purpose, ordinal] = collective->first.second;
+    return {collective->first.first, make_tag(kind, static_cast<std::uint64_t>(purpose), ordinal)};
   }
   /// `is_last_hop`: the message takes the result to a leaf.
   [[nodiscard]] Priority get_priority(const Request& request, bool is_last_hop) const;

@@ -30,6 +30,13 @@ class Backend {
   virtual void collect_retired_keys() = 0;
   virtual void replicate_future(FutureState& future) = 0;
   virtual void wait_for_future(FutureState& future, CallSite site) = 0;
+  /// Stands for the launch `read` and a wait for its result, and stores that in `destination`. May return false
+  /// instead, with no effect on the stream.
+  virtual bool read_directly(LaunchView /*read*/, std::span<std::byte> /*destination*/, CallSite /*site*/) {
+    return false;
+  }
+  /// Blocks until this node's tasks have finished. Is not part of the stream.
+  virtual void wait_for_local_tasks() {}
   /// `futures` is one list, or any number of plain futures.
   virtual DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
                                         const std::vector<detail::FutureHeader*>& futures) = 0;

@@ -14,6 +14,7 @@ std::uint64_t hash_combination(std::optional<Reduction> reduction, const std::ve
 
 std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string_view entries) {
   std::string result;
+  if (!reduction) result.reserve(entries.size());
   for (const ValueEntry& entry : parse_entries(entries)) {
     if (!reduction || result.empty()) {
       result += entry.value;

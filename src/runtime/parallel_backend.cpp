@@ -6,6 +6,7 @@
 
 #include "data/reduction.hpp"
 #include "engine/checkpointer.hpp"
+#include "engine/direct_read.hpp"
 #include "engine/migrator.hpp"
 #include "runtime/backend.hpp"
 
@@ -125,6 +126,32 @@ class ParallelBackend final : public Backend {
     pass_candidate();
   }
 
+  bool read_directly(LaunchView read, std::span<std::byte> destination, CallSite site) override {
+    release_launches();
+    predict();
+    if (resumer_.get_remaining_positions() == 1) return false;  // The checkpoint holds the launch's future.
+    resumer_.record_launch(read, site, 0);
+    LaunchTotals totals;
+    totals.add_launch(read, compute_token(stream_.registry, read));
+    stream_.add_launches(totals);
+    begin_call(Call::wait, stream_.position - 1);
+    if (is_fast_forwarding()) {
+      resumer_.read_wait_result(site).copy(reinterpret_cast<char*>(destination.data()), destination.size());
+    } else {
+      read_elements_in_pieces(stream_, *engine_, read.get_access(0), destination);
+      block_until([this] { return identity_exchange_->is_verified(); });
+      resumer_.append_wait_result(view_elements(destination));
+    }
+    pass_candidate();
+    return true;
+  }
+
+  void wait_for_local_tasks() override {
+    release_launches();
+    predict();
+    if (!is_fast_forwarding()) block_until([this] { return engine_->get_executor().is_drained(); });
+  }
+
   DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
                                 const std::vector<detail::FutureHeader*>& futures) override {
     Collectives::Request request;
@@ -144,6 +171,7 @@ class ParallelBackend final : public Backend {
         return combine_entries(reduction, result_type, entries);
       };
       request.on_result = create_setter(get_state(result.get_header()));
+      if (!reduction) limit_open_gathers(request);
       engine_->start_collective(std::move(request));
     }
     pass_candidate();
@@ -351,6 +379,18 @@ class ParallelBackend final : public Backend {
     };
   }
 
+  /// Blocks until `request` fits into the window of bytes beside the open gathers.
+  void limit_open_gathers(Collectives::Request& request) {
+    engine_->get_executor().run_until([this] {
+      return static_cast<std::size_t>(gather_size_.use_count() - 1) * gather_size_->get_bytes() <=
+             stream_.context.options.window_bytes;
+    });
+    request.on_result = [size = gather_size_, set_value = std::move(request.on_result)](std::string value) {
+      size->add_sample(value.size());
+      set_value(std::move(value));
+    };
+  }
+
   void start_replication(FutureState& future) {
     if (std::exchange(future.is_replicated, true) || future.is_restored || is_fast_forwarding()) return;
     Collectives::Request request;
@@ -398,6 +438,7 @@ class ParallelBackend final : public Backend {
   std::unique_ptr<IdentityExchange> identity_exchange_;
   std::unique_ptr<Checkpointer> checkpointer_;
   std::unique_ptr<Migrator> migrator_;
+  std::shared_ptr<SizeEstimate> gather_size_ = std::make_shared<SizeEstimate>();  ///< Each open gather shares it.
   std::vector<double> times_;
   std::uint64_t replicating_count_ = 0;
   std::uint64_t skipped_count_ = 0;

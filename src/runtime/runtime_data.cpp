@@ -11,6 +11,11 @@
 namespace reprise {
 namespace {
 
+/// A smaller read is a task, which waits only for the writers of its elements.
+constexpr std::size_t min_direct_read_bytes = std::size_t{1} << 20;
+/// A smaller write to one tile copies its values, so that it need not block.
+constexpr std::size_t min_borrowed_write_bytes = std::size_t{8} << 20;
+
 template <class... Values>
 [[noreturn]] void refuse(std::string_view call, CallSite site, fmt::format_string<Values...> format,
                          Values&&... values) {
@@ -38,6 +43,17 @@ void write_elements(const TaskContext& context) {
   detail::ByteArguments{context.get_arguments()}.copy_to(get_view_bytes(context).data());
 }
 
+/// Stands for ByteArguments in the digest, but passes only the address, so the bytes must outlive the task.
+struct BorrowedArguments : detail::ByteArguments {
+  [[nodiscard]] static std::size_t get_size() { return sizeof(bytes); }
+  void copy_to(std::byte* destination) const { detail::store_value(destination, bytes); }
+};
+
+void write_borrowed_elements(const TaskContext& context) {
+  std::ranges::copy(detail::load_value<std::span<const std::byte>>(context.get_arguments().data()),
+                    get_view_bytes(context).data());
+}
+
 void hash_elements(const TaskContext& context) {
   const std::span<std::byte> bytes = get_view_bytes(context);
   const std::uint64_t hash = hash_tile(bytes, context.point);
@@ -54,6 +70,7 @@ constexpr TaskType define_internal_task(std::string_view name, void (*function)(
 constexpr TaskType clear_task = define_internal_task("create_field", clear_elements);
 constexpr TaskType read_task = define_internal_task("read", read_elements, ElementType{});
 constexpr TaskType write_task = define_internal_task("write", write_elements);
+constexpr TaskType borrowing_write_task = define_internal_task("write", write_borrowed_elements);
 constexpr TaskType hash_task = define_internal_task("compute_checksum", hash_elements, element_type_of<std::uint64_t>);
 
 /// Creation and destruction determine which keys are equal, so their order is part of the digest.
@@ -76,11 +93,15 @@ void destroy_subset(detail::Frontend& frontend, Handle handle, CallSite site) {
   frontend.registry.destroy_subset(handle);
 }
 
+std::array<std::uint64_t, 2> encode_launch(const detail::Frontend& frontend, const TaskType& task,
+                                           const DynamicAccess& access) {
+  return {detail::encode_header(task, detail::Form::single, false, 1), frontend.state.encode_access(access)};
+}
+
 /// Refuses what a launch of `task` with this access would refuse, and returns the field.
 const FieldEntry& validate_access(const detail::Frontend& frontend, const TaskType& task, const DynamicAccess& access,
                                   CallSite site) {
-  const std::array words{detail::encode_header(task, detail::Form::single, false, 1),
-                         frontend.state.encode_access(access)};
+  const std::array words = encode_launch(frontend, task, access);
   validate_launch(frontend.registry, LaunchView(words.data()), {&access, 1}, site);
   return frontend.registry.get_field(frontend.registry.find_field_key(access.field));
 }
@@ -218,6 +239,12 @@ void Runtime::read_dynamic(Handle field, Handle subset, std::span<std::byte> des
   if (const std::size_t size = get_read_size(field, subset, site); size != destination.size())
     refuse("read", site, "the destination has {} bytes, but the subset has {}", destination.size(), size);
   const DynamicAccess access{field, subset, Privilege::read};
+  if (destination.size() >= min_direct_read_bytes) {
+    const std::array words = encode_launch(*frontend_, read_task, access);
+    if (frontend_->call_backend(
+            [&](Backend& backend) { return backend.read_directly(LaunchView(words.data()), destination, site); }))
+      return;
+  }
   const DynamicFuture values = launch_dynamic(read_task, {.accesses = {&access, 1}}, site);
   wait_dynamic(values, site).copy(reinterpret_cast<char*>(destination.data()), destination.size());
 }
@@ -233,14 +260,23 @@ void Runtime::write_dynamic(Handle field, Handle subset, std::span<const std::by
   // Every node has the values, so one task for each tile needs no transfer.
   std::vector<std::byte> arguments;
   split_by_tile(indices, entry.offsets, [&](TilePart&& part) {
+    std::span<const std::byte> values;
     arguments.clear();
     for (const IndexRange run : part.ordinals) {
-      const auto values = bytes.subspan(run.begin * element_size, run.get_size() * element_size);
+      values = bytes.subspan(run.begin * element_size, run.get_size() * element_size);
+      if (part.ordinals.size() == 1) break;
       arguments.insert(arguments.end(), values.begin(), values.end());
+      values = arguments;
     }
     const Subset elements = register_subset(*frontend_, std::move(part.elements));
     const DynamicAccess access{field, elements.handle, Privilege::write};
-    launch_dynamic(write_task, {.accesses = {&access, 1}, .arguments = arguments}, site);
+    if (values.size() < min_borrowed_write_bytes) {
+      launch_dynamic(write_task, {.accesses = {&access, 1}, .arguments = values}, site);
+    } else {
+      detail::issue_launch(state_, borrowing_write_task, {.site = site}, detail::AccessSpan{{&access, 1}}, {},
+                           BorrowedArguments{{values}});
+      frontend_->call_backend([](Backend& backend) { backend.wait_for_local_tasks(); });
+    }
     destroy(elements, site);
   });
 }

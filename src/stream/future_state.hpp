@@ -25,6 +25,7 @@ struct FutureState final : detail::FutureHeader, FutureHook {
   bool is_expected = false;  ///< This node has arranged to receive the value from its owner.
   bool is_restored = false;  ///< Every node has loaded the value from a checkpoint.
   bool is_missing = false;   ///< The checkpoint lacks the value, because some node had destroyed its handle.
+  bool is_counted = false;   ///< A fragment has counted the value against the window of bytes.
 
   std::uint32_t owner = 0;  ///< The node that contributes the value of a future that is not a list.
   std::uint32_t reference_count = 0;

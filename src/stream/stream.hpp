@@ -41,7 +41,7 @@ struct Stream {
         tile_map(layout.node_count),
         registry(state),
         position(this->context.options.initial_position),
-        diagnostics(registry, tile_map, layout, *this->context.clock, get_diagnostics_options(this->context)) {}
+        diagnostics(registry, layout, *this->context.clock, get_diagnostics_options(this->context)) {}
 
   detail::IssueState& state;
   NodeContext context;

@@ -13,6 +13,23 @@ constexpr std::uint64_t owner_mask =
 constexpr Chunker::Limits trace_limits{
     .mean_weight = 2048, .min_weight = 24576, .min_loop_weight = 0, .max_length = 2048};
 
+/// The window of bytes blocks only between fragments.
+constexpr std::size_t max_fragment_buffer_bytes = std::size_t{32} << 20;
+
+/// What a launch's first point can add to messages, private buffers and futures. A result of variable size may be
+/// large.
+std::size_t estimate_buffer_bytes(const Registry& registry, LaunchView launch) {
+  const TaskType& task = launch.get_task();
+  std::size_t bytes = task.has_result && task.result_type.size == 0 ? max_fragment_buffer_bytes : task.result_type.size;
+  for (std::size_t index = 0; index < launch.get_access_count() && launch.get_point_count() != 0; ++index) {
+    const AccessWord access = launch.get_access(index);
+    if (access.is_read_only()) continue;
+    bytes += registry.get_subset(registry.resolve_point(access.get_subset_key(), 0)).indices.get_size() *
+             registry.get_field(access.get_field_key()).type.size;
+  }
+  return bytes;
+}
+
 bool has_fragment_at(const Trace* trace, std::size_t index, EntryReference<Fragment> fragment) {
   return trace != nullptr && index < trace->fragments.size() && trace->fragments[index] == fragment;
 }
@@ -76,7 +93,9 @@ bool Tracer::add_to_draft(LaunchView launch) {
   draft_.add_launch(launch, token);
   draft_.last_token = options_.is_hash_constant ? 1 : token;
   draft_.ends_with_output = launch.has_output();
-  return fragment_chunker_.append(draft_.last_token, launch.get_position_count());
+  draft_buffer_bytes_ += estimate_buffer_bytes(registry_, launch) * launch.get_point_count();
+  return fragment_chunker_.append(draft_.last_token, launch.get_position_count()) ||
+         draft_buffer_bytes_ >= max_fragment_buffer_bytes;
 }
 
 void Tracer::abandon_prediction() {
@@ -210,6 +229,7 @@ void Tracer::end_trace(Occurrence& occurrence) {
 }
 
 void Tracer::reset_draft() {
+  draft_buffer_bytes_ = 0;
   auto words = std::move(draft_.words);
   words.clear();
   draft_ = Fragment();

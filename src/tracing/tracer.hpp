@@ -99,6 +99,7 @@ class Tracer {
   Fragment* predicted_ = nullptr;  ///< While set, the unreleased launches are its words up to the cursor.
   bool is_mispredicted_ = false;
   Fragment draft_;  ///< Otherwise they are here.
+  std::size_t draft_buffer_bytes_ = 0;
   EntryReference<Fragment> previous_;
 
   Dictionary<Trace> traces_;

@@ -8,3 +8,8 @@ endforeach()
 set_source_files_properties(min_max_test.cpp PROPERTIES COMPILE_OPTIONS -ffast-math)
 # These measure resident memory, which the sanitizers distort.
 reprise_add_test(runtime_long_stream_test SOURCES long_stream_test.cpp LIBRARIES runtime_test_harness PROCESSORS 2)
+reprise_add_test(runtime_large_value_test SOURCES large_value_test.cpp LIBRARIES runtime_test_harness LABEL sanitize)
+add_executable(memory_program memory_program.cpp)
+target_link_libraries(memory_program PRIVATE reprise::reprise)
+set_target_properties(memory_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+reprise_add_test(runtime_memory_test SOURCES memory_test.cpp DEPENDS reprise_cli memory_program PROCESSORS 2)
