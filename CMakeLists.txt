@@ -48,6 +48,9 @@ find_package(absl REQUIRED)
 find_package(OpenSSL REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(compressors REQUIRED IMPORTED_TARGET blosc libzstd zlib)
+find_path(SCOTCH_INCLUDE_DIRECTORY scotch.h PATH_SUFFIXES scotch REQUIRED)
+find_library(SCOTCH_LIBRARY scotch REQUIRED)
+find_library(SCOTCH_ERROR_LIBRARY scotcherr REQUIRED)
 
 # All headers, and the libraries that they and the sources of libreprise use.
 add_library(reprise_dependencies INTERFACE)
@@ -56,13 +59,15 @@ target_link_libraries(reprise_dependencies INTERFACE Threads::Threads fmt::fmt n
                       absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash OpenSSL::SSL)
 
 # Everything that runs inside a program's process.
-set(reprise_directories platform encoding identity network checkpoint output zarr data placement analysis tracing diagnostics stream
-                        messaging execution engine supervision runtime)
+set(reprise_directories platform encoding identity network checkpoint output zarr data placement balancing analysis
+                        tracing diagnostics stream messaging execution engine supervision runtime)
 list(TRANSFORM reprise_directories REPLACE "(.+)" "src/\\1/*.cpp" OUTPUT_VARIABLE reprise_patterns)
 file(GLOB reprise_sources CONFIGURE_DEPENDS ${reprise_patterns})
 add_library(reprise_objects OBJECT ${reprise_sources})
 target_compile_options(reprise_objects PRIVATE -fno-semantic-interposition)
-target_link_libraries(reprise_objects PUBLIC reprise_dependencies PkgConfig::compressors)
+target_include_directories(reprise_objects SYSTEM PRIVATE ${SCOTCH_INCLUDE_DIRECTORY})
+target_link_libraries(reprise_objects PUBLIC reprise_dependencies PkgConfig::compressors ${SCOTCH_LIBRARY}
+                      ${SCOTCH_ERROR_LIBRARY})
 
 # A program that links this contains the whole runtime, whose internal symbols libreprise does not export.
 add_library(reprise_internal INTERFACE)

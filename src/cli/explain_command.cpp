@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "balancing/placement_history.hpp"
 #include "cli/run_directory.hpp"
 #include "cluster/recovery_timer.hpp"
 #include "explain/report.hpp"
@@ -48,6 +49,9 @@ void explain_run(const ExplainOptions& options) {
   const explain::RunSummary summary(documents);
   std::vector sections = explain::create_tracing_sections(documents, summary);
   std::ranges::move(explain::create_time_sections(documents, summary), std::back_inserter(sections));
+  std::ranges::move(
+      explain::create_placement_sections(get_diagnostics_path(options.run_directory, placement_document_name, 0)),
+      std::back_inserter(sections));
   if (auto section = explain::create_recovery_section(
           get_diagnostics_path(options.run_directory, cluster::recovery_document_name, 0)))
     sections.push_back(*std::move(section));

@@ -27,6 +27,8 @@ std::vector<Section> create_tracing_sections(const RunDocuments& documents, cons
 std::vector<Section> create_time_sections(const RunDocuments& documents, const RunSummary& summary);
 /// `path` is the list of recoveries that the coordinator saves. Returns nothing if there is none.
 std::optional<Section> create_recovery_section(const std::filesystem::path& path);
+/// `path` is the PlacementHistory that node 0 saves. Returns nothing if there is none.
+std::vector<Section> create_placement_sections(const std::filesystem::path& path);
 
 /// Prints at most `row_limit` rows of each section.
 std::string format_text(const std::vector<Section>& sections, std::size_t row_limit);

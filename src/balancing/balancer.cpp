@@ -1,0 +1,139 @@
+#include "balancing/balancer.hpp"
+
+#include <cmath>
+
+#include "balancing/diffusion.hpp"
+#include "balancing/partitioner.hpp"
+
+namespace reprise {
+namespace {
+
+/// With fewer samples of a typical tile, the ends of a window and the sampling distort the loads.
+constexpr double min_sample_count = 12;
+/// The first window holds the program's set-up, and the second has no estimate of the noise.
+constexpr std::uint64_t first_planned_window = 3;
+/// Smaller gains, as a share of the elapsed time, are within the error of the cost model.
+constexpr double min_gain = 0.02;
+/// A new partition moves most tiles, so it must gain this much more than diffusion.
+constexpr double min_partition_gain = 0.03;
+
+/// Sorts `entries` by `get_key`, and adds up those with equal keys.
+template <class Entry, class GetKey, class Add>
+void merge_entries(std::vector<Entry>& entries, const std::vector<Entry>& new_entries, GetKey get_key, Add add) {
+  entries.insert(entries.end(), new_entries.begin(), new_entries.end());
+  std::ranges::stable_sort(entries, {}, get_key);
+  std::size_t count = 0;
+  for (const Entry& entry : entries) {
+    if (count != 0 && get_key(entries[count - 1]) == get_key(entry)) {
+      add(entries[count - 1], entry);
+    } else {
+      entries[count++] = entry;
+    }
+  }
+  entries.resize(count);
+}
+
+void merge_load(NodeLoad& total, const NodeLoad& part) {
+  total.elapsed_seconds += part.elapsed_seconds;
+  total.overhead_seconds += part.overhead_seconds;
+  total.message_seconds += part.message_seconds;
+  merge_entries(
+      total.tiles, part.tiles, [](const TileLoad& load) { return std::pair(load.tile, load.phase); },
+      [](TileLoad& sum, const TileLoad& load) {
+        sum.sample_count += load.sample_count;
+        sum.task_count += load.task_count;
+        sum.seconds += load.seconds;
+      });
+  merge_entries(
+      total.traffic, part.traffic,
+      [](const TileTraffic& traffic) { return std::pair(traffic.tile, traffic.other_tile); },
+      [](TileTraffic& sum, const TileTraffic& traffic) {
+        sum.access_count += traffic.access_count;
+        sum.volume += traffic.volume;
+      });
+}
+
+}  // namespace
+
+bool Balancer::merge_window(const LoadWindow& window) {
+  if (merged_window_.nodes.size() != window.nodes.size()) {
+    merged_window_ = window;
+  } else {
+    merged_window_.position_count += window.position_count;
+    merged_window_.elapsed_seconds += window.elapsed_seconds;
+    for (const NodeLoad& node : window.nodes) merge_load(merged_window_.nodes[node.node], node);
+  }
+  // More than half of the time must belong to tiles with enough samples. A node's loads are sorted by tile.
+  double balance_seconds = 0;
+  std::uint64_t total_sample_count = 0;
+  std::uint64_t tile_count = 0;
+  for (const NodeLoad& node : merged_window_.nodes) {
+    for (auto load = node.tiles.begin(); load != node.tiles.end(); ++tile_count) {
+      TileLoad sum{load->tile};
+      for (; load != node.tiles.end() && load->tile == sum.tile; ++load) {
+        sum.sample_count += load->sample_count;
+        sum.seconds += load->seconds;
+      }
+      total_sample_count += sum.sample_count;
+      balance_seconds += sum.sample_count >= min_sample_count ? sum.seconds : -sum.seconds;
+    }
+  }
+  // One long task must not hold back the others for a multiple of its duration.
+  return merged_window_.position_count != 0 &&
+         (balance_seconds > 0 || total_sample_count > 2 * min_sample_count * tile_count);
+}
+
+std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileMap& tile_map) {
+  if (!merge_window(window)) return {};
+  const LoadWindow merged = std::exchange(merged_window_, {});
+  if (++window_count_ == 1) return {};
+  model_.add_window(merged);
+  std::vector<std::uint32_t> homes = model_.list_homes(tile_map);
+  const CostModel& cost_model = model_.update_cost_model(homes);
+  if (window_count_ < first_planned_window) return {};
+
+  const Assignment current(cost_model, std::move(homes));
+  const Assignment planned = plan_assignment(current);
+  const double gain = current.get_run_seconds() - planned.get_run_seconds();
+  // The highest of many noisy loads exceeds their mean, although the next window will not repeat it.
+  const double noise = model_.get_noise_seconds() * std::sqrt(2 * std::log(static_cast<double>(merged.nodes.size())));
+  const double excess_gain = gain - min_gain * model_.get_elapsed_seconds() - noise;
+  if (excess_gain <= 0) {
+    lost_seconds_ = total_excess_gain_ = 0;
+    return {};
+  }
+  lost_seconds_ += gain * static_cast<double>(merged.position_count);
+  total_excess_gain_ += excess_gain;
+  if (lost_seconds_ < migration_seconds_ || total_excess_gain_ < 2 * noise) return {};
+  lost_seconds_ = total_excess_gain_ = 0;
+  std::vector<TileMove> moves;
+  for (std::uint32_t vertex = 0; vertex < current.get_homes().size(); ++vertex) {
+    const TileId tile = model_.get_tile(vertex);
+    const TileMove move{get_tile_index(tile), get_tile_count(tile), current.get_homes()[vertex],
+                        planned.get_homes()[vertex]};
+    if (move.source != move.destination) moves.push_back(move);
+  }
+  return moves;
+}
+
+Assignment Balancer::plan_assignment(const Assignment& current) {
+  if (method_ == BalancingMethod::partition) return partition_graph(current);
+  Assignment diffused = current;
+  diffuse_load(diffused);
+  if (method_ == BalancingMethod::diffusion || window_count_ < next_partition_window_) return diffused;
+  Assignment partitioned = partition_graph(current);
+  diffuse_load(partitioned);
+  if (diffused.get_run_seconds() - partitioned.get_run_seconds() > min_partition_gain * diffused.get_run_seconds()) {
+    return partitioned;
+  }
+  next_partition_window_ = window_count_ + partition_interval_;
+  partition_interval_ = std::min<std::uint64_t>(2 * partition_interval_, 256);
+  return diffused;
+}
+
+void Balancer::record_migration(double seconds) {
+  migration_seconds_ = (migration_seconds_ + seconds) / 2;
+  merged_window_ = {};
+}
+
+}  // namespace reprise

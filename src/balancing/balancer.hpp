@@ -1,0 +1,39 @@
+#pragma once
+
+#include "balancing/load_model.hpp"
+
+namespace reprise {
+
+/// The last two exist for comparisons only: each is slower than the first on some workload (journal/balancer.md).
+enum class BalancingMethod : std::uint8_t { combined, diffusion, partition };
+
+/// Decides from the measured windows which tiles move, and when. It runs on node 0, and reads no clock.
+class Balancer {
+ public:
+  explicit Balancer(BalancingMethod method = BalancingMethod::combined) : method_(method) {}
+
+  /// Returns the moves to make now. `tile_map` was in effect during the window.
+  std::vector<TileMove> add_window(const LoadWindow& window, const TileMap& tile_map);
+  /// The last moves have delayed the run by `seconds`.
+  void record_migration(double seconds);
+
+  /// Whether the next window should measure the traffic between tiles.
+  [[nodiscard]] bool needs_traffic() const { return window_count_ < 4 || window_count_ % 16 == 0; }
+
+ private:
+  /// Adds `window` to merged_window_, and returns whether that has enough tasks for each tile.
+  bool merge_window(const LoadWindow& window);
+  Assignment plan_assignment(const Assignment& current);
+
+  BalancingMethod method_;
+  LoadModel model_;
+  LoadWindow merged_window_;
+  std::uint64_t window_count_ = 0;
+  std::uint64_t next_partition_window_ = 0;
+  std::uint64_t partition_interval_ = 16;
+  double lost_seconds_ = 0;       ///< What the planned assignments would have saved since they became worthwhile.
+  double total_excess_gain_ = 0;  ///< By how much their gains have exceeded the noise, summed over those windows.
+  double migration_seconds_ = 0.01;
+};
+
+}  // namespace reprise

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "balancing/cost_model.hpp"
+#include "balancing/load_report.hpp"
+#include "placement/tile_map.hpp"
+
+namespace reprise {
+
+/// A moving average of the medians of three consecutive samples, so that one unusual window has no effect.
+class FilteredValue {
+ public:
+  [[nodiscard]] double get_value() const { return value_; }
+  void reset(double value) { previous_ = {value_ = value, value}; }
+  void scale(double factor) {
+    value_ *= factor;
+    for (double& sample : previous_) sample *= factor;
+  }
+  void add_sample(double sample, double weight) {
+    const auto [low, high] = std::minmax(previous_[0], previous_[1]);
+    value_ += weight * (std::clamp(sample, low, high) - value_);
+    previous_ = {previous_[1], sample};
+  }
+
+ private:
+  double value_ = 0;
+  std::array<double, 2> previous_{};
+};
+
+/// Estimates each tile's work and each node's speed from the windows so far.
+///
+/// A task's time is the product of the two, and no window separates them. A change that most of a node's tiles share is
+/// attributed to the node. A tile that moves reveals the ratio of two nodes' speeds, which corrects wrong attributions.
+class LoadModel {
+ public:
+  void add_window(const LoadWindow& window);
+
+  [[nodiscard]] TileId get_tile(std::uint32_t vertex) const { return tiles_[vertex].id; }
+  /// The home of each vertex.
+  [[nodiscard]] std::vector<std::uint32_t> list_homes(const TileMap& tile_map) const;
+  /// Call it once for each window, with the homes during that window.
+  const CostModel& update_cost_model(const std::vector<std::uint32_t>& homes);
+  /// The elapsed seconds for each stream position in the last window.
+  [[nodiscard]] double get_elapsed_seconds() const { return elapsed_seconds_; }
+  /// The typical error with which a node's task time in a window was predicted, in seconds for each stream position.
+  [[nodiscard]] double get_noise_seconds() const { return noise_seconds_; }
+
+ private:
+  struct Neighbor {
+    std::uint32_t vertex = 0;
+    double access_rate = 0;
+    double volume_rate = 0;
+    std::uint32_t miss_count = 0;  ///< Consecutive measurements of the tile's traffic that lacked this neighbour.
+  };
+  struct Measurement {
+    double seconds = 0;
+    double task_rate = 0;
+    double sample_count = 0;
+    PhaseTimes phase_seconds{};
+  };
+  struct Tile {
+    TileId id = 0;
+    std::uint32_t node = 0;  ///< Where it was last measured.
+    std::uint32_t previous_node = 0;
+    double work = 0;
+    double task_rate = 0;
+    double sample_count = 0;
+    bool has_new_rate = false;  ///< It runs another number of tasks than before, so `work` predicts nothing.
+    Measurement latest{};
+    double previous_seconds = 0;
+    std::vector<Neighbor> neighbors{};
+  };
+  struct Node {
+    NodeTotals totals;
+    FilteredValue slowness;
+    FilteredValue fixed_seconds;
+    double latest_slowness = 1;
+    double task_rate = 0;
+    std::vector<std::uint32_t> vertices;  ///< The tiles that were last measured here.
+  };
+
+  std::uint32_t get_vertex(TileId id);
+  void store_measurements(const LoadWindow& window);
+  void store_traffic(const LoadWindow& window);
+  void initialize_speeds();
+  void update_noise();
+  void update_speeds();
+  void correct_speeds_by_moves();
+  void update_work(std::uint64_t position_count);
+  void build_edges();
+  void calibrate_overheads(const std::vector<std::uint32_t>& homes);
+
+  absl::flat_hash_map<TileId, std::uint32_t> vertices_;
+  std::vector<Tile> tiles_;
+  std::vector<Node> nodes_;
+  std::uint64_t window_count_ = 0;
+  double elapsed_seconds_ = 0;
+  double noise_seconds_ = 0;
+  CostModel cost_model_;
+  std::vector<double> edge_volumes_;
+  bool has_stale_edges_ = true;
+};
+
+}  // namespace reprise

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "balancing/cost_model.hpp"
+
+namespace reprise {
+
+/// Partitions the whole graph into parts of equal work with a small cut, and gives each part to the node that holds
+/// most of it in `current`. Phases and node speeds are left to diffuse_load().
+Assignment partition_graph(const Assignment& current);
+
+}  // namespace reprise

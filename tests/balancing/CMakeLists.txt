@@ -1,0 +1,1 @@
+reprise_add_test(balancer_test SOURCES balancer_test.cpp LABEL sanitize)

@@ -1,0 +1,132 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+
+#include "balancing/synthetic_cluster.hpp"
+
+namespace reprise::testing {
+namespace {
+
+TEST(Balancer, MovesNothingUnderAnEvenLoad) {
+  for (const double noise : {0.0, 0.02, 0.15}) {
+    SyntheticCluster cluster(16, 16);
+    cluster.noise = noise;
+    cluster.run_windows(100);
+    EXPECT_EQ(cluster.moved_tile_count, 0) << noise;
+  }
+}
+
+TEST(Balancer, MovesNothingWithOneTileOnEachNode) {
+  SyntheticCluster cluster(16, 4);
+  cluster.get_task_count = [](double x, double, std::uint32_t) { return 10 + 8 * x; };
+  cluster.run_windows(30);
+  EXPECT_EQ(cluster.moved_tile_count, 0);
+}
+
+TEST(Balancer, IgnoresOneSlowWindow) {
+  SyntheticCluster cluster(16, 16);
+  cluster.run_windows(10);
+  cluster.slowness[3] = 5;
+  cluster.run_windows(1);
+  cluster.slowness[3] = 1;
+  cluster.run_windows(10);
+  EXPECT_EQ(cluster.moved_tile_count, 0);
+}
+
+TEST(Balancer, UnloadsASlowNodeAndRefillsItOnceItRecovers) {
+  for (const std::uint32_t node_count : {2, 16}) {
+    SyntheticCluster cluster(node_count, 16);
+    cluster.slowness[1] = 3;
+    cluster.run_windows(1);
+    EXPECT_LT(cluster.get_efficiency(), 0.51);
+    cluster.run_windows(10);
+    EXPECT_GT(cluster.get_efficiency(), 0.92) << node_count;
+    cluster.slowness[1] = 1;
+    cluster.run_windows(15);
+    EXPECT_GT(cluster.get_efficiency(), 0.93) << node_count;
+  }
+}
+
+TEST(Balancer, BalancesLongTasksAndThenStopsMoving) {
+  SyntheticCluster cluster(24, 20);
+  cluster.get_task_seconds = [](double, double y) { return y < 0.3 ? 5e-4 : 5e-5; };
+  cluster.run_windows(12);
+  EXPECT_GT(cluster.get_efficiency(), 0.95);
+  const std::size_t moved_tile_count = cluster.moved_tile_count;
+  cluster.run_windows(40);
+  EXPECT_EQ(cluster.moved_tile_count, moved_tile_count);
+}
+
+TEST(Balancer, GathersRandomlyNumberedTiles) {
+  SyntheticCluster cluster(16, 16);
+  cluster.peer_seconds = 4e-4;
+  cluster.shuffle_tile_numbers();
+  cluster.run_windows(1);
+  EXPECT_GT(cluster.get_mean_peer_count(), 14);
+  cluster.run_windows(5);
+  EXPECT_LT(cluster.get_mean_peer_count(), 4.5);
+}
+
+TEST(Balancer, BalancesEachPhaseAlthoughTheTotalsAreEven) {
+  SyntheticCluster cluster(16, 16);
+  cluster.phase_count = 2;
+  cluster.get_task_count = [](double, double y, std::uint32_t phase) { return (y < 0.5) == (phase == 0) ? 20 : 2; };
+  cluster.run_windows(1);
+  EXPECT_LT(cluster.get_efficiency(), 0.56);
+  cluster.run_windows(12);
+  EXPECT_GT(cluster.get_efficiency(), 0.88);
+}
+
+TEST(Balancer, FollowsAMovingLoadWithFewerMovesThanNewPartitionsTake) {
+  const auto run_storm = [](BalancingMethod method) {
+    SyntheticCluster cluster(24, 20, method);
+    double efficiency = 0;
+    for (int window = -10; window < 40; ++window) {
+      cluster.get_task_count = [progress = 0.2 + window / 200.0](double x, double y, std::uint32_t) {
+        return std::hypot(x - progress, y - 0.2) < 0.08 ? 73 : y < 0.4 + 0.3 * progress ? 37 : 4;
+      };
+      cluster.run_windows(1);
+      if (window >= 0) efficiency += cluster.get_efficiency() / 40;
+    }
+    return std::pair(efficiency, cluster.moved_tile_count);
+  };
+  const auto [efficiency, moved_tile_count] = run_storm(BalancingMethod::combined);
+  EXPECT_GT(efficiency, 0.9);
+  EXPECT_LT(2 * moved_tile_count, run_storm(BalancingMethod::partition).second);
+}
+
+TEST(Balancer, LeavesTheProgramsRandomNumbersAlone) {
+  std::srand(7);
+  const int expected = std::rand();
+  std::srand(7);
+  SyntheticCluster cluster(8, 16, BalancingMethod::partition);
+  cluster.run_windows(4);
+  EXPECT_EQ(std::rand(), expected);
+}
+
+TEST(Assignment, UpdatesItsLoadsAsANewOneComputesThem) {
+  constexpr std::uint32_t vertex_count = 40;
+  std::mt19937 random(3);
+  CostModel model;
+  model.nodes = {{1, 1, 2}, {2, 1, 0}, {1, 4, 1}, {3, 2, 0}};
+  model.peer_seconds = 3;
+  for (std::uint32_t vertex = 0; vertex < vertex_count; ++vertex) {
+    model.work.push_back({1.0 + random() % 9, 1.0 + random() % 5});
+    model.edge_offsets.push_back(model.edges.size());
+    for (const std::uint32_t distance : {1U, vertex_count - 1, 7U, vertex_count - 7}) {
+      model.edges.push_back({(vertex + distance) % vertex_count, distance == 1 || distance == vertex_count - 1, 0.5});
+    }
+  }
+  model.edge_offsets.push_back(model.edges.size());
+  Assignment assignment(model, std::vector<std::uint32_t>(vertex_count));
+  for (int move = 0; move < 500; ++move) {
+    assignment.move_vertex(random() % vertex_count, random() % model.nodes.size());
+    const Assignment expected(model, assignment.get_homes());
+    for (std::uint32_t node = 0; node < model.nodes.size(); ++node)
+      ASSERT_EQ(assignment.get_load(node), expected.get_load(node));
+    ASSERT_EQ(assignment.get_communication_seconds(), expected.get_communication_seconds());
+  }
+}
+
+}  // namespace
+}  // namespace reprise::testing
