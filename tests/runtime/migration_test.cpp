@@ -1,6 +1,8 @@
 // Tiles that move during a run change no result.
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "runtime/memory_checkpoints.hpp"
 #include "runtime/ring.hpp"
 #include "runtime/script.hpp"
@@ -206,6 +208,22 @@ TEST(Migration, ExchangesTilesThatAreLargerThanTheWindow) {
     node.observe_checksum();
   });
   EXPECT_GE(result.nodes[0].report.migrations.bytes, 3 * tile_size * sizeof(Word));
+}
+
+TEST(Migration, ReachesANodeThatWaitsForNoOther) {
+  bool is_due = false;
+  ClusterConfig config = create_config(2);
+  add_migration(config, {1}, is_due);
+  const ClusterResult result = run_cluster(config, [&](Node& node) {
+    const Partition tiles = node.runtime.create_partition(1, 1);
+    const auto field = node.runtime.create_field<Word>("field", tiles);
+    if (node.index == 0) std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    for (int step = 0; step < 20'000; ++step) {
+      if (node.index == 0) is_due = true;
+      node.runtime.launch<update_tile>(field[tiles[0]], node.create_id());
+    }
+  });
+  EXPECT_GT(result.nodes[1].report.tasks_replayed, 15'000U);
 }
 
 TEST(Migration, DoesNotHideADivergence) {

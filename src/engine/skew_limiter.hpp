@@ -1,0 +1,41 @@
+#pragma once
+
+#include <deque>
+
+#include "engine/engine.hpp"
+
+namespace reprise {
+
+/// Keeps every node's issuing within a fraction of a second of the slowest node's. A new tile map takes effect where
+/// the foremost node is, and one that has no tiles, or whose tiles need no other node's, would otherwise be far ahead.
+///
+/// The nodes start a collective every so many stream positions, and only a few of them may be open. The result of each
+/// sets the length of a later interval, so all nodes start them at the same candidates.
+class SkewLimiter {
+ public:
+  SkewLimiter(Stream& stream, Engine& engine);
+
+  /// See StreamBarrier.
+  void pass_candidate() {
+    if (stream_.position >= next_position_) [[unlikely]] {
+      start_round();
+    }
+  }
+
+ private:
+  void start_round();
+  /// On node 0, when the round at `position` is complete. Returns a number of positions.
+  std::uint64_t choose_interval(std::uint64_t position, bool is_every_node_blocked);
+
+  Stream& stream_;
+  Engine& engine_;
+  std::uint64_t next_position_;
+  std::deque<std::uint64_t> intervals_;  ///< The results of the latest rounds; 0 while a round is open.
+  std::uint64_t unblocked_round_count_;  ///< Since this node last had to wait for a result.
+
+  // Node 0 only.
+  std::uint64_t last_interval_;
+  std::deque<std::pair<std::uint64_t, Duration>> completions_;  ///< Position and time of the latest complete rounds.
+};
+
+}  // namespace reprise
