@@ -28,7 +28,7 @@ CheckpointWriter::CheckpointWriter(Platform& platform, const StorageClientOption
       store_(platform, options),
       replicator_(store_, options),
       id_(options.resume_record ? options.resume_record->id : CheckpointId{}),
-      log_(platform, options.staging_directory, replicator_),
+      log_(platform, options, replicator_),
       retention_(options.kept_checkpoint_count) {}
 
 CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position) {

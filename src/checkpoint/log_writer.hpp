@@ -8,12 +8,16 @@
 
 namespace reprise::storage {
 
-/// Stores the wait log of node 0. Each full block is replicated at once, unless the program discards parts of its log:
-/// most blocks then never reach a checkpoint, so they wait for the next one in unlinked local files.
+/// Stores the wait log of node 0. Each full block is replicated at once, unless the program discards parts of its log
+/// or has no automatic checkpoints: most blocks then never reach a checkpoint, so they wait for the next one in
+/// unlinked local files.
 class LogWriter {
  public:
-  LogWriter(Platform& platform, Path staging_directory, PackReplicator& replicator)
-      : platform_(platform), staging_directory_(std::move(staging_directory)), replicator_(replicator) {}
+  LogWriter(Platform& platform, const StorageClientOptions& options, PackReplicator& replicator)
+      : platform_(platform),
+        staging_directory_(options.staging_directory),
+        replicator_(replicator),
+        is_spooling_(options.checkpoint_interval == Duration::zero()) {}
 
   /// Continues after the full blocks of `manifest`.
   void resume_log(const Manifest& manifest);
@@ -46,7 +50,7 @@ class LogWriter {
   PackReplicator& replicator_;
   Blob blocks_;
   LogGap gap_;
-  bool is_spooling_ = false;
+  bool is_spooling_;
   std::deque<SpooledBlock> spooled_blocks_;  ///< They follow `blocks_`.
   FileLocation spool_end_;
   std::shared_ptr<std::string> tail_ = std::make_shared<std::string>();

@@ -136,5 +136,24 @@ TEST_P(HistoryTest, WaitLogKeepsOnlyTheIterationsThatAResumeReads) {
   EXPECT_LT(get_stored_bytes(), 7 << 20);
 }
 
+TEST_P(HistoryTest, WaitLogWithoutACheckpointLeavesNoFile) {
+  expect_output_from(1, {"--checkpoint-interval", "0"}, {"10", "large"});
+  EXPECT_TRUE(!exists(directory / "run/node-0/checkpoints") || get_stored_bytes() < 4096);
+}
+
+TEST_P(HistoryTest, ExportOpensInXarrayWithNamesAndTypes) {
+  expect_output_from(1, {}, {"25", "request"});
+  const CommandResult result = run_command({get_program_path("reprise"), "export", "--run-directory", directory / "run",
+                                            "--checkpoint", "spin-up", directory / "state.zarr"});
+  EXPECT_EQ(result.standard_error, "");
+  const char* script = R"(
+import sys, xarray
+for name, array in xarray.open_zarr(sys.argv[1], chunks=None).items():
+    print(name, array.dtype, array.values[-2:].tolist())
+)";
+  EXPECT_EQ(run_command({"/usr/bin/python3", "-c", script, directory / "state.zarr"}).standard_output,
+            "depth float64 [20.0, 20.0]\ndepth_2 float32 [0.0, 0.0]\ntile_index int32 [[3, 0], [3, 1]]\n");
+}
+
 }  // namespace
 }  // namespace reprise::testing
