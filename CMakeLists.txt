@@ -47,6 +47,7 @@ find_package(nlohmann_json REQUIRED)
 find_package(absl REQUIRED)
 find_package(OpenSSL REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+pkg_check_modules(libdw REQUIRED IMPORTED_TARGET libdw)
 pkg_check_modules(compressors REQUIRED IMPORTED_TARGET blosc libzstd zlib)
 find_path(SCOTCH_INCLUDE_DIRECTORY scotch.h PATH_SUFFIXES scotch REQUIRED)
 find_library(SCOTCH_LIBRARY scotch REQUIRED)
@@ -56,7 +57,7 @@ find_library(SCOTCH_ERROR_LIBRARY scotcherr REQUIRED)
 add_library(reprise_dependencies INTERFACE)
 target_include_directories(reprise_dependencies INTERFACE ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(reprise_dependencies INTERFACE Threads::Threads fmt::fmt nlohmann_json::nlohmann_json
-                      absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash OpenSSL::SSL)
+                      absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash PkgConfig::libdw OpenSSL::SSL)
 
 # Everything that runs inside a program's process.
 set(reprise_directories platform encoding identity network checkpoint output zarr data placement balancing analysis

@@ -1,12 +1,10 @@
 # The C and Fortran APIs are part of libreprise, so that one target serves all three languages.
-pkg_check_modules(libdw REQUIRED IMPORTED_TARGET libdw)
-
 function(add_bindings language)
   file(GLOB sources CONFIGURE_DEPENDS ${language}/*.cpp)
   add_library(reprise_${language}_bindings OBJECT ${sources})
   target_include_directories(reprise_${language}_bindings PRIVATE .)
   target_compile_options(reprise_${language}_bindings PRIVATE -fno-semantic-interposition)
-  target_link_libraries(reprise_${language}_bindings PRIVATE reprise_dependencies PkgConfig::libdw)
+  target_link_libraries(reprise_${language}_bindings PRIVATE reprise_dependencies)
   target_link_libraries(reprise PRIVATE reprise_${language}_bindings)
 endfunction()
 

@@ -110,6 +110,18 @@ void reprise_fortran_wait(const reprise_future* future, Descriptor variable) {
   pass_output("reprise_wait", variable, [&](reprise_value value) { reprise_wait(*future, value); });
 }
 
+const void* reprise_fortran_get_cached(int tile, reprise_cache_builder build, void (*destroy)(void*), Descriptor input1,
+                                       Descriptor input2, Descriptor input3, Descriptor input4, Descriptor input5,
+                                       Descriptor input6) {
+  return report_errors("reprise_get_cached", [&] {
+    ArrayPacker packer;
+    std::vector<reprise_value> inputs;
+    for (Descriptor input : {input1, input2, input3, input4, input5, input6})
+      if (input != nullptr) inputs.push_back(packer.pack_value(*input));
+    return reprise_get_cached(tile, build, destroy, inputs.data(), inputs.size());
+  });
+}
+
 void reprise_fortran_register_loop_state(Descriptor variable1, Descriptor variable2, Descriptor variable3,
                                          Descriptor variable4, Descriptor variable5, Descriptor variable6,
                                          Descriptor variable7, Descriptor variable8) {

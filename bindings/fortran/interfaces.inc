@@ -256,6 +256,27 @@ interface
     character(kind=c_char), intent(in) :: path(*)
   end subroutine
 
+  subroutine reprise_unlock_library() bind(c)
+  end subroutine
+
+  subroutine c_lock_library(name) bind(c, name='reprise_lock_library')
+    import
+    character(kind=c_char), intent(in) :: name(*)
+  end subroutine
+
+  type(c_ptr) function c_allocate_scratch(length, element_size) bind(c, name='reprise_allocate_scratch')
+    import
+    integer(c_size_t), value :: length, element_size
+  end function
+
+  type(c_ptr) function c_get_cached(tile, build, destroy, input1, input2, input3, input4, input5, input6) &
+    bind(c, name='reprise_fortran_get_cached')
+    import
+    integer(c_int), value :: tile
+    type(c_funptr), value :: build, destroy
+    type(*), dimension(..), intent(in), optional :: input1, input2, input3, input4, input5, input6
+  end function
+
   subroutine c_fail_task(task, message) bind(c, name='reprise_fail_task')
     import
     type(reprise_task), intent(in) :: task

@@ -24,7 +24,8 @@ module reprise
   public :: reprise_minimum, reprise_maximum
   public :: reprise_copy_future, reprise_destroy_future
   public :: reprise_request_checkpoint, reprise_request_named_checkpoint, reprise_register_loop_state
-  public :: reprise_declare_input_file
+  public :: reprise_declare_input_file, reprise_allocate_scratch, reprise_lock_library, reprise_unlock_library
+  public :: reprise_get_cached, reprise_cache_builder, reprise_cache_destructor
   public :: reprise_mark_time, reprise_collect_times, reprise_collect_statistics
 
   ! Types of field elements and results.
@@ -140,6 +141,24 @@ module reprise
   end interface
   interface reprise_maximum
     module procedure get_real32_maximum, get_real64_maximum
+  end interface
+
+  ! (length, array) points `array` at uninitialized memory that is valid until the task returns.
+  interface reprise_allocate_scratch
+    module procedure allocate_real32_scratch, allocate_real64_scratch, allocate_int32_scratch, allocate_int64_scratch
+  end interface
+
+  abstract interface
+    function reprise_cache_builder(inputs) result(object)
+      import
+      type(reprise_task), intent(in) :: inputs
+      type(c_ptr) :: object
+    end function
+
+    subroutine reprise_cache_destructor(object)
+      import
+      type(c_ptr), value :: object
+    end subroutine
   end interface
 
   include 'interfaces.inc'
@@ -363,5 +382,7 @@ contains
     real(c_double), intent(in) :: left, right
     get_real64_maximum = c_maximum(left, right)
   end function
+
+  include 'task_resources.inc'
 
 end module

@@ -189,6 +189,20 @@ void reprise_set_result(const reprise_task* task, reprise_value value);
 /// Ends the run on all nodes with `message`, the task's name and its call site. Does not return.
 __attribute__((noreturn)) void reprise_fail_task(const reprise_task* task, const char* message);
 
+/// Returns uninitialized memory, aligned to 64 bytes, that is valid until the task returns.
+void* reprise_allocate_scratch(size_t count, size_t element_size);
+/// Reads its inputs with reprise_get_argument(), and returns a new object that depends on nothing else.
+typedef void* (*reprise_cache_builder)(const reprise_task* inputs);
+/// Returns the result of `build`, which is valid until the task returns. A node keeps one for each `build` and `tile`,
+/// and builds it again if the inputs differ. Every call hashes them.
+const void* reprise_get_cached(size_t tile, reprise_cache_builder build, void (*destroy)(void*),
+                               const reprise_value* inputs, size_t input_count);
+/// Blocks until no other thread of this process holds the lock called `name`, for a library that is not thread-safe.
+/// A task holds it until it returns. A thread holds at most one name at a time.
+void reprise_lock_library(const char* name);
+/// Releases the lock of this thread, if it holds one. The program must do so before its next call.
+void reprise_unlock_library(void);
+
 /// The operations of REPRISE_MIN and REPRISE_MAX, for a task's own part of a reduction. Unlike fmin() and fmax(), they
 /// return NaN if an operand is NaN, and take -0 as less than +0.
 double reprise_minimum(double left, double right);

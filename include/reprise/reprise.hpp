@@ -6,3 +6,4 @@
 #include "reprise/input_file.hpp"
 #include "reprise/runtime.hpp"
 #include "reprise/task.hpp"
+#include "reprise/task_resources.hpp"

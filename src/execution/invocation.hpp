@@ -8,6 +8,7 @@
 #include "diagnostics/checked_call.hpp"
 #include "execution/predicate.hpp"
 #include "execution/running_task.hpp"
+#include "execution/task_resources.hpp"
 #include "output/output_service.hpp"
 #include "reprise/detail/issue_state.hpp"
 
@@ -16,6 +17,8 @@ namespace reprise {
 /// The watchdog thread reads this, so its own thread writes it with store_atomically().
 struct ActiveTask : RunningTask {
   std::uint64_t start_count = 0;
+  bool has_resources = false;
+  bool is_checked = false;
   const void* caller_frame = nullptr;  ///< The task's stack frames are below this address.
 };
 [[gnu::tls_model("initial-exec")]] extern constinit thread_local ActiveTask active_task;
@@ -43,11 +46,15 @@ inline void invoke_task(const TaskType& task, TaskContext& context, bool is_inde
   apply_float_environment(context.record->float_environment);
   try {
     if (task.has_result) context.result->clear();
+    active_task.is_checked = is_checked;
     is_checked ? invoke_checked(task, context) : task.invoke(context);
     if (task.has_result) check_result_size(task, context);
   } catch (...) {
+    release_task_resources();
     throw_task_error(task, context, is_index);
   }
+  if (active_task.has_resources) [[unlikely]]
+    release_task_resources();
   store_atomically(active_task.type, nullptr);
 }
 

@@ -12,6 +12,7 @@
 #include <memory>
 #include <system_error>
 
+#include "execution/task_threads.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise {
@@ -89,6 +90,7 @@ WorkerThread::WorkerThread(std::size_t worker_count, std::function<void()> body)
   pthread_attr_setstack(&attributes, stack, layout.stack_bytes);
   const auto run_body = [](void* thread) -> void* {
     install_signal_stack();
+    limit_task_threads();
     static_cast<WorkerThread*>(thread)->body_();
     return nullptr;
   };

@@ -9,6 +9,7 @@
 #include <cstdlib>
 
 #include "execution/invocation.hpp"
+#include "runtime/crash_report.hpp"
 #include "supervision/agent_link.hpp"
 #include "supervision/line_stream.hpp"
 
@@ -46,7 +47,15 @@ bool is_stack_overflow(const siginfo_t& information, const ucontext_t& context) 
          address < reinterpret_cast<std::uintptr_t>(active_task.caller_frame);
 }
 
-/// Names the running task on standard error, then passes the signal to its previous handler.
+const void* get_program_counter(const ucontext_t& context) {
+#if defined(__x86_64__)
+  return reinterpret_cast<const void*>(context.uc_mcontext.gregs[REG_RIP]);
+#else
+  return reinterpret_cast<const void*>(context.uc_mcontext.pc);
+#endif
+}
+
+/// Writes the running task and its stack to standard error, then passes the signal to its previous handler.
 void report_crash(int signal_number, siginfo_t* information, void* context) {
   if (const RunningTask task = get_running_task(); task.type != nullptr) {
     CrashMessage message;
@@ -57,6 +66,7 @@ void report_crash(int signal_number, siginfo_t* information, void* context) {
                        : " crashed\n");
     write_all(STDERR_FILENO, message.get_text());
   }
+  write_crash_report(get_program_counter(*static_cast<const ucontext_t*>(context)));
   sigaction(signal_number, &previous_actions[signal_number], nullptr);
   // A hardware fault recurs when this handler returns.
   if (information->si_code <= 0) std::raise(signal_number);
@@ -83,6 +93,7 @@ void terminate_if_forked(int signal_number) {
 }  // namespace
 
 void install_crash_handlers() {
+  prepare_crash_report();
   struct sigaction action {};
   action.sa_sigaction = report_crash;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK;

@@ -1,0 +1,43 @@
+! Procedures of the module reprise: scratch memory, the tile cache and library locks.
+
+subroutine allocate_real32_scratch(length, array)
+  integer, intent(in) :: length
+  real(c_float), pointer, intent(out) :: array(:)
+  call c_f_pointer(c_allocate_scratch(int(length, c_size_t), 4_c_size_t), array, [length])
+end subroutine
+
+subroutine allocate_real64_scratch(length, array)
+  integer, intent(in) :: length
+  real(c_double), pointer, intent(out) :: array(:)
+  call c_f_pointer(c_allocate_scratch(int(length, c_size_t), 8_c_size_t), array, [length])
+end subroutine
+
+subroutine allocate_int32_scratch(length, array)
+  integer, intent(in) :: length
+  integer(c_int32_t), pointer, intent(out) :: array(:)
+  call c_f_pointer(c_allocate_scratch(int(length, c_size_t), 4_c_size_t), array, [length])
+end subroutine
+
+subroutine allocate_int64_scratch(length, array)
+  integer, intent(in) :: length
+  integer(c_int64_t), pointer, intent(out) :: array(:)
+  call c_f_pointer(c_allocate_scratch(int(length, c_size_t), 8_c_size_t), array, [length])
+end subroutine
+
+! Returns the object that `build` allocates from the inputs, which it reads with reprise_get_argument. A node keeps one
+! for each `build` and `tile`, and builds it again if the inputs differ. It is valid until the task returns.
+function reprise_get_cached(tile, build, destroy, input1, input2, input3, input4, input5, input6) result(object)
+  integer, intent(in) :: tile
+  procedure(reprise_cache_builder) :: build
+  procedure(reprise_cache_destructor) :: destroy
+  type(*), dimension(..), intent(in), optional :: input1, input2, input3, input4, input5, input6
+  type(c_ptr) :: object
+  object = c_get_cached(tile, c_funloc(build), c_funloc(destroy), input1, input2, input3, input4, input5, input6)
+end function
+
+! Blocks until no other thread of this process holds the lock called `name`, for a library that is not thread-safe. A
+! task holds it until it returns. A thread holds at most one name at a time.
+subroutine reprise_lock_library(name)
+  character(*), intent(in) :: name
+  call c_lock_library(trim(name)//c_null_char)
+end subroutine

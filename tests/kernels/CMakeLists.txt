@@ -1,0 +1,10 @@
+find_package(OpenMP REQUIRED COMPONENTS Fortran)
+foreach(extension cpp c f90)
+  add_executable(kernel_program_${extension} kernel_program.${extension})
+  target_link_libraries(kernel_program_${extension} PRIVATE reprise::reprise)
+  target_compile_options(kernel_program_${extension} PRIVATE -g)
+  set_target_properties(kernel_program_${extension} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+endforeach()
+target_link_libraries(kernel_program_f90 PRIVATE OpenMP::OpenMP_Fortran)
+reprise_add_test(kernel_test SOURCES kernel_test.cpp PROCESSORS 2
+                 DEPENDS reprise_cli kernel_program_cpp kernel_program_c kernel_program_f90)

@@ -1,0 +1,50 @@
+// Scratch memory, the tile cache, library locks, OpenMP and crash reports, in real programs.
+#include <gmock/gmock.h>
+#include <sys/ptrace.h>
+
+#include "cluster/run_observer.hpp"
+
+namespace reprise::testing {
+namespace {
+
+using ::testing::ContainsRegex;
+using ::testing::HasSubstr;
+
+const Arguments two_nodes{"--nodes", "2", "--workers", "3"};
+
+std::string get_kernel_program(const std::string& extension) {
+  return REPRISE_BINARY_DIRECTORY "/test-bin/kernel_program_" + extension;
+}
+
+TEST(Kernel, BuildsEachTilesCacheOnlyWhenItsInputsChangeAndExcludesOtherTasks) {
+  for (const char* extension : {"cpp", "c", "f90"}) {
+    SCOPED_TRACE(extension);
+    const RunResult result = run_reprise(two_nodes, {get_kernel_program(extension)});
+    EXPECT_THAT(result.standard_output, ::testing::StartsWith("1280 ")) << result;
+    EXPECT_EQ(run_reprise({"--sequential"}, {get_kernel_program(extension)}).standard_output, "1280 16\n");
+  }
+}
+
+TEST(Kernel, CheckedModeFillsScratchMemoryWithNan) {
+  EXPECT_THAT(
+      run_reprise({"--checked", "--workers", "1"}, {get_kernel_program("cpp"), "uninitialized"}).standard_output,
+      HasSubstr("nan"));
+}
+
+TEST(Kernel, SecondLockIsRefusedAndAFailedTaskReleasesItsFirst) {
+  const RunResult result = run_reprise(two_nodes, {get_kernel_program("cpp"), "fail"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("\"second\" while holding \"library\""));
+  EXPECT_EQ(run_command({get_kernel_program("cpp"), "fail"}).exit_status, 1);
+}
+
+TEST(Kernel, CrashOnAnotherNodeShowsItsBacktrace) {
+  const RunResult result = run_reprise(two_nodes, {get_kernel_program("cpp"), "crash"});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error,
+              ContainsRegex("#0 kernels::write_through_null_pointer.. at [^\n]*kernel_program.cpp:[0-9]+\n"
+                            "  #1 kernels::measure_tile"));
+}
+
+}  // namespace
+}  // namespace reprise::testing
