@@ -145,20 +145,38 @@ TEST_F(WrappedEtcd, SlowFsyncDoesNotPreventCheckpoints) {
   EXPECT_NO_THROW(wait_for_status(directory / "run", has_checkpoint));
 }
 
-/// A run with the site's etcd, which has `flag`.
-RunResult run_with_site_etcd(const std::string& flag, const std::string& step_count) {
+/// A run with the site's etcd, which has `flag` and has received `requests`: paths and their JSON bodies.
+RunResult run_with_site_etcd(const std::string& flag, const std::string& step_count, const Arguments& requests = {}) {
   const TemporaryDirectory directory;
   const std::string host = get_private_loopback_prefix() + "1";
   const std::string url = "http://" + host + ":7410";
   const BackgroundCommand etcd({"etcd", flag, "--data-dir", directory / "data", "--listen-client-urls", url,
                                 "--advertise-client-urls", url, "--listen-peer-urls", "http://" + host + ":7411"});
   wait_until([&] { return etcd.read_standard_error().find("ready to serve") != std::string::npos; });
+  for (std::size_t index = 0; index < requests.size(); index += 2) {
+    const Arguments command{
+        "python3", "-c",
+        "import sys, urllib.request as r; r.build_opener(r.ProxyHandler({})).open(sys.argv[1], sys.argv[2].encode())",
+        url + requests[index], requests[index + 1]};
+    EXPECT_TRUE(wait_until([&] { return run_command(command).exit_status == 0; }));
+  }
   return run_reprise({"--nodes", "2", "--workers", "1", "--etcd-endpoints", url + "/", "--checkpoint-interval", "0.1"},
                      {step_program, step_count});
 }
 
 TEST(SiteEtcd, AcceptsAnEndpointWithATrailingSlash) {
   const RunResult result = run_with_site_etcd("--enable-grpc-gateway=true", "10");
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
+TEST(SiteEtcd, LogsInAsTheUserOfEtcdctl) {
+  const Arguments requests{"/v3/auth/user/add",   R"({"name": "root", "password": "a:b"})",
+                           "/v3/auth/user/grant", R"({"user": "root", "role": "root"})",
+                           "/v3/auth/enable",     "{}"};
+  EXPECT_THAT(run_with_site_etcd("--bcrypt-cost=4", "10", requests).standard_error, HasSubstr("user name is empty"));
+  setenv("ETCDCTL_USER", "root:a:b", 1);
+  const RunResult result = run_with_site_etcd("--bcrypt-cost=4", "10", requests);
+  unsetenv("ETCDCTL_USER");
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 

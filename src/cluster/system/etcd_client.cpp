@@ -1,4 +1,5 @@
 // In the JSON gateway, keys and values are base64, 64-bit integers are strings, and default values are omitted.
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <httplib.h>
 
@@ -134,8 +135,20 @@ class EtcdClient final : public MetadataStore {
   void remove_member(std::uint64_t id) override { post("cluster/member/remove", {{"ID", std::to_string(id)}}); }
 
  private:
-  /// After a failure, the next request goes to the next endpoint.
+  /// Logs in first if the site's etcd has a user, which is given as for etcdctl.
   Json post(const std::string& path, const Json& content) {
+    const char* user = std::getenv("ETCDCTL_USER");
+    if (config_.is_store_external && user != nullptr && token_.empty()) {
+      std::pair<std::string, std::string> login = absl::StrSplit(user, absl::MaxSplits(':', 1));
+      if (const char* password = std::getenv("ETCDCTL_PASSWORD")) login = {user, password};
+      token_ =
+          post_with_token("auth/authenticate", {{"name", login.first}, {"password", login.second}}).value("token", "");
+    }
+    return post_with_token(path, content);
+  }
+
+  /// After a failure, the next request goes to the next endpoint, with a new token.
+  Json post_with_token(const std::string& path, const Json& content) {
     if (clients_.empty()) throw StoreError("no etcd member is running");
     // etcd 3.4 ends its errors with a chunked trailer, at which httplib 0.11 discards the response.
     int status = 0;
@@ -145,6 +158,7 @@ class EtcdClient final : public MetadataStore {
     request.path = "/v3/" + path;
     request.body = content.dump();
     request.set_header("Content-Type", "application/json");
+    if (!token_.empty()) request.set_header("Authorization", token_);
     request.response_handler = [&](const httplib::Response& response) {
       status = response.status;
       return true;
@@ -158,6 +172,7 @@ class EtcdClient final : public MetadataStore {
 
     const std::string& url = urls_[endpoint_index_];
     endpoint_index_ = (endpoint_index_ + 1) % clients_.size();
+    token_.clear();
     if (status == 0) throw StoreError(fmt::format("{} does not answer ({})", url, httplib::to_string(error)));
     if (body.contains("message") && body["message"].is_string()) {
       text = body["message"];
@@ -186,6 +201,7 @@ class EtcdClient final : public MetadataStore {
   std::string claim_key_;
   std::string record_key_;
   std::vector<std::string> urls_;
+  std::string token_;
   Duration min_timeout_;
   Duration response_timeout_;
   std::vector<std::unique_ptr<httplib::ClientImpl>> clients_;
