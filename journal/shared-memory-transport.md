@@ -74,3 +74,29 @@ frames arrive with no send between them, Linux acknowledges them at the read tha
 exceed the estimate. That happens whenever the lead changes between two neighbours. Both tricks together save 14% of the
 packets, but they cost a system call for each read, depend on undocumented heuristics, and the padding cannot work with
 an MTU of 1,500. They are not built in, and their effect on separate machines is unmeasured.
+
+## Records in place of a byte stream
+
+The byte stream copied a payload four times within the transport, and a small frame cost a cache miss for the write
+counter, another for the data, and a fence (issue 14.2). The ring now holds contiguous records:
+
+- The header word is in the record's first cache line, and the writer zeroes the next header before it publishes.
+- Rewinding an empty ring needed the reader's position at every frame. A chain of segments needs it only at a jump, and
+  still touches only the pages of its backlog. Wrapping a plain ring early was rejected: it shrinks the capacity while the
+  reader runs a long task.
+- A frame has no fence. A reader that falls asleep at that moment is woken by the writer's next poll.
+- A writer asks for a wake-up on a full ring only before it sleeps. It used to cost a TCP frame each time.
+
+`transport_benchmark` on 8 cores with 2 neighbours each, against the same loop on Open MPI, in microseconds for each
+round. Runs lasted 1 to 2 s while 24 other cores compiled, and one pair that was 5 to 8 times slower on both sides is left
+out.
+
+| | Reprise's transport | Open MPI |
+| --- | --- | --- |
+| Shared memory, 256 bytes | 2.18, 2.09, 1.11 | 1.56, 1.44, 1.52 |
+| Shared memory, 1 MiB | 316 | 738 |
+| TCP, 256 bytes, with checksums | 26.5 | 39.8 |
+| TCP, 1 MiB, with checksums | 1,835 | 2,034 |
+
+Calling `recv` on each socket while spinning, without `epoll_wait`, gained nothing: 27.1, 23.7 and 31.0 against 26.5, 25.2
+and 27.7. It is not built in.

@@ -25,6 +25,36 @@ class BufferPool {
   std::size_t total_capacity_ = 0;
 };
 
+/// Reads the concatenation of `parts`, which must outlive it.
+class PartReader {
+ public:
+  explicit PartReader(std::span<const std::string_view> parts) : next_part_(parts.data()) {
+    for (const std::string_view part : parts) size_ += part.size();
+  }
+
+  /// The number of unread bytes.
+  [[nodiscard]] std::size_t get_size() const { return size_; }
+  void read(std::span<char> buffer) {
+    while (!buffer.empty()) buffer = buffer.subspan(take_bytes(buffer.size()).copy(buffer.data(), buffer.size()));
+  }
+  void skip(std::size_t size) {
+    while (size > 0) size -= take_bytes(size).size();
+  }
+
+ private:
+  std::string_view take_bytes(std::size_t max_size) {
+    if (part_.empty()) part_ = *next_part_++;
+    const std::string_view bytes = part_.substr(0, max_size);
+    part_.remove_prefix(bytes.size());
+    size_ -= bytes.size();
+    return bytes;
+  }
+
+  const std::string_view* next_part_;
+  std::string_view part_;
+  std::size_t size_ = 0;
+};
+
 /// A contiguous FIFO of bytes, whose buffer comes from a pool.
 class ByteQueue {
  public:

@@ -70,21 +70,43 @@ class ClusterTransport final : public Transport {
     endpoint_.linger(linger_timeout);
   }
 
-  void send(std::uint32_t destination, std::string_view frame) override {
+  void send(std::uint32_t destination, std::string_view frame) override { send_parts(destination, {&frame, 1}); }
+
+  void send_parts(std::uint32_t destination, std::span<const std::string_view> parts) override {
     if (!is_peer(destination)) {
       throw std::out_of_range(fmt::format("node {} of {} cannot send to node {}", options_.credentials.node_index,
                                           peers_.size(), destination));
     }
-    check_frame_size(frame.size());
+    PartReader reader(parts);
+    check_frame_size(reader.get_size());
+    if (is_shared(destination)) return channels_->send_parts(destination, parts);
     Peer& peer = peers_[destination];
-    if (peer.state == Peer::State::connected) {
-      if (!channels_ || !channels_->send(destination, frame)) endpoint_.send(peer.connection, frame);
-      return;
-    }
+    if (peer.state == Peer::State::connected) return endpoint_.send_parts(peer.connection, parts);
     if (peer.state == Peer::State::closed) return;
-    pending_bytes_ += sizeof(FrameHeader) + frame.size();
-    peer.pending_frames.emplace_back(frame);
+    pending_bytes_ += sizeof(FrameHeader) + reader.get_size();
+    reader.read(peer.pending_frames.emplace_back(reader.get_size(), '\0'));
     if (peer.state == Peer::State::idle) connect(destination);
+  }
+
+  [[nodiscard]] bool is_shared(std::uint32_t destination) const override {
+    return channels_ && channels_->has_writer(destination);
+  }
+
+  std::span<char> reserve(std::uint32_t destination, std::size_t size) override {
+    if (size > max_reserved_bytes) {
+      throw std::length_error(fmt::format("{} bytes exceed max_reserved_bytes ({})", size, max_reserved_bytes));
+    }
+    return is_shared(destination) ? channels_->reserve(destination, size) : std::span<char>();
+  }
+
+  void commit(std::uint32_t destination, std::size_t size) override {
+    if (is_shared(destination)) channels_->commit(destination, size);
+  }
+
+  bool poll_shared(const FrameHandler& handler) override {
+    if (!channels_) return false;
+    channels_->poll(handler);
+    return socket_peer_count_ == 0;
   }
 
   void poll(Duration timeout, const FrameHandler& handler) override {

@@ -19,6 +19,10 @@ using Kind = ConnectionEvent::Kind;
 constexpr std::uint64_t listener_key = 0;
 constexpr std::uint64_t wake_source_key = std::uint64_t{1} << 62;
 constexpr int max_accepts_per_event = 64;
+/// Up to this size, one copy costs less than hashing and sending the parts of a frame separately.
+constexpr std::size_t max_copied_frame_bytes = 4000;
+
+using Parts = std::span<const std::string_view>;
 
 struct Connection {
   explicit Connection(BufferPool& pool) : reader(pool), queue(pool) {}
@@ -61,18 +65,20 @@ class Endpoint::State {
     return connection.id;
   }
 
-  void send(ConnectionId id, Frame frame) {
-    check_frame_size(frame.data.size());
+  void send(ConnectionId id, std::uint8_t type, Parts parts) {
+    PartReader reader(parts);
+    const std::size_t size = reader.get_size();
+    check_frame_size(size);
     Connection* connection = find_connection(id);
     if (connection == nullptr || connection->has_write_failed) return;
     const std::size_t previous_bytes = connection->get_queued_bytes();
     if (!connection->is_open) {
-      connection->early_frames.emplace_back(frame.type, frame.data);
-      connection->early_frame_bytes += sizeof(FrameHeader) + frame.data.size();
+      reader.read(connection->early_frames.emplace_back(type, std::string(size, '\0')).second);
+      connection->early_frame_bytes += sizeof(FrameHeader) + size;
     } else if (previous_bytes > 0) {
-      enqueue_frame(*connection, frame);
+      enqueue_frame(*connection, type, parts);
     } else {
-      write_frame(*connection, frame);
+      write_frame(*connection, type, parts);
       if (connection->queue.get_size() > 0) poller_->set_write_interest(*connection->socket, id, true);
     }
     queued_bytes_ += connection->get_queued_bytes() - previous_bytes;
@@ -179,32 +185,48 @@ class Endpoint::State {
     unauthenticated_ids_.erase(connection.id);
   }
 
-  static void enqueue_frame(Connection& connection, Frame frame) {
-    const FrameHeader header = connection.encoder.create_header(frame);
-    if (connection.session) return connection.session->write(std::string(header.get_bytes()).append(frame.data));
-    connection.queue.append(header.get_bytes());
-    connection.queue.append(frame.data);
+  /// Writes the frame with its header to `buffer`, which has exactly that size.
+  static void encode_frame(Connection& connection, std::uint8_t type, Parts parts, std::span<char> buffer) {
+    const std::span<char> data = buffer.subspan(sizeof(FrameHeader));
+    PartReader(parts).read(data);
+    connection.encoder.create_header({type, {data.data(), data.size()}}).get_bytes().copy(buffer.data(), buffer.size());
+  }
+
+  static void enqueue_frame(Connection& connection, std::uint8_t type, Parts parts) {
+    const std::size_t size = sizeof(FrameHeader) + PartReader(parts).get_size();
+    if (connection.session) {
+      std::string bytes(size, '\0');
+      encode_frame(connection, type, parts, bytes);
+      connection.session->write(bytes);
+    } else {
+      encode_frame(connection, type, parts, connection.queue.reserve(size));
+      connection.queue.commit(size);
+    }
   }
 
   /// Requires an empty queue, and leaves there what the socket does not accept.
-  static void write_frame(Connection& connection, Frame frame) {
-    if (connection.session) {
-      enqueue_frame(connection, frame);
+  void write_frame(Connection& connection, std::uint8_t type, Parts parts) {
+    if (connection.session || PartReader(parts).get_size() <= max_copied_frame_bytes) {
+      enqueue_frame(connection, type, parts);
       write_queue(connection);
       return;
     }
-    const FrameHeader header = connection.encoder.create_header(frame);
-    const IoResult result = connection.socket->write(header.get_bytes(), frame.data);
+    const FrameHeader header = connection.encoder.create_header(type, parts);
+    parts_.assign(1, header.get_bytes());
+    parts_.insert(parts_.end(), parts.begin(), parts.end());
+    const IoResult result = connection.socket->write_parts(parts_);
     connection.has_write_failed = static_cast<bool>(result.error);
-    if (result.error || result.byte_count == sizeof header + frame.data.size()) return;
-    const std::size_t header_byte_count = std::min(result.byte_count, sizeof header);
-    connection.queue.append(header.get_bytes().substr(header_byte_count));
-    connection.queue.append(frame.data.substr(result.byte_count - header_byte_count));
+    PartReader remainder(parts_);
+    remainder.skip(result.byte_count);
+    if (const std::size_t size = remainder.get_size(); size > 0 && !result.error) {
+      remainder.read(connection.queue.reserve(size));
+      connection.queue.commit(size);
+    }
   }
 
   /// An error discards the queue.
   static std::error_code write_queue(Connection& connection) {
-    const IoResult result = connection.socket->write(connection.queue.get_bytes(), {});
+    const IoResult result = connection.socket->write(connection.queue.get_bytes());
     connection.has_write_failed = static_cast<bool>(result.error);
     connection.queue.consume(result.error ? connection.queue.get_size() : result.byte_count);
     connection.queue.release_if_empty();
@@ -319,7 +341,9 @@ class Endpoint::State {
     connection.is_open = true;
     if (!options_.is_encrypted) connection.session.reset();
     end_handshake(connection);
-    for (const auto& [type, data] : std::exchange(connection.early_frames, {})) enqueue_frame(connection, {type, data});
+    for (const auto& [type, data] : std::exchange(connection.early_frames, {})) {
+      enqueue_frame(connection, type, std::array{std::string_view(data)});
+    }
     queued_bytes_ += connection.queue.get_size() - connection.early_frame_bytes;
     if (connection.queue.get_size() > 0) poller_->set_write_interest(*connection.socket, connection.id, true);
     return {Kind::opened, connection.id, connection.peer_index, {}};
@@ -339,6 +363,7 @@ class Endpoint::State {
   std::set<std::pair<Duration, ConnectionId>> deadlines_;
   std::set<ConnectionId> unauthenticated_ids_;  ///< Incoming connections only.
   std::size_t queued_bytes_ = 0;
+  std::vector<std::string_view> parts_;  ///< Reused by write_frame().
 
   std::deque<Poller::Event> ready_sockets_;
   Connection* reading_connection_ = nullptr;  ///< The only connection that may hold complete frames.
@@ -354,8 +379,8 @@ Endpoint::~Endpoint() = default;
 ConnectionId Endpoint::connect(const Address& address, std::uint32_t peer_index) {
   return state_->connect(address, peer_index);
 }
-void Endpoint::send(ConnectionId connection, std::string_view frame, std::uint8_t frame_type) {
-  state_->send(connection, {frame_type, frame});
+void Endpoint::send_parts(ConnectionId connection, Parts parts, std::uint8_t frame_type) {
+  state_->send(connection, frame_type, parts);
 }
 void Endpoint::close(ConnectionId connection) { state_->close(connection); }
 std::optional<ConnectionEvent> Endpoint::receive(Duration timeout) { return state_->receive(timeout); }

@@ -54,7 +54,11 @@ class Endpoint {
   ConnectionId connect(const Address& address, std::uint32_t peer_index = any_node);
   /// Never blocks: queues what cannot be transmitted yet, also before `opened`. Does nothing on a closed connection.
   /// Throws std::length_error if `frame` exceeds max_frame_bytes.
-  void send(ConnectionId connection, std::string_view frame, std::uint8_t frame_type = 0);
+  void send(ConnectionId connection, std::string_view frame, std::uint8_t frame_type = 0) {
+    send_parts(connection, {&frame, 1}, frame_type);
+  }
+  /// Sends the concatenation of `parts` as one frame. Large parts are copied only if the socket is full.
+  void send_parts(ConnectionId connection, std::span<const std::string_view> parts, std::uint8_t frame_type = 0);
   /// Discards the send queue of `connection` and its undelivered events. No `closed` event follows.
   void close(ConnectionId connection);
   /// Returns the next event, or nothing after `timeout` or wake().

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 #include <xxhash.h>
+#if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)
+#include <xxh_x86dispatch.h>  // Redirects the calls to the widest vector instructions of the CPU.
+#endif
 
 #include <algorithm>
 #include <bit>
@@ -28,6 +31,15 @@ std::uint64_t hash_data(std::string_view data, std::uint64_t header_hash) {
   return XXH3_64bits_withSeed(data.data(), data.size(), header_hash);
 }
 
+std::uint64_t hash_parts(std::span<const std::string_view> parts, std::uint64_t header_hash) {
+  if (parts.size() == 1) return hash_data(parts.front(), header_hash);
+  const std::unique_ptr<XXH3_state_t, decltype(&XXH3_freeState)> state(XXH3_createState(), XXH3_freeState);
+  if (!state) throw std::bad_alloc();
+  XXH3_64bits_reset_withSeed(state.get(), header_hash);
+  for (const std::string_view part : parts) XXH3_64bits_update(state.get(), part.data(), part.size());
+  return XXH3_64bits_digest(state.get());
+}
+
 }  // namespace
 
 void check_frame_size(std::size_t size) {
@@ -36,10 +48,11 @@ void check_frame_size(std::size_t size) {
   }
 }
 
-FrameHeader FrameEncoder::create_header(Frame frame) {
-  const auto size_and_type = static_cast<std::uint32_t>(frame.data.size()) | std::uint32_t{frame.type} << type_shift;
+FrameHeader FrameEncoder::create_header(std::uint8_t type, std::span<const std::string_view> parts) {
+  const auto size_and_type = static_cast<std::uint32_t>(PartReader(parts).get_size()) | std::uint32_t{type}
+                                                                                            << type_shift;
   const std::uint64_t header_hash = hash_header(size_and_type, seed_++);
-  return {size_and_type, static_cast<std::uint32_t>(header_hash), hash_data(frame.data, header_hash)};
+  return {size_and_type, static_cast<std::uint32_t>(header_hash), hash_parts(parts, header_hash)};
 }
 
 std::span<char> FrameReader::prepare_buffer(std::size_t min_size) {

@@ -34,7 +34,9 @@ void check_frame_size(std::size_t size);
 class FrameEncoder {
  public:
   explicit FrameEncoder(std::uint64_t key = 0) : seed_(key) {}
-  FrameHeader create_header(Frame frame);
+  FrameHeader create_header(Frame frame) { return create_header(frame.type, {&frame.data, 1}); }
+  /// The data is the concatenation of `parts`.
+  FrameHeader create_header(std::uint8_t type, std::span<const std::string_view> parts);
 
  private:
   std::uint64_t seed_;  ///< The key plus the number of earlier frames.

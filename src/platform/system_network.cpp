@@ -74,12 +74,15 @@ class SystemSocket final : public Socket {
     return count == 0 ? create_failure(ECONNRESET) : convert_result(count);
   }
 
-  IoResult write(std::string_view head, std::string_view tail) override {
-    std::array<iovec, 2> parts{
-        {{const_cast<char*>(head.data()), head.size()}, {const_cast<char*>(tail.data()), tail.size()}}};
+  IoResult write_parts(std::span<const std::string_view> parts) override {
+    if (parts.size() == 1)
+      return convert_result(::send(descriptor_.get(), parts[0].data(), parts[0].size(), MSG_NOSIGNAL));
+    std::array<iovec, 256> vectors;
     msghdr message{};
-    message.msg_iov = parts.data();
-    message.msg_iovlen = parts.size();
+    message.msg_iov = vectors.data();
+    for (const std::string_view part : parts.first(std::min(parts.size(), vectors.size()))) {
+      vectors[message.msg_iovlen++] = {const_cast<char*>(part.data()), part.size()};
+    }
     return convert_result(::sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL));
   }
 

@@ -35,7 +35,7 @@ class ScriptedSocket final : public Socket {
     script_.unread_bytes.remove_prefix(size);
     return {size, {}};
   }
-  IoResult write(std::string_view head, std::string_view tail) override { return {head.size() + tail.size(), {}}; }
+  IoResult write_parts(std::span<const std::string_view> parts) override { return {PartReader(parts).get_size(), {}}; }
   std::size_t get_unacknowledged_bytes() override { return 0; }
   bool is_unresponsive() override { return false; }
 

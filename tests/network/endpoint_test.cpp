@@ -106,7 +106,7 @@ class EndpointTest : public ::testing::Test {
   }
 
   void write_bytes(Socket& socket, std::string_view bytes) {
-    while (!bytes.empty()) bytes.remove_prefix(socket.write(bytes, {}).byte_count);
+    while (!bytes.empty()) bytes.remove_prefix(socket.write(bytes).byte_count);
     poll_server();
   }
 
@@ -241,7 +241,7 @@ TEST_F(EndpointTest, EvictsOldestUnauthenticatedConnection) {
   }
   connect_raw_client();
   EXPECT_EQ(read_bytes(*sockets.front()), "");
-  EXPECT_FALSE(sockets.back()->write("x", {}).error);
+  EXPECT_FALSE(sockets.back()->write("x").error);
 }
 
 TEST_F(EndpointTest, ReportsClosedPort) {

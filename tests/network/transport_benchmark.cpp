@@ -1,8 +1,8 @@
 // Compares the TCP and shared-memory paths between processes on this host. Prints one JSON line.
 //
-//   transport_benchmark tcp|shared-memory block|spin NODES NEIGHBOUR_COUNT ROUND_COUNT FRAME_BYTES
+//   transport_benchmark tcp|shared-memory block|spin NODES NEIGHBOUR_COUNT ROUND_COUNT MESSAGE_BYTES
 //
-// In each round, every node sends one frame to each neighbour on a ring, and waits for theirs.
+// In each round, every node writes a message, sends it to each neighbour on a ring, and copies theirs to buffers.
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -25,7 +25,7 @@ struct Settings {
   std::size_t node_count;
   std::size_t neighbour_count;
   std::size_t round_count;
-  std::size_t frame_bytes;
+  std::size_t message_bytes;
 };
 
 struct Measurement {
@@ -38,26 +38,64 @@ Measurement read_clocks() {
           static_cast<double>(std::clock()) / CLOCKS_PER_SEC};
 }
 
+struct Link {
+  std::string_view unsent_bytes;
+  std::string buffer;
+  std::size_t received_bytes = 0;
+  std::uint32_t received_count = 0;
+};
+
+/// Returns the part of `bytes` for which shared memory has no space.
+std::string_view send_prefix(Transport& transport, std::uint32_t destination, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const bool is_shared = transport.is_shared(destination);
+    const std::size_t size = std::min(bytes.size(), is_shared ? max_reserved_bytes : max_frame_bytes);
+    if (is_shared) {
+      const std::span<char> space = transport.reserve(destination, size);
+      if (space.empty()) break;
+      transport.commit(destination, bytes.copy(space.data(), size));
+    } else {
+      transport.send(destination, bytes.substr(0, size));
+    }
+    bytes.remove_prefix(size);
+  }
+  return bytes;
+}
+
 Measurement run_node(const Settings& settings, std::size_t node_index, Transport& transport) {
   std::set<std::uint32_t> neighbours;
   for (std::size_t distance = 1; neighbours.size() < settings.neighbour_count; ++distance) {
     neighbours.insert((node_index + distance) % settings.node_count);
     neighbours.insert((node_index + settings.node_count - distance) % settings.node_count);
   }
-  std::vector<std::uint32_t> received_counts(settings.node_count);
+  const std::size_t size = settings.message_bytes;
+  std::vector<Link> links(settings.node_count);
+  for (const std::uint32_t neighbour : neighbours) links[neighbour].buffer.resize(size);
   const Transport::FrameHandler handler = [&](std::uint32_t source, std::string_view frame) {
-    if (frame.size() != settings.frame_bytes || frame.back() != static_cast<char>(received_counts[source]++)) {
-      throw std::runtime_error(fmt::format("node {} received a wrong frame from node {}", node_index, source));
+    Link& link = links[source];
+    link.received_bytes += frame.copy(&link.buffer[link.received_bytes], size - link.received_bytes);
+    if (link.received_bytes < size) return;
+    link.received_bytes = 0;
+    if (link.buffer.back() != static_cast<char>(link.received_count++)) {
+      throw std::runtime_error(fmt::format("node {} received a wrong message from node {}", node_index, source));
     }
   };
-  std::string frame(settings.frame_bytes, '\0');
+  std::string message(size, '\0');
   Measurement start{};
   for (std::uint32_t round = 0; round < warmup_round_count + settings.round_count; ++round) {
     if (round == warmup_round_count) start = read_clocks();
-    frame.back() = static_cast<char>(round);
-    for (const std::uint32_t neighbour : neighbours) transport.send(neighbour, frame);
-    for (const std::uint32_t neighbour : neighbours) {
-      while (received_counts[neighbour] <= round) transport.poll(settings.poll_timeout, handler);
+    std::ranges::fill(message, static_cast<char>(round));
+    for (const std::uint32_t neighbour : neighbours) links[neighbour].unsent_bytes = message;
+    while (true) {
+      bool is_complete = true;
+      for (const std::uint32_t neighbour : neighbours) {
+        Link& link = links[neighbour];
+        link.unsent_bytes = send_prefix(transport, neighbour, link.unsent_bytes);
+        is_complete &= link.unsent_bytes.empty() && link.received_count > round;
+      }
+      if (is_complete) break;
+      const bool is_spinning = settings.poll_timeout == Duration::zero();
+      if (!is_spinning || !transport.poll_shared(handler)) transport.poll(settings.poll_timeout, handler);
     }
   }
   const Measurement end = read_clocks();
@@ -106,7 +144,7 @@ int main(int argument_count, char** argument_values) {
   if (arguments.size() != 6 || std::stoul(arguments[3]) >= std::stoul(arguments[2]) || std::stoul(arguments[5]) == 0) {
     fmt::print(
         stderr,
-        "usage: transport_benchmark tcp|shared-memory block|spin NODES NEIGHBOUR_COUNT ROUND_COUNT FRAME_BYTES\n");
+        "usage: transport_benchmark tcp|shared-memory block|spin NODES NEIGHBOUR_COUNT ROUND_COUNT MESSAGE_BYTES\n");
     return 2;
   }
   return reprise::run_benchmark(

@@ -116,6 +116,32 @@ TEST_P(TransportTest, DeliversLargestFramesOfDestroyedSenderToSlowReceiver) {
   });
 }
 
+TEST_P(TransportTest, ConcatenatesPartsAndWaitsForReservedSpace) {
+  constexpr std::uint32_t frame_count = 600;
+  create_nodes(3);
+  run_nodes([](std::uint32_t node_index, Transport& transport) {
+    for (std::uint32_t index = 0; node_index == 0 && index < frame_count;) {
+      transport.poll(no_timeout, [&](std::uint32_t source, std::string_view frame) {
+        EXPECT_TRUE(frame == create_frame(source, 0, index));
+        ++index;
+      });
+    }
+    for (std::uint32_t index = 0; node_index == 2 && index < frame_count; ++index) {
+      const std::string frame = create_frame(2, 0, index);
+      if (transport.is_shared(0) && frame.size() <= max_reserved_bytes && index % 2 == 1) {
+        while (transport.reserve(0, max_reserved_bytes).empty()) transport.poll(no_timeout, ignore_frame);
+        transport.commit(0, frame.copy(transport.reserve(0, max_reserved_bytes).data(), frame.size()));
+        continue;
+      }
+      std::vector<std::string_view> parts;
+      for (std::size_t offset = 0; offset < frame.size(); offset += 777)
+        parts.push_back(std::string_view(frame).substr(offset, 777));
+      transport.send_parts(0, parts);
+      transport.poll(index < 50 ? 1ms : 0ms, ignore_frame);
+    }
+  });
+}
+
 TEST_P(TransportTest, GathersFromManyNodes) {
   constexpr std::uint32_t node_count = 200;
   create_nodes(node_count);

@@ -95,7 +95,7 @@ TEST(NetworkTest, PeerThatDoesNotReadIsNotUnresponsive) {
   const std::string bytes(std::size_t{16} << 20, 'x');
   for (int round = 0; round < 50; ++round) {
     get_system_clock().sleep_for(20ms);
-    ASSERT_FALSE(socket->write(bytes, {}).error);
+    ASSERT_FALSE(socket->write(bytes).error);
     EXPECT_FALSE(socket->is_unresponsive());
   }
   EXPECT_GT(socket->get_unacknowledged_bytes(), 0);

@@ -82,14 +82,12 @@ class SimulatedNetwork::StreamSocket final : public Socket {
     return {count, {}};
   }
 
-  IoResult write(std::string_view head, std::string_view tail) override {
+  IoResult write_parts(std::span<const std::string_view> parts) override {
     if (stream_->error) return {0, stream_->error};
-    const std::size_t capacity = stream_->get_send_capacity();
-    head = head.substr(0, capacity);
-    tail = tail.substr(0, capacity - head.size());
-    stream_->unsent_bytes.append(head).append(tail);
+    const std::size_t previous_size = stream_->unsent_bytes.size();
+    for (const std::string_view part : parts) stream_->unsent_bytes += part.substr(0, stream_->get_send_capacity());
     network_.start_transmission(stream_);
-    return {head.size() + tail.size(), {}};
+    return {stream_->unsent_bytes.size() - previous_size, {}};
   }
 
   std::size_t get_unacknowledged_bytes() override { return stream_->get_outstanding_bytes(); }
