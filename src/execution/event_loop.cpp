@@ -9,6 +9,14 @@ constexpr std::size_t max_batch_size = 64;
 /// The clock is read once for each batch of operations, whose size adapts to take about this long.
 constexpr Duration batch_duration = 4us;
 constexpr Duration max_spin_duration = 1ms;
+/// After this, a spinning thread lets background threads and processes use its core.
+constexpr Duration yield_delay = 50us;
+/// The clock is read once for this many polls of shared memory.
+constexpr int spin_poll_count = 32;
+/// While all peers use shared memory, the sockets are polled only this often.
+constexpr Duration full_poll_interval = 250us;
+/// How long an idle node waits for a peer to read a large payload, before it copies the rest.
+constexpr Duration max_borrow_duration = 4ms;
 constexpr Duration tick_interval = 1ms;
 /// How long issuing may keep a node's only worker from running tasks.
 constexpr Duration max_issue_duration = 20ms;
@@ -25,7 +33,8 @@ EventLoop::EventLoop(const ExecutionOptions& options, Clock& clock, Transport& t
       now_(clock.get_time()),
       last_run_time_(now_),
       runner_(options, messenger, [this] { scheduler_.notify_issuer(); }),
-      scheduler_(options, runner_, [&transport] { transport.wake(); }) {}
+      scheduler_(
+          options, runner_, messenger, [&transport] { transport.wake(); }, [this] { serve_network(); }) {}
 
 void EventLoop::call_when_retired(std::function<void()> callback, std::size_t bytes) {
   if (scheduler_.is_drained() && retentions_.empty()) {
@@ -70,6 +79,7 @@ bool EventLoop::run_batch() {
   if (has_stale_priorities_ && has_priorities() && prioritization_.is_due(now_)) update_priorities();
   const std::uint64_t first_pending = scheduler_.get_first_pending();
   const std::size_t count = scheduler_.run_operations(batch_size_);
+  const bool is_out_of_work = count < batch_size_;
   const bool has_results = retire_operations();
   const Duration previous = std::exchange(now_, clock_.get_time());
   const bool has_progress = count != 0 || has_results || scheduler_.get_first_pending() != first_pending;
@@ -84,11 +94,10 @@ bool EventLoop::run_batch() {
   } else if (count >= batch_size_ && now_ - previous < batch_duration) {
     batch_size_ = std::min(max_batch_size, 2 * batch_size_);
   }
-  if (has_progress) {
-    flush_if_due(false);
-    poll_if_due();
-  }
-  if (now_ < next_tick_time_) return has_progress;
+  const bool may_have_work = has_progress && (!is_out_of_work || has_results || has_priorities());
+  if (has_progress) flush_if_due(!may_have_work);
+  if (may_have_work) poll_if_due();
+  if (now_ < next_tick_time_) return may_have_work;
   handle_tick(now_ - last_run_time_);
   return true;  // The handler may have made an operation ready.
 }
@@ -100,9 +109,17 @@ void EventLoop::update_priorities() {
   prioritization_.record(start, now_ = clock_.get_time());
 }
 
+bool EventLoop::poll_without_blocking() {
+  const bool is_full = now_ >= next_full_poll_time_;
+  if (is_full) next_full_poll_time_ = now_ + full_poll_interval;
+  const bool has_frames = is_full ? messenger_.poll(Duration::zero()) : messenger_.poll_quickly();
+  if (has_frames) last_frame_time_ = now_;
+  return has_frames;
+}
+
 void EventLoop::poll_if_due() {
   if (options_.layout.node_count == 1 || !poll_.is_due(now_)) return;
-  const bool has_frames = messenger_.poll(Duration::zero());
+  const bool has_frames = poll_without_blocking();
   const Duration start = std::exchange(now_, clock_.get_time());
   // Frames cost the same whenever they are read, so only an empty poll measures the overhead.
   if (has_frames) {
@@ -118,15 +135,38 @@ Duration EventLoop::flush_if_due(bool is_idle) {
     return flush_policy_.flush_by_priority(
         {now_, task_duration_, scheduler_.get_oldest_position(), is_idle, critical_path_.has_slack()});
   }
-  flush_policy_.flush_by_time(now_, is_idle);
+  now_ = flush_policy_.flush_by_time(now_, is_idle);
   return max_sleep_duration;
 }
 
+void EventLoop::spin_for_event() {
+  const bool is_distributed = options_.layout.node_count > 1;
+  for (int count = 0; count < spin_poll_count; ++count) {
+    if (is_distributed && (poll_without_blocking() || messenger_.needs_socket_polls())) return;
+    if (count != 0 && options_.worker_count == 1) continue;
+    if (scheduler_.has_event() || runner_.has_posted_results()) return;
+  }
+}
+
+void EventLoop::serve_network() {
+  retire_operations();
+  scheduler_.run_transfers();
+  messenger_.flush();
+  const bool can_sleep = scheduler_.announce_progress_sleep() && !runner_.has_posted_results();
+  messenger_.poll(can_sleep ? max_sleep_duration : Duration::zero());
+  scheduler_.announce_wakeup();
+}
+
 void EventLoop::wait_for_event() {
-  const Duration timeout = flush_if_due(true);
-  if (scheduler_.get_spin_policy().should_spin() && now_ - last_run_time_ < max_spin_duration) {
-    if (options_.layout.node_count > 1) messenger_.poll(Duration::zero());
-    return;
+  Duration timeout = flush_if_due(true);
+  const Duration idle_duration = now_ - std::max(last_run_time_, last_frame_time_);
+  if (idle_duration < max_spin_duration && spin_policy_.should_spin(now_)) {
+    if (idle_duration > yield_delay) std::this_thread::yield();
+    return spin_for_event();
+  }
+  if (Outbox& outbox = messenger_.get_outbox(); outbox.has_borrowed_payloads()) {
+    if (idle_duration >= max_borrow_duration) outbox.copy_borrowed_payloads();
+    timeout = std::min(timeout, max_borrow_duration);
   }
   if (!scheduler_.announce_sleep()) return;
   const bool has_frames = messenger_.poll(runner_.has_posted_results() ? Duration::zero() : timeout);
@@ -139,6 +179,7 @@ void EventLoop::wait_for_event() {
 
 void EventLoop::service_from_issue() {
   now_ = clock_.get_time();
+  if (options_.worker_count > 1) scheduler_.run_transfers();
   retire_operations();
   flush_if_due(false);
   poll_if_due();
@@ -165,7 +206,6 @@ void EventLoop::service_from_issue() {
 
 void EventLoop::handle_tick(Duration idle_duration) {
   next_tick_time_ = now_ + tick_interval;
-  scheduler_.get_spin_policy().update(now_);
   issue_limit_.update(now_, scheduler_.get_first_pending());
   on_tick_(now_, idle_duration);
 }

@@ -93,6 +93,10 @@ class EventLoop final : public ExecutionState {
   /// Returns false if the thread has nothing to do until the next event.
   bool run_batch();
   void wait_for_event();
+  void spin_for_event();
+  /// On the progress thread.
+  void serve_network();
+  bool poll_without_blocking();
   void update_priorities();
   void poll_if_due();
   /// Flushes unless waiting is likely to save messages at no cost. Returns how much longer messages may be held.
@@ -114,11 +118,14 @@ class EventLoop final : public ExecutionState {
   std::uint64_t progress_call_count_ = 0;
   Duration now_{};  ///< When the clock was last read.
   Duration last_run_time_{};
+  Duration last_frame_time_{};
+  Duration next_full_poll_time_{};
   Duration counted_time_{};  ///< The loop's time until then is in `run_time_` or `idle_time_`.
   Duration run_time_{};
   Duration idle_time_{};
   Duration next_tick_time_{};
 
+  SpinPolicy spin_policy_{options_.may_spin};
   PacedAction poll_{16};
   PacedAction prioritization_{200};
   Duration task_duration_{};  ///< A moving average.

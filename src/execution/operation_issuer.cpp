@@ -70,19 +70,9 @@ void OperationIssuer::gate_operation(Operation& operation) {
       scheduler_.enqueue(operation, plan.worker);
       return;
     }
-  } else if (plan.kind == OperationKind::send) {
-    messenger_.count_transfer(plan.peer);
   } else if (plan.kind == OperationKind::receive || plan.kind == OperationKind::fold) {
-    ++operation.gate_count;
-    messenger_.expect(plan.peer, {operation.position, plan.tag}, [this, index](Payload payload) {
-      const Operation& receiver = scheduler_.get_operation(index);
-      const std::size_t trailer_bytes = receiver.plan->kind == OperationKind::fold ? sizeof(FloatEnvironment) : 0;
-      if (payload.bytes.size() != receiver.plan->slice->byte_count + trailer_bytes) {
-        throw_divergence(options_.layout.node_index, receiver.plan->peer, receiver.position);
-      }
-      scheduler_.get_message(index) = payload.take_string();
-      open_gate(index);
-    });
+    messenger_.expect_transfer(plan.peer, {operation.position, plan.tag}, index);
+    return;
   }
   open_gate(index);
 }

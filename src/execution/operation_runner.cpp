@@ -51,10 +51,8 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
       run_task(input, scratch);
       return;
     case OperationKind::send:
-      scratch.bytes.resize(plan.slice->byte_count);
-      gather_segments(plan.slice->segments, scratch.bytes.data());
-      post_result({nullptr, plan.peer, {input.position, plan.tag}}, scratch);
-      return;
+    case OperationKind::receive:
+      return;  // The TransferRunner performs these.
     case OperationKind::snapshot: {
       TileKey key{plan.slice->tile->field->slot, plan.slice->tile->index};
       for_each_block(plan.slice->segments, [&](std::span<std::byte> tile) {
@@ -63,9 +61,6 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
       });
       return;
     }
-    case OperationKind::receive:
-      scatter_segments(plan.slice->segments, message.data());
-      break;
     case OperationKind::fold: {
       const char* operands = message.data();
       const FloatEnvironmentScope scope(detail::load_value<FloatEnvironment>(operands + plan.slice->byte_count));
@@ -134,14 +129,18 @@ void OperationRunner::post_result(Result result, WorkerScratch& scratch) {
 
 void OperationRunner::deliver_posted_results() {
   std::unique_lock guard(mutex_);
-  const auto results = std::exchange(posted_results_, {});
+  delivered_results_.swap(posted_results_);
   has_posted_results_.store(false);
   guard.unlock();
-  for (const auto& [result, bytes] : results) deliver_result(result, bytes);
+  for (auto& [result, bytes] : delivered_results_) deliver_result(result, bytes);
+  delivered_results_.clear();
 }
 
-void OperationRunner::deliver_result(const Result& result, std::string_view bytes) {
-  if (result.future != nullptr) {
+void OperationRunner::deliver_result(const Result& result, std::string& bytes) {
+  if (result.future != nullptr && !result.future->is_list && bytes.size() >= min_large_payload_bytes) {
+    get_state(result.future).value = std::exchange(bytes, {});
+    get_state(result.future).set_ready();
+  } else if (result.future != nullptr) {
     get_state(result.future).add_result(result.key.position, bytes);
   } else {
     messenger_.send(result.destination, result.key, bytes,

@@ -52,7 +52,7 @@ class OperationRunner {
     TaskContext context = create_context(input);
     invoke_task(*input.plan->task, context, input.plan->is_index);
   }
-  /// Consumes `message` if the operation is a receive or a fold.
+  /// Consumes `message` if the operation is a fold.
   void run_operation(const OperationInput& input, std::string& message, WorkerScratch& scratch);
 
   [[nodiscard]] bool has_posted_results() const { return has_posted_results_.load(); }
@@ -80,7 +80,7 @@ class OperationRunner {
   void send_reduction(const OperationInput& input, std::size_t access, WorkerScratch& scratch);
   /// Delivers `scratch.bytes`.
   void post_result(Result result, WorkerScratch& scratch);
-  void deliver_result(const Result& result, std::string_view bytes);
+  void deliver_result(const Result& result, std::string& bytes);
 
   ExecutionOptions options_;
   Messenger& messenger_;
@@ -88,6 +88,7 @@ class OperationRunner {
   alignas(64) std::atomic<bool> has_posted_results_ = false;
   std::mutex mutex_;
   std::vector<std::pair<Result, std::string>> posted_results_;
+  std::vector<std::pair<Result, std::string>> delivered_results_;  ///< Empty outside of deliver_posted_results().
 };
 
 }  // namespace reprise

@@ -11,21 +11,15 @@ namespace {
 
 constexpr auto max_spin_duration = std::chrono::microseconds(200);
 
-/// Transfers are short and other work waits for them, so they precede every task.
-constexpr std::int32_t transfer_priority = std::numeric_limits<std::int32_t>::max();
+/// Folds and snapshots are short and other work waits for them, so they precede every task.
+constexpr std::int32_t fold_priority = std::numeric_limits<std::int32_t>::max();
 
 /// Less than half of what a message adds to a priority.
 constexpr std::int32_t continuation_bonus = 7;
 
 std::int32_t get_priority(const Operation& operation) {
   return operation.plan->kind == OperationKind::task ? operation.priority.load(std::memory_order_relaxed)
-                                                     : transfer_priority;
-}
-
-void pause_processor() {
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#endif
+                                                     : fold_priority;
 }
 
 /// Guards a ready heap, which is held for a few nanoseconds.
@@ -50,22 +44,25 @@ class SpinGuard {
 
 }  // namespace
 
-Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, std::function<void()> wake_issuer)
+Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, Messenger& messenger,
+                     std::function<void()> wake_issuer, std::function<void()> serve_network)
     : runner_(runner),
       wake_issuer_(std::move(wake_issuer)),
+      serve_network_(std::move(serve_network)),
+      transfer_runner_(options, *this, messenger),
       window_size_(options.window_size),
       ring_mask_(2 * window_size_ - 1),
       is_concurrent_(options.worker_count > 1),
-
+      is_distributed_(options.layout.node_count > 1),
+      may_spin_(options.may_spin),
       is_instrumented_(options.is_checked || options.profiler != nullptr),
       profiler_(options.profiler),
       ring_(2 * window_size_),
       messages_(window_size_),
       workers_(options.worker_count),
       issued_count_(options.initial_position),
-      first_pending_(options.initial_position),
-      spin_policy_(options.may_spin, options.worker_count) {
-  workers_[0].scratch.is_issuer = true;
+      first_pending_(options.initial_position) {
+  workers_[0].scratch.is_issuer = !(is_concurrent_ && is_distributed_);  // It posts its results during a lease.
   for (Worker& worker : workers_) worker.queue = std::vector<std::atomic<std::uint32_t>>(window_size_);
   start();
 }
@@ -80,9 +77,21 @@ void Scheduler::start() {
     stop();
     throw;
   }
+  if (!is_concurrent_ || !is_distributed_) return;
+  const auto serve = [this] {
+    try {
+      serve_network_();
+      return true;
+    } catch (const std::exception&) {
+      record_failure();
+      return false;
+    }
+  };
+  progress_thread_ = std::make_unique<ProgressThread>(serve, wake_issuer_);
 }
 
 void Scheduler::stop() {
+  progress_thread_.reset();
   is_stopping_.store(true);
   for (std::size_t index = 1; index < workers_.size(); ++index) {
     wake_worker(index);
@@ -119,6 +128,17 @@ inline bool Scheduler::check_predecessors(Operation& operation) {
 
 template <bool IsConcurrent>
 void Scheduler::push_ready(Operation& operation, bool is_continuation) {
+  if (operation.plan->kind == OperationKind::send || operation.plan->kind == OperationKind::receive) {
+    operation.next_waiter = first_ready_transfer_.load(std::memory_order_relaxed);
+    if constexpr (IsConcurrent) {
+      while (!first_ready_transfer_.compare_exchange_weak(operation.next_waiter, get_slot(operation) + 1)) {
+      }
+      notify_issuer();
+    } else {
+      first_ready_transfer_.store(get_slot(operation) + 1, std::memory_order_relaxed);
+    }
+    return;
+  }
   const std::size_t worker_index = operation.plan->worker;
   Worker& worker = workers_[worker_index];
   {
@@ -170,6 +190,7 @@ inline Operation* Scheduler::take_enqueued(Worker& worker) {
 template <bool IsConcurrent>
 inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
   const std::uint64_t index = operation.index;
+  const ProgressThread::Lease lease(IsConcurrent && &worker == workers_.data() ? progress_thread_.get() : nullptr);
   if (operation.plan->is_plain && !is_instrumented_) [[likely]] {
     OperationRunner::run_plain_task(operation);
   } else {
@@ -178,6 +199,12 @@ inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
     runner_.run_operation(operation, get_message(index), worker.scratch);
     if (profiler_ != nullptr) profiler_->record_end(index);
   }
+  release_successors<IsConcurrent>(operation);
+}
+
+template <bool IsConcurrent>
+inline void Scheduler::release_successors(Operation& operation) {
+  const std::uint64_t index = operation.index;
   std::uint32_t waiter = 0;
   if constexpr (IsConcurrent) {
     waiter = operation.state.exchange(Operation::finished_state);
@@ -193,6 +220,25 @@ inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
       push_ready<IsConcurrent>(successor, successor.plan->kind == OperationKind::task && is_depth_first());
     }
   }
+}
+
+void Scheduler::finish_operation(Operation& operation) {
+  is_concurrent_ ? release_successors<true>(operation) : release_successors<false>(operation);
+}
+
+std::size_t Scheduler::run_ready_transfers() {
+  std::size_t count = 0;
+  do {
+    std::uint32_t next = is_concurrent_ ? first_ready_transfer_.exchange(0) : first_ready_transfer_.load();
+    if (!is_concurrent_) first_ready_transfer_.store(0, std::memory_order_relaxed);
+    // A peer matches messages fastest in program order.
+    for (; next != 0; next = ring_[next - 1].next_waiter) transfer_batch_.push_back(ring_[next - 1].index);
+    std::ranges::sort(transfer_batch_);
+    for (const std::uint64_t index : transfer_batch_) transfer_runner_.run_transfer(get_operation(index));
+    count += transfer_batch_.size();
+    transfer_batch_.clear();
+  } while (has_ready_transfers());
+  return count;
 }
 
 void Scheduler::publish() {
@@ -232,7 +278,8 @@ template <bool IsConcurrent>
 std::size_t Scheduler::run_on_issuer(std::size_t limit) {
   Worker& worker = workers_[0];
   for (std::size_t count = 0;; ++count) {
-    Operation* operation = count >= limit ? take_ready<IsConcurrent>(worker, transfer_priority)
+    count += run_transfers();
+    Operation* operation = count >= limit ? take_ready<IsConcurrent>(worker, fold_priority)
                            : IsConcurrent ? find_operation(0)
                                           : take_operation<false>(worker);
     if (operation == nullptr) return count;
@@ -296,24 +343,27 @@ void Scheduler::wake_for_work(std::size_t worker_index) {
   wake_worker(0);
 }
 
+bool Scheduler::has_event() const {
+  const bool can_retire = !is_drained() && ring_[first_pending_ & ring_mask_].state.load() == Operation::finished_state;
+  return can_retire || has_ready_transfers() || has_work() || is_stopping_.load();
+}
+
 bool Scheduler::announce_sleep() {
-  if (!is_concurrent_) return true;
+  if (!is_concurrent_) return !has_event();
   awaited_operation_.store(first_pending_);
   workers_[0].is_sleeping.store(1);
-  const bool can_retire =
-      first_pending_ != issued_count_ && get_operation(first_pending_).state.load() == Operation::finished_state;
-  if (!can_retire && !has_work() && !is_stopping_.load()) return true;
+  if (!has_event()) return true;
   announce_wakeup();
   return false;
 }
 
-void Scheduler::wait_for_work(Worker& worker) {
-  if (spin_policy_.should_spin()) {
-    const auto deadline = std::chrono::steady_clock::now() + max_spin_duration;
-    do {
-      for (int count = 0; count < 16; ++count) pause_processor();
+void Scheduler::wait_for_work(Worker& worker, Duration spin_deadline) {
+  while (spin_deadline != Duration::zero()) {
+    for (int count = 0; count < 32; ++count) {
+      pause_processor();
       if (has_work()) return;
-    } while (std::chrono::steady_clock::now() < deadline);
+    }
+    if (get_system_clock().get_time() >= spin_deadline) break;
   }
   sleeping_worker_count_.fetch_add(1);
   worker.is_sleeping.store(1);
@@ -325,23 +375,29 @@ void Scheduler::wait_for_work(Worker& worker) {
 void Scheduler::run_worker(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
   register_task_thread();
+  SpinPolicy spin_policy(may_spin_);
   try {
     while (!is_stopping_.load(std::memory_order_relaxed)) {
       if (Operation* operation = find_operation(worker_index)) {
         run_operation<true>(*operation, worker);
       } else {
-        const auto offset = worker.idle_time.load(std::memory_order_relaxed) - get_system_clock().get_time();
+        const Duration now = get_system_clock().get_time();
+        const auto offset = worker.idle_time.load(std::memory_order_relaxed) - now;
         worker.idle_time.store(offset, std::memory_order_relaxed);
-        wait_for_work(worker);
+        wait_for_work(worker, spin_policy.should_spin(now) ? now + max_spin_duration : Duration::zero());
         worker.idle_time.store(offset + get_system_clock().get_time(), std::memory_order_relaxed);
       }
     }
   } catch (const std::exception&) {
-    const std::lock_guard guard(failure_mutex_);
-    if (!failure_) failure_ = std::current_exception();
-    is_stopping_.store(true);
-    notify_issuer();
+    record_failure();
   }
+}
+
+void Scheduler::record_failure() {
+  const std::lock_guard guard(failure_mutex_);
+  if (!failure_) failure_ = std::current_exception();
+  is_stopping_.store(true);
+  notify_issuer();
 }
 
 std::chrono::nanoseconds Scheduler::get_total_idle_time() const {

@@ -13,7 +13,9 @@
 
 #include "analysis/recording.hpp"
 #include "execution/operation_runner.hpp"
+#include "execution/progress_thread.hpp"
 #include "execution/spin_policy.hpp"
+#include "execution/transfer_runner.hpp"
 #include "execution/worker_thread.hpp"
 
 namespace reprise {
@@ -23,7 +25,7 @@ struct alignas(64) Operation : OperationInput {
   const std::uint32_t* distances = nullptr;  ///< To the predecessors, ascending.
   std::uint32_t distance_count = 0;
   std::uint32_t checked_count = 0;  ///< Predecessors that have finished, or on which the operation is parked.
-  std::uint32_t gate_count = 0;     ///< Messages and futures that have not arrived. Only the issuing thread uses it.
+  std::uint32_t gate_count = 0;     ///< Futures that have not arrived. Only the issuing thread uses it.
   /// finished_state, or else 1 + the slot of the first operation that waits for this one, or 0.
   std::atomic<std::uint32_t> state = 0;
   std::uint32_t next_waiter = 0;
@@ -37,11 +39,15 @@ struct alignas(64) Operation : OperationInput {
 
 /// Runs operations once their predecessors have finished. Operations live in a ring, and name their predecessors by
 /// distance, so a replayed one needs no successor list and no counter: a worker reads the predecessors' states, and
-/// parks the operation on the first unfinished one. The issuing thread is worker 0, and makes all calls.
+/// parks the operation on the first unfinished one. The issuing thread is worker 0, makes all calls, and runs all sends
+/// and receives.
 class Scheduler {
  public:
   /// `wake_issuer` is called from other threads when the issuing thread has announced that it sleeps.
-  Scheduler(const ExecutionOptions& options, OperationRunner& runner, std::function<void()> wake_issuer);
+  /// While that thread runs a long task, the ProgressThread calls `serve_network` repeatedly, and makes the calls
+  /// instead.
+  Scheduler(const ExecutionOptions& options, OperationRunner& runner, Messenger& messenger,
+            std::function<void()> wake_issuer, std::function<void()> serve_network);
   ~Scheduler() { stop(); }
 
   [[nodiscard]] std::uint64_t get_issued_count() const { return issued_count_; }
@@ -78,6 +84,15 @@ class Scheduler {
   void publish();
   /// Makes the operation ready as soon as its predecessors have finished, ahead of enqueued ones.
   void activate(Operation& operation);
+  [[nodiscard]] bool has_finished_predecessors(const Operation& operation) const {
+    for (const std::uint32_t distance : operation.get_distances()) {
+      if (distance > operation.index - first_pending_) break;
+      if (!ring_[(operation.index - distance) & ring_mask_].is_finished()) return false;
+    }
+    return true;
+  }
+  /// For a send or a receive.
+  void finish_operation(Operation& operation);
 
   /// Makes a task run right after the one that made it ready, while their data is in the cache, unless another is
   /// clearly more critical. It applies to activated operations.
@@ -94,6 +109,10 @@ class Scheduler {
 
   /// Runs up to `limit` operations on the calling thread, then any ready transfers, and returns their number.
   std::size_t run_operations(std::size_t limit);
+  /// Runs the ready sends and receives, and returns their number.
+  std::size_t run_transfers() { return has_ready_transfers() ? run_ready_transfers() : 0; }
+  /// Whether an operation can run or retire, or a worker has failed.
+  [[nodiscard]] bool has_event() const;
   /// Advances get_first_pending().
   void retire_operations() {
     std::uint64_t index = first_pending_;
@@ -103,12 +122,22 @@ class Scheduler {
 
   /// The time for which the workers other than the issuing thread have waited for work, summed over them.
   [[nodiscard]] std::chrono::nanoseconds get_total_idle_time() const;
-  SpinPolicy& get_spin_policy() { return spin_policy_; }
   /// Returns false, and announces nothing, if there is already a reason to wake.
   bool announce_sleep();
-  void announce_wakeup() { workers_[0].is_sleeping.store(0); }
+  /// The same for the progress thread.
+  bool announce_progress_sleep() {
+    is_progress_thread_sleeping_.store(true);
+    return !has_ready_transfers();
+  }
+  void announce_wakeup() {
+    workers_[0].is_sleeping.store(0);
+    if (is_progress_thread_sleeping_.load()) is_progress_thread_sleeping_.store(false);
+  }
   /// Thread-safe. Wakes the issuing thread if it sleeps.
-  void notify_issuer() { wake_worker(0); }
+  void notify_issuer() {
+    if (!wake_worker(0) && is_progress_thread_sleeping_.load() && is_progress_thread_sleeping_.exchange(false))
+      wake_issuer_();
+  }
   /// Rethrows the exception of a task that failed on another worker.
   void rethrow_failure() const;
   /// Joins the workers after their current operations.
@@ -161,18 +190,27 @@ class Scheduler {
   std::size_t run_on_issuer(std::size_t limit);
   template <bool IsConcurrent>
   void run_operation(Operation& operation, Worker& worker);
+  template <bool IsConcurrent>
+  void release_successors(Operation& operation);
+  [[nodiscard]] bool has_ready_transfers() const { return first_ready_transfer_.load() != 0; }
+  std::size_t run_ready_transfers();
+  void record_failure();
   Operation* find_operation(std::size_t worker_index);
   [[nodiscard]] bool has_work() const;
   bool wake_worker(std::size_t worker_index);
   void wake_for_work(std::size_t worker_index);
   void run_worker(std::size_t worker_index);
-  void wait_for_work(Worker& worker);
+  void wait_for_work(Worker& worker, Duration spin_deadline);
 
   OperationRunner& runner_;
   std::function<void()> wake_issuer_;
+  std::function<void()> serve_network_;
+  TransferRunner transfer_runner_;
   std::uint64_t window_size_;
   std::uint64_t ring_mask_;
   bool is_concurrent_;
+  bool is_distributed_;
+  bool may_spin_;
   std::atomic<bool> is_depth_first_ = false;
 
   bool is_instrumented_;
@@ -181,14 +219,18 @@ class Scheduler {
   std::vector<Operation> ring_;
   std::vector<std::string> messages_;
   std::vector<Worker> workers_;
+  std::unique_ptr<ProgressThread> progress_thread_;
 
   alignas(64) std::uint64_t issued_count_;
   std::uint64_t first_pending_;
+  std::vector<std::uint64_t> transfer_batch_;  ///< Empty outside of run_ready_transfers().
 
   alignas(64) std::atomic<std::uint32_t> sleeping_worker_count_ = 0;
   std::atomic<std::uint64_t> awaited_operation_ = ~std::uint64_t{0};  ///< Finishing it wakes the issuing thread.
   std::atomic<bool> is_stopping_ = false;
-  SpinPolicy spin_policy_;
+  std::atomic<bool> is_progress_thread_sleeping_ = false;
+  /// 1 + the slot at the top of a stack that is linked by Operation::next_waiter, or 0.
+  alignas(64) std::atomic<std::uint32_t> first_ready_transfer_ = 0;
   mutable std::mutex failure_mutex_;
   std::exception_ptr failure_;
 };

@@ -1,45 +1,36 @@
 #pragma once
 
-#include <sys/resource.h>
-
-#include <atomic>
-
 #include "platform/clock.hpp"
 
 namespace reprise {
 
-/// Decides whether idle workers spin. Spinning on a core that another process needs delays the very work that is
-/// awaited, so it stops while the kernel preempts this process often.
+inline void pause_processor() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#endif
+}
+
+/// Decides whether one idle thread spins. Spinning on a core that another process needs delays the very work that is
+/// awaited. So a thread that has waited for a core for a third of the time pauses spinning, with exponential backoff.
 class SpinPolicy {
  public:
-  SpinPolicy(bool is_allowed, std::uint32_t worker_count)
-      : is_allowed_(is_allowed), worker_count_(worker_count), should_spin_(is_allowed) {}
+  explicit SpinPolicy(bool is_allowed) : next_sample_time_(is_allowed ? Duration::min() : Duration::max()) {}
 
-  /// Thread-safe.
-  [[nodiscard]] bool should_spin() const { return should_spin_.load(std::memory_order_relaxed); }
-
-  void update(Duration now) {
-    if (!is_allowed_ || now - sample_time_ < sample_interval) return;
-    rusage usage{};
-    getrusage(RUSAGE_SELF, &usage);
-    const auto preemption_count = usage.ru_nivcsw - std::exchange(preemption_count_, usage.ru_nivcsw);
-    const Duration worker_time = (now - std::exchange(sample_time_, now)) * worker_count_;
-    // A worker that sleeps is preempted less, so calm samples alone do not show that the contention is over.
-    if (preemption_count * min_preemption_interval > worker_time) resume_time_ = now + pause_duration;
-    if (should_spin() != (now >= resume_time_)) should_spin_.store(now >= resume_time_, std::memory_order_relaxed);
+  bool should_spin(Duration now) {
+    if (now >= next_sample_time_) take_sample(now);
+    return should_spin_;
   }
 
  private:
-  static constexpr Duration sample_interval = std::chrono::milliseconds(100);
-  static constexpr Duration min_preemption_interval = std::chrono::milliseconds(15);
-  static constexpr Duration pause_duration = std::chrono::milliseconds(500);
+  static constexpr Duration sample_interval = std::chrono::milliseconds(20);
 
-  bool is_allowed_;
-  std::uint32_t worker_count_;
-  long preemption_count_ = 0;
+  void take_sample(Duration now);
+
+  bool should_spin_ = false;
+  Duration next_sample_time_;
   Duration sample_time_{};
-  Duration resume_time_{};
-  alignas(64) std::atomic<bool> should_spin_;
+  Duration run_delay_{};  ///< At `sample_time_`.
+  Duration pause_duration_{};
 };
 
 }  // namespace reprise

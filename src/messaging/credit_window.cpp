@@ -36,7 +36,7 @@ std::optional<CreditWindow::DeferredMessage> CreditWindow::take_deferred_message
 
 std::uint64_t CreditWindow::take_credit_request() {
   std::uint64_t position = get_oldest_deferred_position();
-  if (early_bytes_ > credit_bytes_ / 2 && requested_position_ == no_position) {
+  if (is_low() && requested_position_ == no_position) {
     position = std::min(position, early_groups_[early_groups_.size() / 2].last_position);
   }
   return position < requested_position_ ? requested_position_ = position : no_position;

@@ -28,6 +28,7 @@ class CreditWindow {
   bool take_credit(std::uint64_t position, std::size_t payload_bytes) {
     return position < released_position_ || take_early_credit(position, sizeof(MessageHeader) + payload_bytes);
   }
+  [[nodiscard]] bool is_low() const { return early_bytes_ > credit_bytes_ / 2; }
   void defer_message(DeferredMessage message) { deferred_.emplace(message.key.position, std::move(message)); }
   /// The peer has released every operation before `released_position`.
   void return_credit(std::uint64_t released_position);

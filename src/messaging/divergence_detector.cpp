@@ -6,7 +6,7 @@ namespace {
 constexpr std::uint64_t ring_size = 1 << 15;
 constexpr std::uint64_t ring_check_interval = 1 << 10;
 /// Collectives and probes find every divergence; comparing frames' marks only finds it sooner.
-constexpr std::uint64_t frame_check_interval = 16;
+constexpr std::uint64_t frame_check_interval = 2;
 
 }  // namespace
 

@@ -18,11 +18,15 @@ constexpr int earlier_round_factor = 1024, same_round_factor = 128;
 
 }  // namespace
 
-void FlushPolicy::flush_by_time(Duration now, bool is_idle) {
-  if (!is_idle && !full_flush_.is_due(now)) return;
-  const Duration start = clock_.get_time();
+Duration FlushPolicy::flush_by_time(Duration now, bool is_idle) {
+  if (!is_idle && !full_flush_.is_due(now)) return now;
   outbox_.flush_if([](const PendingFrame&) { return true; });
-  full_flush_.record(start, clock_.get_time());
+  if (full_flush_.cost < 1us && flush_count_++ % 16 != 0) {
+    full_flush_.end_time = now;
+  } else {
+    full_flush_.record(now, clock_.get_time());
+  }
+  return full_flush_.end_time;
 }
 
 Duration FlushPolicy::get_hold_limit(const PendingFrame& frame, const Conditions& conditions, Duration flush_cost) {

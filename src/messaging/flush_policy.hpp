@@ -24,7 +24,8 @@ class FlushPolicy {
 
   /// For operations without priorities: sends all frames if the node is idle, or else within a bounded share of its
   /// time.
-  void flush_by_time(Duration now, bool is_idle);
+  /// Returns the time afterwards, which is `now` if sending is cheaper than reading the clock often.
+  Duration flush_by_time(Duration now, bool is_idle);
   /// Sends the frames that have no reason to wait. Returns how much longer the others may be held.
   Duration flush_by_priority(const Conditions& conditions);
 
@@ -37,6 +38,7 @@ class FlushPolicy {
   Clock& clock_;
   Outbox& outbox_;
   ExecutionState& execution_;
+  std::uint64_t flush_count_ = 0;
   PacedAction full_flush_{16};
   PacedAction frame_flush_{0};  ///< Only its cost is used.
 };

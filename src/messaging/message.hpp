@@ -11,6 +11,7 @@
 namespace reprise {
 
 inline constexpr std::uint64_t no_position = ~std::uint64_t{0};
+inline constexpr std::uint64_t no_operation = ~std::uint64_t{0};
 
 /// With the source node, names a message. Both ends derive it from the stream, never from a trace.
 struct MessageKey {
@@ -29,8 +30,20 @@ struct MessageHeader {
 struct Payload {
   std::string_view bytes;
   std::string* buffer = nullptr;  ///< If not null, it holds exactly `bytes`, and the consumer may move from it.
+  std::uint32_t source = 0;
 
   [[nodiscard]] std::string take_string() const { return buffer != nullptr ? std::move(*buffer) : std::string(bytes); }
+};
+
+/// Connects the messages that carry the elements of fields with the operations that send and receive them.
+class TransferHandler {
+ public:
+  virtual ~TransferHandler() = default;
+  virtual void receive_transfer(std::uint64_t operation, Payload payload) = 0;
+  /// The memory to which a message of `size` bytes may be written while it arrives, or null.
+  virtual std::byte* find_destination(std::uint64_t operation, std::size_t size) = 0;
+  /// The messenger has filled the memory of a receive, or no longer reads that of a send.
+  virtual void finish_transfer(std::uint64_t operation) = 0;
 };
 
 /// A boundary of the stream, and the digest of everything before it.

@@ -33,14 +33,37 @@ Messenger::Peer& Messenger::create_peer(std::uint32_t node) {
 }
 
 void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view payload, Priority priority) {
-  if (destination == layout_.node_index) return matcher_.deliver(destination, key, {payload});
-  if (payload.size() >= min_large_payload_bytes ||
-      !get_peer(destination).credit.take_credit(key.position, payload.size())) {
-    return send_shared(destination, key, std::make_shared<const std::string>(payload), priority);
+  if (destination == layout_.node_index) return matcher_.deliver(key, {payload, nullptr, destination});
+  send_transfer({destination, {key, payload.size()}, priority},
+                [payload](char* bytes) { payload.copy(bytes, payload.size()); });
+}
+
+bool Messenger::send_separate_transfer(const Transfer& transfer, absl::FunctionRef<void(char*)> gather) {
+  const auto [key, size] = transfer.header;
+  const std::uint32_t destination = transfer.destination;
+  if (transfer.memory != nullptr && peers_[destination]->credit.take_credit(key.position, size)) {
+    record_message(EventKind::message_sent, destination, key, size);
+    outbox_.append_borrowed_message(destination, key, {reinterpret_cast<const char*>(transfer.memory), size},
+                                    transfer.operation);
+    request_credit(destination);
+    return false;
   }
-  record_message(EventKind::message_sent, destination, key, payload.size());
-  payload.copy(outbox_.append_message(destination, key, payload.size(), priority), payload.size());
-  request_credit(destination);
+  const std::shared_ptr<std::string> payload(new std::string(pool_.take_buffer(size)), [this](std::string* buffer) {
+    pool_.return_buffer(std::move(*buffer));
+    delete buffer;
+  });
+  payload->resize(size);
+  gather(payload->data());
+  send_shared(destination, key, payload, transfer.priority);
+  return true;
+}
+
+std::vector<std::uint64_t> Messenger::take_transfer_counts() {
+  std::vector<std::uint64_t> counts(peers_.size());
+  for (std::size_t node = 0; node < peers_.size(); ++node) {
+    if (peers_[node]) counts[node] = std::exchange(peers_[node]->transfer_count, 0);
+  }
+  return counts;
 }
 
 void Messenger::send_shared(std::uint32_t destination, MessageKey key, SharedBytes payload, Priority priority) {
@@ -98,9 +121,22 @@ bool Messenger::poll(Duration timeout) {
   return has_sent || frame_count_ != previous_count;
 }
 
+bool Messenger::poll_quickly() {
+  const std::uint64_t previous_count = frame_count_;
+  needs_socket_polls_ = !transport_.poll_shared(frame_handler_);
+  if (needs_socket_polls_) transport_.poll(Duration::zero(), frame_handler_);
+  return outbox_.send_large_payloads() || frame_count_ != previous_count;
+}
+
 void Messenger::receive_frame(std::uint32_t source, std::string_view frame) {
   ++frame_count_;
-  PartialMessage& incoming = get_peer(source).incoming;
+  Peer& peer = get_peer(source);
+  peer.received_bytes += frame.size();
+  if (peer.received_bytes > credit_bytes_ / 64) {
+    peer.received_bytes = 0;
+    outbox_.request_mark(source);
+  }
+  PartialMessage& incoming = peer.incoming;
   if (incoming.received_bytes != 0) frame = receive_partial_message(source, incoming, frame);
   frame = receive_messages(source, frame, false);
   if (!frame.empty()) receive_partial_message(source, incoming, frame);
@@ -110,7 +146,7 @@ std::string_view Messenger::receive_messages(std::uint32_t source, std::string_v
   while (stream.size() >= sizeof(MessageHeader)) {
     const auto header = parse_payload<MessageHeader>(stream);
     if (stream.size() - sizeof(header) < header.size) break;
-    receive_message(source, header.key, {stream.substr(sizeof(header), header.size)}, is_relayed);
+    receive_message(header.key, {stream.substr(sizeof(header), header.size), nullptr, source}, is_relayed);
     stream.remove_prefix(sizeof(header) + header.size);
   }
   return stream;
@@ -125,23 +161,37 @@ std::string_view Messenger::receive_partial_message(std::uint32_t source, Partia
     stream.remove_prefix(count);
     message.received_bytes += count;
     if (message.received_bytes < sizeof header) return stream;
-    message.payload.reserve(std::min(header.size, max_preallocated_bytes));
+    message.destination = matcher_.find_destination(source, header);
+    if (message.destination == nullptr)
+      message.payload = pool_.take_buffer(std::min(header.size, max_preallocated_bytes));
+    message.payload.clear();
   }
   const std::size_t offset = message.received_bytes - sizeof header;
   const std::string_view bytes = stream.substr(0, header.size - offset);
-  message.payload += bytes;
+  if (message.destination != nullptr) {
+    std::memcpy(message.destination + offset, bytes.data(), bytes.size());
+  } else {
+    message.payload += bytes;
+  }
   message.received_bytes += bytes.size();
   if (offset + bytes.size() == header.size) {
     PartialMessage complete = std::exchange(message, {});
-    receive_message(source, complete.header.key, {complete.payload, &complete.payload}, false);
+    if (complete.destination != nullptr) {
+      record_message(EventKind::message_arrived, source, complete.header.key, complete.header.size);
+      matcher_.finish_transfer(source, complete.header.key);
+    } else {
+      receive_message(complete.header.key, {complete.payload, &complete.payload, source}, false);
+      pool_.return_buffer(std::move(complete.payload));
+    }
   }
   return stream.substr(bytes.size());
 }
 
-void Messenger::receive_message(std::uint32_t source, MessageKey key, Payload payload, bool is_relayed) {
+void Messenger::receive_message(MessageKey key, Payload payload, bool is_relayed) {
+  const std::uint32_t source = payload.source;
   if (key.tag != make_tag(MessageKind::control)) {
     record_message(EventKind::message_arrived, source, key, payload.bytes.size());
-    matcher_.deliver(source, key, payload);
+    matcher_.deliver(key, payload);
   } else if (key.position < control_handlers_.size() && !is_relayed) {
     receive_control(source, static_cast<Control>(key.position), payload.bytes);
   } else {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 
 #include "messaging/credit_window.hpp"
@@ -15,12 +17,43 @@ class Messenger {
   using Handler = MessageMatcher::Handler;
   using ControlHandler = std::function<void(std::uint32_t source, std::string_view payload)>;
 
+  struct Transfer {
+    std::uint32_t destination;
+    MessageHeader header;
+    Priority priority;
+    const std::byte* memory =
+        nullptr;  ///< Set if the payload is contiguous, and stays unchanged until `operation` finishes.
+    std::uint64_t operation = no_operation;
+  };
+
   Messenger(Transport& transport, NodeLayout layout, std::size_t credit_bytes, Profiler* profiler = nullptr);
 
   /// `destination` may be this node. The message leaves at the next flush at which the peer has credit for it.
   void send(std::uint32_t destination, MessageKey key, std::string_view payload, Priority priority = {});
   /// The same for another node, without a copy of a large payload.
   void send_shared(std::uint32_t destination, MessageKey key, SharedBytes payload, Priority priority = {});
+  /// Sends to another node the bytes that `gather(char*)` writes. Returns false if it reads `transfer.memory` later
+  /// instead, and then calls TransferHandler::finish_transfer.
+  template <class Gather>
+  bool send_transfer(const Transfer& transfer, const Gather& gather) {
+    const auto [key, size] = transfer.header;
+    Peer& peer = get_peer(transfer.destination);
+    peer.transfer_count += transfer.operation != no_operation ? 1 : 0;
+    if (size >= min_large_payload_bytes || !peer.credit.take_credit(key.position, size)) [[unlikely]] {
+      return send_separate_transfer(transfer, gather);
+    }
+    record_message(EventKind::message_sent, transfer.destination, key, size);
+    gather(outbox_.append_message(transfer.destination, key, size, transfer.priority));
+    if (peer.credit.is_low()) request_credit(transfer.destination);
+    return true;
+  }
+  void expect_transfer(std::uint32_t source, MessageKey key, std::uint64_t operation) {
+    matcher_.expect_transfer(source, key, operation);
+  }
+  void set_transfer_handler(TransferHandler& handler) {
+    matcher_.set_transfer_handler(handler);
+    outbox_.set_transfer_handler(handler);
+  }
   /// Calls `handler` with the message: now, if it has arrived.
   void expect(std::uint32_t source, MessageKey key, Handler handler) {
     matcher_.expect(source, key, std::move(handler));
@@ -36,12 +69,10 @@ class Messenger {
     if (mark.position > first_requested_position_) answer_credit_requests();
   }
 
-  void count_transfer(std::uint32_t destination) { ++transfer_counts_[destination]; }
-  /// The number of field transfers to each node since the last call.
-  std::vector<std::uint64_t> take_transfer_counts() {
-    return std::exchange(transfer_counts_, std::vector<std::uint64_t>(layout_.node_count));
-  }
+  /// The number of send operations for each node since the last call.
+  std::vector<std::uint64_t> take_transfer_counts();
 
+  BufferPool& get_buffer_pool() { return pool_; }
   Outbox& get_outbox() { return outbox_; }
   /// Sends a frame to each peer for which a message of at least `min_urgency` waits.
   void flush(Urgency min_urgency = Urgency::none) {
@@ -49,6 +80,9 @@ class Messenger {
   }
   /// Returns whether a frame arrived, or a piece of a large payload left.
   bool poll(Duration timeout);
+  /// As poll() with no timeout, but it may overlook new connections. Cheap unless needs_socket_polls().
+  bool poll_quickly();
+  [[nodiscard]] bool needs_socket_polls() const { return needs_socket_polls_; }
 
   /// Bytes that wait for credit or for the transport.
   [[nodiscard]] std::size_t get_backlog_bytes() const {
@@ -73,12 +107,15 @@ class Messenger {
   /// A message that spans frames.
   struct PartialMessage {
     MessageHeader header;
-    std::size_t received_bytes = 0;  ///< With the header. 0 between messages.
+    std::size_t received_bytes = 0;    ///< With the header. 0 between messages.
+    std::byte* destination = nullptr;  ///< Replaces `payload` if not null.
     std::string payload;
   };
   struct Peer {
     CreditWindow credit;
     PartialMessage incoming{};
+    std::uint64_t transfer_count = 0;
+    std::size_t received_bytes = 0;  ///< Since a mark was last scheduled for the peer.
     std::uint64_t relayed_frame_count = 0;
     std::uint64_t requested_position = no_position;  ///< The peer waits for a mark beyond this position.
   };
@@ -88,6 +125,8 @@ class Messenger {
   void record_message(EventKind kind, std::uint32_t peer, MessageKey key, std::size_t size) {
     if (profiler_ != nullptr) profiler_->record_message(kind, peer, key.position, key.tag, size);
   }
+  /// For a payload that is large or has no credit, and so cannot be gathered into the frame.
+  bool send_separate_transfer(const Transfer& transfer, absl::FunctionRef<void(char*)> gather);
   void request_credit(std::uint32_t node);
   void return_credit(std::uint32_t node, std::uint64_t released_position);
   void answer_credit_requests();
@@ -96,7 +135,7 @@ class Messenger {
   std::string_view receive_messages(std::uint32_t source, std::string_view stream, bool is_relayed);
   /// Adds the start of `stream` to `message`, handles that if it is complete, and returns the rest.
   std::string_view receive_partial_message(std::uint32_t source, PartialMessage& message, std::string_view stream);
-  void receive_message(std::uint32_t source, MessageKey key, Payload payload, bool is_relayed);
+  void receive_message(MessageKey key, Payload payload, bool is_relayed);
   void receive_relayed_frame(std::string_view payload);
   void receive_control(std::uint32_t source, Control type, std::string_view payload);
 
@@ -104,16 +143,17 @@ class Messenger {
   NodeLayout layout_;
   std::size_t credit_bytes_;
   Profiler* profiler_;
-  MessageMatcher matcher_{layout_};
+  BufferPool pool_;  ///< Before the members that hold its buffers.
+  MessageMatcher matcher_{layout_, pool_};
   Outbox outbox_{transport_, layout_, profiler_};
   Transport::FrameHandler frame_handler_;
   std::array<ControlHandler, static_cast<int>(Control::count)> control_handlers_;
   std::vector<std::unique_ptr<Peer>> peers_;
-  std::vector<std::uint64_t> transfer_counts_ = std::vector<std::uint64_t>(layout_.node_count);
   std::vector<std::uint32_t> requesting_peers_;
   std::uint64_t first_requested_position_ = no_position;
   std::size_t deferred_bytes_ = 0;
   std::uint64_t frame_count_ = 0;
+  bool needs_socket_polls_ = false;
 };
 
 }  // namespace reprise

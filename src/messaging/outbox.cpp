@@ -7,6 +7,7 @@
 namespace reprise {
 namespace {
 
+constexpr std::uint32_t mark_interval = 16;
 constexpr std::size_t max_kept_buffer_bytes = std::size_t{1} << 20;
 /// A payload of 256 KiB fits with its headers.
 constexpr std::size_t max_socket_piece_bytes = (std::size_t{256} << 10) + 1024;
@@ -43,10 +44,36 @@ void Outbox::append_message(std::uint32_t peer, MessageKey key, SharedBytes payl
     bytes.copy(append_message(peer, key, bytes.size(), priority), bytes.size());
     return;
   }
-  Channel& channel = get_pending_channel(peer, priority);
-  channel.append_header({key, bytes.size()}, 0);
+  append_large_message(get_pending_channel(peer, priority), key, {bytes, std::move(payload)});
+}
+
+void Outbox::append_borrowed_message(std::uint32_t peer, MessageKey key, std::string_view payload,
+                                     std::uint64_t operation) {
+  ++borrowed_count_;
+  // A hold would delay the successors of `operation`, and the cost of this frame is in its bytes.
+  append_large_message(get_pending_channel(peer, {Urgency::urgent}), key, {payload, nullptr, operation});
+}
+
+void Outbox::append_large_message(Channel& channel, MessageKey key, Part payload) {
+  channel.append_header({key, payload.bytes.size()}, 0);
   seal_buffer(channel);
-  append_part(channel, {bytes, std::move(payload)});
+  append_part(channel, std::move(payload));
+}
+
+void Outbox::copy_borrowed_payloads() {
+  for (Channel* channel : streaming_channels_) {
+    for (Part& part : channel->parts) {
+      if (part.operation == no_operation) continue;
+      part.owner = std::make_shared<const std::string>(part.bytes);
+      part.bytes = *part.owner;
+      finish_borrowing(part);
+    }
+  }
+}
+
+void Outbox::finish_borrowing(Part& part) {
+  --borrowed_count_;
+  transfer_handler_->finish_transfer(std::exchange(part.operation, no_operation));
 }
 
 void Outbox::append_part(Channel& channel, Part part) {
@@ -102,8 +129,10 @@ void Outbox::relay_small_frames() {
 
 void Outbox::send_frame(Channel& channel) {
   const std::int64_t start_time = profiler_ != nullptr ? profiler_->get_time() : 0;
-  std::memcpy(channel.append_header({get_control_key(Control::mark), sizeof mark_}, sizeof mark_), &mark_,
-              sizeof mark_);
+  if (channel.frames_until_mark-- == 0) {
+    channel.frames_until_mark = mark_interval - 1;
+    detail::store_value(channel.append_header({get_control_key(Control::mark), sizeof mark_}, sizeof mark_), mark_);
+  }
   if (channel.parts.empty() && channel.size <= max_socket_piece_bytes) {
     transport_.send(channel.frame.peer, channel.get_buffered_bytes());
   } else {
@@ -140,19 +169,29 @@ bool Outbox::send_piece(Channel& channel, bool is_forced) {
   if (!is_forced && std::min(channel.streamed_bytes, transport_.get_queued_bytes()) >= max_transport_queue_bytes) {
     return false;
   }
-  const std::size_t max_size = max_socket_piece_bytes;
+  const bool is_shared = !is_forced && transport_.is_shared(peer);
+  const std::size_t max_size = is_shared ? max_reserved_bytes : max_socket_piece_bytes;
   std::size_t size = 0;
   piece_.clear();
   for (auto part = channel.parts.begin(); part != channel.parts.end() && size < max_size; ++part) {
     size += piece_.emplace_back(part->bytes.substr(0, max_size - size)).size();
   }
-  transport_.send_parts(peer, piece_);
+  if (is_shared) {
+    const std::span<char> frame = transport_.reserve(peer, size);
+    if (frame.empty()) return false;
+    char* cursor = frame.data();
+    for (const std::string_view bytes : piece_) cursor += bytes.copy(cursor, bytes.size());
+    transport_.commit(peer, size);
+  } else {
+    transport_.send_parts(peer, piece_);
+  }
   channel.streamed_bytes += size;
   queued_bytes_ -= size;
   for (const std::string_view bytes : piece_) {
     Part& part = channel.parts.front();
     part.bytes.remove_prefix(bytes.size());
     if (!part.bytes.empty()) break;
+    if (part.operation != no_operation) finish_borrowing(part);
     channel.parts.pop_front();
   }
   return true;

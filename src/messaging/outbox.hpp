@@ -33,8 +33,15 @@ class Outbox {
     return get_pending_channel(peer, priority).append_header({key, size}, size);
   }
   void append_message(std::uint32_t peer, MessageKey key, SharedBytes payload, Priority priority);
+  /// Sends `payload` from where it is, and then finishes `operation` through the TransferHandler.
+  void append_borrowed_message(std::uint32_t peer, MessageKey key, std::string_view payload, std::uint64_t operation);
+  /// Copies the borrowed bytes that have not left yet, so that their operations finish although the peer does not read.
+  void copy_borrowed_payloads();
+  [[nodiscard]] bool has_borrowed_payloads() const { return borrowed_count_ != 0; }
+  void set_transfer_handler(TransferHandler& handler) { transfer_handler_ = &handler; }
 
-  /// Frames carry the latest mark.
+  /// The next frame to `peer` carries the mark. Otherwise every 16th does.
+  void request_mark(std::uint32_t peer) { get_channel(peer).frames_until_mark = 0; }
   void set_mark(StreamMark mark) { mark_ = mark; }
   [[nodiscard]] StreamMark get_mark() const { return mark_; }
 
@@ -70,6 +77,7 @@ class Outbox {
   struct Part {
     std::string_view bytes;  ///< Those that have not been sent.
     SharedBytes owner;
+    std::uint64_t operation = no_operation;  ///< The send that lends `bytes`.
   };
 
   /// The stream to one peer: `parts`, then the first `size` bytes of `buffer`.
@@ -77,6 +85,7 @@ class Outbox {
     PendingFrame frame;
     bool is_pending = false;
     bool is_streaming = false;
+    std::uint32_t frames_until_mark = 0;
     std::vector<char> buffer;
     std::size_t size = 0;
     std::list<Part> parts;
@@ -97,7 +106,9 @@ class Outbox {
   Channel& get_channel(std::uint32_t peer) { return channels_.at(peer) ? *channels_[peer] : create_channel(peer); }
   Channel& create_channel(std::uint32_t peer);
   Channel& get_pending_channel(std::uint32_t peer, Priority priority);
+  void append_large_message(Channel& channel, MessageKey key, Part payload);
   void append_part(Channel& channel, Part part);
+  void finish_borrowing(Part& part);
   /// Moves the buffered bytes into a part.
   void seal_buffer(Channel& channel);
   void send_due_frames();
@@ -113,6 +124,7 @@ class Outbox {
   Transport& transport_;
   NodeLayout layout_;
   Profiler* profiler_;
+  TransferHandler* transfer_handler_ = nullptr;
   StreamMark mark_;
   std::vector<std::unique_ptr<Channel>> channels_;  ///< By node index.
   std::vector<Channel*> pending_channels_;
@@ -120,6 +132,7 @@ class Outbox {
   std::vector<Channel*> streaming_channels_;
   std::vector<std::string_view> piece_;  ///< Scratch memory of send_piece().
   std::size_t queued_bytes_ = 0;
+  std::size_t borrowed_count_ = 0;
 };
 
 }  // namespace reprise

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "execution/operation_runner.hpp"
+
+namespace reprise {
+
+struct Operation;
+class Scheduler;
+
+/// Performs the sends and receives, on the event loop's thread. It copies between the fields and the frames directly
+/// wherever the dependences allow that.
+class TransferRunner final : public TransferHandler {
+ public:
+  TransferRunner(const ExecutionOptions& options, Scheduler& scheduler, Messenger& messenger)
+      : layout_(options.layout), profiler_(options.profiler), scheduler_(scheduler), messenger_(messenger) {
+    messenger_.set_transfer_handler(*this);
+  }
+
+  /// Runs a ready send or receive. A large send finishes only once the transport has taken its bytes.
+  void run_transfer(Operation& operation);
+
+  void receive_transfer(std::uint64_t index, Payload payload) override;
+  std::byte* find_destination(std::uint64_t index, std::size_t size) override;
+  void finish_transfer(std::uint64_t index) override;
+
+ private:
+  /// Returns false if the messenger still reads the field.
+  bool send_slice(const Operation& operation);
+  void scatter_message(Operation& operation, std::string_view bytes);
+
+  NodeLayout layout_;
+  Profiler* profiler_;
+  Scheduler& scheduler_;
+  Messenger& messenger_;
+};
+
+}  // namespace reprise

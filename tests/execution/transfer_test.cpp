@@ -1,0 +1,118 @@
+// Large transfers, and the network during a long task.
+#include <gtest/gtest.h>
+
+#include <random>
+#include <thread>
+
+#include "runtime/ring.hpp"
+#include "support/command.hpp"
+
+namespace reprise::testing {
+namespace {
+
+/// Acts like shared memory whose ring is full for a random part of the reservations.
+class CongestedTransport final : public Transport {
+ public:
+  CongestedTransport(std::shared_ptr<Transport> transport, std::uint32_t seed,
+                     std::atomic<std::size_t>& committed_bytes)
+      : transport_(std::move(transport)), random_(seed), committed_bytes_(committed_bytes) {}
+
+  void send(std::uint32_t destination, std::string_view frame) override { transport_->send(destination, frame); }
+  void poll(Duration timeout, const FrameHandler& handler) override {
+    transport_->poll(std::min<Duration>(timeout, std::chrono::milliseconds(1)), handler);
+  }
+  [[nodiscard]] bool is_shared(std::uint32_t /*destination*/) const override { return true; }
+  std::span<char> reserve(std::uint32_t /*destination*/, std::size_t size) override {
+    const Duration now = get_system_clock().get_time();
+    if (now < space_time_) return {};
+    if (random_() % 8 == 0) space_time_ = now + std::chrono::microseconds(random_() % 8 == 0 ? 8000 : 100);
+    frame_.resize(size);
+    return frame_;
+  }
+  void commit(std::uint32_t destination, std::size_t size) override {
+    committed_bytes_ += size;
+    send(destination, std::string_view(frame_).substr(0, size));
+  }
+  void wake() override { transport_->wake(); }
+  [[nodiscard]] std::size_t get_queued_bytes() const override { return 0; }
+
+ private:
+  std::shared_ptr<Transport> transport_;
+  std::mt19937 random_;
+  std::atomic<std::size_t>& committed_bytes_;
+  Duration space_time_{};
+  std::string frame_;
+};
+
+/// Tiles of 160 KB are overwritten right after they are sent, and are also sent as scattered elements.
+void exchange_large_tiles(Node& node) {
+  constexpr std::size_t tile_count = 3;
+  constexpr std::size_t tile_size = 20'000;
+  Runtime& runtime = node.runtime;
+  const Ring ring(node, tile_count, tile_size);
+  std::vector<std::size_t> indices;
+  for (std::size_t index = 0; index < tile_count * tile_size; index += 2) indices.push_back(index);
+  const Subset even_elements = runtime.create_subset(indices);
+  for (int step = 0; step < 12; ++step) {
+    for (std::size_t tile = 0; tile < tile_count; ++tile) {
+      const auto source = ring.fields[0][ring.tiles[(tile + 1) % tile_count]];
+      runtime.launch<copy_tile>(source, ring.fields[1][ring.tiles[tile]], node.create_id());
+      runtime.launch<update_tile>(source, node.create_id());
+    }
+    if (step % 4 == 3) runtime.launch<update_tile>(ring.fields[1][even_elements], node.create_id());
+  }
+  node.observe_checksum();
+}
+
+TEST(LargeTransfer, EqualsSequentialOverSockets) {
+  for (const std::uint32_t worker_count : {1, 2})
+    check_against_sequential(create_config(3, worker_count), exchange_large_tiles);
+}
+
+TEST(LargeTransfer, EqualsSequentialOverCongestedSharedMemory) {
+  for (std::uint32_t variant = 0; variant < 4; ++variant) {
+    std::atomic<std::size_t> committed_bytes = 0;
+    ClusterConfig config = create_config(3, 1 + variant % 2);
+    if (variant >= 2) config.options.peer_credit_bytes = 1000;
+    config.configure_node = [&](NodeContext& context) {
+      context.transport = std::make_shared<CongestedTransport>(
+          context.transport, 3 * variant + context.options.node_index, committed_bytes);
+    };
+    check_against_sequential(config, exchange_large_tiles);
+    EXPECT_GT(committed_bytes, 12U * 3 * 160'000);
+  }
+}
+
+thread_local bool is_issuing_thread = false;
+std::atomic<bool> is_issuer_blocked = false;
+std::atomic<bool> has_chain_ended = false;
+
+/// On the issuing thread, this lasts until the chain has ended.
+void block_issuing_thread(Read<Word> /*tile*/) {
+  if (is_issuing_thread) is_issuer_blocked = true;
+  EXPECT_TRUE(wait_until([] { return (is_issuing_thread ? has_chain_ended : is_issuer_blocked).load(); },
+                         std::chrono::seconds(60)));
+}
+void pass_value(Read<Word> input, Write<Word> output) { output[0] = input[0] + 1; }
+void start_chain(Write<Word> /*tile*/) {
+  wait_until([] { return is_issuer_blocked.load(); });
+}
+void end_chain(Read<Word> /*tile*/) { has_chain_ended = true; }
+
+TEST(ProgressThread, MovesMessagesDuringALongTaskOfTheIssuingThread) {
+  is_issuer_blocked = has_chain_ended = false;
+  const ClusterResult result = run_cluster(create_config(2, 2), [](Node& node) {
+    is_issuing_thread = true;
+    const Ring ring(node, 2);
+    const auto get_link = [&](std::size_t hop) { return ring.fields[1][ring.tiles[hop % 2]]; };
+    node.runtime.launch_index<block_issuing_thread>(2, ring.fields[0][ring.tiles[0]]);
+    node.runtime.launch<start_chain>(get_link(1));
+    for (std::size_t hop = 1; hop < 9; ++hop) node.runtime.launch<pass_value>(get_link(hop), get_link(hop + 1));
+    node.runtime.launch<end_chain>(get_link(9));
+    EXPECT_EQ(node.runtime.read(get_link(9))[0], 8U);
+  });
+  for (const NodeResult& node : result.nodes) EXPECT_EQ(node.error, "");
+}
+
+}  // namespace
+}  // namespace reprise::testing
