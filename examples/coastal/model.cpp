@@ -14,20 +14,11 @@ void store_progress(reprise::Write<state::ProgressRecord> field, const state::Pr
 }
 
 }  // namespace
-namespace {
-
-mesh::Options get_mesh_options(const ModelOptions& options) {
-  mesh::Options result = options.mesh;
-  result.halo_layer_count = solver::count_halo_layers(options.solver.method);
-  return result;
-}
-
-}  // namespace
 
 Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const ModelOptions& options)
     : runtime_(runtime),
       options_(options),
-      mesh_(mesh::create_mesh(runtime, input, get_mesh_options(options))),
+      mesh_(mesh::create_mesh(runtime, input, options.mesh)),
       solver_(runtime, mesh_.fields, options.solver),
       tracers_(runtime, mesh_.fields, get_flow()),
       start_date_(initialize_state()),

@@ -5,6 +5,7 @@
 
 #include "coastal/fixtures.hpp"
 #include "mesh/cell_order.hpp"
+#include "mesh/tile_topology.hpp"
 
 namespace coastal::mesh {
 namespace {
@@ -105,11 +106,11 @@ TEST(Geometry, HalosAreFewRanges) {
 TEST(Geometry, LargeMeshInRandomOrderHasBalancedAndCompactTiles) {
   SourceMesh source = create_grid(400, 400, [](double x, double y) { return SourceNode{{1e5 * x, 1e5 * y}, 10}; });
   std::ranges::shuffle(source.elements, std::mt19937(1));
-  const MeshPlan plan(source, {.tile_count = 64, .halo_layer_count = 1});
+  const MeshPlan plan(source, {.tile_count = 64});
   std::size_t cut_size = 0;
   for (std::size_t tile = 0; tile < 64; ++tile) {
     EXPECT_NEAR(plan.count_patches()[tile], 5000, 50);
-    cut_size += plan.list_patches(tile).size() - plan.count_patches()[tile];
+    cut_size += TileTopology(plan.list_patches(tile), plan.count_patches()[tile], plan.get_header()).layer_offsets[1];
   }
   EXPECT_LT(cut_size, 1.4 * 2 * 14 * 400) << "square tiles would have 14 dividing lines of 400 sides";
 }

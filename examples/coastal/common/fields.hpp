@@ -75,7 +75,7 @@ struct ShapeBlock {
 /// layer, then its open sides. Across a wall lies the cell itself.
 using NeighborBlock = SideBlock<std::uint32_t>;
 
-/// The most layers of a halo. Layer `k` holds the cells that are `k + 1` edges away from the tile.
+/// Layer `k` holds the cells that are `k + 1` edges away from the tile.
 inline constexpr std::size_t halo_depth = 4;
 /// The number of halo cells in the first 0, 1, ... layers.
 using LayerOffsets = std::array<std::uint32_t, halo_depth + 1>;
@@ -125,7 +125,7 @@ struct HaloFields {
 
   reprise::Field<LayerOffsets> layer_offsets;
   reprise::Field<Cell> cells;
-  reprise::Field<std::uint32_t> ordinals;  ///< Of each cell in MeshFields::halos. With one layer, 0, 1, 2, ...
+  reprise::Field<std::uint32_t> ordinals;  ///< Of each cell in MeshFields::halos.
   reprise::Field<NeighborBlock> neighbors;
   reprise::Field<ShapeBlock> shapes;
   reprise::Field<OpenSide> open_sides;  ///< Of the tile and of all layers but the last.
@@ -154,8 +154,9 @@ struct MeshFields {
   reprise::Partition patch_tiles;
   reprise::Partition node_tiles;
   reprise::Partition structure_tiles;
-  reprise::SubsetList halos;  ///< For each tile, a few ranges of cells; first those in the borders of their tiles.
-  reprise::SubsetList border_halos;  ///< Those first cells, which include the first layer, in `border_tiles`.
+  reprise::SubsetList halos;       ///< For each tile, a few ranges of cells; first those in the borders of their tiles.
+  reprise::SubsetList thin_halos;  ///< Only those first cells, which include the first layer.
+  reprise::SubsetList border_halos;  ///< The same cells in a field on `border_tiles`.
 
   reprise::Field<Cell> cells;
   reprise::Field<float> cell_sizes;  ///< Area over perimeter.

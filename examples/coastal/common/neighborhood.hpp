@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 
@@ -9,15 +10,20 @@ namespace coastal {
 template <class T>
 struct Neighborhood {
   std::span<const T> tile;
-  std::span<const T> halo;  ///< At least the first layer.
+  std::span<const T> halo{};
   T open_boundary{};
+  std::span<const std::uint32_t>
+      ordinals{};  ///< HaloFields::ordinals. Empty if `halo` is in the order of local indices.
 
-  [[nodiscard]] bool is_open_boundary(std::uint32_t index) const { return index >= tile.size() + halo.size(); }
+  [[nodiscard]] std::uint32_t get_first_open_index() const {
+    return tile.size() + std::max(halo.size(), ordinals.size());
+  }
   const T& operator[](std::uint32_t index) const {
     if (index < tile.size()) [[likely]] {
       return tile[index];
     }
-    return is_open_boundary(index) ? open_boundary : halo[index - tile.size()];
+    if (index >= get_first_open_index()) return open_boundary;
+    return halo[ordinals.empty() ? index - tile.size() : ordinals[index - tile.size()]];
   }
 };
 

@@ -36,8 +36,7 @@ std::vector<std::uint8_t> encode_layout(TileLayout& layout) {
 }
 
 /// Searches from the cells of each other tile. A path that is short enough stays within this tile and its halo.
-std::map<std::uint32_t, Readers> find_readers(const TileTopology& topology, std::span<const Patch> patches,
-                                              std::uint32_t layer_count) {
+std::map<std::uint32_t, Readers> find_readers(const TileTopology& topology, std::span<const Patch> patches) {
   std::map<std::uint32_t, std::vector<std::uint32_t>> entries_by_tile;
   for (std::uint32_t entry = topology.cell_count; entry < topology.origins.size(); ++entry) {
     entries_by_tile[patches[topology.patch_ordinals[entry]].tile].push_back(entry);
@@ -46,7 +45,7 @@ std::map<std::uint32_t, Readers> find_readers(const TileTopology& topology, std:
   std::vector<std::uint32_t> last_readers(topology.origins.size(), UINT32_MAX);
   for (auto& [reader, queue] : entries_by_tile) {
     for (const std::uint32_t entry : queue) last_readers[entry] = reader;
-    for (std::size_t layer = 0, index = 0; layer < layer_count; ++layer) {
+    for (std::size_t layer = 0, index = 0; layer < halo_depth; ++layer) {
       for (const std::size_t end = queue.size(); index < end; ++index) {
         for (const Neighbor neighbor : topology.neighbors[queue[index]]) {
           const std::uint32_t entry = neighbor.triangle;
@@ -66,8 +65,8 @@ std::size_t count_differences(const Readers& first, const Readers& second) {
   return first.size() + second.size() - 2 * std::ranges::count_if(first, is_shared);
 }
 
-void count_sides(const TileTopology& topology, std::uint32_t layer_count, TileLayout& layout) {
-  layout.inner_halo_count = topology.layer_offsets[layer_count - 1];
+void count_sides(const TileTopology& topology, TileLayout& layout) {
+  layout.inner_halo_count = topology.layer_offsets[halo_depth - 1];
   for (std::uint32_t entry = 0; entry < topology.cell_count + layout.inner_halo_count; ++entry) {
     for (const Neighbor neighbor : topology.neighbors[entry]) {
       if (neighbor.triangle == Neighbor::open_boundary) ++layout.open_side_count;
@@ -88,7 +87,7 @@ std::vector<std::uint8_t> order_cells(reprise::Write<std::uint32_t> origins, std
   std::array<std::map<Readers, std::vector<std::uint32_t>>, 2> rings;
   std::vector<bool> is_read(topology.cell_count);
   TileLayout layout;
-  for (const auto& [cell, readers] : find_readers(topology, patches, header.layer_count)) {
+  for (const auto& [cell, readers] : find_readers(topology, patches)) {
     const bool is_border = std::ranges::any_of(topology.neighbors[cell], is_in_halo);
     rings[is_border ? 0 : 1][readers].push_back(cell);
     layout.border_count += is_border ? 1 : 0;
@@ -116,7 +115,7 @@ std::vector<std::uint8_t> order_cells(reprise::Write<std::uint32_t> origins, std
   for (std::uint32_t cell = 0; cell < topology.cell_count; ++cell) {
     if (!is_read[cell]) origins[count++] = topology.origins[cell];
   }
-  count_sides(topology, header.layer_count, layout);
+  count_sides(topology, layout);
   return encode_layout(layout);
 }
 

@@ -130,6 +130,7 @@ class Distributor {
     };
     add_imports(true);
     mesh_.border_halos = create_subset_list(imports, mesh_.border_tiles);
+    mesh_.thin_halos = create_subset_list(imports, mesh_.cell_tiles);
     add_imports(false);
     mesh_.halos = create_subset_list(imports, mesh_.cell_tiles);
 

@@ -69,7 +69,6 @@ MeshPlan::MeshPlan(SourceMesh source, const Options& options) {
       create_tiling(std::move(triangles), options.refinement_level, select_tile_count(options.tile_count, cell_count));
   header_.level = tiling_.remaining_level;
   header_.patch_level = options.refinement_level - header_.level;
-  header_.layer_count = options.halo_layer_count;
   find_probes(bounds, options.stations);
 }
 
@@ -101,7 +100,7 @@ std::vector<Patch> MeshPlan::list_patches(std::size_t tile) const {
   };
   for (std::uint32_t index = offsets[tile]; index < offsets[tile + 1]; ++index) add_patch(index, tile);
   absl::flat_hash_set<std::uint32_t> visited;
-  for (std::size_t layer = 0, ordinal = 0; layer < header_.layer_count; ++layer) {
+  for (std::size_t layer = 0, ordinal = 0; layer < halo_depth; ++layer) {
     for (const std::size_t end = patches.size(); ordinal < end; ++ordinal) {
       for (const Neighbor neighbor : tiling_.patches.neighbors[patches[ordinal].index]) {
         const std::uint32_t index = neighbor.triangle;

@@ -15,9 +15,8 @@ std::size_t count_refined_triangles(std::size_t triangle_count, std::uint32_t re
 
 struct PlanHeader {
   Surface surface;
-  std::uint64_t patch_level = 0;  ///< Refinements from a triangle of the source to its patches.
+  std::uint32_t patch_level = 0;  ///< Refinements from a triangle of the source to its patches.
   std::uint32_t level = 0;        ///< Refinements from a patch to its cells.
-  std::uint32_t layer_count = 0;  ///< Of each halo.
   DepthRange depths;
   StructureCounts structure_counts;
 };

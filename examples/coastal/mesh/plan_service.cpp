@@ -24,9 +24,8 @@ PlanService::PlanService(reprise::Runtime& runtime, const MeshInput& input, cons
     : runtime_(runtime),
       input_(input),
       options_(options),
-      digest_(extend_digest(
-          extend_digest(input.digest, options.stations),
-          std::array<std::uint64_t, 3>{options.refinement_level, options.tile_count, options.halo_layer_count})),
+      digest_(extend_digest(extend_digest(input.digest, options.stations),
+                            std::array<std::uint64_t, 2>{options.refinement_level, options.tile_count})),
       planner_count_(count_planners(input, options)) {}
 
 void PlanService::validate_input() {

@@ -93,7 +93,7 @@ std::uint64_t build_tile(Write<LayerOffsets> layer_offsets, Write<Cell> cells, W
     if (cell >= cells.size()) {
       const std::uint32_t index = cell - cells.size();
       halo_cells[index] = surface.compute_cell(corners);
-      if (index < topology.layer_offsets[header.layer_count - 1]) {
+      if (index < topology.layer_offsets[halo_depth - 1]) {
         writer.write_sides(entry, corners, source_triangle, index, halo_neighbors, halo_shapes);
       }
       continue;

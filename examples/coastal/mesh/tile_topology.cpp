@@ -31,7 +31,7 @@ TileTopology::TileTopology(std::span<const Patch> patches, std::uint32_t own_pat
     for (std::size_t entry = neighbors.size(), end = origins.size(); entry < end; ++entry) {
       neighbors.push_back(subdivision.find_child_neighbors(patches[patch_ordinals[entry]].neighbors, origins[entry]));
       for (Neighbor& neighbor : neighbors.back()) {
-        if (!neighbor.is_boundary()) neighbor.triangle = find_entry(neighbor.triangle, layer < header.layer_count);
+        if (!neighbor.is_boundary()) neighbor.triangle = find_entry(neighbor.triangle, layer < halo_depth);
       }
     }
   }

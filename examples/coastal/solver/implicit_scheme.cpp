@@ -56,7 +56,7 @@ struct Stencil {
                   Read<NeighborBlock> tile_neighbors, Read<ShapeBlock> tile_shapes) {
     first_cell = block * block_size;
     cell_count = std::min(block_size, all_flow.tile.size() - first_cell);
-    first_open_index = all_flow.tile.size() + all_flow.halo.size();
+    first_open_index = all_flow.get_first_open_index();
     flow = &all_flow.tile[first_cell];
     cells = &all_cells.tile[first_cell];
     neighbors = &tile_neighbors[block];
@@ -116,37 +116,34 @@ COASTAL_VECTORIZED void assemble_sides(const Stencil& __restrict stencil, Source
 }
 
 /// Writes the system for the change of elevation.
-void assemble_system(Write<KrylovCell> krylov, Write<double> inverse_diagonal, Write<double> residuals,
-                     Write<double> preconditioned, Write<double> increments, Write<SideBlock<float>> conductances,
-                     Write<SideBlock<double>> transports, Read<Flow> flow, Read<Flow> halo, Read<Cell> cells,
-                     Read<Cell> halo_cells, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes,
-                     const Sources& sources) {
+void assemble_system(Write<Equation> equations, Write<SideBlock<double>> transports, Read<Flow> flow, Read<Flow> halo,
+                     Read<Cell> cells, Read<Cell> halo_cells, Read<std::uint32_t> ordinals,
+                     Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, const Sources& sources) {
   Stencil stencil;
   for (std::size_t block = 0; block < neighbors.size(); ++block) {
-    stencil.load_block(block, {flow, halo, {sources.forcing.end_elevation}}, {cells, halo_cells, open_boundary_cell},
-                       neighbors, shapes);
-    assemble_sides(stencil, sources, conductances[block], transports[block]);
+    stencil.load_block(block, {flow, halo, {sources.forcing.end_elevation}, ordinals},
+                       {cells, halo_cells, open_boundary_cell}, neighbors, shapes);
+    alignas(64) SideBlock<float> conductances;
+    assemble_sides(stencil, sources, conductances, transports[block]);
     for (std::size_t lane = 0, cell = stencil.first_cell; lane < stencil.cell_count; ++lane, ++cell) {
-      krylov[cell] = {};
-      inverse_diagonal[cell] = 1 / (cells[cell].area + sum_sides(conductances[block], lane));
-      residuals[cell] = -sum_sides(transports[block], lane);
-      preconditioned[cell] = inverse_diagonal[cell] * residuals[cell];
-      increments[cell] = 0;
+      equations[cell] = {-sum_sides(transports[block], lane),
+                         {conductances[0][lane], conductances[1][lane], conductances[2][lane]},
+                         cells[cell].area};
     }
   }
 }
 
 /// Adds the implicit part to the transports, and finds the fraction of its outflow that each cell can supply.
 void correct_transports(Write<double> supply_fractions, ReadWrite<SideBlock<double>> transports,
-                        Read<double> increments, Read<double> halo, Read<SideBlock<float>> conductances,
-                        Read<Flow> flow, Read<Cell> cells, Read<NeighborBlock> neighbors) {
-  const Neighborhood<double> all_increments{increments, halo};
+                        Read<double> increments, Read<Equation> equations, Read<Flow> flow, Read<Cell> cells,
+                        Read<NeighborBlock> neighbors) {
+  const Neighborhood<double> all_increments{increments};
   for (std::size_t cell = 0; cell < cells.size(); ++cell) {
     double outflow = 0;
     for (std::size_t side = 0; side < 3; ++side) {
       double& transport = get_side(transports, cell, side);
       transport -=
-          get_side(conductances, cell, side) * (all_increments[get_side(neighbors, cell, side)] - increments[cell]);
+          equations[cell].conductances[side] * (all_increments[get_side(neighbors, cell, side)] - increments[cell]);
       outflow += (transport + std::abs(transport)) / 2;
     }
     const double volume = get_depth(flow[cell], cells[cell]) * cells[cell].area;
@@ -198,15 +195,15 @@ COASTAL_VECTORIZED void update_block(const Stencil& __restrict stencil, const Si
 }
 
 void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, ReadWrite<std::uint32_t> dry_step_count,
-                 Read<Flow> flow, Read<Flow> flow_halo, Read<double> increments, Read<double> increment_halo,
-                 Read<double> fractions, Read<double> fraction_halo, Read<Cell> cells, Read<Cell> halo_cells,
+                 Read<Flow> flow, Read<Flow> flow_halo, Read<double> increments, Read<double> fractions,
+                 Read<double> fraction_halo, Read<Cell> cells, Read<Cell> halo_cells, Read<std::uint32_t> ordinals,
                  Read<float> sizes, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, const Sources& sources) {
-  const Neighborhood<double> all_increments{increments, increment_halo};
-  const Neighborhood<double> all_fractions{fractions, fraction_halo, 1};
+  const Neighborhood<double> all_increments{increments};
+  const Neighborhood<double> all_fractions{fractions, fraction_halo, 1, ordinals};
   Stencil stencil;
   alignas(64) SideBlock<double> differences;
   for (std::size_t block = 0; block < neighbors.size(); ++block) {
-    stencil.load_block(block, {flow, flow_halo, {sources.forcing.end_elevation}},
+    stencil.load_block(block, {flow, flow_halo, {sources.forcing.end_elevation}, ordinals},
                        {cells, halo_cells, open_boundary_cell}, neighbors, shapes);
     stencil.visit_sides([&](std::size_t lane, std::size_t side, std::uint32_t neighbor) {
       const std::uint32_t cell = block * block_size + lane;
@@ -225,13 +222,8 @@ class ImplicitScheme final : public Scheme {
   ImplicitScheme(reprise::Runtime& runtime, const MeshFields& mesh)
       : runtime_(runtime),
         mesh_(mesh),
-        system_{runtime.create_field<SideBlock<float>>("conductances", mesh.block_tiles),
-                runtime.create_field<KrylovCell>("krylov", mesh.cell_tiles),
-                runtime.create_field<double>("inverse_diagonal", mesh.cell_tiles),
-                runtime.create_field<double>("residuals", mesh.cell_tiles),
-                runtime.create_field<double>("preconditioned_residuals", mesh.cell_tiles),
-                runtime.create_field<double>("matrix_products", mesh.cell_tiles),
-                runtime.create_field<double>("elevation_increments", mesh.cell_tiles)},
+        linear_solver_(runtime, mesh),
+        equations_(runtime.create_field<Equation>("equations", mesh.cell_tiles)),
         supply_fractions_(runtime.create_field<double>("supply_fractions", mesh.cell_tiles)) {}
 
   [[nodiscard]] double get_wave_courant_number() const override { return wave_courant_number; }
@@ -241,22 +233,20 @@ class ImplicitScheme final : public Scheme {
     const reprise::Partition& cells = mesh_.cell_tiles;
     const reprise::Partition& blocks = mesh_.block_tiles;
     const reprise::Partition& tiles = mesh_.tile_elements;
-    const reprise::SubsetList halos = mesh_.halos;
+    const reprise::SubsetList halos = mesh_.thin_halos;
     const auto halo_cells = mesh_.halo.cells[mesh_.halo.cell_tiles];
-    runtime_.launch_index<assemble_system>(
-        mesh_.tile_count, system_.krylov[cells], system_.inverse_diagonal[cells], system_.residuals[cells],
-        system_.preconditioned[cells], system_.solution[cells], system_.conductances[blocks], fields.transports[blocks],
-        fields.flow[cells], fields.flow[halos], mesh_.cells[cells], halo_cells, mesh_.neighbors[blocks],
-        mesh_.shapes[blocks], sources);
-    solve_system(runtime_, mesh_, system_, on_first_iteration);
+    const auto ordinals = mesh_.halo.ordinals[mesh_.halo.cell_tiles];
+    runtime_.launch_index<assemble_system>(mesh_.tile_count, equations_[cells], fields.transports[blocks],
+                                           fields.flow[cells], fields.flow[halos], mesh_.cells[cells], halo_cells,
+                                           ordinals, mesh_.neighbors[blocks], mesh_.shapes[blocks], sources);
+    linear_solver_.solve_system(equations_, on_first_iteration);
     runtime_.launch_index<correct_transports>(mesh_.tile_count, supply_fractions_[cells], fields.transports[blocks],
-                                              system_.solution[cells], system_.solution[halos],
-                                              system_.conductances[blocks], fields.flow[cells], mesh_.cells[cells],
-                                              mesh_.neighbors[blocks]);
+                                              linear_solver_.get_solution(), equations_[cells], fields.flow[cells],
+                                              mesh_.cells[cells], mesh_.neighbors[blocks]);
     runtime_.launch_index<update_flow>(mesh_.tile_count, next_flow[cells], fields.transports[blocks],
                                        mesh_.dry_step_counts[tiles], fields.flow[cells], fields.flow[halos],
-                                       system_.solution[cells], system_.solution[halos], supply_fractions_[cells],
-                                       supply_fractions_[halos], mesh_.cells[cells], halo_cells,
+                                       linear_solver_.get_solution(), supply_fractions_[cells],
+                                       supply_fractions_[halos], mesh_.cells[cells], halo_cells, ordinals,
                                        mesh_.cell_sizes[cells], mesh_.neighbors[blocks], mesh_.shapes[blocks], sources);
     std::swap(fields.flow, next_flow);
   }
@@ -264,7 +254,8 @@ class ImplicitScheme final : public Scheme {
  private:
   reprise::Runtime& runtime_;
   const MeshFields& mesh_;
-  LinearSystem system_;
+  ConjugateGradient linear_solver_;
+  reprise::Field<Equation> equations_;
   reprise::Field<double> supply_fractions_;
 };
 

@@ -26,9 +26,6 @@ struct Options {
   std::uint64_t cfl_interval = 20;  ///< Limits the steps between evaluations of the CFL condition.
 };
 
-/// The layers that `method` needs in each halo.
-inline std::uint32_t count_halo_layers(Method method) { return method == Method::semi_implicit ? 1 : halo_depth; }
-
 class Scheme;
 
 class Solver {
