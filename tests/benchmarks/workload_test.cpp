@@ -66,7 +66,7 @@ INSTANTIATE_TEST_SUITE_P(
         Workload{"convergence", "convergence --tiles 40 --steps 20"},
         Workload{"shape",
                  "shape --tiles 4 --blocks 60 --interleaved --shared-input --temporary --transients 2 --future-lag 2"},
-        Workload{"shape_loops", "shape --tiles 4 --reduce --variants 3 --max-repeats 20", 0.1},
+        Workload{"shape_loops", "shape --tiles 4 --reduce --variants 3 --max-repeats 20"},
         Workload{"pattern", "pattern --dependences random --tiles 24 --phases 5 --steps 60"},
         Workload{"halo", "halo --tiles 3 --cells 20000 --phases 7 --steps 60"},
         Workload{"allreduce", "allreduce --tiles 5 --phases 3 --steps 30"},

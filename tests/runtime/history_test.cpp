@@ -1,0 +1,120 @@
+// Histories and lists of valid copies against a comparison of every pair, with enough regions to use the overlap index.
+#include <gtest/gtest.h>
+
+#include <bitset>
+#include <deque>
+#include <random>
+
+#include "analysis/partition_layout.hpp"
+#include "analysis/tile.hpp"
+
+namespace reprise {
+namespace {
+
+constexpr std::size_t element_count = 2048;
+constexpr std::size_t operation_count = 1500;
+
+struct TestRegion {
+  std::shared_ptr<SubsetLayout> layout;
+  std::bitset<element_count> members;
+
+  [[nodiscard]] const Region* get_elements() const { return members.all() ? nullptr : layout->get_regions().data(); }
+};
+
+/// Draws from a pool of ranges and scattered lists of one tile, and replaces its members over time.
+class RegionGenerator {
+ public:
+  explicit RegionGenerator(std::uint64_t seed)
+      : random(seed), max_size_(4 << 2 * (seed % 4)), pool_(seed % 3 == 0 ? 12 : 300) {}
+
+  TestRegion draw_region() {
+    TestRegion& region = pool_[random() % pool_.size()];
+    if (region.layout && random() % 8 != 0) return region;
+    const bool is_whole = random() % 200 == 0;
+    const bool is_range = is_whole || random() % 2 == 0;
+    std::vector<IndexRange> runs;
+    region.members.reset();
+    for (std::size_t count = is_whole ? element_count : 1 + random() % max_size_, index = random(); count > 0;
+         --count) {
+      index = (is_range ? index + 1 : random()) % element_count;
+      region.members.set(index);
+      append_run(runs, {index, index + 1});
+    }
+    region.layout = std::make_shared<SubsetLayout>(partition_, IndexSet(runs));
+    return region;
+  }
+
+  std::mt19937_64 random;
+
+ private:
+  std::size_t max_size_;
+  std::shared_ptr<PartitionLayout> partition_ =
+      std::make_shared<PartitionLayout>(std::vector<std::size_t>{0, element_count});
+  std::vector<TestRegion> pool_;
+};
+
+using RandomRegions = ::testing::TestWithParam<int>;
+
+TEST_P(RandomRegions, HistoryOrdersExactlyTheConflictingOperations) {
+  struct Operation {
+    TestRegion region;
+    bool is_write;
+    std::bitset<operation_count> ancestors{};
+  };
+  RegionGenerator generator(GetParam());
+  History history;
+  std::deque<Operation> pending;
+  for (std::size_t index = 0; index < operation_count; ++index) {
+    const std::size_t first_pending = index - pending.size();
+    Operation operation{generator.draw_region(), generator.random() % 2 == 0};
+    const auto is_conflict = [&](const Operation& other) {
+      return (operation.is_write || other.is_write) && (operation.region.members & other.region.members).any();
+    };
+    history.find_conflicts(
+        operation.region.get_elements(), operation.is_write, first_pending, [&](std::uint64_t other) {
+          EXPECT_TRUE(is_conflict(pending.at(other - first_pending))) << index << " follows " << other;
+          operation.ancestors.set(other) |= pending[other - first_pending].ancestors;
+        });
+    for (std::size_t other = first_pending; other < index; ++other)
+      ASSERT_TRUE(operation.ancestors[other] || !is_conflict(pending[other - first_pending]))
+          << index << " and " << other;
+    history.add_use({operation.region.get_elements(), index}, operation.is_write, first_pending);
+    pending.push_back(operation);
+    if (pending.size() > 200)
+      pending.erase(pending.begin(), pending.begin() + static_cast<int>(generator.random() % 200));
+  }
+}
+
+TEST_P(RandomRegions, WriteInvalidatesExactlyTheOverlappingCopies) {
+  struct TestCopy {
+    TestRegion region;
+    TileSlice slice;
+    Copy copy;
+    bool is_expected_valid = false;
+  };
+  RegionGenerator generator(GetParam());
+  Tile tile;
+  std::vector<TestCopy> copies(100);
+  for (std::size_t step = 0; step < operation_count; ++step) {
+    TestCopy& replaced = copies[generator.random() % copies.size()];
+    tile.valid_copies.remove_slice(replaced.slice);
+    ASSERT_FALSE(replaced.copy.is_valid);
+    replaced.region = generator.draw_region();
+    replaced.slice = {.elements = replaced.region.get_elements(), .tile = &tile};
+    replaced.copy.slice = &replaced.slice;
+    replaced.copy.validate();
+    replaced.is_expected_valid = true;
+    if (generator.random() % 4 != 0) continue;
+    const TestRegion written = generator.draw_region();
+    tile.valid_copies.invalidate_copies(written.get_elements());
+    for (TestCopy& entry : copies) {
+      entry.is_expected_valid = entry.is_expected_valid && (entry.region.members & written.members).none();
+      ASSERT_EQ(entry.copy.is_valid, entry.is_expected_valid) << "step " << step;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(, RandomRegions, ::testing::Range(0, 12));
+
+}  // namespace
+}  // namespace reprise
