@@ -24,11 +24,11 @@ find_file(fortran_binding_header ISO_Fortran_binding.h REQUIRED NO_DEFAULT_PATH
 configure_file(${fortran_binding_header} include/ISO_Fortran_binding.h COPYONLY)
 target_include_directories(reprise_fortran_bindings SYSTEM PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/include)
 
-add_library(reprise_fortran_module OBJECT fortran/reprise.f90)
-set_target_properties(reprise_fortran_module PROPERTIES Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/fortran)
-target_compile_options(reprise_fortran_module PRIVATE -std=f2018 $<$<Fortran_COMPILER_ID:GNU>:-frecursive>)
-
-target_link_libraries(reprise PRIVATE reprise_fortran_module)
+# CMake recompiles the users of a changed module only if it is a source of the target that they link.
+target_sources(reprise PRIVATE fortran/reprise.f90)
+set_target_properties(reprise PROPERTIES Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/fortran LINKER_LANGUAGE CXX)
+target_compile_options(reprise PRIVATE $<$<COMPILE_LANGUAGE:Fortran>:-std=f2018>
+                                       $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-frecursive>)
 target_include_directories(reprise INTERFACE $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/fortran>)
 # For users' Fortran code. Tasks run on several threads, so large local arrays must not be static. A launch is located
 # by its return address, so the optimizer must not merge two calls into one.
@@ -38,4 +38,5 @@ set(reprise_fortran_options ${reprise_fortran_options} PARENT_SCOPE)
 
 # With Ninja, a changed include file does not recompile the module.
 file(GLOB fortran_include_files CONFIGURE_DEPENDS fortran/*.inc)
-set_source_files_properties(fortran/reprise.f90 PROPERTIES OBJECT_DEPENDS "${fortran_include_files}")
+set_source_files_properties(fortran/reprise.f90 TARGET_DIRECTORY reprise
+                            PROPERTIES OBJECT_DEPENDS "${fortran_include_files}")
