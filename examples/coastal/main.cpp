@@ -101,7 +101,12 @@ void define_options(CLI::App& app, Arguments& arguments) {
                  "Directory for NetCDF and CSV files (default: no files)");
   app.add_option("--save-state", arguments.saved_state_path, "Zarr store for the state after the last step");
   app.add_option("--initial-state", model.initial_state, "Start from a store of --save-state, or from a run directory");
-  add_number("--snapshot-interval", model.snapshot_interval, 1, 1e15, "Steps between NetCDF snapshots");
+  add_number("--snapshot-interval", model.snapshot_interval, 1, 1e15, "Steps between snapshots");
+  add_choice(app, "--snapshot-format", model.snapshot_format,
+             {{"auto", io::SnapshotFormat::automatic},
+              {"netcdf", io::SnapshotFormat::netcdf},
+              {"zarr", io::SnapshotFormat::zarr}},
+             "auto, the default, is netcdf up to 262,144 triangles, and zarr above");
   app.add_flag("--close-flux-boundaries", arguments.should_close_flux_boundaries,
                "Treat river, weir and radiation boundaries as walls");
   app.add_flag("--check-mesh", arguments.is_checking_mesh, "Validate the mesh, print its size as JSON and exit");

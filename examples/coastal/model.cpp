@@ -22,7 +22,6 @@ Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const Mode
       solver_(runtime, mesh_.fields, options.solver),
       tracers_(runtime, mesh_.fields, get_flow()),
       start_date_(initialize_state()),
-      snapshots_(runtime, mesh_.fields, options.output_directory, std::isnan(start_date_) ? 0 : start_date_),
       diagnostics_(runtime, mesh_.fields, mesh_.stations, mesh_.transect, options.output_directory) {
   const io::ForcingOptions& forcing = options.forcing;
   const std::size_t river_count = mesh_.fields.structure_counts.river_count;
@@ -35,6 +34,10 @@ Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const Mode
                     input.name, river_count, discharge_count));
   }
   if (step_ % diagnostics::sample_interval == 0) diagnostics_.record_sample(step_, get_flow(), get_masses());
+  if (!options.output_directory.empty()) {
+    snapshot_writer_ = io::create_snapshot_writer(runtime, mesh_.fields, options.snapshot_format,
+                                                  std::isnan(start_date_) ? 0 : start_date_);
+  }
   const reprise::Partition progress_tiles = runtime.create_partition(1, 1);
   progress_ = runtime.create_field<state::ProgressRecord>("progress", progress_tiles)[progress_tiles[0]];
   record_progress();
@@ -97,7 +100,8 @@ void Model::write_final_outputs() {
 }
 
 void Model::write_snapshot() {
-  if (!options_.output_directory.empty()) snapshots_.write_snapshot(step_, get_flow(), get_masses());
+  if (!snapshot_writer_) return;
+  snapshot_writer_(options_.output_directory / fmt::format("snapshot_{:07}", step_), get_flow(), get_masses());
 }
 
 diagnostics::Totals Model::read_totals() {

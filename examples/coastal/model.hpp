@@ -20,6 +20,7 @@ struct ModelOptions {
   io::ForcingOptions forcing{};
   std::filesystem::path output_directory{};  ///< If empty, no file is written.
   std::uint64_t snapshot_interval = 1000;
+  io::SnapshotFormat snapshot_format = io::SnapshotFormat::automatic;
   std::optional<double> start_date{};  ///< Of model time 0, in seconds since 1970.
   std::string initial_state{};         ///< A Zarr store or a run directory. If empty, the water starts at rest.
 };
@@ -58,7 +59,7 @@ class Model {
   reprise::Handle first_flow_level_ = get_flow().flow.handle;
   reprise::Handle first_mass_level_ = get_masses().handle;
   double start_date_;
-  io::SnapshotWriter snapshots_;
+  io::SnapshotWriter snapshot_writer_;  ///< Empty without an output directory.
   diagnostics::Diagnostics diagnostics_;
   reprise::Access<state::ProgressRecord> progress_;
 };

@@ -6,8 +6,8 @@ from pathlib import Path
 from typing import Any
 
 import matplotlib.pyplot as plt
-import netCDF4
 import numpy as np
+import xarray
 
 # Variable, title and colour map of each map panel.
 PANELS = [
@@ -19,17 +19,17 @@ PANELS = [
 
 def find_newest_stripes(output_directory: Path) -> list[Path]:
     """Returns the files that make up the snapshot with the highest step."""
-    paths = list(output_directory.glob("snapshot_*.nc"))
+    paths = list(output_directory.glob("snapshot_*.nc")) + list(output_directory.glob("snapshot_*.zarr"))
     if not paths:
-        raise SystemExit(f"{output_directory} holds no snapshot_*.nc file")
+        raise SystemExit(f"{output_directory} holds no snapshot")
     steps = [int(path.stem.split("_")[1]) for path in paths]
     return sorted(path for path, step in zip(paths, steps) if step == max(steps))
 
 
 def read_snapshot(paths: list[Path]) -> dict[str, Any]:
     """Concatenates the stripes. Cartesian coordinates are converted to kilometres."""
-    stripes = [netCDF4.Dataset(path) for path in paths]
-    node_offsets = np.cumsum([0] + [stripe.dimensions["node"].size for stripe in stripes])
+    stripes = [xarray.open_dataset(path, decode_times=False) for path in paths]
+    node_offsets = np.cumsum([0] + [stripe.sizes["node"] for stripe in stripes])
     is_geographic = stripes[0]["node_x"].units != "m"
     snapshot = {
         "hours": float(stripes[0]["time"][0]) / 3600,
@@ -39,7 +39,7 @@ def read_snapshot(paths: list[Path]) -> dict[str, Any]:
     for name in ("node_x", "node_y"):
         snapshot[name] = np.concatenate([stripe[name][:] for stripe in stripes]) / (1 if is_geographic else 1000)
     for name in ("elevation", "velocity_x", "velocity_y", "salinity"):
-        snapshot[name] = np.concatenate([stripe[name][0].filled(np.nan) for stripe in stripes])
+        snapshot[name] = np.concatenate([stripe[name][0] for stripe in stripes])
     snapshot["speed"] = np.hypot(snapshot["velocity_x"], snapshot["velocity_y"])
     return snapshot
 

@@ -23,8 +23,10 @@ Outcome run_model(Arguments options, Arguments arguments) {
   arguments.insert(arguments.begin(), {get_program_path("coastal"), "--output-directory", directory.get_path()});
   const RunResult result = run_reprise(options, arguments, std::chrono::seconds(400));
   Outcome outcome{result.parse_summary().at("checksum"), result.report, {}};
-  for (const auto& entry : std::filesystem::directory_iterator(directory.get_path())) {
-    outcome.file_hashes[entry.path().filename()] = std::hash<std::string>()(read_file(entry.path()));
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory.get_path())) {
+    if (entry.is_directory()) continue;
+    outcome.file_hashes[entry.path().lexically_relative(directory.get_path())] =
+        std::hash<std::string>()(read_file(entry.path()));
   }
   return outcome;
 }
@@ -70,7 +72,12 @@ TEST(Lagoon, WettingAndDryingOnSeveralWorkersEqualSequentialExecution) {
 }
 
 TEST(Lagoon, ConcurrentStripeWritersEqualSequentialExecution) {
-  expect_sequential_outcome({"--nodes", "1", "--workers", "4"},
+  expect_sequential_outcome({"--nodes", "1", "--workers", "4"}, {"--refine", "3", "--steps", "4", "--snapshot-interval",
+                                                                 "2", "--snapshot-format", "netcdf"});
+}
+
+TEST(Lagoon, ZarrSnapshotsEqualSequentialExecution) {
+  expect_sequential_outcome({"--nodes", "3", "--workers", "1"},
                             {"--refine", "3", "--steps", "4", "--snapshot-interval", "2"});
 }
 

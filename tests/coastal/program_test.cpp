@@ -152,10 +152,32 @@ TEST(CoastalProgram, WritesUgridSnapshotSeriesAndDump) {
 
 TEST(CoastalProgram, StripesOfALargeMeshCoverIt) {
   const TemporaryDirectory directory;
-  ASSERT_EQ(run_coastal({"--refine", "3", "--steps", "0", "--output-directory", directory.get_path()}).exit_status, 0);
+  ASSERT_EQ(
+      run_coastal({"--refine=3", "--steps=0", "--snapshot-format=netcdf", "--output-directory", directory.get_path()})
+          .exit_status,
+      0);
   EXPECT_NEAR(
       sum_face_areas(directory / "snapshot_0000000_0000.nc") + sum_face_areas(directory / "snapshot_0000000_0001.nc"),
       32e3 * 32e3, 1);
+}
+
+TEST(CoastalProgram, ZarrSnapshotHasTheValuesOfTheNetcdfOne) {
+  const TemporaryDirectory directory;
+  for (const char* format : {"--snapshot-format=netcdf", "--snapshot-format=zarr"}) {
+    ASSERT_EQ(run_coastal({"--refine=2", "--steps=20", format, "--output-directory", directory.get_path()}).exit_status,
+              0);
+  }
+  const CommandResult result = run_command({"/usr/bin/python3", "-c", R"(
+import xarray
+expected, actual = (xarray.open_dataset('snapshot_0000020.' + suffix) for suffix in ('nc', 'zarr'))
+topology = ['mesh', 'node_x', 'node_y', 'face_nodes']
+xarray.testing.assert_identical(actual.drop_vars(topology), expected.drop_vars(topology))
+assert actual.elevation.isnull().any() and all(actual[name].attrs == expected[name].attrs for name in topology)
+for name in ('node_x', 'node_y'):
+    assert (actual[name].values[actual.face_nodes] == expected[name].values[expected.face_nodes]).all()
+)"},
+                                           default_timeout, directory.get_path());
+  EXPECT_EQ(result.exit_status, 0) << result;
 }
 
 TEST(CoastalProgram, LongSeriesContinuesInANewFile) {

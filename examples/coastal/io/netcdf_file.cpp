@@ -69,7 +69,9 @@ class NetcdfWriter {
         if constexpr (std::is_same_v<T, std::string>) {
           return nc_put_att_text(file_id_, variable_id, attribute.first.c_str(), value.size(), value.data());
         } else {
-          return nc_put_att(file_id_, variable_id, attribute.first.c_str(), netcdf_type<T>, 1, &value);
+          using Number = std::conditional_t<std::is_integral_v<T>, int, float>;
+          const auto number = static_cast<Number>(value);
+          return nc_put_att(file_id_, variable_id, attribute.first.c_str(), netcdf_type<Number>, 1, &number);
         }
       };
       check_status(std::visit(write_value, attribute.second));

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <reprise/field_store.hpp>
 #include <string>
 #include <variant>
 #include <vector>
@@ -10,7 +11,7 @@ namespace coastal::io {
 
 /// The content of a NetCDF file, collected without calling the library, which is not thread-safe.
 struct NetcdfFile {
-  using Attributes = std::map<std::string, std::variant<std::string, int, float>>;
+  using Attributes = reprise::Attributes;  ///< Numbers are written as int or float.
   struct Variable {
     std::string name;
     std::vector<std::string> dimensions;

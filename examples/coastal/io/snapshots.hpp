@@ -1,32 +1,31 @@
-// The output half of the io library: UGRID NetCDF snapshots.
+// The output half of the io library: UGRID snapshots.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <string>
 
 #include "common/fields.hpp"
 
 namespace coastal::io {
 
-/// Divides the mesh into stripes of several tiles. One task writes each stripe as a complete UGRID file, so
-/// no node holds more than one stripe for each of its workers.
-class SnapshotWriter {
- public:
-  /// `runtime` and `mesh` must outlive the writer. `start_date` is that of model time 0, in seconds since 1970.
-  SnapshotWriter(reprise::Runtime& runtime, const MeshFields& mesh, std::filesystem::path output_directory,
-                 double start_date);
+/// `automatic` is NetCDF for a mesh of one stripe, and Zarr for a larger one.
+enum class SnapshotFormat { automatic, netcdf, zarr };
 
-  /// Writes snapshot_STEP.nc or, with several stripes, snapshot_STEP_STRIPE.nc.
-  void write_snapshot(std::uint64_t step, const FlowFields& flow, reprise::Field<TracerMasses> masses);
+inline constexpr std::size_t maximum_stripe_size = std::size_t{1} << 18;
 
- private:
-  reprise::Runtime& runtime_;
-  const MeshFields& mesh_;
-  std::filesystem::path output_directory_;
-  std::string time_units_;
-  reprise::Partition cell_stripes_;
-  reprise::Partition node_stripes_;
-};
+/// Writes the snapshot whose path begins with `stem`.
+using SnapshotWriter =
+    std::function<void(const std::string& stem, const FlowFields& flow, reprise::Field<TracerMasses> masses)>;
+
+/// `runtime` and `mesh` must outlive the writer. `start_date` is that of model time 0, in seconds since 1970.
+SnapshotWriter create_snapshot_writer(reprise::Runtime& runtime, const MeshFields& mesh, SnapshotFormat format,
+                                      double start_date);
+
+/// Writes STEM.nc or, for each of several stripes of tiles, the complete UGRID file STEM_STRIPE.nc.
+SnapshotWriter create_netcdf_writer(reprise::Runtime& runtime, const MeshFields& mesh, const std::string& time_units);
+/// Writes STEM.zarr, to which every node contributes. Blocks to count the nodes of each tile.
+SnapshotWriter create_zarr_writer(reprise::Runtime& runtime, const MeshFields& mesh, const std::string& time_units);
 
 }  // namespace coastal::io
