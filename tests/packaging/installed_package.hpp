@@ -18,7 +18,8 @@ class InstalledPackage : public ::testing::Test {
         run_command({"env", "--unset=LD_LIBRARY_PATH", "PATH=" + prefix + "/bin:" + std::getenv("PATH"),
                      "PKG_CONFIG_PATH=" + prefix + "/lib/pkgconfig", "CMAKE_PREFIX_PATH=" + prefix,
                      std::string("source=") + REPRISE_SOURCE_DIRECTORY,
-                     std::string("build=") + REPRISE_BINARY_DIRECTORY, "bash", "-euo", "pipefail", "-c", script},
+                     std::string("build=") + REPRISE_BINARY_DIRECTORY, "bash", "-euo", "pipefail", "-c",
+                     "export PYTHONPATH=$(echo \"$CMAKE_PREFIX_PATH\"/lib/python3*/*-packages)\n" + script},
                     std::chrono::minutes(14), directory.get_path());
     EXPECT_EQ(result.exit_status, 0) << script << '\n' << result;
     return result.standard_output;

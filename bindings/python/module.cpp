@@ -1,0 +1,262 @@
+// reprise._reprise. _runtime.py adds the calls that need no speed.
+#include <pybind11/stl.h>
+
+#include "tasks.hpp"
+
+namespace reprise::python {
+namespace {
+
+using namespace py::literals;
+
+/// Stands for the process's runtime.
+struct PythonRuntime {};
+using RuntimeClass = py::class_<PythonRuntime>;
+using Indices = py::array_t<std::size_t, py::array::c_style>;
+
+/// Returns a method that calls `body(runtime, call site, arguments...)` without the GIL.
+template <class... Arguments, class Body>
+auto wrap_call(Body body) {
+  return [body](PythonRuntime&, Arguments... arguments) {
+    return call_runtime([&](Runtime& runtime, CallSite site) { return body(runtime, site, arguments...); });
+  };
+}
+
+void define_handles(py::module_& module) {
+  py::class_<Subset> subset(module, "Subset", "An ordered list of element indices.");
+  py::class_<SubsetList>(module, "SubsetList", "One subset for each point of an index launch.")
+      .def("__len__", [](const SubsetList& list) { return list.point_count; });
+  py::class_<Placement> placement(module, "Placement", "The home node of a tile.");
+  py::class_<Partition>(module, "Partition", "Consecutive tiles. It is a sequence of their subsets.")
+      .def("__len__", &Partition::get_tile_count)
+      .def("__getitem__",
+           [](const Partition& partition, py::ssize_t tile) {
+             const auto count = static_cast<py::ssize_t>(partition.get_tile_count());
+             if (tile < -count || tile >= count) {
+               throw py::index_error("tile " + std::to_string(tile) + " is out of range for " + std::to_string(count) +
+                                     " tiles");
+             }
+             return partition[(tile + count) % count];
+           })
+      .def("get_offset", &Partition::get_offset, "tile"_a)
+      .def("get_placement", &Partition::get_placement, "tile"_a)
+      .def_property_readonly("element_count", &Partition::get_element_count)
+      .def_property_readonly("whole", &Partition::get_whole);
+  py::class_<PythonAccess> access(module, "Access", "The elements of a field that a task receives.");
+  py::class_<PythonField>(module, "Field", "A distributed array. Index it with a subset, a subset list or a partition.")
+      .def(py::init([](std::uint32_t slot, std::uint32_t generation, const py::dtype& dtype) {
+        return PythonField{{slot, generation}, &ValueType::get(dtype)};
+      }))
+      .def("__getitem__",
+           [](const PythonField& field, const Subset& subset) {
+             return PythonAccess{field, subset.handle};
+           })
+      .def("__getitem__",
+           [](const PythonField& field, const SubsetList& list) {
+             return PythonAccess{field, list.handle};
+           })
+      .def("__getitem__",
+           [](const PythonField& field, const Partition& tiles) {
+             return PythonAccess{field, tiles.get_tiles().handle};
+           })
+      .def_property_readonly("dtype", [](const PythonField& field) { return field.type->dtype; })
+      .def_property_readonly(
+          "_handle", [](const PythonField& field) { return std::pair(field.handle.slot, field.handle.generation); });
+  py::class_<PythonFuture>(module, "Future", "The result of a task, of an index launch or of a reduction.")
+      .def("__bool__",
+           [](const PythonFuture&) -> bool { throw py::type_error("a future has no truth value; wait for it"); })
+      .def_property_readonly("dtype", [](const PythonFuture& future) { return future.type->dtype; })
+      .def_readonly("_is_list", &PythonFuture::is_list);
+}
+
+void define_subset_calls(RuntimeClass& type) {
+  type.def("_create_partition", wrap_call<std::size_t, std::size_t>(
+                                    [](Runtime& runtime, CallSite site, auto element_count, auto tile_count) {
+                                      return runtime.create_partition(element_count, tile_count, site);
+                                    }));
+  type.def("_create_partition", wrap_call<const Indices&>([](Runtime& runtime, CallSite site, const Indices& sizes) {
+             return runtime.create_partition(std::span(sizes.data(), sizes.size()), site);
+           }));
+  type.def("create_range",
+           wrap_call<std::size_t, std::size_t>([](Runtime& runtime, CallSite site, auto begin, auto end) {
+             return runtime.create_range(begin, end, site);
+           }),
+           "begin"_a, "end"_a, "The indices from begin up to, but without, end.");
+  type.def("_create_subset", wrap_call<const Indices&>([](Runtime& runtime, CallSite site, const Indices& indices) {
+             return runtime.create_subset(std::span(indices.data(), indices.size()), site);
+           }));
+  type.def("create_subset_list",
+           wrap_call<const std::vector<Subset>&>([](Runtime& runtime, CallSite site, const auto& subsets) {
+             return runtime.create_subset_list(subsets, site);
+           }),
+           "subsets"_a, "Point i of an index launch receives subsets[i].");
+  const auto destroy = [](Runtime& runtime, CallSite site, const auto& handle) { runtime.destroy(handle, site); };
+  type.def("destroy", wrap_call<const PythonField&>([](Runtime& runtime, CallSite site, const PythonField& field) {
+             runtime.destroy_dynamic_field(field.handle, site);
+           }),
+           "Takes effect in program order. The garbage collector destroys no field, subset or partition.");
+  type.def("destroy", wrap_call<const Subset&>(destroy));
+  type.def("destroy", wrap_call<const SubsetList&>(destroy));
+  type.def("destroy", wrap_call<const Partition&>(destroy));
+}
+
+void define_field_calls(RuntimeClass& type) {
+  type.def("_create_field",
+           [](PythonRuntime&, const std::string& name, const Partition& tiles, const py::dtype& dtype) {
+             const ValueType& type = ValueType::get(dtype);
+             return call_runtime([&](Runtime& runtime, CallSite site) {
+               return PythonField{runtime.create_dynamic_field(name, type.element, tiles, site), &type};
+             });
+           });
+  type.def("_find_field", wrap_call<const std::string&>([](Runtime& runtime, CallSite site, const std::string& name) {
+             const Handle handle = runtime.find_field(name, site);
+             const ElementType element = runtime.get_element_type(handle, site);
+             return std::tuple(handle.slot, handle.generation, element.size, static_cast<int>(element.scalar));
+           }));
+  type.def("get_tile_sizes",
+           wrap_call<const PythonField&>([](Runtime& runtime, CallSite site, const PythonField& field) {
+             return runtime.get_tile_sizes(field.handle, site);
+           }),
+           "field"_a, "The sizes of the tiles of the field's home partition.");
+  type.def(
+      "read",
+      [](PythonRuntime&, const PythonAccess& access) {
+        const auto [field, type] = access.field;
+        const std::size_t size = call_runtime([&, field = field](Runtime& runtime, CallSite site) {
+          return runtime.get_read_size(field, access.subset, site);
+        });
+        py::array values = py::module_::import("numpy").attr("empty")(size / type->element.size, type->dtype);
+        const std::span bytes(static_cast<std::byte*>(values.mutable_data()), size);
+        call_runtime([&, field = field](Runtime& runtime, CallSite site) {
+          runtime.read_dynamic(field, access.subset, bytes, site);
+        });
+        return values;
+      },
+      "access"_a, "Blocks, and returns the current values on every node.");
+  type.def(
+      "write",
+      [](PythonRuntime&, const PythonAccess& access, py::handle values) {
+        const py::array array = access.field.type->convert_values(values);
+        call_runtime([&, bytes = get_bytes(array)](Runtime& runtime, CallSite site) {
+          runtime.write_dynamic(access.field.handle, access.subset, bytes, site);
+        });
+      },
+      "access"_a, "values"_a, "Assigns values that the program holds. Does not block.");
+}
+
+void define_store_calls(py::module_& module, RuntimeClass& type) {
+  py::class_<NamedField>(module, "NamedField")
+      .def(py::init([](const std::string& name, const PythonField& field, const std::vector<std::string>& dimensions,
+                       const std::vector<std::size_t>& shape, const Attributes& attributes) {
+        NamedField named_field(name, field.handle);
+        named_field.dimensions = dimensions;
+        named_field.shape = shape;
+        named_field.attributes = attributes;
+        return named_field;
+      }));
+  using Fields = const std::vector<NamedField>&;
+  type.def("_save_fields", wrap_call<const std::string&, Fields, const Attributes&>(
+                               [](Runtime& runtime, CallSite site, const auto&... arguments) {
+                                 runtime.save_fields(arguments..., site);
+                               }));
+  type.def("_load_fields",
+           wrap_call<const std::string&, Fields>([](Runtime& runtime, CallSite site, const auto&... arguments) {
+             return runtime.load_fields(arguments..., site);
+           }));
+}
+
+void define_task_calls(RuntimeClass& type) {
+  type.def(
+      "launch",
+      [](PythonRuntime&, py::handle function, const py::args& arguments) {
+        return launch_task(function, arguments, {});
+      },
+      "Issues function(*arguments). Returns a Future if the function has a return annotation.");
+  type.def(
+      "launch_at",
+      [](PythonRuntime&, py::handle function, Placement placement, const py::args& arguments) {
+        return launch_task(function, arguments, {.placement = placement});
+      },
+      "As launch, with a placement hint before the arguments.");
+  type.def(
+      "launch_index",
+      [](PythonRuntime&, py::handle function, std::size_t point_count, const py::args& arguments) {
+        return launch_task(function, arguments, {.point_count = point_count});
+      },
+      "As launch, with a point count before the arguments. Reduce or gather the result.");
+}
+
+void define_future_calls(RuntimeClass& type) {
+  type.def(
+      "wait",
+      [](PythonRuntime&, const PythonFuture& future) {
+        const std::string_view bytes =
+            call_runtime([&](Runtime& runtime, CallSite site) { return runtime.wait_dynamic(future.future, site); });
+        return future.type->create_value(std::as_bytes(std::span(bytes)), future.is_list);
+      },
+      "future"_a, "Blocks, and returns the value on every node.");
+  using Futures = const std::vector<const PythonFuture*>&;
+  type.def("_combine_futures",
+           wrap_call<std::optional<int>, Futures>(
+               [](Runtime& runtime, CallSite site, std::optional<int> reduction, Futures futures) {
+                 std::vector<detail::FutureHeader*> headers(futures.size());
+                 std::ranges::transform(futures, headers.begin(),
+                                        [](const PythonFuture* future) { return future->future.get_header(); });
+                 return PythonFuture(
+                     runtime.combine_futures(
+                         reduction ? std::optional(static_cast<Reduction>(*reduction)) : std::nullopt, headers, site),
+                     *futures.at(0)->type, !reduction || futures[0]->is_list);
+               }));
+  type.def(
+      "request_checkpoint",
+      [](PythonRuntime&) {
+        const ValueType& type = ValueType::get(py::dtype::of<std::uint64_t>());
+        return call_runtime([&](Runtime& runtime, CallSite site) {
+          return PythonFuture(runtime.request_checkpoint(site), type, false);
+        });
+      },
+      "Starts a checkpoint. The future holds the number of tasks before it, once it is acknowledged.");
+  // `get_types(bytes)` returns the dtype and the list flag of each future in the restored bytes.
+  type.def("_exchange_loop_state",
+           [](PythonRuntime&, const std::string& bytes, std::size_t counter_size, Futures futures,
+              const py::function& get_types) -> py::object {
+             detail::LoopState state{{}, bytes, {}, counter_size};
+             const bool has_jumped = call_runtime([&](Runtime& runtime, CallSite site) {
+               state.site = site;
+               for (const PythonFuture* future : futures) state.futures.push_back(future->future);
+               return runtime.exchange_loop_state(state);
+             });
+             if (!has_jumped) return py::none();
+             py::list restored_futures;
+             for (const auto& [dtype, is_list] :
+                  get_types(py::bytes(state.bytes)).cast<std::vector<std::pair<py::dtype, bool>>>()) {
+               restored_futures.append(
+                   PythonFuture(state.futures.at(restored_futures.size()), ValueType::get(dtype), is_list));
+             }
+             return py::make_tuple(py::bytes(state.bytes), restored_futures);
+           });
+}
+
+}  // namespace
+}  // namespace reprise::python
+
+PYBIND11_MODULE(_reprise, module) {
+  using namespace reprise;
+  using namespace reprise::python;
+  py::register_exception<Error>(module, "Error", PyExc_RuntimeError);
+  module.def("start_runtime", &start_runtime);
+  module.def("finish_runtime", &finish_runtime);
+  module.def(
+      "declare_input_file", [](const std::string& path) { declare_input_file(path); },
+      py::call_guard<py::gil_scoped_release>());
+  define_handles(module);
+  RuntimeClass type(module, "Runtime");
+  type.def(py::init());
+  define_subset_calls(type);
+  define_field_calls(type);
+  define_store_calls(module, type);
+  define_task_calls(type);
+  define_future_calls(type);
+  type.def("compute_checksum",
+           wrap_call<>([](Runtime& runtime, CallSite site) { return runtime.compute_checksum(site); }),
+           "Blocks, and returns a hash of the bytes of all live fields in creation order.");
+}

@@ -1,0 +1,149 @@
+"""The calls of the runtime that convert their arguments in Python. The others are in module.cpp."""
+
+import atexit
+import io
+import marshal
+import os
+import sys
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike, DTypeLike
+
+from . import _reprise
+from ._reprise import Field, Future, Partition, Subset
+from ._values import convert_values, decode_dtype, decode_value, encode_dtype, encode_value
+
+Attributes = Mapping[str, str | int | float]
+
+REDUCTIONS = ("sum", "min", "max")
+SCALAR_DTYPES = ("u1", "f4", "f8", "i4", "i8", "u4", "u8")  # By ScalarType.
+INDEX_DTYPE = np.dtype(np.uintp)
+
+
+class StoredField(NamedTuple):
+    """A field with the description of its array in a store."""
+
+    field: Field
+    dimensions: Sequence[str] = ()
+    shape: Sequence[int] = ()
+    attributes: Attributes | None = None
+
+
+def convert_attributes(attributes: Attributes | None) -> dict[str, Any]:
+    return {key: value.item() if isinstance(value, np.generic) else value for key, value in (attributes or {}).items()}
+
+
+def convert_fields(fields: Mapping[str, Field | StoredField]) -> list[Any]:
+    converted = []
+    for name, field in fields.items():
+        stored = field if isinstance(field, StoredField) else StoredField(field)
+        attributes = convert_attributes(stored.attributes)
+        converted.append(_reprise.NamedField(name, stored.field, stored.dimensions, stored.shape, attributes))
+    return converted
+
+
+def list_futures(futures: Future | Sequence[Future]) -> list[Future]:
+    listed = [futures] if isinstance(futures, Future) else list(futures)
+    if len({future.dtype for future in listed}) != 1:
+        raise ValueError(f"expected futures of one dtype, not of {[str(future.dtype) for future in listed]}")
+    return listed
+
+
+@atexit.register
+def finish_at_exit() -> None:
+    try:
+        _reprise.finish_runtime()
+    except _reprise.Error as error:
+        if not hasattr(sys, "last_value"):  # An uncaught exception describes the cause better.
+            print(f"reprise: {error}", file=sys.stderr, flush=True)
+        sys.stdout.flush()
+        os._exit(1)
+
+
+class Runtime(_reprise.Runtime):  # type: ignore[misc]
+    """Issues tasks in program order. Every node must make the same calls with the same arguments, from one thread.
+
+    The first instance joins the run. Further ones, and those in a compiled program, refer to the existing runtime.
+    """
+
+    def __init__(self) -> None:
+        super().__init__()
+        # A checkpoint records how much the program has printed.
+        if isinstance(sys.stdout, io.TextIOWrapper):
+            sys.stdout.reconfigure(line_buffering=True)
+        self._is_owner = _reprise.start_runtime()
+
+    def __enter__(self) -> "Runtime":
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *details: object) -> None:
+        try:
+            self.finish()
+        except _reprise.Error:
+            if exception_type is None:
+                raise
+
+    def finish(self) -> None:
+        """In the instance that joined the run, waits for all tasks and output files. The program's exit does too."""
+        if self._is_owner:
+            self._is_owner = False
+            _reprise.finish_runtime()
+
+    def create_partition(self, sizes: int | ArrayLike, tile_count: int | None = None) -> Partition:
+        """Takes an element count and a tile count, or the size of each tile."""
+        if tile_count is not None:
+            return self._create_partition(sizes, tile_count)
+        return self._create_partition(convert_values(sizes, INDEX_DTYPE))
+
+    def create_subset(self, indices: ArrayLike) -> Subset:
+        if np.asarray(indices).dtype == bool:
+            raise TypeError("indices is a mask; pass numpy.flatnonzero(mask)")
+        return self._create_subset(convert_values(indices, np.dtype(np.intp)).view(INDEX_DTYPE))
+
+    def create_field(self, name: str, tiles: Partition, dtype: DTypeLike = np.float64) -> Field:
+        """A zeroed field. With a dtype such as (float, 3), a view has the shape (element count, 3)."""
+        return self._create_field(name, tiles, np.dtype(dtype))
+
+    def find_field(self, name: str, dtype: DTypeLike = None) -> Field:
+        """The live field with this name, in any language. Elements that are structures need a dtype, or are bytes."""
+        slot, generation, size, scalar = self._find_field(name)
+        base = np.dtype(SCALAR_DTYPES[scalar])
+        element = np.dtype(dtype) if dtype is not None else np.dtype((base, (size // base.itemsize,)))
+        if element.itemsize != size or (scalar != 0 and element.base != base):
+            raise TypeError(f'an element of field "{name}" has {size} bytes of type {base}, which is not {element}')
+        return Field(slot, generation, element.base if dtype is None and size == base.itemsize else element)
+
+    def reduce(self, reduction: Literal["sum", "min", "max"], futures: Future | Sequence[Future]) -> Future:
+        """Folds futures, or the points of an index launch, in order."""
+        if reduction not in REDUCTIONS:
+            raise ValueError(f"reduction is {reduction!r}, expected one of {REDUCTIONS}")
+        return self._combine_futures(REDUCTIONS.index(reduction), list_futures(futures))
+
+    def gather(self, futures: Future | Sequence[Future]) -> Future:
+        """Concatenates futures, or the points of an index launch, in order."""
+        return self._combine_futures(None, list_futures(futures))
+
+    def save_fields(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField],
+                    attributes: Attributes | None = None) -> None:
+        """Writes a Zarr store atomically. Does not block."""
+        self._save_fields(os.fsencode(path), convert_fields(fields), convert_attributes(attributes))
+
+    def load_fields(self, path: str | os.PathLike[str], fields: Mapping[str, Field | StoredField]) -> Attributes:
+        """Blocks, reads the fields from a Zarr store, and returns its attributes."""
+        return dict(self._load_fields(os.fsencode(path), convert_fields(fields)))
+
+    def register_loop_state(self, counter: int, *variables: Any) -> tuple[Any, ...]:
+        """Returns its arguments, or at the first call of a resume, their values in a later iteration."""
+        futures: list[Future] = []
+        encoded = encode_value(variables, futures)
+        types = [(encode_dtype(future.dtype), future._is_list) for future in futures]
+        counter_bytes = int(counter).to_bytes(8, "little", signed=True)
+        restored = self._exchange_loop_state(
+            counter_bytes + marshal.dumps((encoded, types)), len(counter_bytes), futures,
+            lambda data: [(decode_dtype(dtype), is_list) for dtype, is_list in marshal.loads(data[8:])[1]])
+        if restored is None:
+            return counter, *variables
+        data, futures = restored
+        return int.from_bytes(data[:8], "little", signed=True), *decode_value(marshal.loads(data[8:])[0], futures)

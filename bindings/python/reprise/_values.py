@@ -1,0 +1,98 @@
+"""Converts the values that a program passes to the runtime."""
+
+import gc
+import os
+import sys
+import time
+from collections import deque
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.lib.format import descr_to_dtype, dtype_to_descr
+from numpy.typing import ArrayLike, NDArray
+
+from ._reprise import Field, Future
+
+PLAIN_TYPES = {type(None), bool, int, float, complex, str, bytes}
+SEQUENCE_TYPES: dict[str, Any] = {"list": list, "tuple": tuple}
+COLLECTION_ATTEMPT_COUNT = 20
+
+
+def convert_values(values: ArrayLike, dtype: np.dtype[Any]) -> NDArray[Any]:
+    """Returns a contiguous array of elements of type dtype."""
+    if dtype.base.kind in "biuf":
+        source = np.asarray(values)
+        if source.size != 0 and source.dtype.kind not in ("biuf" if dtype.base.kind == "f" else "biu"):
+            raise TypeError(f"values of type {source.dtype} cannot be converted to {dtype.base}")
+    array = np.ascontiguousarray(values, dtype.base)
+    if dtype.shape and array.size != 0 and array.shape[-dtype.ndim:] != dtype.shape:
+        raise ValueError(f"the values have the shape {array.shape}, but an element has the shape {dtype.shape}")
+    return array
+
+
+def encode_dtype(dtype: np.dtype[Any]) -> tuple[Any, tuple[int, ...]]:
+    return dtype_to_descr(dtype.base), dtype.shape  # type: ignore[no-untyped-call]
+
+
+def decode_dtype(encoded: tuple[Any, tuple[int, ...]]) -> np.dtype[Any]:
+    return np.dtype((descr_to_dtype(encoded[0]), encoded[1]))  # type: ignore[no-untyped-call]
+
+
+def encode_value(value: Any, futures: list[Future] | None = None) -> Any:
+    """Returns plain values and tuples, whose bytes are equal on all nodes, unlike those of a pickle.
+
+    Fields and futures are accepted only if futures is a list, to which the latter are appended.
+    """
+    value_type = type(value)
+    if value_type in PLAIN_TYPES:
+        return value
+    if value_type in SEQUENCE_TYPES.values():
+        return value_type.__name__, [encode_value(element, futures) for element in value]
+    if value_type is deque:
+        return "deque", encode_value(list(value), futures), value.maxlen
+    if value_type is dict:
+        return "dict", encode_value(list(value.items()), futures)
+    if isinstance(value, Path):
+        return "path", os.fspath(value)
+    if (value_type is np.ndarray or isinstance(value, np.generic)) and not value.dtype.hasobject:
+        name = "array" if value_type is np.ndarray else "scalar"
+        return name, encode_dtype(value.dtype), value.shape, value.tobytes()
+    if futures is not None and value_type is Field:
+        return "field", value._handle, encode_dtype(value.dtype)
+    if futures is not None and value_type is Future:
+        futures.append(value)
+        return "future", len(futures) - 1
+    raise TypeError(f"a value of type {value_type.__name__} cannot be passed; a parameter that takes field[subset] "
+                    "needs an annotation such as reprise.Read")
+
+
+def decode_value(encoded: Any, futures: list[Future] | None = None) -> Any:
+    match encoded:
+        case "list" | "tuple" as name, elements:
+            return SEQUENCE_TYPES[name](decode_value(element, futures) for element in elements)
+        case "deque", elements, maximum_length:
+            return deque(decode_value(elements, futures), maximum_length)
+        case "dict", items:
+            return dict(decode_value(items, futures))
+        case "path", text:
+            return Path(text)
+        case "array" | "scalar" as name, dtype, shape, data:
+            array = np.frombuffer(data, decode_dtype(dtype)).reshape(shape).copy()
+            return array if name == "array" else array[()]
+        case "field", handle, dtype:
+            return Field(*handle, decode_dtype(dtype))
+        case "future", index if futures is not None:
+            return futures[index]
+    return encoded
+
+
+def is_referenced(location: tuple[tuple[Any, ...], int]) -> bool:
+    """Whether anything but garbage refers to the element of a tuple, apart from that tuple."""
+    elements, index = location
+    for _ in range(COLLECTION_ATTEMPT_COUNT):
+        gc.collect()
+        if sys.getrefcount(elements[index]) <= 2:
+            return False
+        time.sleep(0.01)  # gc.collect() does nothing while another thread collects.
+    return True

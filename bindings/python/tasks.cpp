@@ -1,0 +1,236 @@
+// A launch's argument bytes hold a ValueType::id for each access and future, and then the other values in a form that
+// is equal on all nodes.
+#include "tasks.hpp"
+
+#include <marshal.h>
+
+#include <algorithm>
+#include <atomic>
+#include <chrono>
+#include <map>
+#include <mutex>
+#include <thread>
+
+namespace reprise::python {
+namespace {
+
+/// Later versions depend on reference counts and on the interning of strings.
+constexpr int marshal_version = 2;
+constexpr std::chrono::microseconds max_short_duration{200};
+constexpr std::chrono::microseconds turn_poll_interval{20};
+
+/// As in _signature.py. The first six are the values of Privilege.
+enum class Parameter : std::uint8_t { max_privilege = 5, value, point_index, output_file, future, future_list };
+
+struct Task {
+  py::object function;
+  std::vector<Parameter> parameters;
+  const ValueType* result_type = nullptr;
+  bool is_result_list = false;
+  std::string name;
+  bool is_long = false;  ///< At its last call. Such a task may gain from releasing the GIL.
+};
+
+/// Never destroyed, since the interpreter has ended by then.
+auto& tasks = *new std::map<PyObject*, Task>;
+
+py::object call_package(const char* module, const char* function, py::handle argument) {
+  return py::module_::import(module).attr(function)(argument);
+}
+
+py::object steal_result(PyObject* object) {
+  if (object == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(object);
+}
+
+Task& get_task(py::handle function) {
+  if (const auto task = tasks.find(function.ptr()); task != tasks.end()) return task->second;
+  const py::object signature = call_package("reprise._signature", "parse_signature", function);
+  Task task{py::reinterpret_borrow<py::object>(function),
+            {},
+            nullptr,
+            signature.attr("is_result_list").cast<bool>(),
+            signature.attr("name").cast<std::string>()};
+  for (const py::handle kind : signature.attr("parameters"))
+    task.parameters.push_back(Parameter{kind.cast<std::uint8_t>()});
+  if (const py::object dtype = signature.attr("result_dtype"); !dtype.is_none())
+    task.result_type = &ValueType::get(dtype);
+  return tasks[function.ptr()] = std::move(task);
+}
+
+py::tuple decode_arguments(const Task& task, const TaskContext& context) {
+  const auto* kinds = reinterpret_cast<const char*>(context.get_arguments().data());
+  const char* ids = kinds + task.parameters.size() + 1;
+  const char* values_begin = ids + (context.views.size() + context.get_future_count()) * sizeof(std::uint64_t);
+  const char* values_end = kinds + context.get_arguments().size();
+  py::object values;
+  if (values_begin != values_end)
+    values = steal_result(PyMarshal_ReadObjectFromString(values_begin, values_end - values_begin));
+  if (ids[-1] != 0) values = call_package("reprise._values", "decode_value", values);
+
+  py::tuple arguments(task.parameters.size());
+  std::size_t view_index = 0;
+  std::size_t future_index = 0;
+  std::size_t value_index = 0;
+  const auto take_type = [&]() -> const ValueType& {
+    return ValueType::find(detail::load_value<std::uint64_t>(std::exchange(ids, ids + sizeof(std::uint64_t))));
+  };
+  for (std::size_t index = 0; index < task.parameters.size(); ++index) {
+    const auto kind = static_cast<Parameter>(kinds[index]);
+    if (kind <= Parameter::max_privilege) {
+      const DynamicView view = context.views[view_index++];
+      arguments[index] = take_type().create_view(view.data, view.size, static_cast<Privilege>(kind) != Privilege::read);
+    } else if (kind == Parameter::value) {
+      arguments[index] = py::handle(PyList_GET_ITEM(values.ptr(), value_index++));
+    } else if (kind == Parameter::point_index) {
+      arguments[index] = py::int_(context.point);
+    } else if (kind == Parameter::output_file) {
+      arguments[index] = steal_result(PyUnicode_DecodeFSDefault(context.staging_path));
+    } else {
+      arguments[index] =
+          take_type().create_value(context.get_future_value(future_index++), kind == Parameter::future_list);
+    }
+  }
+  return arguments;
+}
+
+void set_result(const Task& task, const TaskContext& context, const py::object& result) {
+  if (task.result_type == nullptr) {
+    if (!result.is_none()) throw Error("it returned a value, but its return annotation declares none");
+  } else if (PyFloat_Check(result.ptr()) && task.result_type->element == element_type_of<double>) {
+    const double number = PyFloat_AS_DOUBLE(result.ptr());
+    context.set_result(std::as_bytes(std::span(&number, 1)));
+  } else {
+    context.set_result(get_bytes(task.result_type->convert_values(result)));
+  }
+}
+
+/// A view that outlived its task would point at memory that the runtime reuses.
+void check_views_released(const Task& task, const py::tuple& arguments) {
+  for (std::size_t index = 0; index < task.parameters.size(); ++index) {
+    PyObject* argument = PyTuple_GET_ITEM(arguments.ptr(), index);
+    if (task.parameters[index] > Parameter::max_privilege || Py_REFCNT(argument) == 1) continue;
+    if (call_package("reprise._values", "is_referenced", py::make_tuple(arguments, index)).cast<bool>()) {
+      throw Error("it keeps a reference to the view in its parameter " + std::to_string(index) +
+                  "; keep a copy instead");
+    }
+  }
+}
+
+/// Handing the GIL to a waiting thread costs more than a short task, so workers poll for their turn instead.
+std::unique_lock<std::mutex> wait_for_turn(Task& task) {
+  static std::mutex mutex;
+  if (std::atomic_ref(task.is_long).load(std::memory_order_relaxed)) return {};
+  while (!mutex.try_lock()) std::this_thread::sleep_for(turn_poll_interval);
+  return {mutex, std::adopt_lock};
+}
+
+void invoke_task(const TaskContext& context) {
+  auto& task = *static_cast<Task*>(context.user_data);
+  const std::unique_lock turn = wait_for_turn(task);
+  py::gil_scoped_acquire gil;
+  thread_local bool has_thread_state = false;
+  if (!std::exchange(has_thread_state, true)) gil.inc_ref();
+  const auto start_time = std::chrono::steady_clock::now();
+  try {
+    const py::tuple arguments = decode_arguments(task, context);
+    set_result(task, context, steal_result(PyObject_Call(task.function.ptr(), arguments.ptr(), nullptr)));
+    check_views_released(task, arguments);
+  } catch (const py::error_already_set& error) {
+    throw Error(error.what());
+  }
+  std::atomic_ref(task.is_long)
+      .store(std::chrono::steady_clock::now() - start_time > max_short_duration, std::memory_order_relaxed);
+}
+
+bool is_plain_value(PyObject* value) {
+  return PyFloat_CheckExact(value) || PyLong_CheckExact(value) || PyUnicode_CheckExact(value) || PyBool_Check(value) ||
+         value == Py_None;
+}
+
+class LaunchEncoder {
+ public:
+  LaunchEncoder(const Task& task, const py::args& arguments) : task_(task), bytes(task.parameters.size() + 1, '\0') {
+    const auto expected_count = task.parameters.size() - std::ranges::count(task.parameters, Parameter::point_index);
+    if (arguments.size() != expected_count) {
+      throw py::type_error("a launch of " + task.name + " takes " + std::to_string(expected_count) +
+                           " arguments, not " + std::to_string(arguments.size()));
+    }
+    for (std::size_t index = 0, argument_index = 0; index < task.parameters.size(); ++index) {
+      Parameter kind = task.parameters[index];
+      if (kind != Parameter::point_index)
+        kind = add_argument(index, PyTuple_GET_ITEM(arguments.ptr(), argument_index++));
+      bytes[index] = static_cast<char>(kind);
+    }
+    if (values_.empty()) return;
+    bytes[task.parameters.size()] = are_values_plain_ ? 0 : 1;
+    const py::object values =
+        are_values_plain_ ? py::object(values_) : call_package("reprise._values", "encode_value", values_);
+    bytes += std::string_view(py::bytes(steal_result(PyMarshal_WriteObjectToString(values.ptr(), marshal_version))));
+  }
+
+ private:
+  Parameter add_argument(std::size_t index, py::handle argument) {
+    const Parameter kind = task_.parameters[index];
+    if (kind == Parameter::output_file) {
+      output_path = call_package("os", "fsencode", argument).cast<std::string>();
+      if (output_path.empty()) throw py::value_error("the output path of " + task_.name + " is empty");
+    } else if (kind <= Parameter::max_privilege) {
+      py::detail::make_caster<PythonAccess> caster;
+      if (!caster.load(argument, false)) {
+        throw py::type_error("parameter " + std::to_string(index) + " of " + task_.name + " takes field[subset], not " +
+                             Py_TYPE(argument.ptr())->tp_name);
+      }
+      const PythonAccess& access = caster;
+      accesses.push_back({access.field.handle, access.subset, static_cast<Privilege>(kind)});
+      append_id(*access.field.type);
+    } else if (is_plain_value(argument.ptr())) {
+      values_.append(argument);
+    } else if (py::isinstance<PythonFuture>(argument)) {
+      const auto& future = argument.cast<const PythonFuture&>();
+      futures.push_back(&future.future);
+      append_id(*future.type);
+      return future.is_list ? Parameter::future_list : Parameter::future;
+    } else {
+      are_values_plain_ = false;
+      values_.append(argument);
+    }
+    return kind;
+  }
+
+  void append_id(const ValueType& type) { bytes.append(reinterpret_cast<const char*>(&type.id), sizeof(type.id)); }
+
+  const Task& task_;
+  py::list values_;
+  bool are_values_plain_ = true;
+
+ public:
+  /// A Parameter for each parameter, a flag for encoded values, the type ids and the values.
+  std::string bytes;
+  std::vector<DynamicAccess> accesses;
+  std::vector<const DynamicFuture*> futures;
+  std::string output_path;
+};
+
+}  // namespace
+
+py::object launch_task(py::handle function, const py::args& arguments, DynamicLaunch launch) {
+  Task& task = get_task(function);
+  const LaunchEncoder encoder(task, arguments);
+  DynamicFuture result = call_runtime([&](Runtime& runtime, CallSite site) {
+    std::optional<ElementType> result_type;
+    if (task.result_type != nullptr) result_type = task.result_type->element;
+    if (task.is_result_list) result_type->size = 0;
+    std::vector<DynamicFuture> futures(encoder.futures.size());
+    std::ranges::transform(encoder.futures, futures.begin(), [](const DynamicFuture* future) { return *future; });
+    launch.accesses = encoder.accesses;
+    launch.arguments = std::as_bytes(std::span(encoder.bytes));
+    launch.futures = futures;
+    launch.output_path = encoder.output_path;
+    return runtime.launch_dynamic(runtime.define_task(task.name, invoke_task, &task, result_type), launch, site);
+  });
+  if (task.result_type == nullptr) return py::none();
+  return py::cast(PythonFuture(std::move(result), *task.result_type, task.is_result_list));
+}
+
+}  // namespace reprise::python

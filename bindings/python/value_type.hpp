@@ -1,0 +1,38 @@
+#pragma once
+
+#include <pybind11/numpy.h>
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "reprise/data.hpp"
+
+namespace reprise::python {
+
+namespace py = pybind11;
+
+/// The NumPy type of a field's element or of a result. Instances live as long as the process. Calls require the GIL.
+struct ValueType {
+  std::uint64_t id = 0;  ///< Equal on all nodes.
+  py::dtype dtype;       ///< With the shape of an element that is an array.
+  py::dtype base_dtype;
+  std::vector<py::ssize_t> shape;
+  ElementType element;
+
+  static const ValueType& get(const py::dtype& dtype);
+  static const ValueType& find(std::uint64_t id);
+
+  /// An array of `element_count` elements that does not own `data`.
+  [[nodiscard]] py::array create_view(const void* data, std::size_t element_count, bool is_writable) const;
+  /// Copies `bytes`. A single number becomes a Python number.
+  [[nodiscard]] py::object create_value(std::span<const std::byte> bytes, bool is_list) const;
+  /// Returns `values` as a contiguous array of this type. Refuses a conversion that drops a fraction.
+  [[nodiscard]] py::array convert_values(py::handle values) const;
+};
+
+inline std::span<const std::byte> get_bytes(const py::array& array) {
+  return {static_cast<const std::byte*>(array.data()), static_cast<std::size_t>(array.nbytes())};
+}
+
+}  // namespace reprise::python

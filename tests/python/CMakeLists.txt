@@ -1,0 +1,8 @@
+if(NOT TARGET reprise_python)
+  if(DEFINED ENV{CI} AND NOT DEFINED ENV{CONDA_PREFIX})
+    message(FATAL_ERROR "The Python tests need the module; run scripts/install-packages.sh")
+  endif()
+  return()
+endif()
+reprise_add_test(python_test SOURCES python_test.cpp DEPENDS reprise_cli reprise_python coastal reprise-bench PROCESSORS 4)
+target_compile_definitions(python_test PRIVATE REPRISE_PYTHON="${Python_EXECUTABLE}")

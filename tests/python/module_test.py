@@ -1,0 +1,126 @@
+"""The module in a single process."""
+
+import tempfile
+import threading
+import unittest
+from pathlib import Path
+
+import numpy as np
+import reprise
+import xarray
+from reprise import PointIndex, Read, Write
+
+observations = []
+
+
+def record(value):
+    observations.append(value)
+
+
+def number(tile: Write, point: PointIndex) -> np.dtype((np.float32, 2)):
+    tile[:] = point
+    return point, len(tile)
+
+
+def keep_view(tile: Read):
+    observations.append(tile[1:])
+
+
+def create_cycle(tile: Read):
+    cycle = [tile]
+    cycle.append(cycle)
+
+
+def write_read_view(tile: Read):
+    tile[0] = 1
+
+
+def return_fraction(tile: Read) -> int:
+    return 0.5
+
+
+def return_nothing(tile: Read) -> float:
+    pass
+
+
+def return_undeclared(tile: Read):
+    return 1.0
+
+
+def call_runtime(tile: Read):
+    reprise.Runtime()
+
+
+class ModuleTest(unittest.TestCase):
+    def setUp(self):
+        observations.clear()
+        self.runtime = reprise.Runtime()
+        self.addCleanup(lambda: self.runtime.finish())
+        self.tiles = self.runtime.create_partition([2, 0, 3])
+        self.field = self.runtime.create_field("field", self.tiles)
+
+    def test_arguments_arrive_as_they_were_at_the_launch(self):
+        array = np.arange(6, dtype="i2").reshape(2, 3).T
+        values = [None, True, 2**70, -0.0, 1j, "é", b"\0", Path("a"), np.float32(0.1), ("list", [1]), {1: (1,)}, array]
+        expected = repr(values)
+        self.runtime.launch(record, values)
+        array[:] = 0
+        self.runtime.finish()
+        self.assertEqual(repr(observations[0]), expected)
+
+    def test_results_are_reduced_and_gathered_in_order(self):
+        results = self.runtime.launch_index(number, 3, self.field[self.tiles])
+        self.assertEqual(self.runtime.wait(self.runtime.gather(results)).tolist(), [[0, 2], [1, 0], [2, 3]])
+        self.assertEqual(self.runtime.wait(self.runtime.reduce("sum", results)).tolist(), [3, 5])
+        found = reprise.Runtime().find_field("field")
+        self.assertEqual(self.runtime.get_tile_sizes(found), [2, 0, 3])
+        self.assertEqual(self.runtime.read(found[self.tiles.whole]).tolist(), [0, 0, 2, 2, 2])
+
+    def test_stores_go_to_xarray_and_back(self):
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory, "state.zarr")
+            xarray.Dataset({"depth": ("x", np.arange(5.0))}, attrs={"step": 3}).to_zarr(path)
+            self.assertEqual(self.runtime.load_fields(path, {"depth": self.field}), {"step": 3})
+            stored = reprise.StoredField(self.field, ["cell"], attributes={"units": "m"})
+            self.runtime.save_fields(path, {"height": stored}, {"time": np.float32(1.5)})
+            self.runtime.finish()
+            expected = xarray.Dataset({"height": ("cell", np.arange(5.0), {"units": "m"})}, attrs={"time": 1.5})
+            xarray.testing.assert_identical(xarray.open_zarr(path, chunks=None), expected)
+
+    def test_misuse_is_refused_and_the_runtime_stays_usable(self):
+        runtime, access = self.runtime, self.field[self.tiles[0]]
+        for call, message in [
+                (lambda: runtime.launch(number), "takes 1 arguments, not 0"),
+                (lambda: runtime.launch(number, self.field), r"takes field\[subset\], not .*Field"),
+                (lambda: runtime.launch(number, None), r"takes field\[subset\], not NoneType"),
+                (lambda: runtime.launch(record, access), "needs an annotation"),
+                (lambda: runtime.launch(record, {1, 2}), "type set cannot be passed"),
+                (lambda: runtime.launch(lambda: access), "uses access of an enclosing function"),
+                (lambda: runtime.launch(self.setUp), "must be a function"),
+                (lambda: runtime.create_subset([0.5]), "float64 cannot be converted"),
+                (lambda: runtime.create_subset([True]), "is a mask"),
+                (lambda: runtime.create_subset([-1]), r"module_test.py:\d+: index -1 is out of range"),
+                (lambda: runtime.create_field("objects", self.tiles, object), "holds Python objects"),
+                (lambda: runtime.write(access, [1, 2, 3]), "3 values were passed"),
+                (lambda: bool(runtime.launch(number, access)), "no truth value")]:
+            with self.subTest(message), self.assertRaisesRegex((TypeError, reprise.Error), message):
+                call()
+        thread = threading.Thread(target=lambda: record(self.assertRaises(reprise.Error, runtime.compute_checksum)))
+        thread.start()
+        thread.join()
+        self.assertEqual(len(observations), 1)
+        runtime.launch(create_cycle, access)
+
+    def test_a_faulty_task_ends_the_run_with_its_name_and_the_cause(self):
+        self.runtime.finish()
+        for task, message in [(keep_view, "keeps a reference"), (write_read_view, "ValueError.*read-only"),
+                              (return_fraction, "converted to int64"), (return_nothing, "cannot be converted"),
+                              (return_undeclared, "declares none"), (call_runtime, "must not create a runtime")]:
+            pattern = rf"{task.__name__} at .*module_test.py:\d+ failed: .*{message}"
+            with self.subTest(message), self.assertRaisesRegex(reprise.Error, pattern), reprise.Runtime() as runtime:
+                tiles = runtime.create_partition(4, 1)
+                runtime.launch(task, runtime.create_field("field", tiles)[tiles[0]])
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,35 @@
+// The Python module, from an installed and moved prefix.
+#include "packaging/installed_package.hpp"
+
+namespace reprise::testing {
+namespace {
+
+using Python = InstalledPackage;
+
+TEST_F(Python, ModuleWorksInOneProcess) { run_script(REPRISE_PYTHON " $source/tests/python/module_test.py"); }
+
+TEST_F(Python, ProgramSurvivesACrashWithTheSequentialResult) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"(
+    export PYTHONHASHSEED=0
+    reprise run --sequential -- $python $source/tests/python/model.py expected > expected.txt
+    reprise run --nodes 3 --workers 2 --report report.json -- $python $source/tests/python/model.py output crashed > output.txt
+    diff -r expected output; diff expected.txt output.txt
+    wc -l < output.txt; ls output | wc -l; jq '.recoveries[0].resumed_position > 0' report.json)");
+  EXPECT_EQ(output, "5\n41\ntrue\n");
+}
+
+TEST_F(Python, LibraryInAFortranModelSurvivesACrash) {
+  const std::string output = run_script(R"(
+    gfortran $source/tests/python/embedding_model.f90 -o model $(pkg-config --cflags --libs reprise-fortran) -lreprise_python
+    cp $source/tests/python/diagnostics.py .
+    PYTHONPATH=. CRASH_MARKER=crashed reprise run --nodes 3 --workers 2 --report report.json -- ./model
+    jq '.recoveries[0].resumed_position > 0' report.json)");
+  std::string expected;
+  for (int step = 1; step <= 20; ++step) {
+    expected += "step " + std::to_string(step) + "\nenergy " + std::to_string(100 * step * step) + ".0\n";
+  }
+  EXPECT_EQ(output, expected + "true\n");
+}
+
+}  // namespace
+}  // namespace reprise::testing
