@@ -85,6 +85,7 @@ class StepTimer {
     // A resume leaves out the earliest marks, so the step numbers are counted back from the latest.
     const std::vector<double> marks = runtime_.collect_times();
     std::uint64_t step = end_step_ - marks.size();
+    if (std::exchange(collected_end_step_, end_step_) != step) previous_mark_.reset();
     for (const double mark : marks) {
       if (previous_mark_) {
         const double seconds = std::max(0.0, mark - *previous_mark_);
@@ -101,6 +102,7 @@ class StepTimer {
   StepObserver observer_;
   StepHistogram histogram_;
   std::uint64_t end_step_ = 0;
+  std::uint64_t collected_end_step_ = 0;
   std::optional<double> previous_mark_;
   reprise::Statistics warmup_statistics_;
   reprise::Statistics statistics_;

@@ -47,7 +47,7 @@ struct ResumePoint {
 
 class CheckpointService {
  public:
-  enum class Request { none, checkpoint, checkpoint_and_stop };
+  enum class Request { none, checkpoint, checkpoint_and_stop, checkpoint_and_stand_by };
 
   /// Returns the `size` bytes of memory that receive tile `key`.
   using TileDestination = std::function<std::span<std::byte>(TileKey key, std::size_t size)>;
@@ -58,7 +58,8 @@ class CheckpointService {
   // checkpoint begins on a node only after that node has seen the previous one acknowledged.
 
   /// Polled on node 0, about once a millisecond, while no checkpoint is in progress. After checkpoint_and_stop is
-  /// acknowledged, the runtime calls Supervisor::stop_run on every node.
+  /// acknowledged, the runtime calls Supervisor::stop_run on every node. With checkpoint_and_stand_by, it waits at the
+  /// checkpoint for that, and calls Supervisor::stand_by.
   virtual Request poll_request() = 0;
   /// Called at the program point that finish_resume() reaches after a restart.
   virtual void begin_checkpoint(CheckpointId id) = 0;

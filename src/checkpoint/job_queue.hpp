@@ -19,6 +19,7 @@ class JobQueue {
   ~JobQueue();
 
   void submit_job(std::function<void()> job);
+  Duration get_cpu_time() { return thread_->get_cpu_time(); }
 
  private:
   void run_jobs();

@@ -19,7 +19,6 @@ constexpr std::size_t large_chunk_bytes = std::size_t{240} << 10;
 constexpr std::size_t max_reported_failures = 4;
 constexpr Duration first_retry_pause = 10ms;
 constexpr Duration max_retry_pause = 2s;
-constexpr Duration status_delay = 1s;  // Shorter waits are normal while a failed node is being removed.
 
 /// Returns the longest prefix of `blocks` that one request can read.
 std::span<const Block> get_first_batch(std::span<const Block> blocks) {
@@ -290,7 +289,7 @@ std::string ReplicatedStore::retry_until_success(std::string_view activity, cons
       return std::move(reply.data);
     }
     // Repeated, because the success of another thread's activity clears the status.
-    if (clock_.get_time() >= start_time + status_delay) {
+    if (clock_.get_time() >= start_time + options_.status_delay) {
       is_reported = true;
       options_.observer->report_storage_status(fmt::format("{} is waiting: {}", activity, reply.data));
     }

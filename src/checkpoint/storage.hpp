@@ -50,6 +50,7 @@ class StorageServer {
   virtual void set_membership(std::uint64_t epoch, std::vector<StoragePeer> peers) = 0;
   /// Call on every live agent, once `record` is acknowledged and no earlier. Deletes what `record` supersedes.
   virtual void collect_garbage(const CommitRecord& record) = 0;
+  virtual Duration get_cpu_time() = 0;
 };
 
 std::unique_ptr<StorageServer> create_storage_server(Platform& platform, std::unique_ptr<Listener> listener,
@@ -86,6 +87,8 @@ struct StorageClientOptions {
   bool has_final_checkpoint = true;
   Duration checkpoint_interval = std::chrono::seconds(60);  ///< Zero disables automatic checkpoints.
   Duration request_timeout = std::chrono::seconds(30);      ///< After this long, another server is tried.
+  /// The observer learns of a wait after this time. Shorter waits are normal while a failed node is being removed.
+  Duration status_delay = std::chrono::seconds(1);
   std::shared_ptr<StorageObserver> observer;
   std::function<void()> wake_runtime;                       ///< Transport::wake of the runtime's transport.
   std::shared_ptr<storage::CheckpointParticipant> outputs;  ///< Required. Set by create_cluster_output_service().
@@ -97,8 +100,10 @@ class StorageClient : public CheckpointService {
   virtual void acknowledge_checkpoint(std::uint64_t position) = 0;
   /// Thread-safe. On node 0, makes poll_request() return checkpoint_and_stop.
   virtual void request_stop() = 0;
-  /// Thread-safe. On node 0, makes poll_request() return checkpoint once.
-  virtual void request_checkpoint() = 0;
+  /// Thread-safe. On node 0, makes poll_request() return `request` once.
+  virtual void request_checkpoint(Request request) = 0;
+  /// Thread-safe. The time spent on snapshots and replication so far.
+  virtual Duration get_cpu_time() = 0;
 };
 
 std::shared_ptr<StorageClient> create_storage_client(Platform& platform, StorageClientOptions options);

@@ -18,6 +18,8 @@ namespace {
 constexpr std::size_t max_bounded_job_count = 128;
 /// In bytes per second. Sending and storing three copies at this rate takes about a fifth of a core.
 constexpr std::uint64_t upload_rate_per_worker = std::uint64_t{40} << 20;
+constexpr Duration max_snapshot_time_per_byte(2);
+constexpr std::size_t min_snapshot_bytes = std::size_t{128} << 10;  ///< A small tile may complete a batch of the spool.
 /// The log goes to the writer in pieces that end at multiples of this, so that only the writer buffers a whole block.
 constexpr std::size_t log_piece_bytes = log_block_bytes / 16;
 
@@ -60,12 +62,14 @@ class Client final : public StorageClient {
     wake_runtime();
   }
 
-  void request_checkpoint() override { is_checkpoint_requested_ = true; }
+  void request_checkpoint(Request request) override { request_ = request; }
+
+  Duration get_cpu_time() override { return jobs_.get_cpu_time() + Duration(snapshot_nanoseconds_); }
 
   Request poll_request() override {
     throw_if_failed();
     if (is_stop_requested_) return Request::checkpoint_and_stop;
-    if (is_checkpoint_requested_.exchange(false)) return Request::checkpoint;
+    if (request_ != Request::none) return request_.exchange(Request::none);
     const bool is_due = options_.checkpoint_interval > Duration::zero() &&
                         platform_.get_clock().get_time() - interval_start_.load() >= options_.checkpoint_interval;
     return is_due ? Request::checkpoint : Request::none;
@@ -79,7 +83,14 @@ class Client final : public StorageClient {
     submit_job([this, id, spool = spool_] { writer_.begin_checkpoint(id, *spool); });
   }
 
-  void save_tile(TileKey key, std::string_view bytes) override { spool_->add_tile(key, bytes); }
+  void save_tile(TileKey key, std::string_view bytes) override {
+    const Duration start_time = platform_.get_clock().get_time();
+    spool_->add_tile(key, bytes);
+    // The bound leaves out the time for which the thread was preempted.
+    snapshot_nanoseconds_ += std::min<Duration>(platform_.get_clock().get_time() - start_time,
+                                                max_snapshot_time_per_byte * std::max(bytes.size(), min_snapshot_bytes))
+                                 .count();
+  }
 
   void finish_checkpoint(std::string metadata) override {
     options_.outputs->mark_checkpoint();
@@ -217,7 +228,8 @@ class Client final : public StorageClient {
   std::atomic<int> unfinished_checkpoint_count_ = 0;
   std::atomic<Duration> interval_start_;
   std::atomic<bool> is_stop_requested_ = false;
-  std::atomic<bool> is_checkpoint_requested_ = false;
+  std::atomic<Request> request_ = Request::none;
+  std::atomic<Duration::rep> snapshot_nanoseconds_ = 0;
   std::atomic<bool> has_failed_ = false;
   std::string failure_;  ///< Constant once has_failed_ is set.
 

@@ -47,6 +47,8 @@ class Server final : public StorageServer {
     peers_ = std::make_shared<const std::vector<StoragePeer>>(std::move(peers));
   }
 
+  Duration get_cpu_time() override { return thread_->get_cpu_time() + relay_jobs_.get_cpu_time(); }
+
   void collect_garbage(const CommitRecord& record) override {
     {
       const std::scoped_lock lock(*monitor_);

@@ -93,7 +93,7 @@ class Launcher {
 
   void start_agent(NodeId id) {
     AgentSlot& slot = slots_[id];
-    auto [channel, agent_channel] = cluster::create_socket_pair();
+    auto [channel, agent_channel] = create_socket_pair();
     cluster::ChildProcess::Options options;
     options.arguments = starter_.create_command(id);
     options.descriptors = {{agent_channel.get(), STDIN_FILENO}, {agent_channel.get(), STDOUT_FILENO}};

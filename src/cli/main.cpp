@@ -44,8 +44,13 @@ void add_checkpoint_options(CLI::App& command, RunOptions& options) {
       ->excludes(resume, resume_from);
   command
       .add_option("--checkpoint-interval", options.checkpoint_interval_seconds,
-                  "Seconds between automatic checkpoints; 0 disables them and the final one")
-      ->check(create_seconds_validator(0))
+                  "Seconds between automatic checkpoints; 0 disables them and the final one [default: 50 times their "
+                  "cost, and at least 1]")
+      ->check(create_seconds_validator(0));
+  command
+      .add_option("--standby", options.standby,
+                  "How a worker keeps a process ready that recovers without a fast-forward")
+      ->check(CLI::IsMember({"fork", "follower", "off"}))
       ->capture_default_str();
   command.add_option("--checkpoint-directory", options.checkpoint_directory,
                      "Keep this run's checkpoints in a directory that all nodes share, instead of on three nodes");
@@ -82,7 +87,7 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   command.add_flag("--quiet", options.is_quiet, "Print no progress lines");
   command
       .add_option("--failure-timeout", options.failure_timeout_seconds,
-                  "Seconds of silence after which a node has failed [default: 4, or 10 above 64 nodes]")
+                  "Seconds of silence after which a node has failed [default: 1 to 10, by the measured delays]")
       ->check(create_seconds_validator(0.2));
   command
       .add_option("--startup-timeout", options.startup_timeout_seconds,

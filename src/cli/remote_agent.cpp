@@ -116,12 +116,12 @@ void run_remote_agent() {
 
   const auto config = cluster::decode_line<cluster::ProcessConfig>(receive_line(reader));
   const Descriptor lock = lock_directory(config.agent.directory);
-  auto [agent_input, agent_input_writer] = cluster::create_pipe();
+  auto [agent_input, agent_input_writer] = create_pipe();
   dup2(agent_input.get(), STDIN_FILENO);
   // The agent receives these signals through a descriptor, so every thread must block them.
   const Descriptor signals = block_signals({SIGTERM, SIGUSR1, SIGINT});
   prefetch_hosts(config.agent.nodes);
-  auto [acknowledgements, acknowledgement_writer] = cluster::create_pipe();
+  auto [acknowledgements, acknowledgement_writer] = create_pipe();
   LineReader acknowledgement_reader(acknowledgements.get());
   std::thread(handle_commands, std::ref(reader), std::move(agent_input_writer), std::move(acknowledgement_writer))
       .detach();

@@ -103,8 +103,7 @@ class RemoteLauncher {
     const Address& address = plan_.nodes[id];
     // The node's index only labels the process.
     nodes_[id].connection = std::make_unique<Connection>(
-        plan_.wrap_command(address.host, {executable_, "remote-agent", std::to_string(id)}),
-        cluster::create_socket_pair());
+        plan_.wrap_command(address.host, {executable_, "remote-agent", std::to_string(id)}), create_socket_pair());
     SetupRequest request = plan_.request;
     request.host = plan_.host_addresses.contains(address.host) ? plan_.host_addresses[address.host] : address.host;
     request.port = address.port;

@@ -77,7 +77,13 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   agent.is_store_external = !options.store_endpoints.empty();
   agent.should_replace_slow_workers = should_replace_slow_workers(options, nodes);
   agent.is_shared_memory_enabled = options.transport == "auto";
-  agent.checkpoint_interval = to_duration(options.checkpoint_interval_seconds);
+  if (options.checkpoint_interval_seconds)
+    agent.checkpoint_interval = to_duration(*options.checkpoint_interval_seconds);
+  agent.is_checkpoint_interval_adaptive = !options.checkpoint_interval_seconds;
+  agent.is_failure_timeout_adaptive = !options.failure_timeout_seconds;
+  agent.core_percent = std::max<std::size_t>(1, 100 * core_count / colocated_count);
+  if (options.standby == "follower") agent.standby_mode = cluster::StandbyMode::follower;
+  if (options.standby == "off" || options.is_sequential) agent.standby_mode = cluster::StandbyMode::off;
   agent.failure_timeout = options.failure_timeout_seconds ? to_duration(*options.failure_timeout_seconds)
                                                           : cluster::get_default_failure_timeout(nodes.size());
   if (options.startup_timeout_seconds) agent.startup_timeout = to_duration(*options.startup_timeout_seconds);

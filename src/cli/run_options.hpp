@@ -29,7 +29,8 @@ struct RunOptions {
   bool is_changed_program_accepted = false;
   bool is_math_portable = false;
   bool is_overwrite = false;
-  double checkpoint_interval_seconds = 60;
+  std::optional<double> checkpoint_interval_seconds;
+  std::string standby = "fork";
   std::optional<double> failure_timeout_seconds;
   std::optional<double> startup_timeout_seconds;
   std::string report_path;

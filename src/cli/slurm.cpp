@@ -12,7 +12,7 @@ namespace reprise::cli {
 namespace {
 
 std::vector<std::string> read_command_lines(std::vector<std::string> command) {
-  auto [output, child_output] = cluster::create_pipe();
+  auto [output, child_output] = create_pipe();
   cluster::ChildProcess::Options options;
   options.arguments = std::move(command);
   options.descriptors = {{child_output.get(), STDOUT_FILENO}};

@@ -8,7 +8,9 @@
 #include "cluster/checkpoint_choice.hpp"
 #include "cluster/coordinator.hpp"
 #include "cluster/election.hpp"
+#include "cluster/member_tree.hpp"
 #include "cluster/shared_options.hpp"
+#include "cluster/succession.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -29,7 +31,7 @@ class Agent {
   Outcome run() {
     while (!is_done_) {
       Duration wake_time = tick_time_;
-      if (is_idle() && !election_) wake_time = std::min(wake_time, election_time_);
+      if (is_idle() && !election_ && !succession_) wake_time = std::min(wake_time, election_time_);
       if (const auto delivery = node_.peers.receive(std::max(Duration(0), wake_time - node_.get_time()))) {
         delivery->message ? dispatch(delivery->peer, *delivery->message) : handle_lost_peer(delivery->peer);
       }
@@ -70,9 +72,11 @@ class Agent {
     }
     if (const auto* join = std::get_if<Join>(&message)) return handle_join(peer, *join);
     if (std::holds_alternative<RunInProgress>(message)) is_restart_ = true;
+    if (std::holds_alternative<Redirect>(message)) node_.former_neighbours.erase(peer);
     if (const auto* redirect = std::get_if<Redirect>(&message)) return handle_redirect(*redirect);
     if (const auto* probe = std::get_if<Probe>(&message)) return handle_probe(peer, *probe);
     if (const auto* prepare = std::get_if<Prepare>(&message)) return handle_prepare(peer, *prepare);
+    if (const auto* request = std::get_if<SuccessionRequest>(&message)) return handle_succession(peer, *request);
     if (const auto* start = std::get_if<EpochStart>(&message)) return handle_start(peer, *start);
     if (member_) {
       member_->handle_message(peer, message);
@@ -80,14 +84,17 @@ class Agent {
       if (heartbeat != nullptr && heartbeat->is_periodic && heartbeat->epoch == member_->get_state().epoch)
         align_tick();
     }
+    const auto* promise = std::get_if<Promise>(&message);
+    if (succession_ && promise != nullptr) succession_->handle_promise(peer, *promise);
     if (!election_) return;
     if (const auto* presence = std::get_if<ProbeResponse>(&message)) election_->handle_presence(peer, *presence);
-    if (const auto* promise = std::get_if<Promise>(&message)) election_->handle_promise(peer, *promise);
+    if (promise != nullptr) election_->handle_promise(peer, *promise);
   }
 
   void handle_lost_peer(NodeId peer) {
     if (member_) member_->handle_lost_peer(peer);
     if (election_) election_->handle_lost_peer(peer);
+    if (succession_) succession_->handle_lost_peer(peer);
     if (awaited_farewells_) awaited_farewells_->erase(peer);
   }
 
@@ -106,6 +113,9 @@ class Agent {
     if (member_) member_->handle_tick();
     if (coordinator_) coordinator_->handle_tick();
     if (election_) election_->handle_tick();
+    if (succession_) succession_->handle_tick();
+    node_.timeout.handle_tick();
+    node_.standbys.handle_tick();
     const std::string error = node_.state_file.get_error();
     if (!error.empty() && state_error_.empty()) {
       node_.log(fmt::format("{} is unavailable until it can write: {}", node_.describe(config_.id), error));
@@ -144,7 +154,9 @@ class Agent {
 
   void handle_redirect(const Redirect& redirect) {
     if (member_ || redirect.coordinator == config_.id || (election_ && !election_->is_probing())) return;
-    const bool was_candidate = election_ != nullptr;
+    if (succession_ && !succession_->is_root()) return;
+    const bool was_candidate = election_ || succession_;
+    if (std::exchange(succession_, nullptr)) promise_expiry_time_ = {};
     probe_expiry_time_ = {};
     election_.reset();
     // If this coordinator cannot be reached, the next election follows after the delay.
@@ -190,8 +202,31 @@ class Agent {
     if (prepare.epoch <= node_.state.promised_epoch) return node_.peers.send(peer, Promise{prepare.epoch, {}});
     if (member_) leave_epoch(peer, " has begun a new epoch");
     if (peer != config_.id) election_.reset();
-    node_.state.promised_epoch = prepare.epoch;
-    promised_peer_ = peer;
+    succession_.reset();
+    promise_epoch(prepare.epoch, peer, peer);
+  }
+
+  void handle_succession(NodeId peer, const SuccessionRequest& request) {
+    const Member self{config_.id, node_.incarnation};
+    const bool is_listed = std::ranges::count(request.workers, self) + std::ranges::count(request.spares, self) != 0;
+    const NodeState& state = node_.state;
+    if (!is_listed || !is_current_ || state.last_epoch + 1 != request.epoch || state.promised_epoch >= request.epoch) {
+      const bool is_in_later_epoch = member_ && state.last_epoch >= request.epoch;
+      return node_.peers.send(peer,
+                              is_in_later_epoch ? Message(Redirect{coordinator_id_}) : Promise{request.epoch, {}});
+    }
+    election_.reset();
+    // The request is forwarded first, because the exit of the program takes milliseconds.
+    succession_ = std::make_unique<Succession>(node_, request);
+    promise_epoch(request.epoch, request.workers[0].node, config_.id);
+    if (member_) leave_epoch(member_->get_failure().value_or(request.failure));
+  }
+
+  /// Once the promise to `candidate` is durable, it is sent to `recipient`.
+  void promise_epoch(std::uint64_t epoch, NodeId candidate, NodeId recipient) {
+    node_.state.promised_epoch = epoch;
+    promised_peer_ = candidate;
+    promise_recipient_ = recipient;
     promise_version_ = node_.save_state();
     promise_expiry_time_ = node_.get_time() + config_.failure_timeout;
     postpone_election(config_.failure_timeout);
@@ -203,24 +238,35 @@ class Agent {
     const bool is_saved = node_.state_file.is_saved(*promise_version_);
     if (!is_saved && node_.state_file.get_error().empty()) return;
     promise_version_.reset();
-    node_.peers.send(promised_peer_,
+    node_.peers.send(promise_recipient_,
                      Promise{node_.state.promised_epoch, is_saved ? std::optional(create_presence()) : std::nullopt});
   }
 
+  void announce_plan(const std::variant<EpochStart, Outcome>& plan, const std::vector<NodeId>& present_nodes) {
+    if (const auto* outcome = std::get_if<Outcome>(&plan)) return announce_outcome(*outcome, present_nodes);
+    const auto& start = std::get<EpochStart>(plan);
+    node_.peers.send(start.workers[0].node, start);
+    cancel_election();
+  }
+
+  void advance_succession() {
+    const auto plan = succession_->process_events(idle_time_);
+    if (!succession_->is_finished()) return;
+    if (succession_->is_root() && !plan) election_time_ = node_.get_time();
+    succession_.reset();
+    if (plan) announce_plan(*plan, {expected_nodes_.begin(), expected_nodes_.end()});
+  }
+
   void advance_election() {
+    if (succession_) return advance_succession();
     if (!election_ && node_.get_time() >= election_time_) {
       const NodeState& state = node_.state;
       const std::uint64_t failed_epoch = state.rank || state.last_epoch == 0 ? state.last_epoch : state.last_epoch - 1;
       election_ = std::make_unique<Election>(node_, Probe{failed_epoch, true}, expected_nodes_, idle_time_);
     }
     if (!election_) return;
-    const auto plan = election_->advance();
-    if (plan && std::holds_alternative<Outcome>(*plan)) {
-      announce_outcome(std::get<Outcome>(*plan), election_->get_present_nodes());
-    } else if (plan) {
-      const auto& start = std::get<EpochStart>(*plan);
-      node_.peers.send(start.workers[0].node, start);
-      cancel_election();
+    if (const auto plan = election_->advance()) {
+      announce_plan(*plan, election_->get_present_nodes());
     } else if (election_->is_lost()) {
       election_.reset();
       election_time_ = node_.get_time();
@@ -244,6 +290,7 @@ class Agent {
     const bool is_spare = std::ranges::count(start.state.spares, Member{config_.id, node_.incarnation}) != 0;
     if (epoch < node_.state.promised_epoch || !(is_worker || is_spare)) return;
     election_.reset();
+    succession_.reset();
     reset_member();
     promise_version_.reset();
     promise_expiry_time_ = probe_expiry_time_ = {};
@@ -254,7 +301,7 @@ class Agent {
       node_.printed_lines = {start.printed_line_count, node_.state.failed_run_lines};
     node_.printed_lines.raise_line_count(start.printed_line_count);
     coordinator_id_ = start.workers[0].node;
-    const auto rank = is_worker ? std::optional<std::uint32_t>(worker - start.workers.begin()) : std::nullopt;
+    const auto rank = find_rank(start.workers, config_.id);
     member_ = std::make_unique<EpochMember>(node_, start, rank);
     if (rank == 0) coordinator_ = std::make_unique<Coordinator>(node_, *member_);
   }
@@ -277,6 +324,8 @@ class Agent {
 
   void leave_epoch(const Failure& failure) {
     member_->forward_end(failure);
+    const auto request = plan_succession(config_, member_->get_workers(), member_->get_state(), failure);
+    if (request && !succession_) node_.peers.send(request->workers[0].node, *request);
     const std::vector<NodeId> workers = get_node_ids(member_->get_workers());
     expected_nodes_ = {workers.begin(), workers.end()};
     if (node_.state.rank == 0 || !config_.has_launcher) {
@@ -290,14 +339,16 @@ class Agent {
     silent_neighbours_ = member_->get_silent_neighbours();
     idle_time_ = node_.get_time();
     reset_member();
-    election_time_ = node_.get_time() + get_election_delay(node_.state.rank.value_or(config_.nodes.size()));
+    election_time_ = std::max(node_.get_time(), promise_expiry_time_) +
+                     get_election_delay(node_.state.rank.value_or(config_.nodes.size()));
+    if (request) postpone_election(config_.get_heartbeat_interval());
   }
 
   /// An agent that is terminated alone leaves as a failed node. Without an epoch there is nothing to checkpoint.
   void check_termination() {
     if (!node_.host.is_termination_requested() || outcome_ || (member_ && member_->get_state().is_stopping)) return;
     const bool is_recovering = !member_ && is_current_;
-    if (++termination_tick_count_ > (is_recovering ? 2 : 1) * heartbeats_per_timeout) is_done_ = true;
+    if (++termination_tick_count_ > (is_recovering ? 2 : 1) * config_.get_heartbeats_per_timeout()) is_done_ = true;
   }
 
   // Ending the run. Agents stay until all have the outcome, so that none is left waiting for a quorum.
@@ -306,7 +357,9 @@ class Agent {
     outcome_ = outcome;
     exit_time_ = node_.get_time() + 2 * config_.failure_timeout;
     election_.reset();
+    succession_.reset();
     reset_member();
+    node_.standbys.clear();
     if (record_program_end(outcome, node_.state)) node_.save_state();
     node_.host.emit_event(outcome);
     if (config_.has_launcher || !is_current_) return;
@@ -350,6 +403,7 @@ class Agent {
   void process_events() {
     if (!outcome_) node_.confirm_printed_lines();
     send_promise();
+    node_.standbys.process_events();
     if (member_) process_member_events();
     if (coordinator_ && coordinator_->get_outcome()) {
       std::vector<NodeId> members = get_node_ids(member_->get_workers());
@@ -382,7 +436,9 @@ class Agent {
   NodeId coordinator_id_ = 0;  ///< The last known one.
   std::set<NodeId> expected_nodes_;
   std::unique_ptr<Election> election_;
+  std::unique_ptr<Succession> succession_;
   NodeId promised_peer_ = 0;
+  NodeId promise_recipient_ = 0;
   std::optional<std::uint64_t> promise_version_;  ///< Set while a promise waits for the state file.
   Duration promise_expiry_time_{};                ///< Until then, other candidates get no answer.
   Duration probe_expiry_time_{};  ///< Until then, a candidate counts on this agent, so it sends no Join.

@@ -14,12 +14,20 @@ namespace reprise::cluster {
 enum class Service : std::uint16_t { agent, storage, transport, store_client, store_peer };
 inline constexpr std::uint16_t ports_per_node = 5;
 
+inline constexpr std::size_t max_small_run_node_count = 64;
+
 inline Duration get_default_failure_timeout(std::size_t node_count) {
-  return std::chrono::seconds(node_count <= 64 ? 4 : 10);
+  return std::chrono::seconds(node_count <= max_small_run_node_count ? 4 : 10);
 }
 
-/// A peer has failed after this many heartbeat intervals of silence.
-inline constexpr std::uint32_t heartbeats_per_timeout = 8;
+/// How a worker keeps a process ready for a recovery. Unless it is `off`, a spare has a follower.
+enum class StandbyMode : std::uint8_t {
+  off,
+  fork,
+  /// For a program that cannot fork. Off by default, because it repeats the program's own work, memory and side effects
+  /// on every worker. See journal/fast-recovery.md.
+  follower
+};
 
 struct AgentConfig {
   NodeId id = 0;
@@ -45,7 +53,11 @@ struct AgentConfig {
   RuntimeOptions options;
   bool is_shared_memory_enabled = false;
   Duration checkpoint_interval = std::chrono::seconds(60);
+  bool is_checkpoint_interval_adaptive = false;  ///< A CheckpointSchedule replaces `checkpoint_interval`.
   Duration failure_timeout = get_default_failure_timeout(1);
+  bool is_failure_timeout_adaptive = false;  ///< `failure_timeout` is only the upper bound of a FailureTimeout.
+  StandbyMode standby_mode = StandbyMode::fork;
+  std::uint32_t core_percent = 100;  ///< This node's share of its machine, in percent of one core. At least 1.
   /// If set, a quorum of newly started agents treats the others as lost after this time. See can_form_epoch().
   std::optional<Duration> startup_timeout;
 
@@ -58,7 +70,10 @@ struct AgentConfig {
   [[nodiscard]] StoragePeer get_storage_peer(NodeId node) const {
     return {node, is_local ? std::to_string(node) : nodes.at(node).host, get_address(node, Service::storage)};
   }
-  [[nodiscard]] Duration get_heartbeat_interval() const { return failure_timeout / heartbeats_per_timeout; }
+  [[nodiscard]] Duration get_heartbeat_interval() const {
+    return (is_failure_timeout_adaptive ? get_default_failure_timeout(1) : failure_timeout) / 8;
+  }
+  [[nodiscard]] std::uint32_t get_heartbeats_per_timeout() const { return failure_timeout / get_heartbeat_interval(); }
   /// Any two quorums have a node in common: a quorum is a majority, or exactly half of the nodes with node 0.
   [[nodiscard]] bool is_quorum(std::size_t node_count, bool has_node_zero) const {
     return 2 * node_count + (has_node_zero ? 1 : 0) > nodes.size();

@@ -20,13 +20,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadSummary, busiest_workers, busy_histogram,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacedWorker, node, rank, busy_ratio, slowdown)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replacement, epoch, workers, tasks_per_hour, estimated_cost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowNode, slowdown, run_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacementHistory, run_time, pending, slow_nodes, work_ratios, wasted_time,
-                                   ineffective_replacement_count, backoff_end_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplacementHistory, run_time, pending, slow_nodes, work_ratios,
+                                                wasted_time, ineffective_replacement_count, backoff_end_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes)
 // The state files of release 0.1.0 lack `replacements`.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
                                                 kill_count, link_failure_count, excluded_nodes, replacements,
                                                 first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count,
-                                                end_epoch, end_exit_status)
+                                                end_epoch, end_exit_status, earlier_report)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineHashes, first_index, hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines)
@@ -34,7 +35,6 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreMember, node, incarnation, name, is_foun
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time, mismatch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, is_in_progress)
@@ -43,16 +43,18 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, store,
                                    is_store_member_running, failure, silent_neighbours, shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, failure, workers, spares)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, presence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, store, spares,
-                                   is_stopping, join_count)
+                                   is_stopping, join_count, lagging_spares)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, workers, printed_line_count, state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
-                                   task_position)
+                                   task_position, heartbeat_delay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_stopped, terminating_count,
-                                   failed_store_members, storage_status)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, load)
+                                   failed_store_members, storage_status, is_all_standing_by, standby_state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, load, heartbeat_delay,
+                                   checkpoint_cost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeAck, is_reply)
@@ -68,7 +70,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_w
                                    shared_directory, extra_directories, is_local, has_launcher, is_resume, is_restart,
                                    is_store_external, should_replace_slow_workers, options, is_shared_memory_enabled,
                                    checkpoint_interval, failure_timeout, startup_timeout, is_changed_program_accepted,
-                                   is_math_portable, has_fma, resume_name, kept_checkpoint_count)
+                                   is_math_portable, has_fma, resume_name, kept_checkpoint_count,
+                                   is_checkpoint_interval_adaptive, is_failure_timeout_adaptive, standby_mode,
+                                   core_percent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, store_endpoints, store_tls)
 
@@ -99,8 +103,7 @@ template std::string encode_line(const Event&);
 template Event decode_line(std::string_view);
 template std::string encode_line(const ProcessConfig&);
 template ProcessConfig decode_line(std::string_view);
-template std::string encode_line(const ProgramConfig&);
-template std::string encode_line(const ProgramCommand&);
+template std::string encode_line(const AgentMessage&);
 template ProgramMessage decode_line(std::string_view);
 
 }  // namespace reprise::cluster

@@ -6,7 +6,7 @@
 
 namespace reprise::cluster {
 
-/// `T` is Message, Event, Checkpoint, NodeState, ProgramConfig, ProgramCommand, ProgramMessage or ProcessConfig.
+/// `T` is Message, Event, Checkpoint, NodeState, AgentMessage, ProgramMessage or ProcessConfig.
 template <class T>
 std::string encode(const T& value);
 template <class T>

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/member_tree.hpp"
+
 namespace reprise::cluster {
 namespace {
 
@@ -23,14 +25,14 @@ Outcome create_stop_outcome(const EpochState& state) {
 Coordinator::Coordinator(Node& node, EpochMember& member) : node_(node), member_(member) {
   member.set_root_observer(*this);
   const std::size_t worker_count = member_.get_workers().size();
-  if (is_recovering_) {
+  if (is_recovering_ && state_.history.recoveries.back().epoch == state_.epoch) {
     const Recovery& recovery = state_.history.recoveries.back();
     node.log(fmt::format(
         "epoch {} starts on {} of {} nodes from {}; cause: {}", state_.epoch, worker_count,
         node.config.target_worker_count,
         state_.checkpoint ? fmt::format("the checkpoint at task {}", recovery.resumed_position) : "the beginning",
         recovery.cause));
-  } else if (worker_count < node.config.target_worker_count) {
+  } else if (!state_.checkpoint && worker_count < node.config.target_worker_count) {
     node.log(fmt::format("starting on {} of {} nodes; the others can join at a checkpoint", worker_count,
                          node.config.target_worker_count));
   }
@@ -50,6 +52,8 @@ void Coordinator::handle_program_event(const ProgramEvent& event) {
   if (message == nullptr) return;
   if (const auto* request = std::get_if<CommitRequest>(message)) committer_.request_commit(request->record);
   if (const auto* restore = std::get_if<RestoreTime>(message)) recovery_timer_.add_restore_time(restore->duration);
+  if (schedule_ && std::holds_alternative<SnapshotEnd>(*message)) schedule_->handle_snapshot_end(node_.get_time());
+  if (schedule_ && std::holds_alternative<CommitRequest>(*message)) schedule_->handle_commit_request(node_.get_time());
   node_.state.task_position = program_.get_node_report().task_position;
   if (program_.get_node_report().is_finishing) committer_.bypass_own_store();
 }
@@ -57,29 +61,55 @@ void Coordinator::handle_program_event(const ProgramEvent& event) {
 void Coordinator::handle_tick() {
   output_.save_line_count();
   no_quorum_tick_count_ = member_.has_quorum(&SubtreeProgress::saved_sequence, 0) ? 0 : no_quorum_tick_count_ + 1;
-  if (no_quorum_tick_count_ > heartbeats_per_timeout) {
+  if (no_quorum_tick_count_ > node_.config.get_heartbeats_per_timeout()) {
     member_.fail(Failure::Kind::node_lost, node_.config.id,
                  "the workers and the remaining spares are no longer a majority");
   }
   slow_workers_.handle_load(member_.aggregate_load());
   const NodeReport& report = program_.get_node_report();
-  node_.host.emit_event(Progress{report.task_position, report.is_fast_forwarding, member_.aggregate_subtree().report});
+  const SubtreeState total = member_.aggregate_subtree();
+  node_.host.emit_event(Progress{report.task_position, report.is_fast_forwarding, total.report});
+  if (schedule_ && !handover_cause_ && schedule_->take_request(node_.get_time(), total.checkpoint_cost))
+    program_.request_checkpoint();
+  update_lagging_spares();
+}
+
+void Coordinator::update_lagging_spares() {
+  std::vector<NodeId> spares;
+  for (const auto& [id, child] : member_.get_children()) {
+    if (child.is_spare && child.subtree.progress.standby_state == StandbyState::lagging) spares.push_back(id);
+  }
+  if (spares == state_.lagging_spares) return;
+  EpochState state = state_;
+  state.lagging_spares = std::move(spares);
+  member_.apply_state(std::move(state));
 }
 
 void Coordinator::acknowledge_checkpoint(EpochState state) {
   const bool has_progressed = state.sequence > 1 && !program_.get_node_report().is_finishing &&
                               state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
-  const auto replacement_cause = has_progressed ? slow_workers_.handle_acknowledgement(state.history) : std::nullopt;
+  if (schedule_ && state.sequence > 1) schedule_->handle_acknowledgement();
+  if (node_.get_time() - start_time_ > exclusion_time) state.history.excluded_nodes.clear();
+  // The programs wait for the checkpoint of a handover, so one is requested only right after another has succeeded.
+  const bool may_hand_over = has_progressed && !handover_cause_ && !state.is_stopping;
+  if (may_hand_over) handover_cause_ = slow_workers_.handle_acknowledgement(state.history);
   member_.apply_state(std::move(state));
-  if (replacement_cause) member_.fail(Failure::Kind::slow_worker, node_.config.id, *replacement_cause);
-
-  if (!has_progressed || state_.is_stopping || member_.get_workers().size() >= node_.config.target_worker_count) return;
-  const bool is_exclusion_over = node_.get_time() - start_time_ > exclusion_time;
-  for (const Member& spare : state_.spares) {
-    if (is_exclusion_over || std::ranges::count(state_.history.excluded_nodes, spare.node) == 0) {
-      member_.fail(Failure::Kind::rejoin, spare.node, node_.describe(spare.node) + " rejoins the run");
-    }
+  if (!may_hand_over) return;
+  for (const Member& spare : list_available_spares(state_)) {
+    if (!handover_cause_ && member_.get_workers().size() < node_.config.target_worker_count &&
+        member_.get_children().at(spare.node).subtree.progress.standby_state == StandbyState::ready)
+      handover_cause_ = node_.describe(spare.node) + " rejoins the run";
   }
+  if (handover_cause_) program_.request_checkpoint(CheckpointService::Request::checkpoint_and_stand_by);
+}
+
+void Coordinator::hand_over(const RunReport& report) {
+  const std::string cause = handover_cause_.value();
+  node_.log(fmt::format("at the checkpoint at task {}, {}", state_.history.acknowledged_task_count, cause));
+  EpochState state = state_;
+  merge_reports(state.history.earlier_report, report);
+  member_.apply_state(std::move(state));
+  member_.fail(Failure::Kind::handover, node_.config.id, cause);
 }
 
 void Coordinator::check_end(const SubtreeState& total) {
@@ -108,6 +138,7 @@ void Coordinator::check_end(const SubtreeState& total) {
   }
   if (!outcome || !output_.flush()) return;
   outcome->report = total.report;
+  merge_reports(outcome->report, state_.history.earlier_report);
   outcome->recoveries = state_.history.recoveries;
   outcome_ = std::move(outcome);
 }
@@ -121,8 +152,10 @@ void Coordinator::process_events() {
   if (const auto mark = output_.print_until(committer_.get_requested_position())) committer_.begin_commit(*mark);
   if (progress.is_all_running) {
     is_recovering_ = false;
+    if (!schedule_ && node_.config.is_checkpoint_interval_adaptive) schedule_.emplace(node_.get_time());
     recovery_timer_.handle_progress(program_.get_node_report().task_position);
   }
+  if (progress.is_all_standing_by) return hand_over(total.report);
   // SIGTERM on a minority of the nodes, as at the shutdown of one machine, is a node failure.
   if (!state_.is_stopping && 2 * progress.terminating_count > member_.get_workers().size()) {
     node_.log("received SIGTERM; stopping after a final checkpoint");

@@ -29,6 +29,9 @@ class Coordinator final : public RootObserver {
   [[nodiscard]] bool is_output_blocked() const override { return output_.is_blocked(); }
 
   void acknowledge_checkpoint(EpochState state);
+  void update_lagging_spares();
+  /// Ends the epoch once all programs stand by.
+  void hand_over(const RunReport& report);
   void check_end(const SubtreeState& total);
 
   Node& node_;
@@ -42,6 +45,8 @@ class Coordinator final : public RootObserver {
   SlowWorkerMonitor slow_workers_{node_, member_.get_start(), state_, program_};
   RecoveryTimer recovery_timer_{node_, member_};
   bool is_recovering_ = !state_.history.recoveries.empty();
+  std::optional<CheckpointSchedule> schedule_;
+  std::optional<std::string> handover_cause_;
   std::string storage_status_;
   std::uint32_t no_quorum_tick_count_ = 0;
   std::optional<std::pair<Outcome, Duration>> relayed_error_;  ///< With the time of its arrival.

@@ -71,8 +71,8 @@ void Election::handle_tick() {
   std::vector<NodeId> targets;
   for (NodeId peer = 0; peer < node_.config.nodes.size(); ++peer) {
     const std::uint32_t age = tick_count_ - answer_ticks_[peer];
-    if (age > heartbeats_per_timeout) presences_.erase(peer);
-    if (!presences_.contains(peer) || age >= heartbeats_per_timeout / 2) targets.push_back(peer);
+    if (age > node_.config.get_heartbeats_per_timeout()) presences_.erase(peer);
+    if (!presences_.contains(peer) || age >= node_.config.get_heartbeats_per_timeout() / 2) targets.push_back(peer);
   }
   node_.peers.send(targets, Probe{probe_.failed_epoch, is_viable()});
   if (node_.get_time() >= report_time_) report_missing_nodes();
@@ -121,9 +121,7 @@ void Election::start_claim() {
   StoreConfig& store = proposal_.store;
   for (const auto& [peer, presence] : presences_) {
     proposal_.epoch = std::max(proposal_.epoch, presence.state.promised_epoch + 1);
-    if (std::pair(presence.store.epoch, presence.store.version) > std::pair(store.epoch, store.version)) {
-      store = presence.store;
-    }
+    if (is_newer_store(presence.store, store)) store = presence.store;
   }
   StoreConfig reachable_store;
   for (const StoreMember& member : store.members) {

@@ -1,5 +1,6 @@
 #include "cluster/epoch_member.hpp"
 #include "cluster/checkpoint_choice.hpp"
+#include "cluster/member_tree.hpp"
 
 #include <fmt/format.h>
 
@@ -8,7 +9,6 @@
 namespace reprise::cluster {
 namespace {
 
-constexpr std::uint32_t tree_fan_out = 8;
 constexpr std::size_t max_pending_event_count = 256;
 /// The spares and this many ranks save the number of printed lines, so that it survives the loss of two disks.
 constexpr std::uint32_t line_count_copy_count = 3;
@@ -26,24 +26,24 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   progress.terminating_count += other.terminating_count;
   std::ranges::copy(other.failed_store_members, std::back_inserter(progress.failed_store_members));
   if (progress.storage_status.empty()) progress.storage_status = other.storage_status;
-  total.report.tasks_analyzed += part.report.tasks_analyzed;
-  total.report.tasks_replayed += part.report.tasks_replayed;
-  total.report.peak_rss_bytes = std::max(total.report.peak_rss_bytes, part.report.peak_rss_bytes);
+  progress.is_all_standing_by &= other.is_all_standing_by;
+  total.checkpoint_cost = std::max(total.checkpoint_cost, part.checkpoint_cost);
+  merge_reports(total.report, part.report);
 }
 
 }  // namespace
 
+void merge_reports(RunReport& total, const RunReport& part) {
+  total.tasks_analyzed += part.tasks_analyzed;
+  total.tasks_replayed += part.tasks_replayed;
+  total.peak_rss_bytes = std::max(total.peak_rss_bytes, part.peak_rss_bytes);
+}
+
 EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32_t> rank)
     : node_(node), start_(std::move(start)), printed_line_count_(start_.printed_line_count), rank_(rank) {
-  const auto& workers = start_.workers;
-  if (rank != 0) parent_ = workers[rank ? (*rank - 1) / tree_fan_out : 0].node;
-  if (rank) {
-    const std::size_t first_child = std::size_t{*rank} * tree_fan_out + 1;
-    for (std::size_t child = first_child; child < std::min(first_child + tree_fan_out, workers.size()); ++child) {
-      children_[workers[child].node];
-    }
-    awaited_process_id_count_ += children_.size();
-  }
+  parent_ = find_parent(start_.workers, rank);
+  for (const NodeId child : list_worker_children(start_.workers, rank)) children_[child];
+  awaited_process_id_count_ += children_.size();
   if (rank == 0) {
     for (const Member& spare : start_.state.spares) children_[spare.node].is_spare = true;
   }
@@ -59,7 +59,14 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   update_storage_membership();
   save_state();
   node.apply_store_config(state_.store);
-  if (!rank) return;
+  if (state_.is_acknowledged && state_.checkpoint) update_standbys(state_.checkpoint->get_record());
+  if (!rank) {
+    probe_former_neighbours();
+    return;
+  }
+  const std::vector<NodeId> neighbours = get_child_ids();
+  node.former_neighbours = {neighbours.begin(), neighbours.end()};
+  if (parent_) node.former_neighbours.insert(*parent_);
   program_.emplace(node, start_, *rank);
   add_process_ids({{{*rank, program_->get_pid()}}});
 }
@@ -72,9 +79,10 @@ std::vector<NodeId> EpochMember::get_child_ids() const {
 
 std::vector<NodeId> EpochMember::get_silent_neighbours() const {
   std::vector<NodeId> ids;
-  if (parent_ && parent_silent_tick_count_ > heartbeats_per_timeout / 2) ids.push_back(*parent_);
+  const std::uint32_t tick_count = node_.timeout.get_tick_count() / 2;
+  if (parent_ && parent_silence_.tick_count > tick_count) ids.push_back(*parent_);
   for (const auto& [id, child] : children_) {
-    if (child.silent_tick_count > heartbeats_per_timeout / 2) ids.push_back(id);
+    if (child.silence.tick_count > tick_count) ids.push_back(id);
   }
   return ids;
 }
@@ -93,6 +101,27 @@ void EpochMember::update_storage_membership() {
   node_.storage_server->set_membership(state_.epoch, std::move(peers));
 }
 
+void EpochMember::probe_former_neighbours() {
+  // Workers answer a Join with a Redirect, except for the coordinator, which has admitted this node.
+  std::erase_if(node_.former_neighbours, [&](NodeId node) { return find_rank(start_.workers, node).value_or(0) == 0; });
+  node_.peers.send({node_.former_neighbours.begin(), node_.former_neighbours.end()},
+                   Join{node_.incarnation, state_.epoch, true});
+}
+
+StandbyState EpochMember::get_standby_state() const {
+  if (!node_.former_neighbours.empty()) return StandbyState::lagging;
+  return node_.config.standby_mode == StandbyMode::off ? StandbyState::ready : node_.standbys.get_state();
+}
+
+void EpochMember::update_standbys(const CommitRecord& record) {
+  const StandbyMode mode = node_.config.standby_mode;
+  // The program may not match a checkpoint of the user's earlier command, or not pass its position.
+  if (mode == StandbyMode::off || is_checkpoint_choosable(state_) || record.id.kind > CheckpointKind::requested) return;
+  node_.standbys.discard_superseded(record.id.position);
+  if (!rank_ || mode == StandbyMode::follower)
+    node_.standbys.follow(create_program_config(node_, start_.workers, state_, std::nullopt));
+}
+
 void EpochMember::apply_state(EpochState state) {
   node_.peers.send(get_child_ids(), state);
   const EpochState previous = std::exchange(state_, std::move(state));
@@ -105,6 +134,7 @@ void EpochMember::apply_state(EpochState state) {
     const CommitRecord record = state_.checkpoint->get_record();
     acknowledged_position_ = get_chosen_record(state_).id.position;
     node_.storage_server->collect_garbage(record);
+    update_standbys(record);
   }
   // The status must not lag behind an acknowledgement that the program has seen.
   const bool has_new_status =
@@ -124,11 +154,11 @@ void EpochMember::handle_message(NodeId peer, const Message& message) {
   if (!is_of_epoch) return;
   if (const auto* failure = std::get_if<Failure>(&message); failure && !failure_) failure_ = *failure;
   if (peer == parent_) {
-    parent_silent_tick_count_ = 0;
+    end_silence(parent_silence_);
     if (const auto* state = std::get_if<EpochState>(&message)) apply_state(*state);
     if (const auto* heartbeat = std::get_if<Heartbeat>(&message)) handle_heartbeat(*heartbeat);
   } else if (const auto child = children_.find(peer); child != children_.end()) {
-    child->second.silent_tick_count = 0;
+    end_silence(child->second.silence);
     if (const auto* subtree = std::get_if<SubtreeState>(&message)) child->second.subtree = *subtree;
     if (const auto* relay = std::get_if<Relay>(&message)) {
       const auto* ids = std::get_if<ProcessIds>(&relay->content);
@@ -139,6 +169,7 @@ void EpochMember::handle_message(NodeId peer, const Message& message) {
 
 void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {
   parent_heartbeat_time_ = heartbeat.time;
+  run_heartbeat_delay_ = heartbeat.heartbeat_delay;
   node_.state.printed_line_count = heartbeat.printed_line_count;
   node_.state.task_position = heartbeat.task_position;
   const bool has_printed =
@@ -226,20 +257,38 @@ void EpochMember::forward_end(const Message& failure_or_outcome) {
 
 void EpochMember::send_heartbeat(bool is_periodic, bool is_reply_requested) {
   node_.peers.send(get_child_ids(), Heartbeat{state_.epoch, node_.get_time(), is_periodic, is_reply_requested,
-                                              printed_line_count_, node_.state.task_position});
+                                              printed_line_count_, node_.state.task_position, run_heartbeat_delay_});
+}
+
+void EpochMember::end_silence(Silence& silence) {
+  const Duration now = node_.get_time();
+  if (silence.start_time) node_.timeout.add_gap(now - *silence.start_time);
+  silence = {0, now};
+}
+
+// Silence is counted in this agent's own ticks, so a stall of the whole machine is not held against a peer.
+std::optional<Duration> EpochMember::extend_silence(Silence& silence) const {
+  // The first message may have to wait for a new connection.
+  const std::uint32_t max_count =
+      silence.start_time ? node_.timeout.get_tick_count() : node_.config.get_heartbeats_per_timeout();
+  if (++silence.tick_count <= max_count) return std::nullopt;
+  // On average, a node fails half an interval after its last message.
+  return node_.config.get_heartbeat_interval() * (2 * silence.tick_count - 1) / 2;
 }
 
 void EpochMember::handle_tick() {
-  // Silence is counted in this agent's own ticks, so a stall of the whole machine is not held against a peer.
-  const Duration timeout = node_.config.failure_timeout;
-  const std::string cause = fmt::format(" has been silent for {:g} s", std::chrono::duration<double>(timeout).count());
-  if (parent_ && ++parent_silent_tick_count_ > heartbeats_per_timeout) {
-    fail(Failure::Kind::node_silent, *parent_, node_.describe(*parent_) + cause, timeout);
-  }
+  if (!parent_) run_heartbeat_delay_ = aggregate_subtree().heartbeat_delay;
+  node_.timeout.set_remote_delay(run_heartbeat_delay_);
+  const auto describe_silence = [](Duration duration) {
+    return fmt::format(" has been silent for {:.2g} s", std::chrono::duration<double>(duration).count());
+  };
+  if (const auto duration = parent_ ? extend_silence(parent_silence_) : std::nullopt)
+    fail(Failure::Kind::node_silent, *parent_, node_.describe(*parent_) + describe_silence(*duration), *duration);
   for (const NodeId child : get_child_ids()) {
-    if (++children_[child].silent_tick_count > heartbeats_per_timeout) handle_lost_child(child, cause, timeout);
+    if (const auto duration = extend_silence(children_[child].silence))
+      handle_lost_child(child, describe_silence(*duration), *duration);
   }
-  if (program_) program_->handle_tick();
+  program_ ? program_->handle_tick() : probe_former_neighbours();
   send_heartbeat(true, false);
   if (parent_) report_to_parent(true);
 }
@@ -253,8 +302,13 @@ SubtreeState EpochMember::aggregate_subtree() const {
   if (program_) {
     program_->fill_progress(total.progress);
     total.report = program_->get_run_report();
+    total.checkpoint_cost = program_->get_checkpoint_cost();
+  } else {
+    total.progress.standby_state = get_standby_state();
   }
+  total.heartbeat_delay = node_.timeout.get_own_delay();
   for (const auto& [id, child] : children_) {
+    total.heartbeat_delay = std::max(total.heartbeat_delay, child.subtree.heartbeat_delay);
     if (!child.is_spare) merge_subtree(total, child.subtree);
   }
   return total;

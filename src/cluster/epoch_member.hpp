@@ -6,6 +6,8 @@
 
 namespace reprise::cluster {
 
+void merge_reports(RunReport& total, const RunReport& part);
+
 /// Receives what arrives at the root of the tree.
 class RootObserver {
  public:
@@ -19,9 +21,13 @@ class RootObserver {
 /// An agent's part in one epoch: its links in the tree, its program, and its copy of the epoch's state.
 class EpochMember {
  public:
+  struct Silence {
+    std::uint32_t tick_count = 0;
+    std::optional<Duration> start_time;  ///< That of the neighbour's last message.
+  };
   struct Child {
     bool is_spare = false;
-    std::uint32_t silent_tick_count = 0;
+    Silence silence;
     SubtreeState subtree;
   };
 
@@ -77,6 +83,12 @@ class EpochMember {
   void handle_relay(const Relay& relay);
   void handle_lost_child(NodeId child, const std::string& cause, Duration detection_time);
   void add_process_ids(const ProcessIds& ids);
+  void end_silence(Silence& silence);
+  /// Returns the time since the presumed failure, once the silence exceeds the timeout.
+  std::optional<Duration> extend_silence(Silence& silence) const;
+  void probe_former_neighbours();
+  [[nodiscard]] StandbyState get_standby_state() const;
+  void update_standbys(const CommitRecord& record);
   void save_state();
   void update_storage_membership();
   void report_to_parent(bool is_forced);
@@ -90,7 +102,8 @@ class EpochMember {
   std::uint64_t printed_line_count_;
   std::optional<std::uint32_t> rank_;
   std::optional<NodeId> parent_;
-  std::uint32_t parent_silent_tick_count_ = 0;
+  Silence parent_silence_;
+  Duration run_heartbeat_delay_{0};
   Duration parent_heartbeat_time_{0};
   std::optional<SubtreeProgress> reported_progress_;
   ProcessIds process_ids_;

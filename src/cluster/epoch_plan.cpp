@@ -303,7 +303,9 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
   if (failure && failure->mismatch && !choose_next_checkpoint(config, *failure->mismatch, state))
     return create_failure_outcome(proposal.epoch, failure->mismatch->message, history.recoveries);
 
-  if (is_resume || (is_in_progress && last_state.last_epoch != 0)) {
+  const bool is_handover = failure && failure->kind == Failure::Kind::handover;
+  if (!is_handover && (is_resume || (is_in_progress && last_state.last_epoch != 0))) {
+    history.earlier_report = {};
     if (const auto message = add_recovery(config, proposal, promises, failure, task_position, state))
       return create_failure_outcome(proposal.epoch, *message, history.recoveries);
   }

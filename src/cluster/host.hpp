@@ -18,19 +18,27 @@ struct OutputText {
 struct OutputMark {
   std::uint64_t position = 0;
 };
+class Program;
+/// The program has copied itself at a stream position. The copy waits for a ProgramConfig.
+struct ProgramFork {
+  std::shared_ptr<Program> copy;
+  std::uint64_t position = 0;
+};
 /// The last event of a program.
 struct ProgramExit {
   int exit_status = 0;
   int signal_number = 0;  ///< Not 0 if a signal ended the process.
   std::uint64_t peak_rss_bytes = 0;
 };
-using ProgramEvent = std::variant<ProgramMessage, OutputText, OutputMark, ErrorText, ProgramExit>;
+using ProgramEvent = std::variant<ProgramMessage, OutputText, OutputMark, ErrorText, ProgramFork, ProgramExit>;
 
 /// The destructor kills the process and releases its ports.
 class Program {
  public:
   virtual ~Program() = default;
   virtual void send_command(const ProgramCommand& command) = 0;
+  /// Answers the program's current or next StandbyReady.
+  virtual void send_config(const ProgramConfig& config) = 0;
   /// Does not block. A ProgramFailure follows all text that the program wrote before it.
   virtual std::optional<ProgramEvent> take_event() = 0;
   virtual int get_pid() = 0;

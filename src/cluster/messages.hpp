@@ -47,6 +47,12 @@ struct Recovery {
   Duration repeated_time{0};  ///< From the first task until the run had issued as many tasks as before the failure.
 };
 
+struct RunReport {
+  std::uint64_t tasks_analyzed = 0;
+  std::uint64_t tasks_replayed = 0;
+  std::uint64_t peak_rss_bytes = 0;
+};
+
 /// What one epoch passes on to the next, besides the checkpoint.
 struct RunHistory {
   std::string run_id;
@@ -64,6 +70,7 @@ struct RunHistory {
   std::uint32_t kept_checkpoint_count = 1;
   std::uint64_t end_epoch = 0;  ///< The last one in which the program saved a final checkpoint and then exited.
   int end_exit_status = 0;
+  RunReport earlier_report{};  ///< Of the epochs since the last restart, which have ended with a handover.
 };
 
 /// An agent's durable state.
@@ -94,6 +101,10 @@ struct StoreConfig {
   std::vector<StoreMember> members;
 };
 
+inline bool is_newer_store(const StoreConfig& store, const StoreConfig& other) {
+  return std::pair(store.epoch, store.version) > std::pair(other.epoch, other.version);
+}
+
 struct Member {
   NodeId node = 0;
   std::uint64_t incarnation = 0;  ///< Random for each start of an agent.
@@ -108,7 +119,8 @@ struct Failure {
     node_silent,
     link_lost,
     link_silent,
-    slow_worker,
+    handover,  ///< No failure: the programs stand by at a checkpoint, so that the workers can change.
+    program_suspended,
     program_crashed,
     program_killed,
     rejoin,
@@ -120,12 +132,6 @@ struct Failure {
   std::string message;
   Duration detection_time{0};
   std::optional<CheckpointMismatch> mismatch{};
-};
-
-struct RunReport {
-  std::uint64_t tasks_analyzed = 0;
-  std::uint64_t tasks_replayed = 0;
-  std::uint64_t peak_rss_bytes = 0;
 };
 
 inline constexpr int stopped_exit_status = 143;
@@ -176,6 +182,13 @@ struct ProbeResponse {
 struct Prepare {
   std::uint64_t epoch = 0;
 };
+/// Asks the members of the epoch before `epoch` for a Promise, which covers their subtree. See Succession.
+struct SuccessionRequest {
+  std::uint64_t epoch = 0;
+  Failure failure;
+  std::vector<Member> workers;  ///< By rank.
+  std::vector<Member> spares;
+};
 /// The answer to a Prepare. `presence` is empty if the agent refuses.
 struct Promise {
   std::uint64_t epoch = 0;
@@ -196,6 +209,7 @@ struct EpochState {
   std::vector<Member> spares;
   bool is_stopping = false;
   std::uint64_t join_count = 0;  ///< Requests to join. A member that reports this value was in the epoch after them.
+  std::vector<NodeId> lagging_spares{};  ///< Those whose StandbyState is `lagging`.
 };
 struct EpochStart {
   std::string claim_token;      ///< Identifies the epoch's holder in the metadata store.
@@ -210,6 +224,12 @@ struct Heartbeat {
   bool is_reply_requested = false;
   std::uint64_t printed_line_count = 0;
   std::uint64_t task_position = 0;
+  Duration heartbeat_delay{0};  ///< The highest FailureTimeout::get_own_delay() of the epoch.
+};
+enum class StandbyState : std::uint8_t {
+  starting,
+  lagging,  ///< It would delay an epoch by seconds, or its node may be cut off from a worker.
+  ready
 };
 /// The part of a SubtreeState whose changes are sent at once.
 struct SubtreeProgress {
@@ -220,7 +240,9 @@ struct SubtreeProgress {
   bool has_runtime = false;  ///< Some program has created its Runtime.
   bool has_exit_without_runtime = false;
   bool has_stopped = false;
-  std::uint32_t terminating_count = 0;  ///< Agents that have received SIGTERM.
+  bool is_all_standing_by = false;
+  StandbyState standby_state = StandbyState::starting;  ///< Of a spare.
+  std::uint32_t terminating_count = 0;                  ///< Agents that have received SIGTERM.
   std::vector<std::string> failed_store_members;
   std::string storage_status;
   bool operator==(const SubtreeProgress&) const = default;
@@ -232,6 +254,9 @@ struct SubtreeState {
   SubtreeProgress progress;
   RunReport report;
   LoadSummary load{};
+  // The highest values of any node.
+  Duration heartbeat_delay{0};
+  Duration checkpoint_cost{0};
 };
 /// Sent up the tree once, when the programs of a subtree have started.
 struct ProcessIds {
@@ -249,6 +274,6 @@ struct OutcomeAck {
 };
 
 using Message = std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
-                             SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress>;
+                             SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest>;
 
 }  // namespace reprise::cluster

@@ -1,9 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
+#include "cluster/failure_timeout.hpp"
 #include "cluster/host.hpp"
 #include "cluster/peers.hpp"
+#include "cluster/standby_pool.hpp"
 #include "cluster/state_file.hpp"
 #include "cluster/store_driver.hpp"
 
@@ -43,10 +46,14 @@ class Node {
   NodeState state;
   PrintedLines printed_lines;               ///< Without a launcher, it includes all lines that this agent has emitted.
   std::uint64_t highest_claimed_epoch = 0;  ///< By another candidate, according to the metadata store.
+  /// This node's neighbours when it was last a worker, until they answer. A cut may have cost it that role.
+  std::set<NodeId> former_neighbours;
   Peers peers;
   StateFile state_file;
   StoreDriver store_driver;
   std::unique_ptr<StorageServer> storage_server;
+  FailureTimeout timeout{config};
+  StandbyPool standbys{host, platform.get_clock()};
 
  private:
   StoreConfig store_;

@@ -58,7 +58,8 @@ void OutputForwarder::print_lines(bool is_urgent) {
       confirmed_time = std::min(confirmed_time, child.subtree.heartbeat_time);
   }
   // While the reader is behind, lines stay in `tracker_`, which bounds their bytes and batches them.
-  if (now - confirmed_time < node_.config.failure_timeout / 2 && node_.host.get_pending_event_count() < 2)
+  if (now - confirmed_time < std::min(node_.config.failure_timeout / 2, node_.timeout.get_duration()) &&
+      node_.host.get_pending_event_count() < 2)
     emit_lines(tracker_.take_lines(confirmed_time));
   if (node_.config.has_launcher) return;
   node_.confirm_printed_lines();

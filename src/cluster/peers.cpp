@@ -75,7 +75,7 @@ std::optional<Peers::Delivery> Peers::handle_event(const ConnectionEvent& event)
 void Peers::close_unanswered_connections() {
   for (auto link = links_.begin(); link != links_.end();) {
     auto& tick_count = link->second.unanswered_tick_count;
-    if (tick_count && ++*tick_count > heartbeats_per_timeout + 1) {
+    if (tick_count && ++*tick_count > config_.get_heartbeats_per_timeout() + 1) {
       endpoint_.close(link->second.connection);
       outgoing_.erase(link->second.connection);
       link = links_.erase(link);

@@ -1,9 +1,7 @@
 #include "cluster/program_monitor.hpp"
-#include "cluster/checkpoint_choice.hpp"
 
 #include <fmt/format.h>
 
-#include <xxhash.h>
 #include <algorithm>
 #include <csignal>
 #include <cstring>
@@ -24,43 +22,6 @@ std::string format_tail(std::string_view stream_name, std::string_view tail) {
   return fmt::format("{} ends with:\n{}", stream_name, tail.substr(0, tail.find_last_not_of('\n') + 1));
 }
 
-ProgramConfig create_program_config(const Node& node, const EpochStart& start, std::uint32_t rank) {
-  const AgentConfig& agent = node.config;
-  ProgramConfig config;
-  config.options = agent.options;
-  config.options.node_index = rank;
-  config.options.node_count = start.workers.size();
-  config.secret = agent.secret;
-  config.run_id = node.credentials.run_id;
-  config.epoch = start.state.epoch;
-  config.listen_address = agent.get_listen_address(Service::transport);
-  for (const Member& worker : start.workers) {
-    config.addresses.push_back(agent.get_address(worker.node, Service::transport));
-    config.storage_peers.push_back(agent.get_storage_peer(worker.node));
-  }
-  config.agent_count = agent.nodes.size();
-  config.is_shared_memory_enabled = agent.is_shared_memory_enabled;
-  config.is_directory_shared = !agent.shared_directory.empty();
-  config.staging_directory = Path(agent.directory) / "staging";
-  config.output_location = agent.is_local && agent.output_location == OutputLocation::automatic ? OutputLocation::shared
-                                                                                                : agent.output_location;
-  config.epoch_token = start.workers.front().incarnation;
-  if (start.state.checkpoint) config.resume_record = encode_commit_record(get_chosen_record(start.state));
-  config.can_reject_checkpoint = is_checkpoint_choosable(start.state);
-  config.kept_checkpoint_count = agent.kept_checkpoint_count.value_or(start.state.history.kept_checkpoint_count);
-  config.checkpoint_interval = agent.checkpoint_interval;
-  config.peer_timeout = agent.failure_timeout;
-  const RunHistory& history = start.state.history;
-  // A launcher's secret is new for each command, even if an early restart of an agent hides the command's first epoch.
-  const std::string invocation = history.run_id + (agent.has_launcher ? agent.secret.substr(0, 8) : "");
-  config.invocation_id = XXH3_64bits_withSeed(invocation.data(), invocation.size(), history.first_epoch);
-  config.is_changed_program_accepted = agent.is_changed_program_accepted;
-  // Before the first checkpoint, unequal machines are refused: only the user knows which results to expect.
-  config.is_math_portable = agent.is_math_portable || (start.state.checkpoint && history.is_math_portable);
-  config.output_mark_prefix = fmt::format("reprise-mark-{:016x} ", node.generate_random_number());
-  return config;
-}
-
 }  // namespace
 
 ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_t rank)
@@ -68,13 +29,23 @@ ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_
       epoch_(start.state.epoch),
       rank_(rank),
       workers_(get_node_ids(start.workers)),
-      program_(node.host.start_program(create_program_config(node, start, rank))),
-      pid_(program_->get_pid()) {}
+      cost_meter_(node.config.core_percent, node.storage_server->get_cpu_time()) {
+  const ProgramConfig config = create_program_config(node, start.workers, start.state, rank);
+  program_ = node.standbys.promote(config);
+  is_promoted_ = program_ != nullptr;
+  if (!is_promoted_) program_ = node.host.start_program(config);
+  pid_ = program_->get_pid();
+}
+
+ProgramMonitor::~ProgramMonitor() {
+  if (standby_position_ && !exit_) node_.standbys.add(std::move(program_), *standby_position_);
+}
 
 std::optional<ProgramEvent> ProgramMonitor::take_event() {
   auto event = program_->take_event();
   if (!event) return event;
   if (const auto* message = std::get_if<ProgramMessage>(&*event)) handle_message(*message);
+  if (const auto* fork = std::get_if<ProgramFork>(&*event)) node_.standbys.add(fork->copy, fork->position);
   if (const auto* exit = std::get_if<ProgramExit>(&*event)) handle_exit(*exit);
   if (const auto* output = std::get_if<OutputText>(&*event)) append_to_tail(output_tail_, output->text);
   if (const auto* error = std::get_if<ErrorText>(&*event)) {
@@ -120,6 +91,10 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
                        "--resume takes the newest checkpoint that matches, and " + mismatch->message,
                        {},
                        *mismatch};
+  } else if (const auto* cost = std::get_if<CheckpointCost>(&message)) {
+    cost_meter_.add_checkpoint(cost->cpu_time + node_.storage_server->get_cpu_time());
+  } else if (const auto* ready = std::get_if<StandbyReady>(&message)) {
+    if (ready->epoch == epoch_) standby_position_ = ready->position;
   } else if (std::holds_alternative<ProgramStop>(message)) {
     is_stopped_ = true;
   }
@@ -155,7 +130,14 @@ void ProgramMonitor::handle_exit(const ProgramExit& exit) {
   for (const int number : {SIGKILL, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) {
     if (exit.exit_status == 128 + number && has_runtime_ && !report_.is_final) signal_number = number;
   }
-  if (signal_number != 0 && !reported_error_) {
+  if (is_promoted_ && !is_running_) {
+    // The standby may have depended on something that has changed since, such as a file. A new process decides.
+    node_.standbys.clear();
+    failure_ =
+        Failure{epoch_, Failure::Kind::program_killed, node_.config.id,
+                fmt::format("the standby process has failed on {}: {}", node_.describe(node_.config.id),
+                            reported_error_.value_or(signal_number != 0 ? strsignal(signal_number) : "it exited"))};
+  } else if (signal_number != 0 && !reported_error_) {
     failure_ =
         Failure{epoch_, signal_number == SIGKILL ? Failure::Kind::program_killed : Failure::Kind::program_crashed,
                 node_.config.id,
@@ -172,15 +154,15 @@ void ProgramMonitor::handle_tick() {
   if (exit_) return;
   const Duration interval = node_.config.get_heartbeat_interval();
   suspended_tick_count_ = program_->is_suspended() ? suspended_tick_count_ + 1 : 0;
-  if (suspended_tick_count_ >= heartbeats_per_timeout) {
+  if (suspended_tick_count_ >= node_.timeout.get_tick_count()) {
     failure_ =
-        Failure{epoch_, Failure::Kind::node_lost, node_.config.id,
+        Failure{epoch_, Failure::Kind::program_suspended, node_.config.id,
                 "the program is suspended on " + node_.describe(node_.config.id), suspended_tick_count_ * interval};
   }
-  if (reported_error_ && ++error_tick_count_ >= heartbeats_per_timeout) set_error(1, "failed");
+  if (reported_error_ && ++error_tick_count_ >= node_.config.get_heartbeats_per_timeout()) set_error(1, "failed");
   // A crash also breaks connections. The delay lets the report of the crash arrive first.
   if (unreachable_peer_ && !report_.is_final && !reported_error_ &&
-      ++unreachable_tick_count_ >= heartbeats_per_timeout / 2) {
+      ++unreachable_tick_count_ >= node_.config.get_heartbeats_per_timeout() / 2) {
     const NodeId suspect = workers_.at(unreachable_peer_->node_index);
     const bool is_timed_out = unreachable_peer_->is_timed_out;
     failure_ =
@@ -195,9 +177,9 @@ void ProgramMonitor::send_command(const ProgramCommand& command) {
   if (std::exchange(command_, command) != command) program_->send_command(command);
 }
 
-void ProgramMonitor::request_checkpoint() {
+void ProgramMonitor::request_checkpoint(CheckpointService::Request request) {
   ProgramCommand command = command_;
-  command.is_checkpoint_requested = true;
+  command.checkpoint_request = request;
   program_->send_command(command);
 }
 
@@ -211,6 +193,7 @@ void ProgramMonitor::fill_progress(SubtreeProgress& progress) const {
   progress.has_runtime = has_runtime_;
   progress.has_exit_without_runtime = progress.is_all_exited && !has_runtime_;
   progress.has_stopped = is_stopped_;
+  progress.is_all_standing_by = standby_position_.has_value();
   progress.storage_status = storage_status_.empty() ? task_status_ : storage_status_;
 }
 

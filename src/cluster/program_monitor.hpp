@@ -3,14 +3,17 @@
 #include <functional>
 #include <map>
 
-#include "cluster/node.hpp"
+#include "cluster/checkpoint_schedule.hpp"
+#include "cluster/program_config.hpp"
 
 namespace reprise::cluster {
 
-/// Starts this node's program for one epoch and interprets what it does.
+/// Starts this node's program for one epoch, from a standby if there is one, and interprets what it does.
 class ProgramMonitor {
  public:
   ProgramMonitor(Node& node, const EpochStart& start, std::uint32_t rank);
+  /// Kills the program, unless it stands by.
+  ~ProgramMonitor();
 
   /// Handles the program's next event, and returns it. Returns nothing if there is none.
   std::optional<ProgramEvent> take_event();
@@ -18,11 +21,14 @@ class ProgramMonitor {
   void handle_tick();
   void send_command(const ProgramCommand& command);
   /// Rank 0 only.
-  void request_checkpoint();
+  void request_checkpoint(CheckpointService::Request request = CheckpointService::Request::checkpoint);
 
   [[nodiscard]] int get_pid() const { return pid_; }
   [[nodiscard]] const NodeReport& get_node_report() const { return report_; }
   [[nodiscard]] const LoadMeter& get_load_meter() const { return load_meter_; }
+  [[nodiscard]] Duration get_checkpoint_cost() const {
+    return cost_meter_.get_cost(report_.field_bytes / workers_.size());
+  }
   [[nodiscard]] RunReport get_run_report() const;
   /// Sets the members of `progress` that describe programs.
   void fill_progress(SubtreeProgress& progress) const;
@@ -43,7 +49,10 @@ class ProgramMonitor {
   std::uint64_t epoch_;
   std::uint32_t rank_;
   std::vector<NodeId> workers_;
-  std::unique_ptr<Program> program_;
+  CheckpointCostMeter cost_meter_;
+  std::shared_ptr<Program> program_;
+  bool is_promoted_ = false;
+  std::optional<std::uint64_t> standby_position_;
   int pid_ = 0;
   ProgramCommand command_;
   NodeReport report_;

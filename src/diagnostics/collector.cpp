@@ -26,12 +26,16 @@ DiagnosticsCollector::DiagnosticsCollector(const Registry& registry, const NodeL
                                            Options options)
     : recorder_(registry, layout, clock, sites_),
       clock_(clock),
-      options_(std::move(options)),
       start_time_(clock.get_time()),
       next_profile_time_(start_time_ + profile_interval) {
+  set_options(std::move(options));
+}
+
+void DiagnosticsCollector::set_options(Options options) {
+  options_ = std::move(options);
   if (!options_.header.is_profiling) return;
   const std::size_t limit = options_.profile_event_limit;
-  profiler_ = std::make_unique<Profiler>(clock, sites_, options_.window_size,
+  profiler_ = std::make_unique<Profiler>(clock_, sites_, options_.window_size,
                                          limit != 0 ? limit : get_default_event_limit(options_.header.node_count));
 }
 

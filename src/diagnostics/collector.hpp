@@ -34,6 +34,9 @@ class DiagnosticsCollector {
 
   DiagnosticsCollector(const Registry& registry, const NodeLayout& layout, Clock& clock, Options options);
 
+  /// For another engine, with another rank.
+  void set_options(Options options);
+
   StreamRecorder& get_recorder() { return recorder_; }
   /// Null unless the run is profiled.
   Profiler* get_profiler() { return profiler_.get(); }

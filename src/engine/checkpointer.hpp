@@ -8,19 +8,25 @@
 
 namespace reprise {
 
+/// What a process is after a checkpoint. Unless it is a worker, it must destroy its engine and stand by.
+enum class ProcessRole : std::uint8_t { worker, stopped_worker, copy };
+
 /// Takes checkpoints as snapshots in dataflow order, where the program asks for one and at agreed candidates.
 class Checkpointer {
  public:
   Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer, IdentityExchange& identity_exchange);
 
   /// See StreamBarrier.
-  void pass_candidate() {
+  [[nodiscard]] ProcessRole pass_candidate() {
     if (barrier_.pass_candidate()) [[unlikely]] {
-      start_proposed_checkpoint();
+      return start_proposed_checkpoint();
     }
+    return ProcessRole::worker;
   }
+  /// Copies the process, so that a recovery can continue from here.
+  [[nodiscard]] ProcessRole fork_standby();
   /// Starts a checkpoint here. `acknowledgement` becomes ready when it is acknowledged.
-  void request_checkpoint(FutureState& acknowledgement, std::string_view name);
+  [[nodiscard]] ProcessRole request_checkpoint(FutureState& acknowledgement, std::string_view name);
   /// Blocks until all nodes have finished their tasks, and saves the final checkpoint. `metadata` is that before
   /// Call::finish.
   void finish_run(CheckpointMetadata metadata);
@@ -29,7 +35,13 @@ class Checkpointer {
   void on_tick(Duration idle_duration);
 
  private:
-  void start_proposed_checkpoint();
+  struct Proposal {
+    CheckpointService::Request request;
+    std::uint32_t should_fork;  ///< All nodes fork at the same checkpoints, so that their pauses overlap.
+  };
+
+  ProcessRole start_proposed_checkpoint();
+  [[nodiscard]] bool is_fork_due() const;
   void start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name = {});
   /// Blocks until no collective is open and no checkpoint is pending.
   void wait_until_idle();
@@ -39,10 +51,12 @@ class Checkpointer {
   const Resumer& resumer_;
   IdentityExchange& identity_exchange_;
   CheckpointService* service_;
-  StreamBarrier barrier_;  ///< A proposal is a CheckpointService::Request.
+  StreamBarrier barrier_;
 
   std::optional<std::uint64_t> unacknowledged_position_;
   bool should_stop_ = false;
+  std::optional<Duration> next_fork_time_;  ///< Empty before the first fork.
+  Duration fork_issue_time_{0};             ///< The clock minus the executor's loop time, at the last fork.
   std::optional<FutureReference> acknowledgement_;
 };
 

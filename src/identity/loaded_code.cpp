@@ -14,7 +14,7 @@
 #include "identity/input_files.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "identity/pinned_code.hpp"
-#include "platform/platform.hpp"
+#include "platform/background_threads.hpp"
 
 namespace reprise {
 namespace {
@@ -23,6 +23,8 @@ using namespace std::chrono_literals;
 
 constexpr const char* executable_link = "/proc/self/exe";
 constexpr std::size_t page_bytes = 4096;
+
+std::function<void()> restart_watch;
 
 struct Mapping {
   std::uintptr_t address = 0;
@@ -112,6 +114,7 @@ ComponentHashes LoadedCode::scan_objects() {
                            O_RDONLY | O_CLOEXEC));
       if (file.get() >= 0 && hash_file_range(file.get(), 0, mapping.header_size, 0) == mapping.header_hash) {
         object->modification_time = get_modification_time(file);
+        file.keep_in_standby();
         object->file = std::move(file);
         unpinned_objects_.push_back(object);
       }
@@ -128,6 +131,13 @@ ComponentHashes LoadedCode::scan_objects() {
     }
   }
   return components;
+}
+
+void LoadedCode::mark_all_unpinned() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [key, object] : objects_) {
+    if (object->file.get() >= 0) unpinned_objects_.push_back(object);
+  }
 }
 
 void LoadedCode::pin_objects() {
@@ -171,9 +181,14 @@ std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options
       fail(error.what());
     }
   };
-  // The thread ends with the process.
-  [[maybe_unused]] static const Thread* const thread = get_system_platform().start_thread(watch_code).release();
+  start_detached_thread(watch_code);
+  restart_watch = [=] {
+    code->mark_all_unpinned();
+    start_detached_thread(watch_code);
+  };
   return identity;
 }
+
+void restart_identity_watch() { restart_watch(); }
 
 }  // namespace reprise

@@ -22,6 +22,7 @@ class LoadedCode {
   ComponentHashes scan_objects();
   /// Pins the objects that scan_objects() has found since the last call, except those of the system.
   void pin_objects();
+  void mark_all_unpinned();
 
  private:
   struct Object {
@@ -42,5 +43,8 @@ class LoadedCode {
 /// process lives. It calls `fail`, which must not return, if the code conflicts with the run's.
 std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options options, const Path& pin_directory,
                                                         std::function<void(const std::string&)> fail);
+
+/// Call in the child of a fork, which has neither the thread nor the leases.
+void restart_identity_watch();
 
 }  // namespace reprise

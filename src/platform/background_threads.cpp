@@ -2,6 +2,9 @@
 
 #include <atomic>
 #include <thread>
+#include <vector>
+
+#include "platform/platform.hpp"
 
 namespace reprise {
 namespace {
@@ -14,6 +17,15 @@ std::atomic<bool> is_paused = false;
 thread_local bool is_background_thread = false;
 
 }  // namespace
+
+void abandon_object(std::shared_ptr<void> object) {
+  static auto& objects = *new std::vector<std::shared_ptr<void>>;
+  objects.push_back(std::move(object));
+}
+
+void start_detached_thread(std::function<void()> body) {
+  abandon_object(get_system_platform().start_thread(std::move(body)));
+}
 
 void add_background_thread() {
   ++thread_count;

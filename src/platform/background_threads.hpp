@@ -2,10 +2,17 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
+#include <memory>
 
 #include "platform/clock.hpp"
 
 namespace reprise {
+
+/// Keeps `object` until the process ends, without destroying it.
+void abandon_object(std::shared_ptr<void> object);
+/// Starts a background thread that is never joined.
+void start_detached_thread(std::function<void()> body);
 
 /// Counts a background thread that is about to start.
 void add_background_thread();

@@ -26,6 +26,8 @@ class Descriptor {
   }
 
   [[nodiscard]] int get() const { return value_; }
+  /// A standby process gets a copy of this descriptor, as it does of the program's.
+  void keep_in_standby() const { set_owned(false); }
   /// Whether a Descriptor of this library owns `value`, as opposed to the program or another library.
   static bool is_owned(int value) { return value < std::ssize(owned_flags) && owned_flags[value]; }
   /// In the child of a fork, closes `value`, whose owner is never destroyed.

@@ -20,6 +20,7 @@
 #include "platform/descriptor.hpp"
 #include "supervision/agent_link_serialization.hpp"
 #include "supervision/line_stream.hpp"
+#include "supervision/program_streams.hpp"
 
 namespace reprise {
 namespace {
@@ -73,7 +74,7 @@ void announce_waiting_process(pid_t pid) {
   const std::string message =
       fmt::format("the crashed program waits for a debugger; on {}, run: gdb -p {}", system.nodename, pid);
   write_all(STDERR_FILENO, "reprise: " + message + '\n');
-  if (has_agent) write_all(agent_link_descriptor, serialize_line(ProgramMessage(LongTask{message})));
+  if (has_agent) write_all(program_descriptors[link_stream], serialize_line(ProgramMessage(LongTask{message})));
 }
 
 bool has_debugger() {

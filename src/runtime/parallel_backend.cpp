@@ -48,6 +48,13 @@ auto create_fold(Reduction reduction, ScalarType scalar) {
   };
 }
 
+/// A node that has joined at a handover lacks the earliest marks.
+void merge_times(std::string& total, std::string_view part) {
+  if (total.size() < part.size()) total.insert(0, part.substr(0, part.size() - total.size()));
+  fold_values(Reduction::max, ScalarType::float64, std::as_writable_bytes(std::span(total).last(part.size())),
+              part.data());
+}
+
 class ParallelBackend final : public Backend {
  public:
   explicit ParallelBackend(Stream& stream)
@@ -184,7 +191,7 @@ class ParallelBackend final : public Backend {
     resumer_.record_request(previous_digest);
     DynamicFuture result = stream_.create_call_result(element_type_of<std::uint64_t>);
     get_state(result.get_header()).value = view_bytes(stream_.report.task_position);
-    if (!is_fast_forwarding()) checkpointer_->request_checkpoint(get_state(result.get_header()), name);
+    if (!is_fast_forwarding()) take_role(checkpointer_->request_checkpoint(get_state(result.get_header()), name));
     end_call_without_candidate();
     return result;
   }
@@ -210,6 +217,7 @@ class ParallelBackend final : public Backend {
 
   bool exchange_loop_state(detail::LoopState& state) override {
     begin_call(Call::loop_state);
+    if (!resumer_.has_loop()) keep_standby_at_loop_start();
     const bool has_jumped = resumer_.exchange_loop_state(state);
     end_call_without_candidate();
     return has_jumped;
@@ -227,9 +235,8 @@ class ParallelBackend final : public Backend {
 
   std::vector<double> collect_times() override {
     const auto contribute = [this] { return std::string(view_elements(std::exchange(times_, {}))); };
-    return detail::decode_result<std::vector<double>>(call_collective(
-        Call::collect_times,
-        {.is_fence = true, .contribute = contribute, .merge = create_fold(Reduction::max, ScalarType::float64)}));
+    return detail::decode_result<std::vector<double>>(
+        call_collective(Call::collect_times, {.is_fence = true, .contribute = contribute, .merge = merge_times}));
   }
 
   Statistics collect_statistics() override {
@@ -240,7 +247,10 @@ class ParallelBackend final : public Backend {
     };
     const std::string total = call_collective(
         Call::statistics, {.contribute = contribute, .merge = create_fold(Reduction::sum, ScalarType::uint64)});
-    return total.empty() ? Statistics{} : parse_payload<Statistics>(total);
+    // The counters restart with each engine, but the program must not see them fall.
+    std::string sum(view_bytes(earlier_statistics_));
+    create_fold(Reduction::sum, ScalarType::uint64)(sum, total);
+    return last_statistics_ = parse_payload<Statistics>(sum);
   }
 
   void finish() override {
@@ -248,8 +258,7 @@ class ParallelBackend final : public Backend {
     predict();
     if (is_fast_forwarding()) {
       resumer_.check_final_target();
-      start_engine();
-      resumer_.restore_checkpoint();
+      restore_checkpoint();
     }
     CheckpointMetadata final_metadata = resumer_.create_metadata();
     begin_call(Call::finish);
@@ -299,6 +308,55 @@ class ParallelBackend final : public Backend {
     engine_->publish_mark();
   }
 
+  [[gnu::noinline]] void restore_checkpoint() {
+    // The processes of an epoch have come here in different ways, and must find the same boundaries from now on.
+    const TracerOptions options = tracer_.get_options();
+    tracer_.clear();
+    std::destroy_at(&tracer_);
+    std::construct_at(&tracer_, stream_.registry, stream_.tile_map, stream_.layout, options, stream_.state.cursor,
+                      create_tracer_listener());
+    start_engine();
+    resumer_.restore_checkpoint();
+  }
+
+  void take_role(ProcessRole role) {
+    if (role != ProcessRole::worker) [[unlikely]] {
+      leave_epoch(role);
+    }
+  }
+
+  [[gnu::noinline]] void leave_epoch(ProcessRole role) {
+    if (role == ProcessRole::copy) {
+      stream_.abandon_services();
+      times_.clear();
+    }
+    // In the reverse order of start_engine().
+    migrator_.reset();
+    checkpointer_.reset();
+    identity_exchange_.reset();
+    engine_.reset();
+    replicating_count_ = 0;
+    earlier_statistics_ = last_statistics_;
+    stand_by();
+  }
+
+  [[gnu::noinline]] void stand_by() {
+    stream_.replace_context(!resumer_.has_loop());
+    start_time_ = stream_.context.clock->get_time();
+    resumer_.start_fast_forward();
+    stream_.report_progress();
+  }
+
+  /// From the first register_loop_state(), a standby can jump to any later checkpoint.
+  void keep_standby_at_loop_start() {
+    if (stream_.context.should_fork && engine_) {
+      take_role(checkpointer_->fork_standby());
+    } else if (stream_.context.should_fork && stream_.context.supervisor->fork_standby(stream_.position)) {
+      leave_epoch(ProcessRole::copy);
+    }
+    while (stream_.context.is_follower) stand_by();
+  }
+
   /// Ends the current fragment, which must have a launch.
   void release_fragment() {
     const Tracer::Occurrence occurrence = tracer_.end_fragment();
@@ -332,7 +390,9 @@ class ParallelBackend final : public Backend {
   /// Ends a call or a fragment at which an automatic checkpoint may be taken, or tiles may move.
   void pass_candidate() {
     if (!is_fast_forwarding()) {
-      checkpointer_->pass_candidate();
+      take_role(checkpointer_->pass_candidate());
+    }
+    if (!is_fast_forwarding()) {
       migrator_->pass_candidate();
     }
     end_call_without_candidate();
@@ -340,10 +400,8 @@ class ParallelBackend final : public Backend {
 
   void end_call_without_candidate() {
     if (is_fast_forwarding()) {
-      if (resumer_.is_target_reached()) {
-        start_engine();
-        resumer_.restore_checkpoint();
-      }
+      while (stream_.context.is_follower && resumer_.is_target_reached()) stand_by();
+      if (resumer_.is_target_reached()) restore_checkpoint();
       if (++skipped_count_ % 1024 == 0) stream_.report_periodically(stream_.context.clock->get_time());
     } else {
       engine_->get_executor().make_progress();
@@ -426,6 +484,11 @@ class ParallelBackend final : public Backend {
     report.elapsed_time = now - start_time_;
     report.idle_time = engine_->get_executor().get_idle_time();
     report.issue_time = report.elapsed_time - engine_->get_executor().get_loop_time();
+    report.field_bytes = 0;
+    for (const Handle handle : stream_.registry.list_live_fields()) {
+      const FieldEntry& field = stream_.registry.get_field(stream_.registry.find_field_key(handle));
+      report.field_bytes += field.offsets.back() * field.type.size;
+    }
     report.loop_task_count = resumer_.get_loop_task_count();
   }
 
@@ -440,6 +503,8 @@ class ParallelBackend final : public Backend {
   std::unique_ptr<Migrator> migrator_;
   std::shared_ptr<SizeEstimate> gather_size_ = std::make_shared<SizeEstimate>();  ///< Each open gather shares it.
   std::vector<double> times_;
+  Statistics last_statistics_;
+  Statistics earlier_statistics_;  ///< The last result of a previous engine.
   std::uint64_t replicating_count_ = 0;
   std::uint64_t skipped_count_ = 0;
 };

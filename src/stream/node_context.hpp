@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stdexcept>
 #include <string>
 
 #include "checkpoint/checkpoint_service.hpp"
@@ -62,6 +63,7 @@ struct NodeReport {
   std::uint64_t mismatch_count = 0;
   std::uint64_t boundary_digest = 0;
   MigrationTotals migrations{};
+  std::uint64_t field_bytes = 0;  ///< Of the live fields, over all nodes.
   bool is_fast_forwarding = false;
   bool is_finishing = false;  ///< The program has called finish().
   bool is_final = false;      ///< Sent by finish(), after all nodes have agreed on the stream.
@@ -72,6 +74,8 @@ struct NodeReport {
   Duration issue_time{0};             ///< The part of it spent in the program and in issuing.
   std::uint64_t loop_task_count = 0;  ///< Node 0 only: tasks that a resume skips by restoring registered loop state.
 };
+
+struct NodeContext;
 
 /// The runtime's view of whatever started the program. Calls come from the issuing thread.
 class Supervisor {
@@ -87,6 +91,12 @@ class Supervisor {
                                  std::uint64_t /*last_request_position*/) {}
   /// The final checkpoint of a requested stop is acknowledged. Does not return.
   [[noreturn]] virtual void stop_run() = 0;
+  /// Tries to copy the process, which is at stream `position` and runs no worker thread. Returns true in the copy,
+  /// which must abandon its transport and its services without destroying them, and call stand_by().
+  virtual bool fork_standby(std::uint64_t /*position*/) { return false; }
+  /// Blocks for the next context, whose checkpoint is at `position` or later. The process must have no transport and no
+  /// service. With `may_fork`, it leaves a copy behind when it gets a rank.
+  virtual NodeContext stand_by(std::uint64_t position, bool may_fork);
   /// Keeps a diagnostic document for `reprise explain`, replacing this node's previous one called `name`.
   virtual void save_diagnostics(const std::string& name, const std::string& content) = 0;
 };
@@ -98,11 +108,17 @@ struct NodeContext {
   std::shared_ptr<Supervisor> supervisor;          ///< Optional.
   std::shared_ptr<CheckpointService> checkpoints;  ///< Optional.
   std::shared_ptr<OutputService> outputs;          ///< Required if a task declares a file.
-  std::shared_ptr<ProgramIdentity> identity;       ///< Optional.
+  bool should_fork = false;                        ///< Whether to call Supervisor::fork_standby.
+  bool is_follower = false;  ///< The process has no rank. At its checkpoint, it calls Supervisor::stand_by.
+  std::shared_ptr<ProgramIdentity> identity;  ///< Optional.
   /// For tests; replaces the balancer. Node 0 calls it with the current map after each fragment at which no migration
   /// is in progress, and migrates to the map that it returns.
   std::function<std::optional<TileMap>(const TileMap&)> choose_tile_map{};
 };
+
+inline NodeContext Supervisor::stand_by(std::uint64_t /*position*/, bool /*may_fork*/) {
+  throw std::logic_error("this supervisor has no standby processes");
+}
 
 /// The context of this process: a node of the run whose agent started it, or else a single node.
 NodeContext create_process_context();

@@ -38,9 +38,14 @@ std::string format_variable(std::string_view bytes) {
 }  // namespace
 
 Resumer::Resumer(Stream& stream, MemoryLookup get_memory) : stream_(stream), get_memory_(std::move(get_memory)) {
+  start_fast_forward();
+}
+
+void Resumer::start_fast_forward() {
   if (!stream_.context.checkpoints) return;
   if (const auto point = stream_.context.checkpoints->get_resume_point()) {
     load_target(*point);
+    if (loop_) previous_loop_mark_ = loop_mark_ = target_->loop;
     stream_.set_mode(StreamMode::follow);
   }
 }

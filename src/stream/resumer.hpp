@@ -20,6 +20,11 @@ class Resumer {
   /// Starts to fast-forward if the epoch has a checkpoint.
   Resumer(Stream& stream, MemoryLookup get_memory);
 
+  /// Starts to fast-forward from the current position, if the stream's context has a checkpoint.
+  void start_fast_forward();
+  /// Whether the program has registered loop state. A checkpoint's log then omits the values up to its loop mark.
+  [[nodiscard]] bool has_loop() const { return loop_.has_value(); }
+
   /// Positions left to skip, or the largest value if the node is not fast-forwarding.
   [[nodiscard]] std::uint64_t get_remaining_positions() const {
     return target_ ? target_->stream.position - stream_.position : ~std::uint64_t{0};

@@ -1,5 +1,8 @@
 #include "stream/stream.hpp"
 
+#include "identity/program_identity.hpp"
+#include "platform/background_threads.hpp"
+
 namespace reprise {
 
 DiagnosticsCollector::Options get_diagnostics_options(const NodeContext& context) {
@@ -12,6 +15,29 @@ DiagnosticsCollector::Options get_diagnostics_options(const NodeContext& context
       nullptr};
   if (context.supervisor) result.save_document = std::bind_front(&Supervisor::save_diagnostics, context.supervisor);
   return result;
+}
+
+void Stream::abandon_services() const { abandon_object(std::make_shared<NodeContext>(context)); }
+
+void Stream::replace_context(bool may_fork) {
+  context.checkpoints.reset();
+  context.outputs.reset();
+  context.transport.reset();
+  for (FutureState& future : live_futures) {
+    future.waiters.clear();
+    future.destinations.clear();
+    future.is_expected = false;
+    future.combined_position = future.pending_point_count = 0;
+  }
+  NodeContext next_context = context.supervisor->stand_by(position, may_fork);
+  next_context.identity = context.identity;
+  context = std::move(next_context);
+  if (context.identity) context.identity->add_loaded_code();  // It notices a library that was overwritten meanwhile.
+  layout = {context.options.node_index, context.options.node_count};
+  tile_map = TileMap(layout.node_count);
+  report = {.task_position = report.task_position};
+  next_report_time_ = {};
+  diagnostics.set_options(get_diagnostics_options(context));
 }
 
 }  // namespace reprise

@@ -61,6 +61,11 @@ struct Stream {
     state.local_action_mask = mode == StreamMode::follow ? 0 : detail::action_is_local;
   }
 
+  /// Gives up the context, and blocks until the supervisor provides another. There must be no engine.
+  void replace_context(bool may_fork);
+  /// Call this first in a copy of the process, where the threads and the descriptors of the services are gone.
+  void abandon_services() const;
+
   /// Covers every launch, argument and call so far. It depends on neither the node count nor the boundaries.
   [[nodiscard]] std::uint64_t get_logical_digest() const {
     return detail::mix_hash(token_digest, state.argument_digest);

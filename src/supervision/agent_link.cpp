@@ -5,18 +5,38 @@
 #include "execution/running_task.hpp"
 #include "network/transport_factory.hpp"
 #include "output/cluster_outputs.hpp"
+#include "supervision/follower_service.hpp"
 
 namespace reprise {
 namespace {
 
 class LinkSupervisor final : public Supervisor, public StorageObserver {
  public:
-  LinkSupervisor(std::shared_ptr<AgentLink> link, const ProgramConfig& config)
-      : link_(std::move(link)),
+  LinkSupervisor(Platform& platform, std::shared_ptr<AgentLink> link, const ProgramConfig& config)
+      : platform_(platform),
+        link_(std::move(link)),
         node_index_(config.options.node_index),
+        epoch_(config.is_follower ? 0 : config.epoch),
+        should_fork_(config.should_fork),
         can_reject_checkpoint_(config.can_reject_checkpoint) {}
 
-  void report_progress(const NodeReport& report) override { link_->send_message(report); }
+  bool fork_standby(std::uint64_t position) override {
+    const bool is_copy = should_fork_ && link_->fork_standby(position);
+    is_copy_ |= is_copy;
+    return is_copy;
+  }
+  NodeContext stand_by(std::uint64_t position, bool may_fork) override {
+    ProgramConfig config;
+    if (!is_copy_) link_->send_message(StandbyReady{position, epoch_});
+    // A standby that gets a rank first makes its successor, so that the next failure finds one too.
+    do {
+      config = link_->wait_for_config();
+    } while (!config.is_follower && may_fork && fork_standby(position));
+    return create_supervised_context(platform_, std::move(config), link_, position);
+  }
+  void report_progress(const NodeReport& report) override {
+    if (epoch_ != 0) link_->send_message(report);
+  }
   void report_failure(const std::string& message) override {
     link_->send_message(ProgramFailure{message, has_task_failed()});
   }
@@ -32,7 +52,7 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
     std::abort();
   }
   void save_diagnostics(const std::string& name, const std::string& content) override {
-    link_->send_message(Diagnostics{node_index_, name, content});
+    if (epoch_ != 0) link_->send_message(Diagnostics{node_index_, name, content});
   }
   void commit_checkpoint(const CommitRecord& record) override {
     link_->send_message(CommitRequest{encode_commit_record(record)});
@@ -40,8 +60,12 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
   void report_storage_status(const std::string& message) override { link_->send_message(StorageStatus{message}); }
 
  private:
+  Platform& platform_;
   std::shared_ptr<AgentLink> link_;
   std::uint32_t node_index_;
+  std::uint64_t epoch_;  ///< 0 in a follower.
+  bool is_copy_ = false;
+  bool should_fork_;
   bool can_reject_checkpoint_;
 };
 
@@ -102,13 +126,11 @@ std::shared_ptr<Transport> connect_nodes(Platform& platform, const ProgramConfig
   return create_transport(platform, platform.get_network().listen(config.listen_address), std::move(options));
 }
 
-}  // namespace
-
-SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& config,
-                                      const std::shared_ptr<AgentLink>& link) {
+NodeContext create_worker_context(Platform& platform, const ProgramConfig& config,
+                                  const std::shared_ptr<AgentLink>& link) {
   const std::uint32_t node_index = config.options.node_index;
   const Credentials credentials{config.secret, config.run_id, "transport", config.epoch, node_index};
-  const auto supervisor = std::make_shared<LinkSupervisor>(link, config);
+  const auto supervisor = std::make_shared<LinkSupervisor>(platform, link, config);
   const auto transport = connect_nodes(platform, config, credentials, link);
 
   StorageClientOptions options;
@@ -120,7 +142,7 @@ SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& c
   options.is_directory_shared = config.is_directory_shared;
   options.staging_directory = config.staging_directory;
   if (!config.resume_record.empty()) options.resume_record = decode_commit_record(config.resume_record);
-  options.checkpoint_interval = config.checkpoint_interval;
+  options.checkpoint_interval = config.is_checkpoint_interval_adaptive ? Duration::zero() : config.checkpoint_interval;
   options.kept_checkpoint_count = config.kept_checkpoint_count;
   // `reprise collect` finds local output files through the checkpoint.
   options.has_final_checkpoint =
@@ -131,24 +153,48 @@ SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& c
   const auto outputs = create_cluster_output_service(platform, options, config.output_location, config.epoch_token);
   const auto storage = create_storage_client(platform, std::move(options));
 
-  SupervisedNode node;
-  node.context.options = config.options;
-  node.context.clock = &platform.get_clock();
-  node.context.transport = transport;
-  node.context.supervisor = supervisor;
-  node.context.outputs = outputs;
-  node.context.checkpoints = storage;
+  NodeContext context;
+  context.options = config.options;
+  context.clock = &platform.get_clock();
+  context.transport = transport;
+  context.should_fork = config.should_fork;
+  context.supervisor = supervisor;
+  context.outputs = outputs;
+  context.checkpoints = storage;
   if (node_index == 0)
-    node.context.checkpoints =
-        std::make_shared<OutputMarkingService>(storage, link, platform.get_clock(), resume_position);
-  node.handle_command = [weak_storage = std::weak_ptr(storage), resume_position](const ProgramCommand& command) {
+    context.checkpoints = std::make_shared<OutputMarkingService>(storage, link, platform.get_clock(), resume_position);
+  link->deliver_commands([weak_storage = std::weak_ptr(storage), &link = *link,
+                          position = resume_position](const ProgramCommand& command) mutable {
     const auto client = weak_storage.lock();
     if (!client) return;
-    if (command.acknowledged_position > resume_position) client->acknowledge_checkpoint(command.acknowledged_position);
+    if (command.acknowledged_position > position) {
+      position = command.acknowledged_position;
+      link.send_message(CheckpointCost{client->get_cpu_time()});
+      client->acknowledge_checkpoint(position);
+    }
     if (command.is_stop_requested) client->request_stop();
-    if (command.is_checkpoint_requested) client->request_checkpoint();
-  };
-  return node;
+    if (command.checkpoint_request != CheckpointService::Request::none)
+      client->request_checkpoint(command.checkpoint_request);
+  });
+  link->adapt_context(context);
+  return context;
+}
+
+}  // namespace
+
+NodeContext create_supervised_context(Platform& platform, ProgramConfig config, const std::shared_ptr<AgentLink>& link,
+                                      std::uint64_t position) {
+  for (; config.is_follower; config = link->wait_for_config()) {
+    NodeContext context;
+    context.options = config.options;
+    context.clock = &platform.get_clock();
+    context.supervisor = std::make_shared<LinkSupervisor>(platform, link, config);
+    context.checkpoints = open_followed_checkpoint(platform, config);
+    context.is_follower = true;
+    if (context.checkpoints) return context;
+    link->send_message(StandbyReady{position, 0, false});
+  }
+  return create_worker_context(platform, config, link);
 }
 
 }  // namespace reprise

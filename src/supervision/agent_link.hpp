@@ -13,12 +13,10 @@
 
 namespace reprise {
 
-/// The descriptors that a program inherits from its agent, if the environment has `agent_link_variable`.
+/// Set in the environment of a program that has inherited the `program_descriptors` from its agent.
 inline constexpr const char* agent_link_variable = "REPRISE_AGENT_LINK";
-inline constexpr int agent_link_descriptor = 200;
-inline constexpr int output_mark_descriptor = 201;  ///< The pipe of standard output, which the program may redirect.
 
-/// The first message from the agent.
+/// The first message from the agent, and the answer to a StandbyReady.
 struct ProgramConfig {
   RuntimeOptions options;
   std::string secret;
@@ -42,16 +40,22 @@ struct ProgramConfig {
   bool is_math_portable = false;  ///< The math library must not use FMA.
   std::string pin_directory;
   std::uint32_t kept_checkpoint_count = 1;
-  bool can_reject_checkpoint = false;  ///< The agents accept a CheckpointMismatch.
+  bool can_reject_checkpoint = false;            ///< The agents accept a CheckpointMismatch.
+  bool is_checkpoint_interval_adaptive = false;  ///< The agent requests all automatic checkpoints.
+  bool is_follower = false;  ///< The program has no rank. It follows the stream up to `resume_record`, and stands by.
+  bool should_fork = false;
 };
 
-/// Every later message from the agent.
+/// The messages from the agent to a program with a rank.
 struct ProgramCommand {
   std::uint64_t acknowledged_position = 0;
   bool is_stop_requested = false;
-  bool is_checkpoint_requested = false;  ///< Node 0 proposes one checkpoint for each such command.
+  /// Node 0 proposes one checkpoint for each command with a request.
+  CheckpointService::Request checkpoint_request = CheckpointService::Request::none;
   bool operator==(const ProgramCommand&) const = default;
 };
+
+using AgentMessage = std::variant<ProgramConfig, ProgramCommand>;
 
 struct ProgramFailure {
   std::string message;
@@ -98,8 +102,19 @@ struct CheckpointMismatch {
   std::uint64_t position = 0;               ///< No checkpoint after this stream position matches.
   std::uint64_t last_request_position = 0;  ///< The program makes no request_checkpoint() from here to `position`.
 };
-using ProgramMessage = std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop,
-                                    UnreachablePeer, RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch>;
+/// The program waits for a ProgramConfig, whose checkpoint must not be before stream `position`.
+struct StandbyReady {
+  std::uint64_t position = 0;
+  std::uint64_t epoch = 0;       ///< In which this process has executed up to `position`, or 0.
+  bool is_at_checkpoint = true;  ///< False if the checkpoint of a follower was already deleted.
+};
+/// Follows each acknowledgement of a checkpoint.
+struct CheckpointCost {
+  Duration cpu_time{0};  ///< For all checkpoints of the epoch.
+};
+using ProgramMessage =
+    std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
+                 RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost>;
 
 class AgentLink {
  public:
@@ -110,16 +125,19 @@ class AgentLink {
   virtual void mark_output(std::uint64_t position) = 0;
   /// Ends the program with status 0, without unwinding.
   [[noreturn]] virtual void exit_program() = 0;
+  /// Blocks. It ends the delivery of commands.
+  virtual ProgramConfig wait_for_config() = 0;
+  /// Calls `handle_command` on another thread for each command up to the next ProgramConfig.
+  virtual void deliver_commands(std::function<void(const ProgramCommand&)> handle_command) = 0;
+  /// Receives each context that has a rank. The simulator adds its checks here.
+  virtual void adapt_context(NodeContext& /*context*/) {}
+  /// See Supervisor::fork_standby.
+  virtual bool fork_standby(std::uint64_t /*position*/) { return false; }
 };
 
-struct SupervisedNode {
-  NodeContext context;
-  /// Thread-safe. Does nothing once `context` and its copies are destroyed.
-  std::function<void(const ProgramCommand&)> handle_command;
-};
-
-SupervisedNode create_supervised_node(Platform& platform, const ProgramConfig& config,
-                                      const std::shared_ptr<AgentLink>& link);
+/// If `config` is that of a follower whose checkpoint has been deleted, this stands by at `position` for another one.
+NodeContext create_supervised_context(Platform& platform, ProgramConfig config, const std::shared_ptr<AgentLink>& link,
+                                      std::uint64_t position = 0);
 
 /// The number of cores in this process's affinity mask, or its container's CPU quota if that is less.
 std::uint32_t get_allowed_core_count();

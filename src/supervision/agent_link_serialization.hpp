@@ -12,7 +12,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worke
                                    profile_event_limit)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, tasks_analyzed, tasks_replayed, mismatch_count,
                                    boundary_digest, is_fast_forwarding, is_final, elapsed_time, idle_time, issue_time,
-                                   loop_task_count, is_finishing)
+                                   loop_task_count, is_finishing, field_bytes)
 
 // A launcher encodes every node's address for every agent, and a string costs far less than an object.
 inline void to_json(nlohmann::json& document, const Address& address) { document = format_address(address); }
@@ -25,8 +25,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch
                                    storage_peers, agent_count, is_shared_memory_enabled, is_directory_shared,
                                    staging_directory, output_location, epoch_token, resume_record, checkpoint_interval,
                                    peer_timeout, output_mark_prefix, invocation_id, is_changed_program_accepted,
-                                   is_math_portable, pin_directory, kept_checkpoint_count, can_reject_checkpoint)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, is_checkpoint_requested)
+                                   is_math_portable, pin_directory, kept_checkpoint_count, can_reject_checkpoint,
+                                   is_checkpoint_interval_adaptive, is_follower, should_fork)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointMismatch, message, position, last_request_position)

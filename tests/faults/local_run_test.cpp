@@ -119,7 +119,9 @@ TEST(LocalRun, APausedCoordinatorRejoinsAfterTheOthersHaveMovedOn) {
   const Json shrunk = run.wait_for_next_checkpoint(run.wait_for_recovery(before, 3));
   signal_tree(agent, SIGCONT);
   run.wait_for_recovery(shrunk, 4);
-  EXPECT_GE(run.finish().size(), 2);
+  const Json recoveries = run.finish();
+  EXPECT_GE(recoveries.size(), 1);
+  EXPECT_THAT(recoveries.dump(), ::testing::Not(HasSubstr("rejoins"))) << "a return is no restart";
 }
 
 TEST(LocalRun, CheckpointsContinueAfterEtcdLosesAMemberAndThenItsQuorum) {

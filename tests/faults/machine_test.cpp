@@ -94,7 +94,7 @@ TEST_P(ReturningDisk, IsNotTrusted) {
   // The returned node is now needed for the quorum and for its copies.
   run.kill_node(1);
   run.kill_node(2);
-  EXPECT_GE(run.finish().size(), 4);
+  EXPECT_GE(run.finish().size(), 3);
 }
 
 INSTANTIATE_TEST_SUITE_P(MachineRun, ReturningDisk, ::testing::Values("old", "empty", "corrupt"),
@@ -112,8 +112,9 @@ TEST(MachineRun, ASpareReplacesASlowWorkerWhichRemainsASpare) {
       run.wait_for([](const Json& status) { return is_running(status) && status["nodes"][2]["state"] == "spare"; });
   EXPECT_EQ(status["nodes"][3]["rank"], 2);
   const Json recoveries = run.finish();
-  EXPECT_EQ(count_causes(recoveries, "a spare replaces a slow worker: node 2 "), 1) << recoveries;
-  EXPECT_GT(recoveries.at(0).at("resumed_position"), 0);
+  EXPECT_EQ(count_causes(recoveries, "slow worker"), 0) << "a replacement is no restart";
+  EXPECT_THAT(read_file(run.get_node_directory(0) / "reprise.log"),
+              ::testing::HasSubstr("a spare replaces a slow worker: node 2 "));
 }
 
 TEST(MachineRun, AMinorityWaitsUntilAMajorityReturns) {

@@ -1,9 +1,9 @@
 #include "cluster/system/agent_process.hpp"
 
 #include <poll.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -22,7 +22,6 @@
 #include "cluster/system/system_program.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "output/temporary_directories.hpp"
-#include "platform/resolver.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -61,15 +60,10 @@ class SystemHost final : public Host {
 
   std::unique_ptr<Program> start_program(const ProgramConfig& config) override {
     ProgramConfig pinned_config = config;
-    // The agent has cached the names, so the program never waits for a name server.
-    for (Address& address : pinned_config.addresses) address.host = get_numeric_host(address.host);
-    for (StoragePeer& peer : pinned_config.storage_peers) peer.address.host = get_numeric_host(peer.address.host);
     auto options = prepare_program_command(config_.agent, config_.command, pinned_config,
                                            [this](std::string text) { emit_event(LogMessage{std::move(text)}); });
-    auto program = start_system_program(std::move(options), pinned_config,
-                                        Path(config_.agent.directory) / "program.log", [this] { wake_agent(); });
-    program_pid_ = program->get_pid();
-    return program;
+    return start_system_program(std::move(options), pinned_config, Path(config_.agent.directory) / "program.log",
+                                [this] { wake_agent(); });
   }
 
   std::unique_ptr<StoreProcess> start_store_member(const StoreMember& member,
@@ -143,10 +137,8 @@ class SystemHost final : public Host {
       is_termination_requested_ = true;
       wake_agent();
     }
-    // Direct children die with this process, but their descendants do not. An unreaped child's id cannot be reused.
-    siginfo_t information{};
-    const pid_t pid = program_pid_;
-    if (pid != 0 && waitid(P_PID, pid, &information, WEXITED | WNOHANG | WNOWAIT) == 0) kill(-pid, SIGKILL);
+    // Direct children die with this process, but their descendants do not.
+    for (const pid_t pid : list_child_processes()) kill(-pid, SIGKILL);
     // On separate machines, the other nodes may go on using the temporary directories.
     if (config_.agent.is_local && sources[1].revents != 0)
       output::remove_listed_directories(get_system_disk(), config_.agent.directory);
@@ -171,7 +163,6 @@ class SystemHost final : public Host {
   const ProcessConfig& config_;
   std::function<void(const Event&)> deliver_event_;
   std::atomic<bool> is_termination_requested_ = false;
-  std::atomic<pid_t> program_pid_ = 0;
   std::mutex wake_mutex_;
   std::function<void()> wake_;
   std::mutex tls_mutex_;
@@ -193,6 +184,7 @@ void raise_descriptor_limit() {
 void run_agent_process(const ProcessConfig& config, const std::function<void(const Event&)>& deliver_event,
                        const std::function<int(const Outcome&)>& get_exit_status) {
   raise_descriptor_limit();
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // For the copies that a program makes of itself.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
   SystemHost host(config, deliver_event);

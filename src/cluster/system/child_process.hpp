@@ -9,18 +9,20 @@
 #include <vector>
 
 #include "cluster/host.hpp"
-#include "platform/descriptor.hpp"
+#include "platform/pipes.hpp"
 
 namespace reprise::cluster {
 
-/// Both ends are closed on exec.
-std::pair<Descriptor, Descriptor> create_pipe();
-std::pair<Descriptor, Descriptor> create_socket_pair();
 /// Opens `path` with `flags` and O_CLOEXEC. Throws std::system_error.
 Descriptor open_descriptor(const std::string& path, int flags);
 
 /// Searches PATH unless `name` contains a slash.
 std::optional<std::string> find_executable(const std::string& name);
+
+/// The children of the main thread.
+std::vector<pid_t> list_child_processes();
+/// Reaps the exited ones that no ChildProcess owns.
+void reap_orphans();
 
 /// A child in a process group of its own. The destructor kills the group and reaps the child.
 class ChildProcess {
@@ -37,6 +39,8 @@ class ChildProcess {
 
   /// If the program cannot be executed, the child says so on its standard error and exits with status 127.
   explicit ChildProcess(Options options);
+  /// Takes over an orphan that this process, a subreaper, has inherited.
+  explicit ChildProcess(pid_t pid);
   ~ChildProcess();
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;

@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -14,7 +16,9 @@
 #include "cluster/codec.hpp"
 #include "cluster/system/child_process.hpp"
 #include "cluster/system/log_file.hpp"
+#include "platform/resolver.hpp"
 #include "supervision/line_stream.hpp"
+#include "supervision/program_streams.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -27,32 +31,19 @@ constexpr Duration max_output_delay = std::chrono::milliseconds(250);
 constexpr std::size_t min_bulk_output_bytes = 4096;  ///< After a read of this size, the next one follows at once.
 constexpr int max_drain_read_count = 4;              ///< These reads empty a full pipe.
 
-enum StreamIndex : std::size_t { link_stream, output_stream, error_stream, stream_count };
-using StreamReaders = std::array<LineReader, stream_count>;
+using StreamReaders = std::array<LineReader, standby_stream>;
+
+/// What a program and its copies have in common.
+struct ProgramSettings {
+  std::function<void()> wake;
+  Path log_path;
+  std::string mark_prefix;
+};
 
 class SystemProgram final : public Program {
  public:
-  SystemProgram(ChildProcess::Options options, const ProgramConfig& config, Path log_path, std::function<void()> wake)
-      : wake_(std::move(wake)),
-        log_path_(std::move(log_path)),
-        is_output_printed_(config.options.node_index == 0),
-        mark_prefix_(config.output_mark_prefix) {
-    auto [link, child_link] = create_socket_pair();
-    auto [output, child_output] = create_pipe();
-    auto [error, child_error] = create_pipe();
-    const Descriptor null_device = open_descriptor("/dev/null", O_RDWR);
-
-    options.descriptors = {{null_device.get(), STDIN_FILENO},
-                           {child_output.get(), STDOUT_FILENO},
-                           {child_output.get(), output_mark_descriptor},
-                           {child_error.get(), STDERR_FILENO},
-                           {child_link.get(), agent_link_descriptor}};
-    // libgfortran buffers standard output where fflush() does not reach it, which would misplace output marks.
-    options.added_variables.insert(options.added_variables.end(),
-                                   {std::string(agent_link_variable) + "=1", "GFORTRAN_UNBUFFERED_PRECONNECTED=y"});
-    // A batch scheduler signals every process, and the program must live to write the final checkpoint.
-    options.is_sigterm_ignored = true;
-    process_.emplace(std::move(options));
+  SystemProgram(std::unique_ptr<ChildProcess> process, StreamEnds streams, ProgramSettings settings)
+      : settings_(std::move(settings)), streams_(std::move(streams)), process_(std::move(process)) {
     auto [exit_notifier, exit_signaller] = create_pipe();
     exit_notifier_ = std::move(exit_notifier);
     waiter_ = std::thread([pid = process_->get_pid(), signaller = std::move(exit_signaller)] {
@@ -60,12 +51,7 @@ class SystemProgram final : public Program {
       TEMP_FAILURE_RETRY(waitid(P_PID, pid, &information, WEXITED | WNOWAIT));
       write_all(signaller.get(), "\n");
     });
-    link_ = std::move(link);
-    output_ = std::move(output);
-    error_ = std::move(error);
-    for (const auto* stream : {&link_, &output_, &error_}) fcntl(stream->get(), F_SETFL, O_NONBLOCK);
-    unsent_bytes_ = encode_line(config);
-    transmit();
+    for (const Descriptor& stream : streams_) fcntl(stream.get(), F_SETFL, O_NONBLOCK);
     reader_ = std::thread([this] { read_streams(); });
   }
 
@@ -80,10 +66,16 @@ class SystemProgram final : public Program {
     reader_.join();
   }
 
-  void send_command(const ProgramCommand& command) override {
-    const std::scoped_lock lock(mutex_);
-    unsent_bytes_ += encode_line(command);
-    transmit();
+  void send_command(const ProgramCommand& command) override { send_message(command); }
+
+  void send_config(const ProgramConfig& config) override {
+    ProgramConfig resolved_config = config;
+    // The agent has cached the names, so the program never waits for a name server.
+    for (Address& address : resolved_config.addresses) address.host = get_numeric_host(address.host);
+    for (StoragePeer& peer : resolved_config.storage_peers) peer.address.host = get_numeric_host(peer.address.host);
+    is_output_printed_ = config.options.node_index == 0 && !config.is_follower;
+    is_output_logged_ = !config.is_follower;
+    send_message(resolved_config);
   }
 
   std::optional<ProgramEvent> take_event() override {
@@ -93,6 +85,13 @@ class SystemProgram final : public Program {
     events_.pop_front();
     has_space_.notify_all();
     if (std::holds_alternative<ProgramExit>(event)) return process_->wait();
+    if (auto* fork = std::get_if<ProgramFork>(&event)) {
+      ForkedProcess& process = forked_processes_.front();
+      fork->copy = std::make_shared<SystemProgram>(std::make_unique<ChildProcess>(process.pid),
+                                                   std::move(process.agent_ends), settings_);
+      forked_processes_.pop_front();
+      reap_orphans();
+    }
     return event;
   }
 
@@ -100,32 +99,42 @@ class SystemProgram final : public Program {
   bool is_suspended() override { return process_->is_suspended(); }
 
  private:
+  void send_message(const AgentMessage& message) {
+    const std::scoped_lock lock(mutex_);
+    unsent_bytes_ += encode_line(message);
+    transmit();
+    if (!unsent_bytes_.empty()) eventfd_write(send_notifier_.get(), 1);
+  }
+
   /// Writes what fits, since the program may not read its link for a long time. Requires the lock.
   void transmit() {
-    const ssize_t count = write(link_.get(), unsent_bytes_.data(), unsent_bytes_.size());
+    const ssize_t count = write(streams_[link_stream].get(), unsent_bytes_.data(), unsent_bytes_.size());
     if (count > 0) unsent_bytes_.erase(0, count);
   }
 
   void push_event(ProgramEvent event) {
-    if (const auto* output = std::get_if<OutputText>(&event); output != nullptr && !output->text.empty())
-      append_log(log_path_, output->text);
-    if (const auto* error = std::get_if<ErrorText>(&event)) append_log(log_path_, error->text);
+    const auto log_text = [this](const auto* content) {
+      if (content != nullptr && is_output_logged_ && !content->text.empty())
+        append_log(settings_.log_path, content->text);
+    };
+    log_text(std::get_if<OutputText>(&event));
+    log_text(std::get_if<ErrorText>(&event));
     std::unique_lock lock(mutex_);
     has_space_.wait(lock, [&] { return is_closing_ || events_.size() < max_queued_event_count; });
     if (is_closing_) return;
     events_.push_back(std::move(event));
     lock.unlock();
-    wake_();
+    settings_.wake();
   }
 
   void parse_output(LineReader& reader) {
     std::string text;
     while (const auto line = reader.take_line()) {
-      const std::size_t mark = line->find(mark_prefix_);
+      const std::size_t mark = line->find(settings_.mark_prefix);
       text.append(*line, 0, mark);
       if (mark == std::string::npos) continue;
       push_event(OutputText{std::exchange(text, {})});
-      push_event(OutputMark{std::stoull(line->substr(mark + mark_prefix_.size()))});
+      push_event(OutputMark{std::stoull(line->substr(mark + settings_.mark_prefix.size()))});
     }
     text += reader.take_bytes(is_output_printed_ ? max_mark_bytes : 0);
     if (!text.empty()) push_event(OutputText{std::move(text)});
@@ -157,8 +166,20 @@ class SystemProgram final : public Program {
     return true;
   }
 
+  bool receive_copy() {
+    auto process = receive_forked_process(streams_[standby_stream].get());
+    if (!process) return false;
+    const std::uint64_t position = process->position;
+    std::unique_lock lock(mutex_);
+    forked_processes_.push_back(*std::move(process));
+    lock.unlock();
+    push_event(ProgramFork{nullptr, position});
+    return true;
+  }
+
   /// Reads once from stream `index`. Returns false if it had no data.
   bool read_stream(std::size_t index, StreamReaders& readers) {
+    if (index == standby_stream) return receive_copy();
     if (index != link_stream) return read_text(index, readers[index]);
     const bool has_data = readers[link_stream].fill_buffer();
     parse_messages(readers);
@@ -166,14 +187,17 @@ class SystemProgram final : public Program {
   }
 
   void read_streams() {
-    StreamReaders readers{LineReader(link_.get()), LineReader(output_.get()), LineReader(error_.get())};
-    std::array<int, stream_count> descriptors{link_.get(), output_.get(), error_.get()};
+    std::array<int, stream_count> descriptors{};
+    std::ranges::transform(streams_, descriptors.begin(), &Descriptor::get);
+    StreamReaders readers{LineReader(descriptors[link_stream]), LineReader(descriptors[output_stream]),
+                          LineReader(descriptors[error_stream])};
     for (bool has_exited = false; !has_exited;) {
       const auto delay =
           std::chrono::ceil<std::chrono::milliseconds>(next_output_time_ - get_system_clock().get_time()).count();
-      std::array sources{pollfd{descriptors[link_stream], POLLIN, 0},
-                         pollfd{delay > 0 ? -1 : descriptors[output_stream], POLLIN, 0},
-                         pollfd{descriptors[error_stream], POLLIN, 0}, pollfd{exit_notifier_.get(), POLLIN, 0}};
+      std::array sources{
+          pollfd{descriptors[link_stream], POLLIN, 0},  pollfd{delay > 0 ? -1 : descriptors[output_stream], POLLIN, 0},
+          pollfd{descriptors[error_stream], POLLIN, 0}, pollfd{descriptors[standby_stream], POLLIN, 0},
+          pollfd{send_notifier_.get(), POLLIN, 0},      pollfd{exit_notifier_.get(), POLLIN, 0}};
       {
         const std::scoped_lock lock(mutex_);
         if (!unsent_bytes_.empty()) transmit();
@@ -184,6 +208,7 @@ class SystemProgram final : public Program {
         const bool is_readable = (sources[index].revents & ~POLLOUT) != 0;
         if (is_readable && !read_stream(index, readers)) descriptors[index] = -1;
       }
+      if (eventfd_t count = 0; sources[stream_count].revents != 0) eventfd_read(send_notifier_.get(), &count);
       has_exited = sources.back().revents != 0;
     }
     kill(-process_->get_pid(), SIGKILL);  // A surviving descendant could write to the pipes forever.
@@ -194,21 +219,20 @@ class SystemProgram final : public Program {
     push_event(ProgramExit{});
   }
 
-  std::function<void()> wake_;
-  Path log_path_;
-  bool is_output_printed_;
+  ProgramSettings settings_;
+  StreamEnds streams_;
+  std::unique_ptr<ChildProcess> process_;
+  std::atomic<bool> is_output_printed_ = false;
+  std::atomic<bool> is_output_logged_ = true;
   Duration output_delay_{0};
   Duration next_output_time_{0};
-  std::string mark_prefix_;
-  Descriptor link_;
-  Descriptor output_;
-  Descriptor error_;
   Descriptor exit_notifier_;
-  std::optional<ChildProcess> process_;
+  Descriptor send_notifier_{eventfd(0, EFD_CLOEXEC)};
   std::mutex mutex_;
   std::condition_variable has_space_;
   std::string unsent_bytes_;
   std::deque<ProgramEvent> events_;
+  std::deque<ForkedProcess> forked_processes_;  ///< One for each ProgramFork in `events_`.
   bool is_closing_ = false;
   std::thread waiter_;
   std::thread reader_;
@@ -218,7 +242,22 @@ class SystemProgram final : public Program {
 
 std::unique_ptr<Program> start_system_program(ChildProcess::Options options, const ProgramConfig& config, Path log_path,
                                               std::function<void()> wake) {
-  return std::make_unique<SystemProgram>(std::move(options), config, std::move(log_path), std::move(wake));
+  reap_orphans();
+  ProgramStreams streams;
+  const Descriptor null_device = open_descriptor("/dev/null", O_RDWR);
+  options.descriptors = {{null_device.get(), STDIN_FILENO}, {streams.program_ends[output_stream].get(), STDOUT_FILENO}};
+  for (std::size_t index = 0; index < stream_count; ++index)
+    options.descriptors.emplace_back(streams.program_ends[index].get(), program_descriptors[index]);
+  // libgfortran buffers standard output where fflush() does not reach it, which would misplace output marks.
+  options.added_variables.insert(options.added_variables.end(),
+                                 {std::string(agent_link_variable) + "=1", "GFORTRAN_UNBUFFERED_PRECONNECTED=y"});
+  // A batch scheduler signals every process, and the program must live to write the final checkpoint.
+  options.is_sigterm_ignored = true;
+  auto program =
+      std::make_unique<SystemProgram>(std::make_unique<ChildProcess>(std::move(options)), std::move(streams.agent_ends),
+                                      ProgramSettings{std::move(wake), std::move(log_path), config.output_mark_prefix});
+  program->send_config(config);
+  return program;
 }
 
 }  // namespace reprise::cluster

@@ -58,6 +58,23 @@ void FaultInjector::flip_bit() {
   simulation_.get_network().schedule_bit_flip(packet_count);
 }
 
+void FaultInjector::inject_false_suspicion() {
+  const NodeId node = draw_node();
+  cluster_.log(fmt::format("FAULT: SIGSTOP to the agent on node {}", node));
+  Process* agent = cluster_.get_node(node).agent;
+  agent->pause();
+  schedule_healing(random_.draw_duration(5s, 8s), [agent] { agent->resume(); });
+}
+
+void FaultInjector::signal_standby() {
+  const NodeId node = draw_node();
+  Process* standby = cluster_.get_node(node).standby;
+  if (standby == nullptr) return;
+  const bool is_kill = random_.draw_chance(0.5);
+  cluster_.log(fmt::format("FAULT: {} to the standby on node {}", is_kill ? "SIGKILL" : "SIGSTOP", node));
+  is_kill ? standby->kill() : standby->pause();
+}
+
 void FaultInjector::heal_all_faults() {
   cluster_.log("all faults heal");
   for (const auto& [id, heal] : std::exchange(pending_healings_, {})) heal();

@@ -20,6 +20,10 @@ class FaultInjector {
   void flip_bit();
   /// The node whose disk a permanent fault has filled.
   [[nodiscard]] std::optional<NodeId> get_full_node() const { return full_node_; }
+  /// Pauses an agent beyond the failure timeout, while its program keeps sending.
+  void inject_false_suspicion();
+  /// Kills or pauses a standby.
+  void signal_standby();
   void heal_all_faults();
   /// Disks no longer roll back to their contents before this call.
   void forget_old_disks() { old_disks_.assign(old_disks_.size(), {}); }

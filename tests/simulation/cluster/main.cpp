@@ -45,6 +45,8 @@ void print_summary(std::span<const ScenarioStatistics> results, std::uint64_t fa
   ScenarioStatistics total;
   for (const ScenarioStatistics& result : results) {
     total.fault_count += result.fault_count;
+    total.promotion_count += result.promotion_count;
+    total.handover_count += result.handover_count;
     total.epoch_count += result.epoch_count;
     total.acknowledgement_count += result.acknowledgement_count;
     total.replayed_task_count += result.replayed_task_count;
@@ -57,12 +59,14 @@ void print_summary(std::span<const ScenarioStatistics> results, std::uint64_t fa
     total.recovery_milliseconds = std::max(total.recovery_milliseconds, result.recovery_milliseconds);
   }
   fmt::print(R"({{"seeds": {}, "failures": {}, "faults": {}, "epochs": {}, "acknowledgements": {}, )"
+             R"("promotions": {}, "handovers": {}, )"
              R"("interventions": {}, "replacements": {}, "repeated_lines": {}, "max_recovery_ms": {}, )"
              R"("migrations": {}, "replayed_tasks": {}, "simulated_seconds": {}, "digest": "{:016x}"}})"
              "\n",
              results.size(), failure_count, total.fault_count, total.epoch_count, total.acknowledgement_count,
-             total.intervention_count, total.replacement_count, total.repeated_line_count, total.recovery_milliseconds,
-             total.migration_count, total.replayed_task_count, total.simulated_seconds, total.digest);
+             total.promotion_count, total.handover_count, total.intervention_count, total.replacement_count,
+             total.repeated_line_count, total.recovery_milliseconds, total.migration_count, total.replayed_task_count,
+             total.simulated_seconds, total.digest);
 }
 
 int run_seeds(const Options& options) {
@@ -104,9 +108,9 @@ int main(int argument_count, char** arguments) {
   application.add_option("--jobs", options.job_count, "Seeds that run in parallel")->check(CLI::PositiveNumber);
   using reprise::simulation::Schedule;
   const std::map<std::string, Schedule> schedules{
-      {"mixed", Schedule::mixed},          {"permanent", Schedule::permanent}, {"rollback", Schedule::rollback},
-      {"outage", Schedule::outage},        {"publisher", Schedule::publisher}, {"slow", Schedule::slow},
-      {"corruption", Schedule::corruption}};
+      {"mixed", Schedule::mixed},   {"permanent", Schedule::permanent},  {"rollback", Schedule::rollback},
+      {"outage", Schedule::outage}, {"publisher", Schedule::publisher},  {"standby", Schedule::standby},
+      {"slow", Schedule::slow},     {"corruption", Schedule::corruption}};
   application.add_option("--schedule", options.schedule, "The kind of fault schedule [default: mixed]")
       ->transform(CLI::CheckedTransformer(schedules));
   application.add_flag("--migrations", options.has_migrations,

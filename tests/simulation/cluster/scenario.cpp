@@ -43,6 +43,15 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   return config;
 }
 
+/// Draws no random number, so that a seed keeps its faults. A simulated process cannot fork, so with StandbyMode::fork
+/// only the spares have standbys.
+cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluster::AgentConfig config) {
+  config.is_failure_timeout_adaptive = seed % 2 == 0;
+  config.is_checkpoint_interval_adaptive = seed % 5 == 0;
+  if (seed % 3 != 0 || schedule == Schedule::standby) config.standby_mode = cluster::StandbyMode::follower;
+  return config;
+}
+
 Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule, bool has_migrations) {
   Workload workload = generate_workload(random, config.target_worker_count, fault_free_duration);
   workload.has_migrations = has_migrations;
@@ -59,7 +68,7 @@ class Scenario {
         simulation_(seed),
         scheduler_(simulation_.get_scheduler()),
         random_(~seed),
-        config_(generate_config(random_, schedule)),
+        config_(vary_recovery(seed, schedule, generate_config(random_, schedule))),
         cluster_(simulation_, config_, generate_workload(random_, config_, schedule, has_migrations), is_verbose),
         injector_(simulation_, random_, cluster_) {}
 
@@ -83,12 +92,14 @@ class Scenario {
     cluster_.get_checker().check_outputs(cluster_.get_outcome()->epoch);
     simulation_.run_for(0s);
 
+    statistics_.promotion_count = cluster_.get_stage_count(Stage::promotion);
+    statistics_.handover_count = cluster_.get_stage_count(Stage::handover);
     statistics_.epoch_count = cluster_.get_checker().get_newest_epoch();
     statistics_.acknowledgement_count = cluster_.get_stage_count(Stage::acknowledgement);
     statistics_.migration_count = cluster_.get_stage_count(Stage::migration_proposal);
     statistics_.replayed_task_count = cluster_.get_outcome()->report.tasks_replayed;
     statistics_.repeated_line_count = config_.has_launcher ? 0 : cluster_.get_checker().get_repeated_line_count();
-    statistics_.replacement_count = count_replacements(*cluster_.get_outcome());
+    statistics_.replacement_count = cluster_.get_replacement_messages().size();
     statistics_.simulated_seconds = scheduler_.get_time() / 1s;
     statistics_.digest = scheduler_.get_digest();
     return statistics_;
@@ -105,6 +116,8 @@ class Scenario {
       if (staged_faults.at(schedule_)(simulation_, random_, cluster_)) ++statistics_.fault_count;
     } else if (schedule_ == Schedule::corruption) {
       run_with_bit_flips();
+    } else if (schedule_ == Schedule::standby) {
+      run_with_faults_of_standbys();
     } else if (schedule_ == Schedule::slow) {
       run_with_slow_workers();
     } else if (schedule_ == Schedule::permanent || (config_.nodes.size() >= 3 && random_.draw_chance(0.2))) {
@@ -130,6 +143,21 @@ class Scenario {
     ++statistics_.fault_count;
     if (injector_.inject_fault()) start_run(true);
     run_with_transient_faults();
+  }
+
+  void run_with_faults_of_standbys() {
+    injector_.heal_all_faults();
+    if (!cluster_.wait_for_stage(Stage::acknowledgement, 1min) || wait_for_outcome(random_.draw_duration(1ms, 2s)))
+      return;
+    ++statistics_.fault_count;
+    injector_.inject_false_suspicion();
+    if (!cluster_.wait_for_stage(random_.draw_chance(0.5) ? Stage::promotion : Stage::handover, 1min) ||
+        wait_for_outcome(random_.draw_duration(10us, 100ms)))
+      return;
+    ++statistics_.fault_count;
+    if (random_.draw_chance(0.5)) injector_.signal_standby();
+    if (injector_.inject_fault()) start_run(true);
+    if (!wait_for_outcome(random_.draw_duration(100ms, 60s))) injector_.heal_all_faults();
   }
 
   void run_with_transient_faults() {

@@ -11,18 +11,21 @@ enum class Schedule {
   outage,      ///< See inject_outage_after_output().
   publisher,   ///< See inject_pause_during_publication().
   corruption,  ///< Flipped bits in packets, from the first handshakes on.
+  standby,     ///< A false suspicion, and then random faults during the promotion of the standbys or during a handover.
   slow         ///< Slow workers, and in most seeds random transient faults from the first replacement on.
 };
 
 struct ScenarioStatistics {
   std::uint64_t fault_count = 0;
   std::uint64_t epoch_count = 0;
+  std::uint64_t promotion_count = 0;
+  std::uint64_t handover_count = 0;  ///< Each worker counts.
   std::uint64_t acknowledgement_count = 0;
   std::uint64_t replayed_task_count = 0;    ///< In the last epoch.
   std::uint64_t repeated_line_count = 0;    ///< Of standard output, in a run without a launcher to remove them.
   std::uint64_t recovery_milliseconds = 0;  ///< From a lone permanent fault until tasks run again.
   std::uint64_t intervention_count = 0;     ///< Expected waits that the user had to end.
-  std::uint64_t replacement_count = 0;      ///< Restarts for slow workers since the last resume.
+  std::uint64_t replacement_count = 0;      ///< Handovers for slow workers.
   std::uint64_t migration_count = 0;        ///< Proposed ones, in all epochs.
   std::uint64_t simulated_seconds = 0;
   std::uint64_t digest = 0;

@@ -52,24 +52,53 @@ class ProgramPipes final : public AgentLink {
     return event;
   }
 
-  void push_command(const ProgramCommand& command) {
-    commands_.push_back(command);
+  void push_message(AgentMessage message) {
+    messages_.push_back(std::move(message));
     scheduler_.notify(command_waiters_);
   }
 
-  void deliver_commands(const std::function<void(const ProgramCommand&)>& handle_command) {
-    while (scheduler_.wait(command_waiters_, no_timeout, [this] { return !commands_.empty(); })) {
-      handle_command(commands_.front());
-      commands_.pop_front();
+  ProgramConfig wait_for_config() override {
+    scheduler_.wait(command_waiters_, no_timeout, [this] { return has_message<ProgramConfig>(); });
+    ProgramConfig config = std::get<ProgramConfig>(messages_.front());
+    messages_.pop_front();
+    handle_command_ = nullptr;
+    epoch_ = config.epoch;
+    return config;
+  }
+
+  void deliver_commands(std::function<void(const ProgramCommand&)> handle_command) override {
+    handle_command_ = std::move(handle_command);
+    scheduler_.notify(command_waiters_);
+  }
+
+  void run_command_thread() {
+    while (scheduler_.wait(command_waiters_, no_timeout,
+                           [this] { return handle_command_ && has_message<ProgramCommand>(); })) {
+      handle_command_(std::get<ProgramCommand>(messages_.front()));
+      messages_.pop_front();
+      scheduler_.notify(command_waiters_);
     }
   }
 
+  void adapt_context(NodeContext& context) override { adapt_context_(context, epoch_); }
+  void set_context_adapter(std::function<void(NodeContext&, std::uint64_t epoch)> adapt) {
+    adapt_context_ = std::move(adapt);
+  }
+
  private:
+  template <class Content>
+  [[nodiscard]] bool has_message() const {
+    return !messages_.empty() && std::holds_alternative<Content>(messages_.front());
+  }
+
   Scheduler& scheduler_;
   WakeFunction wake_agent_;
   std::function<void(const cluster::ProgramEvent&)> observe_;
   std::deque<cluster::ProgramEvent> events_;
-  std::deque<ProgramCommand> commands_;
+  std::deque<AgentMessage> messages_;
+  std::function<void(const ProgramCommand&)> handle_command_;
+  std::function<void(NodeContext&, std::uint64_t)> adapt_context_;
+  std::uint64_t epoch_ = 0;
   WaitList command_waiters_;
   cluster::ProgramExit exit_{0, SIGKILL};
 };
@@ -80,23 +109,24 @@ class ProgramPipes final : public AgentLink {
   platform.get_clock().sleep_for(simulation.get_scheduler().draw_duration(1ms, 500ms));
   std::unique_ptr<Thread> command_thread;
   try {
-    SupervisedNode node = create_supervised_node(platform, config, pipes);
-    command_thread = platform.start_thread([pipes, handle = node.handle_command] { pipes->deliver_commands(handle); });
-    node.context.transport = std::make_shared<EpochCheckingTransport>(simulation, node.context.transport, config.epoch);
-    if (workload.has_migrations) {
-      const auto tile_count = static_cast<std::uint32_t>(workload.tile_count);
-      auto choose =
-          testing::create_random_placement(simulation.get_scheduler().get_digest(), {1, tile_count, tile_count}, 4);
-      node.context.choose_tile_map = [choose, &proposal_count](const TileMap& current) mutable {
-        std::optional<TileMap> target = choose(current);
-        if (target && !current.list_moves(*target).empty()) ++proposal_count;
-        return target;
-      };
-    }
-    Runtime runtime(std::move(node.context));
-    run_workload(simulation, workload, slowdown, runtime, [&](std::string line) {
-      if (config.options.node_index == 0) pipes->push_event(cluster::OutputText{std::move(line)});
+    command_thread = platform.start_thread([pipes] { pipes->run_command_thread(); });
+    pipes->set_context_adapter([&](NodeContext& context, std::uint64_t epoch) {
+      context.transport =
+          std::make_shared<EpochCheckingTransport>(simulation, context.transport, std::max(epoch, config.epoch));
+      if (workload.has_migrations) {
+        const auto tile_count = static_cast<std::uint32_t>(workload.tile_count);
+        auto choose =
+            testing::create_random_placement(simulation.get_scheduler().get_digest(), {1, tile_count, tile_count}, 4);
+        context.choose_tile_map = [choose, &proposal_count](const TileMap& current) mutable {
+          std::optional<TileMap> target = choose(current);
+          if (target && !current.list_moves(*target).empty()) ++proposal_count;
+          return target;
+        };
+      }
     });
+    Runtime runtime(create_supervised_context(platform, config, pipes));
+    run_workload(simulation, workload, slowdown, runtime,
+                 [&](std::string line) { pipes->push_event(cluster::OutputText{std::move(line)}); });
   } catch (const std::exception& error) {
     pipes->send_message(ProgramFailure{error.what()});
     pipes->exit_with_status(1);
@@ -130,13 +160,13 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
  public:
   NodeProgram(SimulatedCluster& cluster, NodeId node, const ProgramConfig& config, const WakeFunction& wake_agent)
       : cluster_(cluster),
-        epoch_(config.epoch),
+        node_(node),
         pipes_(std::make_shared<ProgramPipes>(
             cluster.simulation_.get_scheduler(), wake_agent,
-            [&cluster, node, is_starting = config.options.node_index == 0](const auto& event) mutable {
+            [&cluster, node, is_starting = is_starting_](const auto& event) {
               observe_event(cluster, node, event);
               const auto* report = std::get_if<NodeReport>(std::get_if<ProgramMessage>(&event));
-              if (report != nullptr && !report->is_fast_forwarding && std::exchange(is_starting, false))
+              if (report != nullptr && !report->is_fast_forwarding && std::exchange(*is_starting, false))
                 ++cluster.stage_counts_[Stage::first_task];
             })),
         process_(cluster.get_machine(node).start_process([&cluster, node, config, pipes = pipes_](Process& platform) {
@@ -144,23 +174,39 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
                       cluster.stage_counts_[Stage::migration_proposal]);
         })) {
     process_.add_exit_handler([pipes = pipes_] { pipes->report_exit(); });
-    cluster.nodes_[node].program = &process_;
-    cluster.program_epochs_[&process_] = config.epoch;
-    ++cluster.stage_counts_[Stage::program_start];
-    cluster.log(fmt::format("node {} starts rank {} of {} in epoch {} from position {}", node,
-                            config.options.node_index, config.options.node_count, config.epoch,
-                            decode_commit_record(config.resume_record).value_or(CommitRecord{}).id.position));
-    cluster.checker_.observe_program_start(config);
+    observe_config(config);
+  }
+
+  void observe_config(const ProgramConfig& config) {
+    if (config.is_follower) {
+      cluster_.nodes_[node_].standby = &process_;
+      return;
+    }
+    epoch_ = config.epoch;
+    *is_starting_ = config.options.node_index == 0;
+    cluster_.nodes_[node_].program = &process_;
+    cluster_.program_epochs_[&process_] = config.epoch;
+    ++cluster_.stage_counts_[Stage::program_start];
+    cluster_.log(fmt::format("node {} starts rank {} of {} in epoch {} from position {}", node_,
+                             config.options.node_index, config.options.node_count, config.epoch,
+                             decode_commit_record(config.resume_record).value_or(CommitRecord{}).id.position));
+    cluster_.checker_.observe_program_start(config);
   }
   ~NodeProgram() override { process_.kill(); }
 
+  Process& get_process() { return process_; }
+  void send_config(const ProgramConfig& config) override {
+    if (!config.is_follower) ++cluster_.stage_counts_[Stage::promotion];
+    observe_config(config);
+    pipes_->push_message(config);
+  }
   void send_command(const ProgramCommand& command) override {
     if (command.acknowledged_position > cluster_.checker_.get_acknowledged_position()) {
       cluster_.log(fmt::format("epoch {} acknowledges position {}", epoch_, command.acknowledged_position));
       ++cluster_.stage_counts_[Stage::acknowledgement];
     }
     cluster_.checker_.observe_acknowledgement(epoch_, command.acknowledged_position);
-    pipes_->push_command(command);
+    pipes_->push_message(command);
   }
   std::optional<cluster::ProgramEvent> take_event() override { return pipes_->take_event(); }
   int get_pid() override { return 1; }
@@ -174,6 +220,10 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
       ++cluster.stage_counts_[Stage::program_exit];
     }
     const auto* message = std::get_if<ProgramMessage>(&event);
+    if (const auto* ready = std::get_if<StandbyReady>(message); ready != nullptr && ready->epoch != 0)
+      ++cluster.stage_counts_[Stage::handover];
+    if (const auto* failure = std::get_if<ProgramFailure>(message))
+      cluster.log(fmt::format("a program on node {} fails: {}", node, failure->message));
     if (const auto* request = std::get_if<CommitRequest>(message)) {
       cluster.log(fmt::format("node {} requests a commit at position {}", node,
                               decode_commit_record(request->record)->id.position));
@@ -183,7 +233,9 @@ class SimulatedCluster::NodeProgram final : public cluster::Program {
   }
 
   SimulatedCluster& cluster_;
-  std::uint64_t epoch_;
+  NodeId node_;
+  std::uint64_t epoch_ = 0;
+  std::shared_ptr<bool> is_starting_ = std::make_shared<bool>();
   std::shared_ptr<ProgramPipes> pipes_;
   Process& process_;
 };
@@ -198,7 +250,7 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
 
   std::unique_ptr<cluster::Program> start_program(const ProgramConfig& config) override {
     auto program = std::make_unique<NodeProgram>(cluster_, node_, config, wake_);
-    adopt_child(*cluster_.nodes_[node_].program);
+    adopt_child(program->get_process());
     return program;
   }
 
@@ -221,6 +273,8 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
     if (const auto* lines = std::get_if<cluster::OutputLines>(&event)) cluster_.checker_.observe_lines(*lines);
     if (const auto* message = std::get_if<cluster::LogMessage>(&event)) {
       cluster_.log(fmt::format("node {} logs: {}", node_, message->text));
+      if (message->text.find("slow worker") != std::string::npos)
+        cluster_.replacement_messages_.push_back(message->text);
     }
     if (const auto* status = std::get_if<cluster::RunStatus>(&event)) {
       cluster_.nodes_[node_].status_message = status->message;

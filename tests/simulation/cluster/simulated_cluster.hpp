@@ -19,6 +19,8 @@ class SimulatedCluster {
     acknowledgement,
     program_exit,
     store_member_start,
+    promotion,  ///< Of a standby.
+    handover,   ///< A worker stands by.
     migration_proposal,
     publication  ///< On the shared file system.
   };
@@ -26,6 +28,7 @@ class SimulatedCluster {
   struct Node {
     Process* agent = nullptr;
     Process* program = nullptr;
+    Process* standby = nullptr;
     bool is_termination_requested = false;
     bool is_destroyed = false;
     bool is_restart = false;           ///< The launcher has started the agent again.
@@ -54,6 +57,7 @@ class SimulatedCluster {
   /// Throws unless some running agent has a status that contains all of `texts` and is at most `max_age` old.
   void expect_status(const std::vector<std::string>& texts, Duration max_age = no_timeout) const;
   [[nodiscard]] const Workload& get_workload() const { return workload_; }
+  [[nodiscard]] const std::vector<std::string>& get_replacement_messages() const { return replacement_messages_; }
   /// Prints `message` with the simulated time, if verbose.
   void log(std::string_view message);
 
@@ -70,6 +74,7 @@ class SimulatedCluster {
   SimulatedEtcd etcd_;
   Checker checker_;
   std::optional<cluster::Outcome> outcome_;
+  std::vector<std::string> replacement_messages_;
   std::map<Stage, std::uint64_t> stage_counts_;
   std::map<const Platform*, std::uint64_t> program_epochs_;
 };

@@ -30,12 +30,15 @@ std::set<NodeId> slow_down_workers(Random& random, SimulatedCluster& cluster) {
   return nodes;
 }
 
-void check_replacements(const cluster::Outcome& outcome, const std::set<NodeId>& slow_nodes) {
-  if (outcome.recoveries.size() > 1 || outcome.recoveries.size() != count_replacements(outcome)) {
-    throw std::runtime_error(fmt::format("the run restarted {} times without a failure", outcome.recoveries.size()));
+void check_replacements(SimulatedCluster& cluster, const std::set<NodeId>& slow_nodes) {
+  const std::size_t restart_count = cluster.get_outcome().value().recoveries.size();
+  const std::vector<std::string>& messages = cluster.get_replacement_messages();
+  if (restart_count != 0 || messages.size() > 1) {
+    throw std::runtime_error(
+        fmt::format("the run had {} restarts and {} handovers without a failure", restart_count, messages.size()));
   }
   for (const NodeId node : slow_nodes) {
-    if (outcome.recoveries.at(0).cause.find(fmt::format("node {} ", node)) == std::string::npos) {
+    if (messages.at(0).find(fmt::format("node {} ", node)) == std::string::npos) {
       throw std::runtime_error(fmt::format("the slow node {} was not replaced", node));
     }
   }
@@ -76,14 +79,8 @@ bool run_until_replacement(Simulation& simulation, Random& random, SimulatedClus
     throw std::runtime_error(fmt::format("no worker was replaced within {} s", replacement_timeout / 1s));
   }
   simulation.run_until([&] { return cluster.get_outcome().has_value(); }, 15min);
-  check_replacements(cluster.get_outcome().value(), slow_nodes);
+  check_replacements(cluster, slow_nodes);
   return false;
-}
-
-std::size_t count_replacements(const cluster::Outcome& outcome) {
-  return std::ranges::count_if(outcome.recoveries, [](const cluster::Recovery& recovery) {
-    return recovery.cause.find("slow worker") != std::string::npos;
-  });
 }
 
 }  // namespace reprise::simulation

@@ -15,6 +15,4 @@ void balance_workload(Random& random, std::size_t worker_count, Workload& worklo
 /// and checks its replacements, or returns true shortly after a random stage of the first replacement.
 bool run_until_replacement(Simulation& simulation, Random& random, SimulatedCluster& cluster);
 
-std::size_t count_replacements(const cluster::Outcome& outcome);
-
 }  // namespace reprise::simulation

@@ -1,0 +1,37 @@
+#include "cluster/failure_timeout.hpp"
+
+#include <algorithm>
+
+namespace reprise::cluster {
+namespace {
+
+constexpr int timeout_per_delay = 3;
+/// A delay loses this fraction in each tick of 0.5 s, so it halves in about 5 s.
+constexpr int decay_divisor = 15;
+/// An agent with less than this share of a core can wait for the CPU much longer than it ever has.
+constexpr std::uint32_t min_reliable_core_percent = 12;
+
+}  // namespace
+
+FailureTimeout::FailureTimeout(const AgentConfig& config)
+    : config_(config), own_delay_(config.failure_timeout / timeout_per_delay) {}
+
+void FailureTimeout::add_gap(Duration gap) {
+  // No timeout would have covered a longer gap, so it is a failure and not a delay.
+  if (gap < config_.failure_timeout) own_delay_ = std::max(own_delay_, gap - config_.get_heartbeat_interval());
+}
+
+void FailureTimeout::handle_tick() { own_delay_ -= own_delay_ / decay_divisor; }
+
+std::uint32_t FailureTimeout::get_tick_count() const {
+  const std::uint32_t max_count = config_.get_heartbeats_per_timeout();
+  if (!config_.is_failure_timeout_adaptive) return max_count;
+  // More nodes have more outliers, and their recovery costs more.
+  const std::uint32_t min_count = (config_.nodes.size() <= max_small_run_node_count ? 2 : 3) *
+                                  std::max(1U, min_reliable_core_percent / config_.core_percent);
+  const auto measured_count = static_cast<std::uint32_t>(
+      timeout_per_delay * std::max(own_delay_, remote_delay_) / config_.get_heartbeat_interval() + 1);
+  return std::min(std::max(min_count, measured_count), max_count);
+}
+
+}  // namespace reprise::cluster

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "cluster/agent_config.hpp"
+
+namespace reprise::cluster {
+
+/// The number of heartbeats that a neighbour may miss. Unless the user has set it, it follows the measured delays.
+class FailureTimeout {
+ public:
+  explicit FailureTimeout(const AgentConfig& config);
+
+  /// `gap` is the time between two consecutive messages of one neighbour.
+  void add_gap(Duration gap);
+  /// `delay` is the highest get_own_delay() that this agent knows among the others.
+  void set_remote_delay(Duration delay) { remote_delay_ = delay; }
+  /// Call once in each heartbeat interval.
+  void handle_tick();
+
+  /// The highest recent delay of a heartbeat to this agent.
+  [[nodiscard]] Duration get_own_delay() const { return own_delay_; }
+  [[nodiscard]] std::uint32_t get_tick_count() const;
+  [[nodiscard]] Duration get_duration() const { return get_tick_count() * config_.get_heartbeat_interval(); }
+
+ private:
+  const AgentConfig& config_;
+  Duration own_delay_;
+  Duration remote_delay_{0};
+};
+
+}  // namespace reprise::cluster

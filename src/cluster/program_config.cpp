@@ -1,0 +1,51 @@
+#include "cluster/program_config.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "cluster/checkpoint_choice.hpp"
+
+namespace reprise::cluster {
+
+ProgramConfig create_program_config(const Node& node, const std::vector<Member>& workers, const EpochState& state,
+                                    std::optional<std::uint32_t> rank) {
+  const AgentConfig& agent = node.config;
+  ProgramConfig config;
+  config.options = agent.options;
+  config.options.node_index = rank.value_or(0);
+  config.options.node_count = rank ? workers.size() : 1;
+  config.is_follower = !rank;
+  config.should_fork = agent.standby_mode == StandbyMode::fork;
+  config.secret = agent.secret;
+  config.run_id = node.credentials.run_id;
+  config.epoch = state.epoch;
+  config.listen_address = agent.get_listen_address(Service::transport);
+  for (const Member& worker : rank ? workers : std::vector{Member{agent.id}}) {
+    config.addresses.push_back(agent.get_address(worker.node, Service::transport));
+    config.storage_peers.push_back(agent.get_storage_peer(worker.node));
+  }
+  config.agent_count = agent.nodes.size();
+  config.is_shared_memory_enabled = agent.is_shared_memory_enabled;
+  config.is_directory_shared = !agent.shared_directory.empty();
+  config.staging_directory = Path(agent.directory) / "staging";
+  config.output_location = agent.is_local && agent.output_location == OutputLocation::automatic ? OutputLocation::shared
+                                                                                                : agent.output_location;
+  config.epoch_token = workers.front().incarnation;
+  if (state.checkpoint) config.resume_record = encode_commit_record(get_chosen_record(state));
+  config.can_reject_checkpoint = is_checkpoint_choosable(state);
+  config.kept_checkpoint_count = agent.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);
+  config.checkpoint_interval = agent.checkpoint_interval;
+  config.is_checkpoint_interval_adaptive = agent.is_checkpoint_interval_adaptive;
+  config.peer_timeout = agent.failure_timeout;
+  const RunHistory& history = state.history;
+  // A launcher's secret is new for each command, even if an early restart of an agent hides the command's first epoch.
+  const std::string invocation = history.run_id + (agent.has_launcher ? agent.secret.substr(0, 8) : "");
+  config.invocation_id = XXH3_64bits_withSeed(invocation.data(), invocation.size(), history.first_epoch);
+  config.is_changed_program_accepted = agent.is_changed_program_accepted;
+  // Before the first checkpoint, unequal machines are refused: only the user knows which results to expect.
+  config.is_math_portable = agent.is_math_portable || (state.checkpoint && history.is_math_portable);
+  config.output_mark_prefix = fmt::format("reprise-mark-{:016x} ", node.incarnation);
+  return config;
+}
+
+}  // namespace reprise::cluster

@@ -1,0 +1,103 @@
+#include "cluster/standby_pool.hpp"
+
+#include <algorithm>
+
+namespace reprise::cluster {
+namespace {
+
+constexpr Duration max_lag = std::chrono::seconds(2);
+constexpr Duration first_retry_delay = std::chrono::milliseconds(250);
+constexpr std::uint32_t max_retry_delay_exponent = 12;
+/// After this many failures of followers, the node takes a rank with a new process.
+constexpr std::uint32_t max_failure_count = 3;
+
+struct Events {
+  std::optional<StandbyReady> ready;
+  bool has_failed = false;
+};
+
+Events take_events(Program& program) {
+  Events events;
+  while (const auto event = program.take_event()) {
+    const auto* message = std::get_if<ProgramMessage>(&*event);
+    if (const auto* ready = std::get_if<StandbyReady>(message)) events.ready = *ready;
+    events.has_failed |= std::holds_alternative<ProgramExit>(*event) || std::get_if<ProgramFailure>(message) != nullptr;
+  }
+  return events;
+}
+
+}  // namespace
+
+void StandbyPool::discard_superseded(std::uint64_t acknowledged_position) {
+  if (const auto later = programs_.upper_bound(acknowledged_position); later != programs_.begin())
+    programs_.erase(programs_.begin(), std::prev(later));
+}
+
+std::shared_ptr<Program> StandbyPool::take_nearest(const ProgramConfig& config) {
+  const auto record = decode_commit_record(config.resume_record);
+  // A later standby has seen values that no checkpoint holds.
+  programs_.erase(programs_.upper_bound(record ? record->id.position : 0), programs_.end());
+  if (!record || programs_.empty()) return nullptr;
+  return programs_.extract(std::prev(programs_.end())).mapped();
+}
+
+void StandbyPool::follow(ProgramConfig config) {
+  next_target_ = {std::move(config), next_target_ ? next_target_->time : clock_.get_time()};
+  process_events();
+}
+
+std::shared_ptr<Program> StandbyPool::promote(const ProgramConfig& config) {
+  next_target_.reset();
+  process_events();
+  handle_tick();
+  auto program = follower_ ? std::exchange(follower_, nullptr) : take_nearest(config);
+  target_time_.reset();
+  has_reached_target_ = false;
+  if (program) program->send_config(config);
+  return program;
+}
+
+void StandbyPool::clear() {
+  programs_.clear();
+  next_target_.reset();
+  discard_follower();
+}
+
+void StandbyPool::discard_follower() {
+  follower_.reset();
+  target_time_.reset();
+  has_reached_target_ = false;
+  retry_time_ = clock_.get_time() + first_retry_delay * (1 << std::min(failure_count_++, max_retry_delay_exponent));
+}
+
+void StandbyPool::process_events() {
+  std::erase_if(programs_, [](const auto& entry) { return take_events(*entry.second).has_failed; });
+  const Events events = follower_ ? take_events(*follower_) : Events{};
+  if (events.has_failed) {
+    discard_follower();
+  } else if (events.ready) {
+    target_time_.reset();
+    has_reached_target_ |= events.ready->is_at_checkpoint;
+    if (has_reached_target_) failure_count_ = 0;
+  }
+  if (!next_target_ || target_time_ || clock_.get_time() < retry_time_) return;
+  const Target target = *std::exchange(next_target_, std::nullopt);
+  target_time_ = target.time;
+  if (!follower_) follower_ = take_nearest(target.config);
+  programs_.clear();
+  if (follower_) return follower_->send_config(target.config);
+  follower_ = host_.start_program(target.config);
+}
+
+void StandbyPool::handle_tick() {
+  std::erase_if(programs_, [](const auto& entry) { return entry.second->is_suspended(); });
+  if (follower_ && follower_->is_suspended()) discard_follower();
+}
+
+StandbyState StandbyPool::get_state() const {
+  if (failure_count_ >= max_failure_count) return StandbyState::ready;
+  if (target_time_ && clock_.get_time() - *target_time_ > max_lag) return StandbyState::lagging;
+  return has_reached_target_ ? StandbyState::ready : StandbyState::starting;
+}
+
+}  // namespace reprise::cluster
