@@ -17,4 +17,8 @@ for directory in src/*/; do
 done
 if grep -rn '^#include "' include | grep -v '#include "reprise/'; then status=1; fi
 ((status == 0)) || echo "The lines above break the order of layers: ${layers[*]}" >&2
+if grep -rl 'fmt::join' benchmarks bindings examples src tests | xargs grep -L '<fmt/ranges.h>' | grep .; then
+  echo "The files above use fmt::join, so they must include <fmt/ranges.h>" >&2
+  status=1
+fi
 exit "$status"

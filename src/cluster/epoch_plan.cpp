@@ -1,6 +1,7 @@
 #include "cluster/epoch_plan.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <set>

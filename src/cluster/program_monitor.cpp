@@ -77,6 +77,11 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     node_.host.emit_event(*diagnostics);
   } else if (const auto* peer = std::get_if<UnreachablePeer>(&message)) {
     unreachable_peer_ = *peer;
+    // The other end sees only a closed connection, and its account may become the cause of the recovery.
+    if (peer->reason.starts_with("checksum mismatch")) {
+      node_.log(fmt::format("{} received corrupt data from {}: {}", node_.describe(node_.config.id),
+                            node_.describe(workers_.at(peer->node_index)), peer->reason));
+    }
   } else if (const auto* task = std::get_if<LongTask>(&message)) {
     task_status_ = task->description.empty() ? "" : node_.describe(node_.config.id) + ": " + task->description;
     if (task->is_blocking_stop) {
