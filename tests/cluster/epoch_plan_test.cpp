@@ -119,7 +119,7 @@ TEST(EpochPlan, ASlowWorkerIsTheLastSpareToGetARank) {
   const auto plan_after_replacement = [&](std::uint64_t replacement_epoch, const std::vector<NodeId>& ids) {
     Presences presences = create_members(config, ids);
     if (replacement_epoch != 4) std::swap(presences[2].state.rank, presences[4].state.rank);
-    presences[0].failure = Failure{4, Failure::Kind::slow_worker, 0, "slow", {}};
+    presences[0].failure = Failure{4, Failure::Kind::handover, 0, "slow", {}};
     RunHistory& history = presences[0].state.history;
     history.replacements.pending = {replacement_epoch, {{2, 2, 300, 300}}, 1, {}};
     history.replacements.slow_nodes[2] = {300, {}};
