@@ -47,6 +47,8 @@ class Executor {
   [[nodiscard]] Duration get_idle_time() const { return loop_.get_idle_time(); }
   [[nodiscard]] Duration get_loop_time() const { return loop_.get_loop_time(); }
 
+  TaskSampler& create_sampler(Clock& clock) { return scheduler_.create_sampler(clock); }
+
   /// Joins all threads after their current operations.
   void stop() { scheduler_.stop(); }
   /// Starts the threads again after stop().

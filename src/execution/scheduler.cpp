@@ -191,12 +191,18 @@ template <bool IsConcurrent>
 inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
   const std::uint64_t index = operation.index;
   const ProgressThread::Lease lease(IsConcurrent && &worker == workers_.data() ? progress_thread_.get() : nullptr);
-  if (operation.plan->is_plain && !is_instrumented_) [[likely]] {
+  const bool is_sampled = operation.plan->kind == OperationKind::task && --worker.sample_countdown == 0 && sampler_;
+  if (operation.plan->is_plain && !is_instrumented_ && !is_sampled) [[likely]] {
     OperationRunner::run_plain_task(operation);
   } else {
     worker.scratch.priority = operation.priority.load(std::memory_order_relaxed);
     if (profiler_ != nullptr) profiler_->record_start(index, &worker - workers_.data());
+    const Duration start_time = is_sampled ? sampler_->get_time() : Duration();
     runner_.run_operation(operation, get_message(index), worker.scratch);
+    if (is_sampled) {
+      worker.sample_countdown =
+          sampler_->add_sample(&worker - workers_.data(), *operation.plan, operation.position, start_time);
+    }
     if (profiler_ != nullptr) profiler_->record_end(index);
   }
   release_successors<IsConcurrent>(operation);

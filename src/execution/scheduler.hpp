@@ -15,6 +15,7 @@
 #include "execution/operation_runner.hpp"
 #include "execution/progress_thread.hpp"
 #include "execution/spin_policy.hpp"
+#include "execution/task_sampler.hpp"
 #include "execution/transfer_runner.hpp"
 #include "execution/worker_thread.hpp"
 
@@ -120,6 +121,8 @@ class Scheduler {
     first_pending_ = index;
   }
 
+  /// Starts to time tasks. No operation may have been issued.
+  TaskSampler& create_sampler(Clock& clock) { return sampler_.emplace(clock, workers_.size()); }
   /// The time for which the workers other than the issuing thread have waited for work, summed over them.
   [[nodiscard]] std::chrono::nanoseconds get_total_idle_time() const;
   /// Returns false, and announces nothing, if there is already a reason to wake.
@@ -169,6 +172,7 @@ class Scheduler {
     alignas(64) std::atomic<int> is_sleeping{0};
     /// During a wait, the time at which it began is subtracted, which makes the value negative.
     alignas(64) std::atomic<std::chrono::nanoseconds> idle_time{};
+    std::uint32_t sample_countdown = 1;  ///< Tasks until the next one to time.
     WorkerScratch scratch;
     std::optional<WorkerThread> thread;
   };
@@ -215,6 +219,7 @@ class Scheduler {
 
   bool is_instrumented_;
   Profiler* profiler_;
+  std::optional<TaskSampler> sampler_;
   /// Twice the window, so the slot of a predecessor within the window is never reused while its successor is pending.
   std::vector<Operation> ring_;
   std::vector<std::string> messages_;

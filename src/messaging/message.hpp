@@ -67,6 +67,8 @@ enum class Control : std::uint8_t {
   migration_candidate,
   migration_decision,
   identity,
+  load_request,
+  load_report,
   count
 };
 

@@ -7,7 +7,7 @@
 #include "data/reduction.hpp"
 #include "engine/checkpointer.hpp"
 #include "engine/direct_read.hpp"
-#include "engine/migrator.hpp"
+#include "engine/placement_controller.hpp"
 #include "runtime/backend.hpp"
 
 namespace reprise {
@@ -125,6 +125,7 @@ class ParallelBackend final : public Backend {
     if (is_fast_forwarding()) {
       future.value = resumer_.read_wait_result(site);
     } else {
+      if (load_monitor_) load_monitor_->record_wait(future.position);
       engine_->get_executor().set_awaited_future(future.position);
       block_until([&] { return future.is_ready && replicating_count_ == 0 && identity_exchange_->is_verified(); });
       engine_->get_executor().set_awaited_future(std::nullopt);
@@ -265,6 +266,8 @@ class ParallelBackend final : public Backend {
     stream_.report.is_finishing = true;
     stream_.report_progress();
     migrator_->close();
+    if (load_monitor_) load_monitor_->close();
+    if (const auto controller = std::move(placement_controller_)) controller->close();
     checkpointer_->finish_run(std::move(final_metadata));
     drain_messages(drain_timeout);
     engine_->get_executor().stop();
@@ -303,6 +306,12 @@ class ParallelBackend final : public Backend {
     identity_exchange_ = std::make_unique<IdentityExchange>(stream_, *engine_);
     checkpointer_ = std::make_unique<Checkpointer>(stream_, *engine_, resumer_, *identity_exchange_);
     migrator_ = std::make_unique<Migrator>(stream_, *engine_);
+    if (stream_.layout.node_count > 1 && !stream_.context.options.is_placement_static) {
+      load_monitor_ = std::make_unique<LoadMonitor>(stream_, *engine_);
+      if (stream_.layout.node_index == 0) {
+        placement_controller_ = std::make_unique<PlacementController>(stream_, *load_monitor_, *migrator_);
+      }
+    }
     engine_->get_messenger().set_control_handler(
         Control::abort, [](std::uint32_t, std::string_view message) { throw Error(std::string(message)); });
     engine_->publish_mark();
@@ -331,6 +340,8 @@ class ParallelBackend final : public Backend {
       times_.clear();
     }
     // In the reverse order of start_engine().
+    placement_controller_.reset();
+    load_monitor_.reset();
     migrator_.reset();
     checkpointer_.reset();
     identity_exchange_.reset();
@@ -365,6 +376,7 @@ class ParallelBackend final : public Backend {
     if (is_fast_forwarding()) {
       stream_.diagnostics.get_recorder().record_skipped_fragment(*occurrence.fragment);
     } else {
+      if (load_monitor_) load_monitor_->record_fragment(*occurrence.fragment);
       engine_->release_fragment(occurrence);
     }
     if (stream_.registry.should_collect()) free_retired_keys();
@@ -475,6 +487,8 @@ class ParallelBackend final : public Backend {
   void on_tick(Duration now, Duration idle_duration) {
     checkpointer_->on_tick(idle_duration);
     engine_->on_tick(now, idle_duration);
+    if (load_monitor_) load_monitor_->make_progress();
+    if (placement_controller_) placement_controller_->on_tick(now);
     if (stream_.is_report_due(now)) update_report_times(now);
     stream_.report_periodically(now);
   }
@@ -501,6 +515,8 @@ class ParallelBackend final : public Backend {
   std::unique_ptr<IdentityExchange> identity_exchange_;
   std::unique_ptr<Checkpointer> checkpointer_;
   std::unique_ptr<Migrator> migrator_;
+  std::unique_ptr<LoadMonitor> load_monitor_;                  ///< Null with one node or static placement.
+  std::unique_ptr<PlacementController> placement_controller_;  ///< Also null on other nodes than node 0.
   std::shared_ptr<SizeEstimate> gather_size_ = std::make_shared<SizeEstimate>();  ///< Each open gather shares it.
   std::vector<double> times_;
   Statistics last_statistics_;

@@ -1,0 +1,91 @@
+#include "engine/placement_controller.hpp"
+
+#include "balancing/float_exception_mask.hpp"
+
+namespace reprise {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration min_window_duration = 100ms;
+constexpr Duration max_window_duration = 3s;
+/// A window lasts this many times as long as planning, so that node 0's share of time does not grow with the run's
+/// size.
+constexpr int planning_factor = 50;
+
+double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+}  // namespace
+
+PlacementController::PlacementController(Stream& stream, LoadMonitor& monitor, Migrator& migrator)
+    : stream_(stream), monitor_(monitor), migrator_(migrator) {
+  migrator.set_completion_handler(std::bind_front(&PlacementController::record_migration, this));
+  begin_window(start_time_);
+}
+
+void PlacementController::on_tick(Duration now) {
+  if (std::optional<LoadWindow> window = monitor_.take_window()) handle_window(*window, now);
+  const Duration window_duration =
+      std::clamp(planning_factor * planning_duration_, min_window_duration, max_window_duration);
+  if (!requested_window_ && now >= window_start_time_ + window_duration && migrator_.can_propose() &&
+      monitor_.get_finished_position() > window_position_) {
+    end_window(now);
+  }
+  if (now >= next_save_time_) {
+    next_save_time_ = now + std::min<Duration>(now - start_time_, 30s);
+    save_history();
+  }
+}
+
+void PlacementController::begin_window(Duration now) {
+  window_start_time_ = now;
+  window_position_ = monitor_.get_finished_position();
+}
+
+void PlacementController::end_window(Duration now) {
+  const FloatExceptionMask mask;
+  const std::uint64_t begin_position = window_position_;
+  const Duration elapsed = now - window_start_time_;
+  begin_window(now);
+  requested_window_ = {window_position_ - begin_position, convert_to_seconds(elapsed)};
+  requested_map_version_ = stream_.tile_map.get_version();
+  monitor_.request_window({begin_position, window_position_, balancer_.needs_traffic() ? 1U : 0U});
+}
+
+void PlacementController::handle_window(LoadWindow& window, Duration now) {
+  const FloatExceptionMask mask;
+  window.position_count = requested_window_.value().position_count;
+  window.elapsed_seconds = std::exchange(requested_window_, std::nullopt).value().elapsed_seconds;
+  history_.add_window(convert_to_seconds(now - start_time_), window);
+  if (stream_.tile_map.get_version() != requested_map_version_) return;
+  const std::vector<TileMove> moves = balancer_.add_window(window, stream_.tile_map);
+  if (!moves.empty()) {
+    TileMap target = stream_.tile_map;
+    target.apply_moves(moves);
+    migrator_.propose_tile_map(target);
+  }
+  planning_duration_ += (stream_.context.clock->get_time() - now - planning_duration_) / 8;
+}
+
+void PlacementController::record_migration(const MigrationRecord& record) {
+  const FloatExceptionMask mask;
+  const Duration now = stream_.context.clock->get_time();
+  balancer_.record_migration(convert_to_seconds(record.duration));
+  history_.add_migration({convert_to_seconds(now - start_time_), record.task_position, record.tile_count, record.bytes,
+                          convert_to_seconds(record.duration)});
+  begin_window(now);
+}
+
+void PlacementController::close() {
+  migrator_.set_completion_handler(nullptr);
+  save_history();
+}
+
+void PlacementController::save_history() {
+  const FloatExceptionMask mask;
+  if (const auto& supervisor = stream_.context.supervisor) {
+    supervisor->save_diagnostics(placement_document_name, history_.format_json());
+  }
+}
+
+}  // namespace reprise

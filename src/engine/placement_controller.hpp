@@ -1,0 +1,42 @@
+#pragma once
+
+#include "balancing/balancer.hpp"
+#include "balancing/placement_history.hpp"
+#include "engine/load_monitor.hpp"
+#include "engine/migrator.hpp"
+
+namespace reprise {
+
+/// Node 0's cycle of automatic placement: it requests a window, passes it to the Balancer and proposes the moves.
+class PlacementController {
+ public:
+  PlacementController(Stream& stream, LoadMonitor& monitor, Migrator& migrator);
+
+  void on_tick(Duration now);
+  /// Saves the history. No other call follows.
+  void close();
+
+ private:
+  void save_history();
+  void begin_window(Duration now);
+  void end_window(Duration now);
+  void handle_window(LoadWindow& window, Duration now);
+  void record_migration(const MigrationRecord& record);
+
+  Stream& stream_;
+  LoadMonitor& monitor_;
+  Migrator& migrator_;
+  Balancer balancer_;
+  PlacementHistory history_;
+  Duration start_time_ = stream_.context.clock->get_time();
+  Duration next_save_time_ = start_time_ + std::chrono::seconds(1);
+  Duration planning_duration_{};  ///< A moving average.
+
+  Duration window_start_time_{};
+  std::uint64_t window_position_ = 0;
+  /// The extent of the window that the nodes are reporting.
+  std::optional<LoadWindow> requested_window_;
+  std::uint64_t requested_map_version_ = 0;
+};
+
+}  // namespace reprise
