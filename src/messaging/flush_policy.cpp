@@ -31,7 +31,10 @@ Duration FlushPolicy::flush_by_time(Duration now, bool is_idle) {
 
 Duration FlushPolicy::get_hold_limit(const PendingFrame& frame, const Conditions& conditions, Duration flush_cost) {
   if (frame.urgency == Urgency::urgent) return {};
-  if (frame.urgency == Urgency::none) return conditions.has_slack ? max_hold_duration : Duration::zero();
+  if (frame.urgency == Urgency::none) {
+    // The slack is only this node's. The peer may already be blocked on the frame, and this node on the peer.
+    return conditions.has_slack ? std::min(same_round_factor * flush_cost, max_hold_duration) : Duration::zero();
+  }
   return std::min(get_hold_factor(frame, conditions) * flush_cost, max_hold_duration);
 }
 
