@@ -1,7 +1,9 @@
 #pragma once
 
-#include <bitset>
+#include <array>
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 namespace reprise {
 
@@ -14,7 +16,7 @@ class Chunker {
     std::uint64_t min_weight;
     std::uint64_t min_loop_weight;  ///< A loop is unrolled to at least this weight.
     std::uint64_t max_length;
-    bool ends_after_loops = false;  ///< See is_loop_exit.
+    bool separates_loops = false;  ///< See is_loop_boundary.
   };
 
   explicit Chunker(Limits limits) : limits_(limits), threshold_((std::uint64_t{1} << 32) / limits.mean_weight) {}
@@ -23,7 +25,7 @@ class Chunker {
   bool append(std::uint64_t token, std::uint64_t weight) {
     weight_ += weight;
     if (++length_ >= limits_.max_length) return true;
-    if (limits_.ends_after_loops && is_loop_exit(token)) return true;
+    if (limits_.separates_loops && is_loop_boundary(token)) return true;
     if (weight_ < limits_.min_weight) return false;
     // A short loop may hold no token whose hash is a boundary. Cutting where the previous chunk ended keeps its chunks
     // in phase, where cuts at the maximum length would drift.
@@ -37,21 +39,22 @@ class Chunker {
   }
 
  private:
-  /// Whether `token` is new to a chunk of which at least half repeats its own tokens. Without a cut there, chunks would
-  /// span several short loops, and every combination of their iteration counts would be a different chunk.
-  bool is_loop_exit(std::uint64_t token) {
+  /// Whether `token` enters the second iteration of a loop, or leaves a loop. A chunk is therefore either free of
+  /// repeats or periodic, up to its last token. If chunks spanned several short loops, every combination of their
+  /// iteration counts would be a different chunk.
+  bool is_loop_boundary(std::uint64_t token) {
     if (length_ == 1) {
-      seen_tokens_.reset();
-      seen_tokens_[previous_last_token_ % seen_tokens_.size()] = true;
-      repeat_count_ = 0;
+      tokens_[0] = previous_last_token_;
+      period_ = 0;
     }
-    auto is_seen = seen_tokens_[token % seen_tokens_.size()];
-    if (is_seen) {
-      ++repeat_count_;
+    tokens_[length_] = token;
+    if (period_ != 0) return token != tokens_[length_ - period_];
+    if (token == tokens_[0]) {
+      period_ = length_;
       return false;
     }
-    is_seen = true;
-    return repeat_count_ != 0 && 2 * repeat_count_ >= length_ - 1;
+    const std::uint32_t index = std::exchange(token_indices_[token % token_indices_.size()], length_);
+    return index < length_ && tokens_[index] == token;
   }
 
   Limits limits_;
@@ -59,8 +62,10 @@ class Chunker {
   std::uint64_t previous_last_token_ = 0;
   std::uint64_t length_ = 0;
   std::uint64_t weight_ = 0;
-  std::uint64_t repeat_count_ = 0;
-  std::bitset<1024> seen_tokens_;
+  std::uint64_t period_ = 0;  ///< 0 until the chunk has repeated `tokens_[0]`.
+  /// The last token of the previous chunk, then those of this one.
+  std::vector<std::uint64_t> tokens_ = std::vector<std::uint64_t>(limits_.separates_loops ? limits_.max_length : 0);
+  std::array<std::uint32_t, 1024> token_indices_{};  ///< By hash, into `tokens_`. May be stale.
 };
 
 }  // namespace reprise

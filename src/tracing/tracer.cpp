@@ -70,7 +70,7 @@ Chunker::Limits Tracer::get_fragment_limits(const TracerOptions& options) {
           .min_weight = 1,
           .min_loop_weight = options.mean_fragment_length,
           .max_length = get_max_fragment_length(options),
-          .ends_after_loops = true};
+          .separates_loops = true};
 }
 
 Tracer::Tracer(const Registry& registry, const TileMap& tile_map, const NodeLayout& layout,

@@ -57,6 +57,17 @@ TEST(StreamShape, ShortLoopsOfVaryingLengthAreReplayed) {
   EXPECT_GT(measure_replayed_fraction(create_config(1), 8, 1000, issue_step), 0.97);
 }
 
+TEST(StreamShape, NestedLoopsOfVaryingLengthAreReplayed) {
+  const auto issue_step = [](Node&, const Ring& ring, std::size_t step) {
+    ring.issue_launch(0);
+    for (Word outer = 1 + mix_words(step, 0) % 5; outer > 0; --outer) {
+      ring.issue_launch(1);
+      for (Word inner = 1 + mix_words(step, outer << 20) % 10; inner > 0; --inner) ring.issue_launches(7, 9);
+    }
+  };
+  EXPECT_GT(measure_replayed_fraction(create_config(2), 8, 1000, issue_step), 0.97);
+}
+
 TEST(StreamShape, NewRemoteCopyLeavesTheRecordingsOfOtherFieldsReplayed) {
   const auto issue_step = [](Node& node, const Ring& ring, std::size_t step) {
     ring.issue_steps(1);
