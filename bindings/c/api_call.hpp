@@ -14,6 +14,8 @@ namespace reprise::bindings {
 struct ExportedPartition {
   Partition partition;
   std::vector<reprise_subset> tiles;
+  std::vector<reprise_subset> padded_tiles;
+  std::vector<reprise_subset> interiors;
   std::vector<std::size_t> offsets;
   reprise_partition c_partition{};
 };

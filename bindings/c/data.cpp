@@ -25,10 +25,20 @@ const reprise_partition* reprise::export_partition(const Partition& partition) {
   for (std::size_t tile = 0; tile < partition.get_tile_count(); ++tile) {
     exported->tiles.push_back(export_subset(partition[tile]));
     exported->offsets.push_back(partition.get_offset(tile));
+    if (!partition.has_ghost_cells()) continue;
+    exported->padded_tiles.push_back(export_subset(partition.get_padded_tile(tile)));
+    exported->interiors.push_back(export_subset(partition.get_interior(tile)));
   }
   exported->offsets.push_back(partition.get_element_count());
-  exported->c_partition = {partition.get_tile_count(), exported->tiles.data(), exported->offsets.data(),
-                           export_subset(partition.get_tiles()), export_subset(partition.get_whole())};
+  exported->c_partition = {partition.get_tile_count(),
+                           exported->tiles.data(),
+                           exported->offsets.data(),
+                           export_subset(partition.get_tiles()),
+                           export_subset(partition.get_whole()),
+                           exported->padded_tiles.data(),
+                           exported->interiors.data(),
+                           export_subset(partition.has_ghost_cells() ? partition.get_padded_tiles() : SubsetList{}),
+                           export_subset(partition.has_ghost_cells() ? partition.get_interiors() : SubsetList{})};
   const reprise_partition* pointer = &exported->c_partition;
   partitions.emplace(pointer, std::move(exported));
   return pointer;
@@ -49,6 +59,31 @@ const reprise_partition* reprise_create_partition(size_t element_count, size_t t
 const reprise_partition* reprise_create_partition_from_sizes(const size_t* tile_sizes, size_t tile_count) {
   return call_runtime(__func__, [&](BindingState& state, CallSite site) {
     return export_partition(state.runtime.create_partition({tile_sizes, tile_count}, site));
+  });
+}
+
+const reprise_partition* reprise_create_grid(const reprise_grid_axis* axes, size_t axis_count,
+                                             reprise_stencil stencil) {
+  return call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    std::vector<GridAxis> converted;
+    for (const reprise_grid_axis& axis : std::span(axes, axis_count)) {
+      converted.push_back({axis.cell_count, axis.tile_count, axis.ghost_width, axis.is_periodic});
+    }
+    return export_partition(state.runtime.create_grid(converted, static_cast<Stencil>(stencil), site));
+  });
+}
+
+const reprise_partition* reprise_add_ghost_cells(const reprise_partition* tiles, reprise_subset halos) {
+  return call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    return export_partition(state.runtime.add_ghost_cells(import_partition(tiles), {get_handle(halos)}, site));
+  });
+}
+
+reprise_subset reprise_create_box(const reprise_partition* grid, const size_t* begin, const size_t* end,
+                                  size_t axis_count) {
+  return call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    return export_subset(
+        state.runtime.create_box(import_partition(grid), {begin, begin + axis_count}, {end, end + axis_count}, site));
   });
 }
 

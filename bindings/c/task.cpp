@@ -50,7 +50,20 @@ const DynamicView& get_view(const reprise_task& task, std::size_t index) {
                                get_privilege_name(privilege)));
 }
 
+void check_view(const reprise_task& task, std::size_t index, reprise_privilege privilege, reprise_type type) {
+  if (index >= task.view_count || static_cast<reprise_privilege>(task.access_types[index].privilege) != privilege ||
+      get_c_type(task.access_types[index].element) != type) [[unlikely]] {
+    refuse_view(task, index, privilege, type);
+  }
+}
+
 }  // namespace
+
+const ViewShape& bindings::get_view_shape(const reprise_task& task, std::size_t index) {
+  get_view(task, index);
+  if (const ViewShape* shape = task.access_types[index].shape) return *shape;
+  throw UsageError(fmt::format("the {} access is neither a padded tile nor an interior", format_ordinal(index)));
+}
 
 void bindings::refuse_argument(std::size_t index, std::size_t argument_count) {
   throw UsageError(fmt::format("there is no {} argument: the launch has {}", format_ordinal(index), argument_count));
@@ -75,10 +88,31 @@ extern "C" const reprise_task_type* reprise_fortran_define_task(const char* name
 size_t reprise_get_view_count(const reprise_task* task) { return task->context->views.size(); }
 
 void* reprise_get_view(const reprise_task* task, size_t index, reprise_privilege privilege, reprise_type type) {
-  if (index >= task->view_count || static_cast<reprise_privilege>(task->access_types[index].privilege) != privilege ||
-      get_c_type(task->access_types[index].element) != type) [[unlikely]]
-    report_errors(__func__, [=] { refuse_view(*task, index, privilege, type); });
+  report_errors(__func__, [=] {
+    check_view(*task, index, privilege, type);
+    if (const ViewShape* shape = task->access_types[index].shape; shape != nullptr && !shape->has_ghost_cells) {
+      throw UsageError(
+          fmt::format("the {} access is an interior, which needs reprise_get_grid_view", format_ordinal(index)));
+    }
+  });
   return task->views[index].data;
+}
+
+reprise_grid_view reprise_get_grid_view(const reprise_task* task, size_t index, reprise_privilege privilege,
+                                        reprise_type type) {
+  return report_errors(__func__, [=] {
+    check_view(*task, index, privilege, type);
+    const ViewShape& shape = get_view_shape(*task, index);
+    const std::int64_t element_size = task->access_types[index].element.size;
+    reprise_grid_view view{};
+    view.data = static_cast<std::byte*>(task->views[index].data) + shape.get_offset(shape.begin) * element_size;
+    for (std::size_t axis = 0; axis < max_axis_count; ++axis) {
+      view.begin[axis] = shape.begin[axis];
+      view.end[axis] = shape.end[axis];
+      view.strides[axis] = shape.get_stride(axis) * element_size / static_cast<std::int64_t>(get_scalar_size(type));
+    }
+    return view;
+  });
 }
 
 size_t reprise_get_view_size(const reprise_task* task, size_t index) {

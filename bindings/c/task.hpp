@@ -16,8 +16,8 @@ struct reprise_task {
   std::size_t view_count = context->views.size();
 };
 static_assert(sizeof(reprise::DynamicView) == 16 && offsetof(reprise::DynamicView, size) == 8);
-static_assert(sizeof(reprise::AccessType) == 12 && offsetof(reprise::AccessType, privilege) == 8 &&
-              offsetof(reprise::ElementType, scalar) == 4);
+static_assert(sizeof(reprise::AccessType) == 24 && offsetof(reprise::AccessType, shape) == 16 &&
+              offsetof(reprise::AccessType, privilege) == 8 && offsetof(reprise::ElementType, scalar) == 4);
 
 namespace reprise::bindings {
 
@@ -33,6 +33,8 @@ struct Argument {
   std::span<const std::byte> bytes;
 };
 
+/// Throws unless access `index` is a padded tile or an interior.
+const ViewShape& get_view_shape(const reprise_task& task, std::size_t index);
 [[noreturn]] void refuse_argument(std::size_t index, std::size_t argument_count);
 
 REPRISE_INLINE Argument find_argument(const reprise_task& task, std::size_t index) {

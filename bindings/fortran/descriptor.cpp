@@ -46,7 +46,7 @@ reprise_type get_value_type(const CFI_cdesc_t& array, bool allows_handles) {
 
 }  // namespace
 
-std::size_t check_minimum(std::string_view name, int value, int minimum) {
+std::size_t check_minimum(std::string_view name, std::int64_t value, std::int64_t minimum) {
   if (value < minimum) throw UsageError(fmt::format("{} is {}, but must be at least {}", name, value, minimum));
   return value;
 }

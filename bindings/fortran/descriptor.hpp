@@ -15,7 +15,7 @@ namespace reprise::bindings {
 using Descriptor = const CFI_cdesc_t*;
 
 /// Returns `value`, or throws if it is less than `minimum`.
-std::size_t check_minimum(std::string_view name, int value, int minimum);
+std::size_t check_minimum(std::string_view name, std::int64_t value, std::int64_t minimum);
 
 /// Tests the first element of `array`, which must exist and have a derived type.
 inline bool holds_future(const CFI_cdesc_t& array) {

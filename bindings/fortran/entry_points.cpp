@@ -1,8 +1,6 @@
 // The procedures of interfaces.inc that convert descriptors or 1-based indices before they call the C API.
 #include <fmt/format.h>
 
-#include <limits>
-
 #include "c/api_call.hpp"
 #include "c/task.hpp"
 #include "fortran/descriptor.hpp"
@@ -13,9 +11,9 @@ using namespace reprise::bindings;
 namespace {
 
 /// Subtracts `minimum` from each value.
-std::vector<std::size_t> convert_array(std::string_view name, std::span<const int> values, int minimum) {
+std::vector<std::size_t> convert_array(std::string_view name, std::span<const std::int64_t> values, int minimum) {
   std::vector<std::size_t> converted;
-  for (const int value : values) {
+  for (const std::int64_t value : values) {
     if (value < minimum) check_minimum(fmt::format("{}({})", name, converted.size() + 1), value, minimum);
     converted.push_back(value - minimum);
   }
@@ -41,14 +39,15 @@ template <class Function>
 
 extern "C" {
 
-const reprise_partition* reprise_fortran_create_partition(int element_count, int tile_count) {
+const reprise_partition* reprise_fortran_create_partition(std::int64_t element_count, int tile_count) {
   return report_errors("reprise_create_partition", [&] {
     return reprise_create_partition(check_minimum("element_count", element_count, 0),
                                     check_minimum("tile_count", tile_count, 1));
   });
 }
 
-const reprise_partition* reprise_fortran_create_partition_from_sizes(const int* tile_sizes, int tile_count) {
+const reprise_partition* reprise_fortran_create_partition_from_sizes(const std::int64_t* tile_sizes,
+                                                                     std::size_t tile_count) {
   return report_errors("reprise_create_partition", [&] {
     const std::vector<std::size_t> sizes = convert_array("tile_sizes", {tile_sizes, tile_sizes + tile_count}, 0);
     return reprise_create_partition_from_sizes(sizes.data(), sizes.size());
@@ -56,21 +55,27 @@ const reprise_partition* reprise_fortran_create_partition_from_sizes(const int* 
 }
 
 void reprise_fortran_check_partition(const reprise_partition* partition) {
-  report_errors("reprise_import_partition", [&] {
-    const std::size_t element_count = import_partition(partition).get_element_count();
-    if (element_count >= std::numeric_limits<int>::max())
-      throw UsageError(fmt::format("the partition has {} elements, too many for a default integer", element_count));
+  report_errors("reprise_import_partition", [&] { import_partition(partition); });
+}
+
+reprise_subset reprise_fortran_create_box(const reprise_partition* grid, const std::int64_t* first,
+                                          std::size_t first_count, const std::int64_t* last, std::size_t last_count) {
+  return report_errors("reprise_create_box", [&] {
+    if (first_count != last_count)
+      throw UsageError(fmt::format("first has {} coordinates, but last has {}", first_count, last_count));
+    return reprise_create_box(grid, convert_array("first", {first, first_count}, 1).data(),
+                              convert_array("last", {last, last_count}, 0).data(), first_count);
   });
 }
 
-reprise_subset reprise_fortran_create_range(int first, int last) {
+reprise_subset reprise_fortran_create_range(std::int64_t first, std::int64_t last) {
   return report_errors("reprise_create_range", [&] {
     const std::size_t begin = check_minimum("first", first, 1) - 1;
     return reprise_create_range(begin, check_minimum("last", last, first - 1));
   });
 }
 
-reprise_subset reprise_fortran_create_subset(const int* indices, int index_count) {
+reprise_subset reprise_fortran_create_subset(const std::int64_t* indices, std::size_t index_count) {
   return report_errors("reprise_create_subset", [&] {
     const std::vector<std::size_t> converted = convert_array("indices", {indices, indices + index_count}, 1);
     return reprise_create_subset(converted.data(), converted.size());

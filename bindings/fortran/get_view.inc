@@ -12,10 +12,11 @@ call c_f_pointer(task%views, views, [task%view_count])
 call c_f_pointer(task%access_types, accesses, [task%view_count])
 is_valid = index >= 1 .and. index <= task%view_count
 if (is_valid) is_valid = accesses(index)%privilege == privilege .and. accesses(index)%value_type == value_type
+if (is_valid) is_valid = .not. c_associated(accesses(index)%view_shape)
 if (is_valid) then
   address = views(index)%address
 else
-  address = c_get_view(task, index - 1_c_size_t, privilege, value_type) ! Reports the error, and does not return.
+  address = c_get_view(task, index - 1_c_size_t, privilege, value_type) ! Returns only for a padded tile.
 end if
 ! An empty view must still be associated, or its SIZE is undefined.
 if (.not. c_associated(address)) address = c_loc(task)

@@ -8,12 +8,6 @@ interface
   subroutine reprise_finish() bind(c)
   end subroutine
 
-  ! The indices first to last.
-  type(reprise_subset) function reprise_create_range(first, last) bind(c, name='reprise_fortran_create_range')
-    import
-    integer(c_int), value :: first, last
-  end function
-
   subroutine reprise_destroy_subset(subset) bind(c)
     import
     type(reprise_subset), value :: subset
@@ -105,6 +99,14 @@ interface
     type(reprise_task), intent(in) :: task
   end function
 
+  ! The first and the last cell that a padded tile or an interior owns, as one integer of 32 or 64 bits for each axis.
+  subroutine reprise_get_bounds(task, index, first, last) bind(c, name='reprise_fortran_get_bounds')
+    import
+    type(reprise_task), intent(in) :: task
+    integer(c_int), value :: index
+    type(*), intent(inout) :: first(..), last(..)
+  end subroutine
+
   ! Copies argument `index` to `variable`, which must have the argument's type and size.
   subroutine reprise_get_argument(task, index, variable) bind(c, name='reprise_fortran_get_argument')
     import
@@ -183,14 +185,15 @@ interface
 
   type(c_ptr) function c_create_partition(element_count, tile_count) bind(c, name='reprise_fortran_create_partition')
     import
-    integer(c_int), value :: element_count, tile_count
+    integer(c_int64_t), value :: element_count
+    integer(c_int), value :: tile_count
   end function
 
   type(c_ptr) function c_create_partition_from_sizes(tile_sizes, tile_count) &
     bind(c, name='reprise_fortran_create_partition_from_sizes')
     import
-    integer(c_int), intent(in) :: tile_sizes(*)
-    integer(c_int), value :: tile_count
+    integer(c_int64_t), intent(in) :: tile_sizes(*)
+    integer(c_size_t), value :: tile_count
   end function
 
   subroutine c_check_partition(partition) bind(c, name='reprise_fortran_check_partition')
@@ -203,10 +206,36 @@ interface
     type(c_ptr), value :: partition
   end subroutine
 
+  type(reprise_subset) function c_create_range(first, last) bind(c, name='reprise_fortran_create_range')
+    import
+    integer(c_int64_t), value :: first, last
+  end function
+
+  type(reprise_subset) function c_create_box(grid, first, first_count, last, last_count) &
+    bind(c, name='reprise_fortran_create_box')
+    import
+    type(c_ptr), value :: grid
+    integer(c_int64_t), intent(in) :: first(*), last(*)
+    integer(c_size_t), value :: first_count, last_count
+  end function
+
+  type(c_ptr) function c_create_grid(axes, axis_count, stencil) bind(c, name='reprise_create_grid')
+    import
+    type(reprise_grid_axis), intent(in) :: axes(*)
+    integer(c_size_t), value :: axis_count
+    integer(c_int), value :: stencil
+  end function
+
+  type(c_ptr) function c_add_ghost_cells(tiles, halos) bind(c, name='reprise_add_ghost_cells')
+    import
+    type(c_ptr), value :: tiles
+    type(reprise_subset), value :: halos
+  end function
+
   type(reprise_subset) function c_create_subset(indices, index_count) bind(c, name='reprise_fortran_create_subset')
     import
-    integer(c_int), intent(in) :: indices(*)
-    integer(c_int), value :: index_count
+    integer(c_int64_t), intent(in) :: indices(*)
+    integer(c_size_t), value :: index_count
   end function
 
   type(reprise_subset) function c_create_subset_list(subsets, subset_count) bind(c, name='reprise_create_subset_list')
@@ -327,4 +356,41 @@ interface
     import
     type(c_ptr), value :: text
   end function
+end interface
+
+interface c_associate_grid_view
+  subroutine reprise_fortran_get_byte_grid(task, index, privilege, view) bind(c)
+    import
+    type(reprise_task), intent(in) :: task
+    integer(c_int), value :: index, privilege
+    integer(c_int8_t), pointer, intent(out) :: view(..)
+  end subroutine
+
+  subroutine reprise_fortran_get_real32_grid(task, index, privilege, view) bind(c)
+    import
+    type(reprise_task), intent(in) :: task
+    integer(c_int), value :: index, privilege
+    real(c_float), pointer, intent(out) :: view(..)
+  end subroutine
+
+  subroutine reprise_fortran_get_real64_grid(task, index, privilege, view) bind(c)
+    import
+    type(reprise_task), intent(in) :: task
+    integer(c_int), value :: index, privilege
+    real(c_double), pointer, intent(out) :: view(..)
+  end subroutine
+
+  subroutine reprise_fortran_get_int32_grid(task, index, privilege, view) bind(c)
+    import
+    type(reprise_task), intent(in) :: task
+    integer(c_int), value :: index, privilege
+    integer(c_int32_t), pointer, intent(out) :: view(..)
+  end subroutine
+
+  subroutine reprise_fortran_get_int64_grid(task, index, privilege, view) bind(c)
+    import
+    type(reprise_task), intent(in) :: task
+    integer(c_int), value :: index, privilege
+    integer(c_int64_t), pointer, intent(out) :: view(..)
+  end subroutine
 end interface

@@ -14,6 +14,7 @@ module reprise
   public :: reprise_initialize, reprise_finish
   public :: reprise_create_partition, reprise_create_range, reprise_create_subset, reprise_create_subset_list
   public :: reprise_create_field, reprise_import_partition
+  public :: reprise_create_grid, reprise_add_ghost_cells, reprise_create_box, reprise_get_grid_view, reprise_get_bounds
   public :: reprise_destroy_partition, reprise_destroy_subset, reprise_destroy_subset_list, reprise_destroy_field
   public :: reprise_read_field, reprise_write_field, reprise_compute_checksum
   public :: reprise_save_fields, reprise_load_fields, reprise_load_attribute, reprise_call_python
@@ -34,6 +35,8 @@ module reprise
   ! Privileges. The last three also name the operator of reprise_reduce.
   integer(c_int), parameter, public :: reprise_read = 0, reprise_write = 1, reprise_read_write = 2
   integer(c_int), parameter, public :: reprise_sum = 3, reprise_min = 4, reprise_max = 5
+  ! With a star, the ghost cells diagonal to a tile are zero, which saves their messages.
+  integer(c_int), parameter, public :: reprise_box_stencil = 0, reprise_star_stencil = 1
 
   type, bind(c), public :: reprise_field
     integer(c_int32_t), private :: slot = 0, generation = 0
@@ -57,6 +60,17 @@ module reprise
     type(reprise_subset) :: tile_list         ! The subset list whose point t is tile t.
     type(reprise_subset) :: whole             ! Every element.
     type(c_ptr) :: c_partition = c_null_ptr   ! The const reprise_partition* of C and C++ code.
+    ! The same as first and last, which are not allocated if a default integer cannot hold the element count.
+    integer(c_int64_t), allocatable :: first64(:), last64(:)
+    ! Only with ghost cells: each tile with them, each tile in the same memory without them, and their subset lists.
+    type(reprise_subset), allocatable :: padded_tiles(:), interiors(:)
+    type(reprise_subset) :: padded_list, interior_list
+  end type
+
+  ! The first axis of a grid varies fastest, in memory and in the numbering of tiles.
+  type, bind(c), public :: reprise_grid_axis
+    integer(c_size_t) :: cell_count, tile_count = 1, ghost_width = 0
+    logical(c_bool) :: is_periodic = .false. ! If not, the ghost cells outside the grid are zero.
   end type
 
   type, bind(c), public :: reprise_access
@@ -107,12 +121,15 @@ module reprise
   type, bind(c) :: c_access_layout
     integer(c_int32_t) :: element_size
     integer(c_int8_t) :: value_type, padding(3), privilege
+    type(c_ptr) :: view_shape
   end type
 
   type, bind(c) :: c_partition_layout
     integer(c_size_t) :: tile_count
     type(c_ptr) :: tiles, offsets
     type(reprise_subset) :: tile_list, whole
+    type(c_ptr) :: padded_tiles, interiors
+    type(reprise_subset) :: padded_list, interior_list
   end type
 
   abstract interface
@@ -124,7 +141,22 @@ module reprise
 
   ! (element_count, tile_count) for tiles whose sizes differ by at most one, or (tile_sizes).
   interface reprise_create_partition
-    module procedure create_even_partition, create_partition_from_sizes
+    module procedure create_even_partition, create_even_partition64
+    module procedure create_partition_from_sizes, create_partition_from_sizes64
+  end interface
+
+  ! The indices first to last.
+  interface reprise_create_range
+    procedure create_range, c_create_range
+  end interface
+
+  interface reprise_create_subset
+    module procedure create_subset, create_subset64
+  end interface
+
+  ! The cells first(:) to last(:) of a grid, in array element order.
+  interface reprise_create_box
+    module procedure create_box, create_box64
   end interface
 
   ! Points `view` at the elements of access `index`. `privilege` must be that of the launch. A view of rank 2 has the
@@ -161,6 +193,15 @@ module reprise
     end subroutine
   end interface
 
+  ! Points `view` at a padded tile or an interior, with the cell indices of the whole grid as its bounds. It has one
+  ! dimension for each axis, after one for the components, which may be left out if there is only one component.
+  interface reprise_get_grid_view
+    module procedure get_byte_grid1, get_real32_grid1, get_real64_grid1, get_int32_grid1, get_int64_grid1
+    module procedure get_byte_grid2, get_real32_grid2, get_real64_grid2, get_int32_grid2, get_int64_grid2
+    module procedure get_byte_grid3, get_real32_grid3, get_real64_grid3, get_int32_grid3, get_int64_grid3
+    module procedure get_byte_grid4, get_real32_grid4, get_real64_grid4, get_int32_grid4, get_int64_grid4
+  end interface
+
   include 'interfaces.inc'
 
 contains
@@ -168,13 +209,45 @@ contains
   function create_even_partition(element_count, tile_count) result(partition)
     integer, intent(in) :: element_count, tile_count
     type(reprise_partition) :: partition
+    partition = create_even_partition64(int(element_count, c_int64_t), tile_count)
+  end function
+
+  function create_even_partition64(element_count, tile_count) result(partition)
+    integer(c_int64_t), intent(in) :: element_count
+    integer, intent(in) :: tile_count
+    type(reprise_partition) :: partition
     partition = reprise_import_partition(c_create_partition(element_count, tile_count))
   end function
 
   function create_partition_from_sizes(tile_sizes) result(partition)
     integer, intent(in) :: tile_sizes(:)
     type(reprise_partition) :: partition
-    partition = reprise_import_partition(c_create_partition_from_sizes(tile_sizes, size(tile_sizes)))
+    partition = create_partition_from_sizes64(int(tile_sizes, c_int64_t))
+  end function
+
+  function create_partition_from_sizes64(tile_sizes) result(partition)
+    integer(c_int64_t), intent(in) :: tile_sizes(:)
+    type(reprise_partition) :: partition
+    partition = reprise_import_partition(c_create_partition_from_sizes(tile_sizes, size(tile_sizes, kind=c_size_t)))
+  end function
+
+  ! A grid of 1 to 3 axes, whose fields store ghost cells around each tile. The default stencil is the box.
+  function reprise_create_grid(axes, stencil) result(grid)
+    type(reprise_grid_axis), intent(in) :: axes(:)
+    integer(c_int), intent(in), optional :: stencil
+    type(reprise_partition) :: grid
+    integer(c_int) :: chosen_stencil
+    chosen_stencil = reprise_box_stencil
+    if (present(stencil)) chosen_stencil = stencil
+    grid = reprise_import_partition(c_create_grid(axes, size(axes, kind=c_size_t), chosen_stencil))
+  end function
+
+  ! The same tiles, whose fields store a copy of member t of the subset list `halos` after tile t.
+  function reprise_add_ghost_cells(tiles, halos) result(partition)
+    type(reprise_partition), intent(in) :: tiles
+    type(reprise_subset), intent(in) :: halos
+    type(reprise_partition) :: partition
+    partition = reprise_import_partition(c_add_ghost_cells(tiles%c_partition, halos))
   end function
 
   ! Describes a partition that C or C++ code passes as a const reprise_partition*.
@@ -189,8 +262,20 @@ contains
     call c_f_pointer(layout%tiles, tiles, [layout%tile_count])
     call c_f_pointer(layout%offsets, offsets, [layout%tile_count + 1])
     allocate (partition%tiles, source=tiles)
-    allocate (partition%first, source=int(offsets(:layout%tile_count)) + 1)
-    allocate (partition%last, source=int(offsets(2:)))
+    allocate (partition%first64, source=offsets(:layout%tile_count) + 1)
+    allocate (partition%last64, source=offsets(2:))
+    if (offsets(size(offsets)) < huge(0)) then
+      allocate (partition%first, source=int(partition%first64))
+      allocate (partition%last, source=int(partition%last64))
+    end if
+    if (c_associated(layout%padded_tiles)) then
+      call c_f_pointer(layout%padded_tiles, tiles, [layout%tile_count])
+      allocate (partition%padded_tiles, source=tiles)
+      call c_f_pointer(layout%interiors, tiles, [layout%tile_count])
+      allocate (partition%interiors, source=tiles)
+    end if
+    partition%padded_list = layout%padded_list
+    partition%interior_list = layout%interior_list
     partition%tile_list = layout%tile_list
     partition%whole = layout%whole
     partition%c_partition = c_partition
@@ -202,10 +287,31 @@ contains
     partition%c_partition = c_null_ptr
   end subroutine
 
-  function reprise_create_subset(indices) result(subset)
+  type(reprise_subset) function create_range(first, last)
+    integer, intent(in) :: first, last
+    create_range = c_create_range(int(first, c_int64_t), int(last, c_int64_t))
+  end function
+
+  type(reprise_subset) function create_subset(indices)
     integer, intent(in) :: indices(:)
-    type(reprise_subset) :: subset
-    subset = c_create_subset(indices, size(indices))
+    create_subset = create_subset64(int(indices, c_int64_t))
+  end function
+
+  type(reprise_subset) function create_subset64(indices)
+    integer(c_int64_t), intent(in) :: indices(:)
+    create_subset64 = c_create_subset(indices, size(indices, kind=c_size_t))
+  end function
+
+  type(reprise_subset) function create_box(grid, first, last)
+    type(reprise_partition), intent(in) :: grid
+    integer, intent(in) :: first(:), last(:)
+    create_box = create_box64(grid, int(first, c_int64_t), int(last, c_int64_t))
+  end function
+
+  type(reprise_subset) function create_box64(grid, first, last)
+    type(reprise_partition), intent(in) :: grid
+    integer(c_int64_t), intent(in) :: first(:), last(:)
+    create_box64 = c_create_box(grid%c_partition, first, size(first, kind=c_size_t), last, size(last, kind=c_size_t))
   end function
 
   function reprise_create_subset_list(subsets) result(list)
@@ -384,5 +490,6 @@ contains
   end function
 
   include 'task_resources.inc'
+  include 'grid_views.inc'
 
 end module

@@ -59,8 +59,8 @@ struct Placement {
   std::uint32_t tile_count = 1;
 };
 
-/// Divides the indices [0, element count) into consecutive tiles. Each node is home to a consecutive block of tiles,
-/// so give neighbouring tiles nearby numbers.
+/// Divides the indices [0, element count) into consecutive tiles. Each node starts as home to a consecutive block of
+/// tiles, so give neighbouring tiles nearby numbers.
 class Partition {
  public:
   Subset operator[](std::size_t tile) const;  ///< Throws Error if `tile` is out of range.
@@ -74,13 +74,27 @@ class Partition {
   [[nodiscard]] SubsetList get_tiles() const { return list_; }  ///< Point `i` is tile `i`.
   [[nodiscard]] Subset get_whole() const { return whole_; }     ///< Every element.
 
+  /// Whether Runtime::create_grid or add_ghost_cells made the partition. The following calls throw Error if not.
+  [[nodiscard]] bool has_ghost_cells() const { return !padded_tiles_.empty(); }
+  /// A tile with its ghost cells, as one array.
+  [[nodiscard]] Subset get_padded_tile(std::size_t tile) const;
+  /// A tile in that same memory, for a ReadGrid, WriteGrid or ReadWriteGrid that needs no ghost cells.
+  [[nodiscard]] Subset get_interior(std::size_t tile) const;
+  [[nodiscard]] SubsetList get_padded_tiles() const;
+  [[nodiscard]] SubsetList get_interiors() const;
+
  private:
   friend class Runtime;
+  void require_ghost_cells() const;
   [[noreturn]] void throw_tile_out_of_range(std::size_t tile) const;
   std::vector<Subset> tiles_;
   std::vector<std::size_t> offsets_{0};
   SubsetList list_;
   Subset whole_;
+  std::vector<Subset> padded_tiles_;
+  std::vector<Subset> interiors_;
+  SubsetList padded_list_;
+  SubsetList interior_list_;
 };
 
 inline Subset Partition::operator[](std::size_t tile) const {

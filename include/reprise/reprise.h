@@ -5,6 +5,7 @@
 #ifndef REPRISE_REPRISE_H
 #define REPRISE_REPRISE_H
 
+#include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
 
@@ -57,7 +58,32 @@ typedef struct reprise_partition {
   const size_t* offsets;     ///< Tile `i` holds the indices [offsets[i], offsets[i + 1]).
   reprise_subset tile_list;  ///< The subset list whose point `i` is tile `i`.
   reprise_subset whole;      ///< Every element.
+  // These four are zero unless the partition has ghost cells.
+  const reprise_subset* padded_tiles;  ///< Each tile with its ghost cells.
+  const reprise_subset* interiors;     ///< Each tile in the same memory, without its ghost cells.
+  reprise_subset padded_list, interior_list;
 } reprise_partition;
+
+/// The first axis of a grid varies fastest, in memory and in the numbering of tiles.
+typedef struct reprise_grid_axis {
+  size_t cell_count, tile_count, ghost_width;
+  bool is_periodic;  ///< If not, the ghost cells outside the grid are zero.
+} reprise_grid_axis;
+
+/// With a star, the ghost cells diagonal to a tile are zero, which saves their messages.
+typedef enum reprise_stencil { REPRISE_BOX_STENCIL, REPRISE_STAR_STENCIL } reprise_stencil;
+
+/// A padded tile or an interior. It owns the cells from `begin` to before `end`, in the coordinates of the whole grid.
+typedef struct reprise_grid_view {
+  void* data;  ///< The cell `begin`.
+  int64_t begin[3], end[3];
+  int64_t strides[3];  ///< In values: the first is the field's component count.
+} reprise_grid_view;
+
+/// The address of a cell of a reprise_grid_view, as a pointer to `type`.
+#define REPRISE_CELL(type, view, x, y, z)                                                                            \
+  ((type*)(view).data + (((x) - (view).begin[0]) * (view).strides[0] + ((y) - (view).begin[1]) * (view).strides[1] + \
+                         ((z) - (view).begin[2]) * (view).strides[2]))
 
 /// `length` consecutive values at `data`. Build one with REPRISE_VALUE or REPRISE_ARRAY.
 typedef struct reprise_value {
@@ -133,6 +159,13 @@ void reprise_finish(void);
 /// Tiles whose sizes differ by at most one element.
 const reprise_partition* reprise_create_partition(size_t element_count, size_t tile_count);
 const reprise_partition* reprise_create_partition_from_sizes(const size_t* tile_sizes, size_t tile_count);
+/// A grid of 1 to 3 axes, whose fields store ghost cells around each tile.
+const reprise_partition* reprise_create_grid(const reprise_grid_axis* axes, size_t axis_count, reprise_stencil stencil);
+/// The same tiles, whose fields store a copy of member `i` of the subset list `halos` after tile `i`.
+const reprise_partition* reprise_add_ghost_cells(const reprise_partition* tiles, reprise_subset halos);
+/// The cells of `grid` from `begin` to before `end`, with the first axis varying fastest.
+reprise_subset reprise_create_box(const reprise_partition* grid, const size_t* begin, const size_t* end,
+                                  size_t axis_count);
 /// The indices [begin, end).
 reprise_subset reprise_create_range(size_t begin, size_t end);
 reprise_subset reprise_create_subset(const size_t* indices, size_t index_count);
@@ -176,6 +209,9 @@ void reprise_launch(const reprise_launch_options* options);
 size_t reprise_get_view_count(const reprise_task* task);
 /// The elements of access `index`. `privilege` must be that of the launch, and `type` that of the field.
 void* reprise_get_view(const reprise_task* task, size_t index, reprise_privilege privilege, reprise_type type);
+/// As reprise_get_view(), for a padded tile or an interior.
+reprise_grid_view reprise_get_grid_view(const reprise_task* task, size_t index, reprise_privilege privilege,
+                                        reprise_type type);
 /// The number of elements of access `index`.
 size_t reprise_get_view_size(const reprise_task* task, size_t index);
 /// Copies argument `index` to `value`, which must have the argument's type and length.

@@ -18,6 +18,7 @@
 
 namespace reprise {
 
+class GhostLayout;
 struct NodeContext;
 
 /// A launch whose access list has a run-time length.
@@ -60,6 +61,14 @@ class Runtime {
                              CallSite site = CallSite::get_current());
   /// Tiles of the given sizes, which may be zero.
   Partition create_partition(std::span<const std::size_t> tile_sizes, CallSite site = CallSite::get_current());
+  /// A grid of 1 to 3 axes, whose fields store ghost cells around each tile. Elements are numbered tile by tile.
+  Partition create_grid(const std::vector<GridAxis>& axes, Stencil stencil = Stencil::box,
+                        CallSite site = CallSite::get_current());
+  /// The same tiles, whose fields store a copy of subset `i` of `halos` after tile `i`.
+  Partition add_ghost_cells(const Partition& tiles, SubsetList halos, CallSite site = CallSite::get_current());
+  /// The cells of `grid` from `begin` to before `end`, with the first axis varying fastest.
+  Subset create_box(const Partition& grid, const std::vector<std::size_t>& begin, const std::vector<std::size_t>& end,
+                    CallSite site = CallSite::get_current());
   /// The indices [begin, end).
   Subset create_range(std::size_t begin, std::size_t end, CallSite site = CallSite::get_current());
   /// Indices in any order. Duplicates are allowed only if the subset is never written or reduced.
@@ -97,11 +106,11 @@ class Runtime {
   /// Blocks, and returns a hash of the bytes of all live fields in creation order.
   std::uint64_t compute_checksum(CallSite site = CallSite::get_current());
 
-  /// Writes `fields` as a Zarr store, which is published as a whole like an output file. Does not block.
-  void save_fields(std::string_view path, const std::vector<NamedField>& fields, const Attributes& attributes = {},
-                   CallSite site = CallSite::get_current());
-  /// Blocks, reads `fields` from a Zarr store under any partition, and returns the store's attributes.
-  Attributes load_fields(std::string_view path, const std::vector<NamedField>& fields,
+  /// Writes the fields as a Zarr store, which is published as a whole like an output file. Does not block.
+  void save_fields(std::string_view path, const std::vector<NamedField>& named_fields,
+                   const Attributes& attributes = {}, CallSite site = CallSite::get_current());
+  /// Blocks, reads the fields from a Zarr store under any partition, and returns the store's attributes.
+  Attributes load_fields(std::string_view path, const std::vector<NamedField>& named_fields,
                          CallSite site = CallSite::get_current());
   /// Blocks.
   StoreDescription describe_store(std::string_view path, CallSite site = CallSite::get_current());
@@ -262,6 +271,8 @@ class Runtime {
   detail::IssueState& get_issue_state() { return state_; }
 
  private:
+  Partition create_padded_partition(GhostLayout layout, CallSite site);
+
   detail::IssueState state_;
   std::unique_ptr<detail::Frontend> frontend_;
 };

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "reprise/data.hpp"
+#include "reprise/grid.hpp"
 #include "reprise/min_max.hpp"
 
 namespace reprise {
@@ -75,6 +76,7 @@ struct DynamicView {
 struct AccessType {
   ElementType element;
   Privilege privilege = Privilege::read;
+  const ViewShape* shape = nullptr;  ///< Set for a padded tile or an interior.
 };
 
 namespace detail {
@@ -107,6 +109,7 @@ struct TaskType {
   ElementType result_type;                     ///< Size 0 for a result of variable length.
   bool is_internal = false;                    ///< Issued by the runtime itself, and left out of the task counts.
   const ElementType* element_types = nullptr;  ///< One for each access, if the signature fixes them.
+  std::uint64_t grid_access_mask = 0;          ///< With `element_types`: bit `i` is set if access `i` is a GridView.
   std::uint8_t first_point = 0;  ///< The number that messages give to the first point: 1 for a Fortran task.
 };
 

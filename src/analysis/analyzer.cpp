@@ -106,7 +106,7 @@ std::shared_ptr<Recording> Analyzer::analyze(std::span<const std::uint64_t> word
     reset();
     std::uint32_t record_index = 0;
     for_each_launch(words, [&](LaunchView launch) {
-      if (layout_.node_count > 1) add_written_ranges(launch);
+      if (layout_.node_count > 1 || registry_.has_ghost_cells()) add_written_ranges(launch);
       for_each_relevant_point(launch, [&](std::uint64_t point) { analyze_point(launch, point, record_index); });
       if (launch.get_action().is_local()) ++record_index;
     });
@@ -137,7 +137,7 @@ std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field) {
   TileSlice* group = nullptr;  // The first slice of an operation has the segments of all.
   std::uint16_t worker = 0;
   const auto finish_group = [&] {
-    group->segments = Segments(segments);
+    if (!field.has_ghost_cells) group->segments = Segments(segments);
     draft_.operations.push_back({.kind = OperationKind::snapshot,
                                  .worker = worker,
                                  .peer = 0,
@@ -146,10 +146,10 @@ std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field) {
     links_.finish_operation();
     segments.clear();
   };
-  for_each_tile_run(field.local_elements, field.entry->offsets, [&](std::uint32_t index, IndexRange) {
+  for_each_tile_run(field.local_elements, field.entry->offsets, [&](std::uint32_t index, IndexRange elements) {
     const std::span<std::byte> memory = field.storage.get_memory(index);
     const std::uint16_t tile_worker = choose_worker({index, field.tile_count});
-    if (group != nullptr && (group->byte_count + memory.size() > max_snapshot_group_bytes ||
+    if (group != nullptr && (field.has_ghost_cells || group->byte_count + memory.size() > max_snapshot_group_bytes ||
                              index != group->tile->index + segments.size() || tile_worker != worker)) {
       finish_group();
     }
@@ -159,6 +159,13 @@ std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field) {
     worker = tile_worker;
     group->byte_count += memory.size();
     segments.push_back({memory.data(), memory.size()});
+    if (field.has_ghost_cells) {
+      Blocks blocks;
+      append_owned_blocks(field.entry->ghost_layout->get_shape(index), memory, field.type.size,
+                          {0, elements.get_size()}, blocks);
+      slice.segments = create_segments(blocks);
+      slice.byte_count = elements.get_size() * field.type.size;
+    }
     links_.add_use(slice, false);
   });
   if (group != nullptr) finish_group();
@@ -172,6 +179,7 @@ std::shared_ptr<TileOperations> Analyzer::plan_transfers(
   auto operations = std::make_shared<TileOperations>();
   for (const auto& [tile, memory, peer, is_send] : transfers) {
     TileSlice& slice = operations->slices.emplace_back(TileSlice{tile, nullptr, tile, memory.size(), Segments(memory)});
+    if (tile->ghost_cells) links_.add_use(operations->slices.emplace_back(TileSlice{tile->ghost_cells.get()}), false);
     add_transfer(is_send ? OperationKind::send : OperationKind::receive,
                  {0, 0, peer, {tile->index, tile->field->tile_count}},
                  make_tag(MessageKind::migration, message_counts[peer]++), peer, slice);
@@ -193,6 +201,22 @@ AccessPlan* Analyzer::find_relevant_plan(AccessWord access, std::uint64_t point,
   return &local_data_.get_plan(field, key);
 }
 
+bool Analyzer::find_ghost_plans(LaunchView launch, std::uint64_t point, bool is_local_task) {
+  ghost_plans_.assign(launch.get_access_count(), {});
+  bool is_in_share = false;
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    const AccessWord access = launch.get_access(index);
+    const SubsetEntry& subset = registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point));
+    const TileView& view = subset.view;
+    if (view.kind != TileView::Kind::padded || access.get_privilege() == Privilege::write) continue;
+    LocalField& field = local_data_.get_field(access.get_field_key());
+    if (!is_local_task && !view.layout->get_neighborhood(view.tile).intersects_any(field.local_elements)) continue;
+    ghost_plans_[index].sources = &local_data_.get_plan(field, subset.members[0]);
+    is_in_share = true;
+  }
+  return is_in_share;
+}
+
 void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::uint32_t record_index) {
   Point point{launch.get_action().get_position_offset() + point_index, static_cast<std::uint32_t>(point_index),
               launch.get_action().get_owner()};
@@ -207,6 +231,7 @@ void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::
     is_in_share |=
         point_plans_.emplace_back(find_relevant_plan(launch.get_access(index), point_index, is_local)) != nullptr;
   }
+  if (registry_.has_ghost_cells()) is_in_share |= find_ghost_plans(launch, point_index, is_local);
   if (!is_in_share) return;
   if (!launch.is_index()) point.placement = place_task(registry_, launch, 0);
   if (!is_local) local_data_.add_remote_placement(point.placement);
@@ -215,6 +240,11 @@ void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::
     if (point_plans_[index] != nullptr && !is_reduction(launch.get_access(index).get_privilege())) {
       fetch_slices(point, index, *point_plans_[index]);
     }
+  }
+  for (GhostPlan& plan : ghost_plans_) {
+    const std::size_t operation_count = draft_.operations.size();
+    if (plan.sources != nullptr) fetch_slices(point, &plan - ghost_plans_.data(), *plan.sources, 1);
+    plan.is_fetched = draft_.operations.size() != operation_count;
   }
   if (is_local) add_task(launch, point, record_index);
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
@@ -225,17 +255,48 @@ void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::
   }
 }
 
-void Analyzer::fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan) {
+void Analyzer::fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan,
+                            std::size_t first_slice_index) {
   const bool is_local = point.owner == layout_.node_index;
   if (is_local && plan.is_local) return;
   for (TileSlice& slice : plan.slices) {
     const std::uint32_t home = slice.tile->home;
     if (is_local == (home == layout_.node_index) || use_copy(local_data_.get_copy(slice, point.owner))) continue;
-    const std::uint64_t tag = make_tag(MessageKind::fetch, access_index, &slice - plan.slices.data());
+    const std::uint64_t tag =
+        make_tag(MessageKind::fetch, access_index, first_slice_index + (&slice - plan.slices.data()));
     if (!is_local) LocalData::prepare_home_slice(plan, slice);
     add_transfer(is_local ? OperationKind::receive : OperationKind::send, point, tag, is_local ? home : point.owner,
                  slice);
   }
+}
+
+bool Analyzer::add_padded_view(const TileView& view, std::size_t access_index, Privilege privilege) {
+  AccessPlan& plan = *point_plans_[access_index];
+  const auto [sources, is_fetched] = ghost_plans_[access_index];
+  const PaddedView& padded = LocalData::get_padded_view(plan, view);
+  bool should_fill = padded.has_ghost_cells && (sources == nullptr || is_fetched || !padded.private_memory.empty());
+  if (sources != nullptr && padded.private_memory.empty()) {
+    // The tile's own slice counts too, because a task that wrote the tile may have changed its ghost cells.
+    for (AccessPlan* copied : {&plan, sources}) {
+      for (TileSlice& slice : copied->slices) {
+        if (slice.tile->home == layout_.node_index)
+          should_fill |= !use_copy(local_data_.get_copy(slice, layout_.node_index));
+      }
+    }
+  }
+  if (sources != nullptr && should_fill) {
+    LocalData::get_view_segments(*sources);
+    for (const TileSlice& slice : sources->slices) links_.add_use(slice, false);
+  }
+  for (const TileSlice& slice : plan.slices) links_.add_use(slice, privilege != Privilege::read);
+  if (padded.has_ghost_cells) links_.add_use(padded.ghost_slice, should_fill || privilege != Privilege::read);
+  const std::size_t size = padded.get_stride(max_axis_count);
+  draft_.views.push_back(should_fill
+                             ? DynamicView{sources != nullptr ? sources : &plan, size | OperationPlan::staged_flag}
+                             : DynamicView{padded.memory.data(), size});
+  if (layout_.node_count > 1) plan_views_.push_back({sources != nullptr && plan.is_local ? sources : &plan, 0});
+  draft_.access_types.push_back({plan.field->type, privilege, &padded});
+  return should_fill;
 }
 
 void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t record_index) {
@@ -245,6 +306,13 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
     const Privilege privilege = launch.get_access(index).get_privilege();
     AccessPlan& plan = *point_plans_[index];
+    if (plan.field->has_ghost_cells) {
+      const std::uint32_t key = registry_.resolve_point(launch.get_access(index).get_subset_key(), point.index);
+      if (const TileView& view = registry_.get_subset(key).view; view.layout) {
+        is_plain &= !add_padded_view(view, index, privilege);
+        continue;
+      }
+    }
     std::byte* direct_memory = nullptr;
     if (is_reduction(privilege)) {
       draft_.transfer_bytes += plan.element_count * plan.field->type.size;
@@ -280,10 +348,10 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
 void Analyzer::share_access_types(std::size_t first) {
   const std::span types(draft_.access_types);
   const std::uint32_t previous = access_type_offsets_.empty() ? 0 : access_type_offsets_.back();
-  const bool is_equal = std::ranges::equal(types.subspan(previous, first - previous), types.subspan(first),
-                                           [](AccessType left, AccessType right) {
-                                             return left.element == right.element && left.privilege == right.privilege;
-                                           });
+  const bool is_equal = std::ranges::equal(
+      types.subspan(previous, first - previous), types.subspan(first), [](AccessType left, AccessType right) {
+        return left.element == right.element && left.privilege == right.privilege && left.shape == right.shape;
+      });
   if (is_equal) draft_.access_types.resize(first);
   access_type_offsets_.push_back(is_equal ? previous : static_cast<std::uint32_t>(first));
 }

@@ -37,6 +37,10 @@ class Analyzer {
     std::uint32_t owner;
     Placement placement{};
   };
+  struct GhostPlan {
+    AccessPlan* sources = nullptr;  ///< Null unless the access reads ghost cells that are in this node's share.
+    bool is_fetched = false;        ///< A message for it precedes the task.
+  };
   struct CopyUse {
     Copy* copy;
     std::uint32_t write_count;  ///< Logged writes when the copy last became valid.
@@ -53,7 +57,12 @@ class Analyzer {
   void analyze_point(LaunchView launch, std::uint64_t point_index, std::uint32_t record_index);
   /// Returns null if the access is outside this node's share.
   AccessPlan* find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task);
-  void fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan);
+  /// Fills `ghost_plans_`, and returns whether one of them is in this node's share.
+  bool find_ghost_plans(LaunchView launch, std::uint64_t point, bool is_local_task);
+  /// The messages are numbered from `first_slice_index`.
+  void fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan, std::size_t first_slice_index = 0);
+  /// Adds the view of a padded tile or an interior to the current task. Returns whether the task fills ghost cells.
+  bool add_padded_view(const TileView& view, std::size_t access_index, Privilege privilege);
   void add_task(LaunchView launch, const Point& point, std::uint32_t record_index);
   /// The current task's access types start at `first`. Replaces them with those of the previous task if they are equal.
   void share_access_types(std::size_t first);
@@ -83,6 +92,7 @@ class Analyzer {
   Recording draft_;
   DependenceGraphBuilder links_;
   std::vector<AccessPlan*> point_plans_;
+  std::vector<GhostPlan> ghost_plans_;  ///< Parallel to `point_plans_`, if the program has ghost cells.
   std::vector<CopyUse> copy_uses_;
   std::vector<std::uint32_t> points_;
   std::vector<DynamicView> plan_views_;             ///< See OperationPlan::plan_offset.

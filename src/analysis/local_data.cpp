@@ -72,6 +72,14 @@ struct LocalData::RemovedMemory {
 
 void LocalField::append_blocks(std::uint32_t tile, std::span<const IndexRange> runs, Blocks& blocks) const {
   const std::span<std::byte> memory = storage.get_memory(tile);
+  if (has_ghost_cells) {
+    const ViewShape shape = entry->ghost_layout->get_shape(tile);
+    const std::size_t first_element = entry->offsets[tile];
+    for (const IndexRange run : runs) {
+      append_owned_blocks(shape, memory, type.size, {run.begin - first_element, run.end - first_element}, blocks);
+    }
+    return;
+  }
   for (const IndexRange run : runs)
     blocks.push_back(memory.subspan((run.begin - entry->offsets[tile]) * type.size, run.get_size() * type.size));
 }
@@ -141,10 +149,8 @@ Tile& LocalData::get_tile(LocalField& field, std::uint32_t index) {
 }
 
 std::unique_ptr<AccessPlan> LocalData::create_plan(LocalField& field, std::uint32_t subset_key) {
-  const IndexSet& indices = registry_.get_subset(subset_key).indices;
   auto plan = std::make_unique<AccessPlan>();
   plan->field = &field;
-  plan->element_count = indices.get_size();
   if (subset_key >= first_plans_.size()) first_plans_.resize(subset_key + 1);
   plan->next = std::exchange(first_plans_[subset_key], plan.get());
   if (plan->next != nullptr) plan->next->previous = plan.get();
@@ -153,13 +159,21 @@ std::unique_ptr<AccessPlan> LocalData::create_plan(LocalField& field, std::uint3
        ++count, other = other->next) {
     if (other->field->partition == field.partition) plan->layout = other->layout;
   }
-  if (!plan->layout) plan->layout = std::make_shared<SubsetLayout>(field.partition, indices);
+  if (!plan->layout) {
+    const SubsetEntry& subset = registry_.get_subset(subset_key);
+    const TileView& view = subset.view;
+    plan->layout =
+        view.kind == TileView::Kind::ghost_cells
+            ? std::make_shared<SubsetLayout>(field.partition, view.layout->list_ghost_cells(view.tile).sources)
+            : std::make_shared<SubsetLayout>(field.partition, subset.indices);
+  }
 
   plan->slices.reserve(plan->layout->get_regions().size());
   for (const Region& region : plan->layout->get_regions()) {
     Tile& tile = get_tile(field, region.tile);
     const bool is_home = tile.home == layout_.node_index;
     plan->is_local = plan->is_local && is_home;
+    plan->element_count += region.elements.get_size();
     plan->slices.push_back({is_home ? &tile : nullptr, region.is_whole_tile ? nullptr : &region, &tile,
                             region.elements.get_size() * field.type.size});
   }
@@ -170,10 +184,11 @@ Copy& LocalData::get_copy(TileSlice& slice, std::uint32_t holder) {
   if (!slice.copies) slice.copies = std::make_unique<std::map<std::uint32_t, Copy>>();
   Copy& copy = (*slice.copies)[holder];
   if (std::exchange(copy.slice, &slice) != nullptr) return copy;
-  if (holder == layout_.node_index) slice.resource = &copy;
+  const bool is_remote = slice.tile->home != layout_.node_index;
+  if (is_remote) slice.resource = &copy;
   if (Tile& tile = *slice.tile; !std::exchange(tile.has_remote_copies, true)) {
     tile.field->watch_log.emplace_back(++watch_version_, tile.field->get_tile_elements(tile.index));
-    if (holder == layout_.node_index) watch_remote_tile(tile);
+    if (is_remote) watch_remote_tile(tile);
   }
   return copy;
 }
@@ -201,6 +216,33 @@ const Segments& LocalData::get_view_segments(AccessPlan& plan) {
   if (!is_ordered) order_blocks(plan.layout->get_regions(), plan.field->type.size, blocks);
   plan.view_segments = create_segments(blocks);
   return plan.view_segments;
+}
+
+const PaddedView& LocalData::get_padded_view(AccessPlan& plan, const TileView& view) {
+  if (plan.padded_view) return *plan.padded_view;
+  PaddedView& padded = *(plan.padded_view = std::make_unique<PaddedView>());
+  static_cast<ViewShape&>(padded) = view.layout->get_shape(view.tile);
+  padded.has_ghost_cells = view.kind == TileView::Kind::padded;
+  const std::size_t element_size = plan.field->type.size;
+  if (plan.is_local && !plan.slices.empty()) {
+    Tile& tile = *plan.slices[0].tile;
+    if (!tile.ghost_cells) tile.ghost_cells = std::make_unique<Resource>();
+    padded.memory = plan.field->storage.get_memory(view.tile);
+    padded.ghost_slice.resource = tile.ghost_cells.get();
+  } else {
+    padded.private_memory.resize(padded.get_stride(max_axis_count) * element_size);
+    padded.memory = padded.private_memory;
+    padded.ghost_slice.resource = &padded.private_resource;
+    Blocks blocks;
+    append_owned_blocks(padded, padded.memory, element_size, {0, plan.element_count}, blocks);
+    for (TileSlice& slice : plan.slices) slice.segments = create_segments(blocks);
+  }
+  if (padded.has_ghost_cells) {
+    const GhostCells cells = view.layout->list_ghost_cells(view.tile);
+    padded.copied_cells = select_elements(padded.memory, element_size, cells.offsets);
+    padded.zero_cells = select_elements(padded.memory, element_size, cells.zero_offsets);
+  }
+  return padded;
 }
 
 void LocalData::remove_plan(LocalField& field, std::uint32_t subset_key, RemovedMemory& removed) {

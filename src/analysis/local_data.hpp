@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "analysis/padded_view.hpp"
 #include "analysis/partition_layout.hpp"
 #include "analysis/tile.hpp"
 #include "data/registry.hpp"
@@ -28,6 +29,7 @@ struct AccessPlan {
   std::shared_ptr<const SubsetLayout> layout;
   /// The remote slices in view order, so a remote halo needs no gathering.
   std::unique_ptr<std::byte[]> copy_storage;  // NOLINT(modernize-avoid-c-arrays)
+  std::unique_ptr<PaddedView> padded_view;    ///< Replaces `view_segments` for a padded tile or an interior.
   // The plans of one subset form a list.
   AccessPlan* previous = nullptr;
   AccessPlan* next = nullptr;
@@ -44,6 +46,7 @@ struct LocalField {
   ElementType type = entry->type;
   std::uint32_t slot = entry->slot;
   std::uint32_t tile_count = static_cast<std::uint32_t>(entry->get_tile_count());
+  bool has_ghost_cells = entry->ghost_layout != nullptr;
   std::vector<IndexRange> local_elements;  ///< Ascending.
   TileStore storage;
   std::shared_ptr<PartitionLayout> partition;
@@ -102,10 +105,12 @@ class LocalData {
     return *plan;
   }
   Tile& get_tile(LocalField& field, std::uint32_t index);
-  /// This node is either `holder` or the slice's home.
+  /// This node is `holder` or the slice's home. If it is both, the copy stands for ghost cells.
   Copy& get_copy(TileSlice& slice, std::uint32_t holder);
   /// The memory behind a local task's view. The first call allocates the copies of the remote slices.
   static const Segments& get_view_segments(AccessPlan& plan);
+  /// The same for the plan of `view`. If its tile is remote, the first call allocates a copy with room for ghost cells.
+  static const PaddedView& get_padded_view(AccessPlan& plan, const TileView& view);
   /// Sets the segments of `slice`, whose home is this node, unless it has them.
   static void prepare_home_slice(const AccessPlan& plan, TileSlice& slice);
   /// Ascending ranges.

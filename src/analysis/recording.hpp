@@ -23,7 +23,7 @@ enum class OperationKind : std::uint8_t {
   send,      ///< Sends `slice` to `peer`.
   receive,   ///< Overwrites `slice` with a message from `peer`.
   fold,      ///< Folds a message from `peer`, which may be this node, into `slice`.
-  snapshot,  ///< Saves each segment of `slice` as one tile, numbered from `slice->tile`.
+  snapshot,  ///< Saves each segment of `slice` as one tile, from `slice->tile` on; a padded tile as a whole.
 };
 
 struct OperationPlan {
@@ -83,7 +83,7 @@ struct Coherence {
   std::vector<Precondition> preconditions;
   std::vector<Invalidation> invalidations;  ///< Every write to a tile that was watched at `watch_version`.
   std::vector<Copy*> valid_copies;          ///< Valid on exit.
-  /// Bounds of what the fragment writes on any node. Empty on a single node.
+  /// Bounds of what the fragment writes on any node. Empty on a single node without ghost cells.
   absl::InlinedVector<WrittenRange, 1> written_ranges;
   std::uint64_t watch_version = 0;
 

@@ -51,6 +51,7 @@ struct Tile : Resource {
   bool has_remote_copies = false;
   std::uint32_t analyzer_index = 0;  ///< Where Analyzer last logged the writes to this tile; it verifies the entry.
   ValidCopies valid_copies;
+  std::unique_ptr<Resource> ghost_cells;  ///< On the home, once a task has used them.
 };
 
 /// One region of one field. It is the unit of transfer.

@@ -79,7 +79,33 @@ class Validator {
     return registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point_.value_or(0))).indices;
   }
 
+  void validate_tile_view(std::size_t index) const {
+    const AccessWord access = launch_.get_access(index);
+    const FieldEntry& field = registry_.get_field(access.get_field_key());
+    const TileView& view =
+        registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point_.value_or(0))).view;
+    const TaskType& task = launch_.get_task();
+    const bool is_grid_parameter = task.element_types != nullptr && (task.grid_access_mask >> index & 1) != 0;
+    if (!view.layout) {
+      if (!is_grid_parameter) return;
+      refuse("the parameter of access {} to field \"{}\" needs a padded tile or an interior", index, field.name);
+    }
+    if (view.layout != field.ghost_layout) {
+      refuse("access {} is a padded tile or an interior, but field \"{}\" was not created with its partition", index,
+             field.name);
+    }
+    if (task.is_internal || is_reduction(access.get_privilege())) {
+      refuse("access {} to field \"{}\" cannot be a padded tile or an interior; pass the tile itself or a box", index,
+             field.name);
+    }
+    if (view.kind == TileView::Kind::interior && task.element_types != nullptr && !is_grid_parameter) {
+      refuse("access {} to field \"{}\" is an interior, which needs a ReadGrid, WriteGrid or ReadWriteGrid parameter",
+             index, field.name);
+    }
+  }
+
   void validate_indices(std::size_t index) const {
+    if (registry_.has_ghost_cells() || launch_.get_task().grid_access_mask != 0) validate_tile_view(index);
     const AccessWord access = launch_.get_access(index);
     const FieldEntry& field = registry_.get_field(access.get_field_key());
     const IndexSet& indices = get_indices(access);

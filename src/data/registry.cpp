@@ -62,11 +62,13 @@ Registry::Registry(detail::IssueState& state)
       fields_(~std::size_t{0}),
       subsets_(retained_subset_bytes) {}
 
-Handle Registry::create_field(std::string_view name, ElementType type, std::vector<std::size_t> offsets) {
-  FieldEntry entry{field_handles_.get_next_slot(), type, std::move(offsets)};
+Handle Registry::create_field(std::string_view name, ElementType type, std::vector<std::size_t> offsets,
+                              std::shared_ptr<const GhostLayout> ghost_layout) {
+  FieldEntry entry{field_handles_.get_next_slot(), type, std::move(offsets), std::move(ghost_layout)};
   entry.hash = detail::hash_bytes(std::as_bytes(std::span(entry.offsets)));
   entry.hash = detail::mix_hash(entry.hash, entry.slot);
   entry.hash = detail::mix_hash(entry.hash, std::uint64_t{type.size} << 8 | static_cast<std::uint64_t>(type.scalar));
+  if (entry.ghost_layout) entry.hash = detail::mix_hash(entry.hash, entry.ghost_layout->get_hash());
   const auto [key, is_new] = fields_.intern(std::move(entry));
   max_element_size_ = std::max<std::size_t>(max_element_size_, type.size);
   fields_[key].name = name;
@@ -102,6 +104,47 @@ Handle Registry::create_list(std::vector<std::uint32_t> member_keys) {
     trim_subsets();
   }
   return subset_handles_.insert(key);
+}
+
+std::shared_ptr<const GhostLayout> Registry::intern_layout(GhostLayout layout) {
+  std::erase_if(layouts_, [](const auto& other) { return other.expired(); });
+  for (const auto& other : layouts_) {
+    if (*other.lock() == layout) return other.lock();
+  }
+  auto shared_layout = std::make_shared<const GhostLayout>(std::move(layout));
+  layouts_.push_back(shared_layout);
+  return shared_layout;
+}
+
+std::uint32_t Registry::intern_tile_view(const TileView& view, std::vector<std::uint32_t> members) {
+  const GhostLayout& layout = *view.layout;
+  const IndexRange elements{layout.get_offsets()[view.tile], layout.get_offsets()[view.tile + 1]};
+  const std::size_t padded_count = layout.get_padded_offsets()[view.tile + 1] - layout.get_padded_offsets()[view.tile];
+  const auto [key, is_new] = subsets_.intern(
+      {.indices = view.kind == TileView::Kind::ghost_cells ? IndexSet() : IndexSet::create_range(elements),
+       .members = std::move(members),
+       .dependent_weight = (padded_count - elements.get_size()) * sizeof(IndexRange),
+       .hash =
+           detail::mix_hash(layout.get_hash(), std::uint64_t{view.tile} << 8 | static_cast<std::uint64_t>(view.kind)),
+       .view = view});
+  if (is_new) {
+    for (const std::uint32_t member : subsets_[key].members) subsets_.pin(member);
+  }
+  return key;
+}
+
+Handle Registry::create_tile_view(const TileView& view) {
+  std::vector<std::uint32_t> members;
+  if (view.kind == TileView::Kind::padded)
+    members = {intern_tile_view({view.layout, view.tile, TileView::Kind::ghost_cells}, {})};
+  const Handle handle = subset_handles_.insert(intern_tile_view(view, members));
+  for (const std::uint32_t member : members) subsets_.unpin(member);
+  return handle;
+}
+
+std::shared_ptr<const GhostLayout> Registry::find_layout(Handle list) const {
+  const std::uint32_t key = find_subset_key(list);
+  return key == 0 ? nullptr : subsets_[resolve_point(key, 0)].view.layout;
 }
 
 void Registry::trim_subsets() {

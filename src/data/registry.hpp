@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "data/ghost_layout.hpp"
 #include "data/index_set.hpp"
 #include "data/intern_table.hpp"
 #include "reprise/detail/issue_state.hpp"
@@ -21,16 +22,39 @@ struct FieldEntry {
   std::uint32_t slot = 0;
   ElementType type;
   std::vector<std::size_t> offsets;
+  std::shared_ptr<const GhostLayout> ghost_layout{};  ///< Null if the field has no ghost cells.
   std::uint64_t hash = 0;
   // Not part of the identity: a field that is created again may differ in these.
   std::string name{};
   std::uint64_t creation_index = 0;
 
-  [[nodiscard]] std::size_t get_tile_count() const { return offsets.size() - 1; }
-  [[nodiscard]] std::size_t get_weight() const { return (std::size_t{64} << 10) + offsets.back() * type.size; }
-  bool operator==(const FieldEntry& other) const {
-    return slot == other.slot && type == other.type && offsets == other.offsets;
+  /// As `offsets`, with the ghost cells counted too.
+  [[nodiscard]] const std::vector<std::size_t>& get_storage_offsets() const {
+    return ghost_layout ? ghost_layout->get_padded_offsets() : offsets;
   }
+  [[nodiscard]] std::size_t get_tile_bytes(std::size_t tile) const {
+    return (offsets[tile + 1] - offsets[tile]) * type.size;
+  }
+  [[nodiscard]] std::size_t get_tile_count() const { return offsets.size() - 1; }
+  [[nodiscard]] std::size_t get_weight() const {
+    return (std::size_t{64} << 10) + get_storage_offsets().back() * type.size;
+  }
+  bool operator==(const FieldEntry& other) const {
+    return slot == other.slot && type == other.type && offsets == other.offsets && ghost_layout == other.ghost_layout;
+  }
+};
+
+/// One tile of a partition that has ghost cells.
+struct TileView {
+  enum class Kind : std::uint8_t {
+    interior,    ///< The entry's indices are the tile's.
+    padded,      ///< Likewise, and its one member is its `ghost_cells` entry.
+    ghost_cells  ///< The entry has no indices and no handle: `layout` lists the elements.
+  };
+  std::shared_ptr<const GhostLayout> layout{};  ///< Null for any other subset.
+  std::uint32_t tile = 0;
+  Kind kind = Kind::interior;
+  bool operator==(const TileView&) const = default;
 };
 
 /// A subset, or a list of subsets.
@@ -42,11 +66,12 @@ struct SubsetEntry {
   std::size_t dependent_weight = 0;
   std::uint64_t hash = 0;
   mutable std::uint32_t tile_hint = 0;  ///< The tile in which the first index was last found.
+  TileView view{};
 
   /// Approximates the bytes that the entry and its plans and copies keep allocated.
   [[nodiscard]] std::size_t get_weight() const { return 1024 + indices.get_runs().size_bytes() + dependent_weight; }
   bool operator==(const SubsetEntry& other) const {
-    return is_list == other.is_list && indices == other.indices && members == other.members;
+    return is_list == other.is_list && indices == other.indices && members == other.members && view == other.view;
   }
 };
 
@@ -84,9 +109,18 @@ class Registry {
  public:
   explicit Registry(detail::IssueState& state);
 
-  Handle create_field(std::string_view name, ElementType type, std::vector<std::size_t> offsets);
+  Handle create_field(std::string_view name, ElementType type, std::vector<std::size_t> offsets,
+                      std::shared_ptr<const GhostLayout> ghost_layout = nullptr);
   Handle create_subset(IndexSet indices);
   Handle create_list(std::vector<std::uint32_t> member_keys);
+  /// Equal layouts get one address.
+  std::shared_ptr<const GhostLayout> intern_layout(GhostLayout layout);
+  /// `view` is a padded tile or an interior, and its layout is interned.
+  Handle create_tile_view(const TileView& view);
+  /// The layout of a list of padded tiles. Null unless `list` is live.
+  [[nodiscard]] std::shared_ptr<const GhostLayout> find_layout(Handle list) const;
+  /// False as long as no layout has been created.
+  [[nodiscard]] bool has_ghost_cells() const { return !layouts_.empty(); }
   /// The handle must be live.
   void destroy_field(Handle handle);
   void destroy_subset(Handle handle);
@@ -123,6 +157,8 @@ class Registry {
   RetiredKeys collect_retired_keys();
 
  private:
+  /// Pins and returns the key.
+  std::uint32_t intern_tile_view(const TileView& view, std::vector<std::uint32_t> members);
   void trim_subsets();
 
   detail::IssueState& state_;
@@ -133,6 +169,7 @@ class Registry {
   InternTable<SubsetEntry> subsets_;
   mutable absl::flat_hash_set<std::string> validated_launches_;
   mutable std::size_t validated_bytes_ = 0;
+  std::vector<std::weak_ptr<const GhostLayout>> layouts_;
   std::uint64_t created_field_count_ = 0;
   std::size_t max_element_size_ = 8;  ///< Of the fields so far.
 };

@@ -18,7 +18,8 @@ bool stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
   const auto add_padding = [](std::size_t size) { return (size + staging_alignment - 1) & ~(staging_alignment - 1); };
   std::size_t total_bytes = 0;
   for (std::size_t access = 0; access < plan.access_count; ++access) {
-    if (plan.get_staged_plan(access) != nullptr) total_bytes += add_padding(get_view_bytes(plan, access));
+    if (plan.get_staged_plan(access) != nullptr && plan.access_types[access].shape == nullptr)
+      total_bytes += add_padding(get_view_bytes(plan, access));
   }
   if (scratch.staging.size() < total_bytes) scratch.staging = std::vector<std::byte>(total_bytes);
   if (scratch.views.size() < plan.access_count) scratch.views.resize(plan.access_count);
@@ -30,6 +31,12 @@ bool stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
     if (staged_plan == nullptr) continue;
     view = {buffer, view.size & ~OperationPlan::staged_flag};
     const AccessType& type = plan.access_types[access];
+    if (const auto* padded = static_cast<const PaddedView*>(type.shape)) {
+      padded->fill_ghost_cells(type.privilege == Privilege::write ? nullptr : &staged_plan->view_segments,
+                               scratch.bytes);
+      view.data = padded->memory.data();
+      continue;
+    }
     const std::size_t size = view.size * type.element.size;
     if (is_reduction(type.privilege)) {
       fill_identity(get_reduction(type.privilege), type.element.scalar, {buffer, size});
@@ -55,6 +62,12 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
       return;  // The TransferRunner performs these.
     case OperationKind::snapshot: {
       TileKey key{plan.slice->tile->field->slot, plan.slice->tile->index};
+      if (plan.slice->tile->field->has_ghost_cells && !plan.slice->segments.is_contiguous()) {
+        std::string tile(plan.slice->byte_count, '\0');
+        gather_segments(plan.slice->segments, tile.data());
+        options_.checkpoints->save_tile(key, tile);
+        return;
+      }
       for_each_block(plan.slice->segments, [&](std::span<std::byte> tile) {
         options_.checkpoints->save_tile(key, view_elements(tile));
         ++key.tile;
@@ -89,6 +102,7 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
   for (std::size_t access = 0; has_staged_output && access < plan.access_count; ++access) {
     const Privilege privilege = plan.access_types[access].privilege;
     if (plan.get_staged_plan(access) == nullptr || privilege == Privilege::read) continue;
+    if (plan.access_types[access].shape != nullptr) continue;
     if (is_reduction(privilege)) {
       send_reduction(input, access, scratch);
     } else {

@@ -22,7 +22,7 @@ class TileStore {
   void add_tiles(IndexRange tiles);
   /// The result keeps the memory of `tiles` allocated.
   [[nodiscard]] std::shared_ptr<void> remove_tiles(IndexRange tiles);
-  /// `tile` must have been added.
+  /// `tile` must have been added. The memory includes its ghost cells.
   [[nodiscard]] std::span<std::byte> get_memory(std::uint32_t tile) const;
 
  private:
@@ -33,7 +33,8 @@ class TileStore {
   };
 
   [[nodiscard]] std::size_t count_bytes(IndexRange tiles) const {
-    return (field_->offsets[tiles.end] - field_->offsets[tiles.begin]) * field_->type.size;
+    const std::vector<std::size_t>& offsets = field_->get_storage_offsets();
+    return (offsets[tiles.end] - offsets[tiles.begin]) * field_->type.size;
   }
   /// Afterwards, no extent holds both `tile` and the one before it.
   void split_extent(std::size_t tile);

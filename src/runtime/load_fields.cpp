@@ -207,7 +207,8 @@ StoreDescription Runtime::describe_store(std::string_view path, CallSite site) {
   return description;
 }
 
-Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedField>& fields, CallSite site) {
+Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedField>& named_fields, CallSite site) {
+  const std::vector<NamedField> fields = arrange_grid_fields(*frontend_, named_fields);
   const StoreView view = fetch_store_view(*this, *frontend_, path, site);
   zarr::Store store;
   std::vector<zarr::Array> arrays;

@@ -184,7 +184,11 @@ void Runtime::destroy(SubsetList list, CallSite site) { destroy_subset(*frontend
 
 void Runtime::destroy(const Partition& partition, CallSite site) {
   std::vector<Handle> handles{partition.list_.handle, partition.whole_.handle};
-  for (const Subset tile : partition.tiles_) handles.push_back(tile.handle);
+  if (partition.has_ghost_cells())
+    handles.insert(handles.end(), {partition.padded_list_.handle, partition.interior_list_.handle});
+  for (const auto* tiles : {&partition.tiles_, &partition.padded_tiles_, &partition.interiors_}) {
+    for (const Subset tile : *tiles) handles.push_back(tile.handle);
+  }
   for (const Handle handle : handles) {
     if (frontend_->registry.find_subset_key(handle) == 0)
       refuse_handle("destroy", site, "partition or a subset of it", handle);
@@ -201,7 +205,8 @@ Handle Runtime::create_dynamic_field(std::string_view name, ElementType type, co
     refuse("create_field", site, "the element size {} of field \"{}\" is not between 1 byte and 1 MiB", type.size,
            name);
   }
-  const Handle field = frontend_->registry.create_field(name, type, tiles.offsets_);
+  const Handle field = frontend_->registry.create_field(name, type, tiles.offsets_,
+                                                        frontend_->registry.find_layout(tiles.padded_list_.handle));
   if (frontend_->registry.should_collect())
     frontend_->call_backend([](Backend& backend) { backend.collect_retired_keys(); });
   // The storage may be that of a destroyed field, which earlier tasks may still be using.

@@ -62,8 +62,9 @@ SubsetList create_chunk_list(Runtime& runtime, detail::Frontend& frontend, std::
 
 }  // namespace
 
-void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& fields, const Attributes& attributes,
-                          CallSite site) {
+void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& named_fields,
+                          const Attributes& attributes, CallSite site) {
+  const std::vector<NamedField> fields = arrange_grid_fields(*frontend_, named_fields);
   frontend_->check_usable();
   while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
   zarr::Store store{{}, attributes};

@@ -220,11 +220,20 @@ class SequentialBackend final : public Backend {
     std::byte* field = nullptr;
     ElementType type;
     const IndexSet* indices = nullptr;
-    std::vector<std::byte> buffer;  ///< Empty if the task works on the field directly.
+    std::vector<std::byte> buffer;   ///< Empty if the task works on the field directly.
+    std::optional<ViewShape> shape;  ///< Set if `buffer` is a padded tile.
 
     /// Calls `visit(elements in the field, their counterpart in the buffer)` for each run.
     template <class Visitor>
     void for_each_run(const Visitor& visit) {
+      if (shape) {
+        std::byte* elements = field + indices->get_bounds().begin * type.size;
+        for_each_padded_run(*shape, {0, indices->get_size()}, [&](IndexRange row) {
+          visit(std::span(elements, row.get_size() * type.size), buffer.data() + row.begin * type.size);
+          elements += row.get_size() * type.size;
+        });
+        return;
+      }
       std::byte* counterpart = buffer.data();
       for (const IndexRange run : indices->get_runs()) {
         visit(std::span(field + run.begin * type.size, run.get_size() * type.size), counterpart);
@@ -233,14 +242,39 @@ class SequentialBackend final : public Backend {
     }
   };
 
+  static void copy_ghost_cells(const TileView& view, Binding& binding) {
+    const GhostCells cells = view.layout->list_ghost_cells(view.tile);
+    const std::size_t element_size = binding.type.size;
+    auto next_offsets = cells.offsets.begin();
+    IndexRange offsets;
+    for (IndexRange run : cells.sources.get_runs()) {
+      while (run.begin < run.end) {
+        if (offsets.get_size() == 0) offsets = *next_offsets++;
+        const std::size_t count = std::min(run.get_size(), offsets.get_size());
+        std::memcpy(&binding.buffer[offsets.begin * element_size], binding.field + run.begin * element_size,
+                    count * element_size);
+        run.begin += count;
+        offsets.begin += count;
+      }
+    }
+  }
+
   DynamicView bind_access(AccessWord access, std::uint64_t point, Binding& binding) {
     const Registry& registry = stream_.registry;
     const FieldEntry& entry = registry.get_field(access.get_field_key());
     binding.field = get_memory(access.get_field_key(), {}).data();
     binding.type = entry.type;
-    binding.indices = &registry.get_subset(registry.resolve_point(access.get_subset_key(), point)).indices;
-    const std::size_t size = binding.indices->get_size();
-    if (binding.indices->get_runs().size() == 1 && !is_reduction(access.get_privilege())) {
+    const SubsetEntry& subset = registry.get_subset(registry.resolve_point(access.get_subset_key(), point));
+    binding.indices = &subset.indices;
+    binding.shape.reset();
+    std::size_t size = binding.indices->get_size();
+    if (const TileView& view = subset.view; view.layout) {
+      ViewShape& shape = binding.shape.emplace(view.layout->get_shape(view.tile));
+      shape.has_ghost_cells = view.kind == TileView::Kind::padded;
+      size = shape.get_stride(max_axis_count);
+      binding.buffer.assign(size * entry.type.size, std::byte{0});
+      if (shape.has_ghost_cells && access.get_privilege() != Privilege::write) copy_ghost_cells(view, binding);
+    } else if (binding.indices->get_runs().size() == 1 && !is_reduction(access.get_privilege())) {
       binding.buffer.clear();
       return {binding.field + binding.indices->get_bounds().begin * entry.type.size, size};
     }
@@ -260,7 +294,9 @@ class SequentialBackend final : public Backend {
     access_types_.clear();
     for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
       views_.push_back(bind_access(launch.get_access(index), point, bindings_[index]));
-      access_types_.push_back({bindings_[index].type, launch.get_access(index).get_privilege()});
+      const std::optional<ViewShape>& shape = bindings_[index].shape;
+      access_types_.push_back(
+          {bindings_[index].type, launch.get_access(index).get_privilege(), shape ? &*shape : nullptr});
     }
     TaskContext context{
         .views = views_, .access_types = access_types_.data(), .record = record_, .point = point, .result = &result_};

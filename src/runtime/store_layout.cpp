@@ -15,6 +15,25 @@ void call_with_store_errors(std::string_view call, CallSite site, std::string_vi
   }
 }
 
+std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields) {
+  for (NamedField& field : fields) {
+    const std::uint32_t key = frontend.registry.find_field_key(field.field);
+    const GhostLayout* layout = key == 0 ? nullptr : frontend.registry.get_field(key).ghost_layout.get();
+    if (layout == nullptr || layout->get_axes().empty() || !field.order.empty()) continue;
+    ViewShape whole;
+    std::vector<std::size_t> shape;
+    for (const GridAxis& axis : layout->get_axes()) {
+      whole.end[shape.size()] = static_cast<std::int64_t>(axis.cell_count);
+      shape.insert(shape.begin(), axis.cell_count);
+    }
+    if (field.shape.empty()) field.shape = shape;
+    std::vector<IndexRange> runs;
+    layout->append_box(whole.begin, whole.end, runs);
+    for (const IndexRange run : runs) field.order.push_back({run.begin, run.end});
+  }
+  return fields;
+}
+
 zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& field) {
   const std::uint32_t key = frontend.registry.find_field_key(field.field);
   if (key == 0) throw Error(fmt::format("the field of \"{}\" was destroyed or never created", field.name));

@@ -13,6 +13,9 @@ namespace reprise {
 void call_with_store_errors(std::string_view call, CallSite site, std::string_view path,
                             const std::function<void()>& body);
 
+/// Gives each field of a grid that has no order the order of the whole grid, and its shape unless it has one.
+std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, std::vector<NamedField> fields);
+
 /// Returns the array that `field` is saved as. Throws Error if its members contradict the field.
 zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& field);
 

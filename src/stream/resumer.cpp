@@ -200,14 +200,24 @@ void Resumer::restore_fields() {
   std::vector<TileKey> keys;
   std::map<TileKey, std::span<std::byte>> destinations;
   for_each_local_tile([&](TileKey key, std::span<std::byte> memory) { destinations[keys.emplace_back(key)] = memory; });
+  std::map<std::uint32_t, const FieldEntry*> fields_by_slot;
+  for (const Handle handle : stream_.registry.list_live_fields()) {
+    fields_by_slot[handle.slot] = &stream_.registry.get_field(stream_.registry.find_field_key(handle));
+  }
   stream_.context.checkpoints->load_tiles(keys, [&](TileKey key, std::size_t size) {
-    const std::span<std::byte> memory = destinations.at(key);
+    const std::span<std::byte> memory =
+        destinations.at(key).first(fields_by_slot.at(key.field)->get_tile_bytes(key.tile));
     if (size != memory.size()) {
       refuse_changed_program(fmt::format("tile {} of the field in slot {} has {} bytes, and had {}", key.tile,
                                          key.field, memory.size(), size));
     }
     return memory;
   });
+  for (const auto& [key, memory] : destinations) {
+    const FieldEntry& field = *fields_by_slot.at(key.field);
+    if (memory.size() != field.get_tile_bytes(key.tile))
+      field.ghost_layout->spread_tile(key.tile, memory, field.type.size);
+  }
 }
 
 void Resumer::append_wait_result(std::string_view value) {

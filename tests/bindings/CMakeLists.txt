@@ -20,3 +20,10 @@ foreach(extension c f90)
 endforeach()
 reprise_add_test(bindings_predicate_test SOURCES predicate_test.cpp
                  DEPENDS reprise_cli predicate_program_c predicate_program_f90)
+
+foreach(extension c f90)
+  add_executable(grid_program_${extension} grid_program.${extension})
+  target_link_libraries(grid_program_${extension} PRIVATE reprise::reprise)
+  set_target_properties(grid_program_${extension} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+endforeach()
+reprise_add_test(bindings_grid_test SOURCES grid_test.cpp DEPENDS reprise_cli grid_program_c grid_program_f90)

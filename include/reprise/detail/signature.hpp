@@ -38,7 +38,7 @@ struct ParameterReader {
 
 /// Default behaviour of Argument<Parameter>, the launch argument for one task parameter.
 struct ArgumentBase {
-  static constexpr bool is_access = false, is_output = false;
+  static constexpr bool is_access = false, is_output = false, is_grid = false;
   static constexpr ElementType element_type{};
   bool is_future = false;
   FutureHeader* future = nullptr;
@@ -122,6 +122,17 @@ struct AccessArgument : ArgumentBase {
   }
 };
 
+template <class T, Privilege AccessPrivilege>
+struct GridArgument : AccessArgument<std::span<T>, T, AccessPrivilege> {
+  static constexpr bool is_grid = true;
+
+  using AccessArgument<std::span<T>, T, AccessPrivilege>::AccessArgument;
+  static GridView<T, AccessPrivilege> read(ParameterReader& reader) {
+    const std::size_t index = reader.view_index++;
+    return {static_cast<T*>(reader.context.views[index].data), *reader.context.access_types[index].shape};
+  }
+};
+
 struct PointArgument : ArgumentBase {
   explicit PointArgument(PointIndex /*point*/) {}
   static PointIndex read(ParameterReader& reader) { return {reader.context.point}; }
@@ -170,6 +181,8 @@ template <class T>
 struct SelectArgument<Write<T>> : std::type_identity<AccessArgument<Write<T>, T, Privilege::write>> {};
 template <class T>
 struct SelectArgument<ReadWrite<T>> : std::type_identity<AccessArgument<ReadWrite<T>, T, Privilege::read_write>> {};
+template <class T, Privilege AccessPrivilege>
+struct SelectArgument<GridView<T, AccessPrivilege>> : std::type_identity<GridArgument<T, AccessPrivilege>> {};
 template <class T, Reduction Operator>
 struct SelectArgument<Reduce<T, Operator>>
     : std::type_identity<AccessArgument<Reduce<T, Operator>, T, get_privilege(Operator)>> {};
@@ -268,6 +281,15 @@ struct SignatureOf {
     return types;
   }();
 
+  static constexpr std::uint64_t grid_access_mask = [] {
+    std::uint64_t mask = 0;
+    [[maybe_unused]] std::size_t count = 0;
+    ((mask |= std::uint64_t{SelectArgument<Parameters>::type::is_grid} << count,
+      count += SelectArgument<Parameters>::type::is_access),
+     ...);
+    return mask;
+  }();
+
   static constexpr TaskType task{get_task_name<Function>(),
                                  hash_name(get_task_name<Function>()),
                                  &invoke,
@@ -275,7 +297,8 @@ struct SignatureOf {
                                  !std::is_void_v<Result>,
                                  get_result_type(),
                                  false,
-                                 element_types.data()};
+                                 element_types.data(),
+                                 grid_access_mask};
 
   /// `predicate` is null for a launch that always runs.
   template <Form LaunchForm, class... Values>

@@ -1,0 +1,89 @@
+// Structured grids, and the task parameters that index their tiles by coordinates.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <type_traits>
+
+#include "reprise/data.hpp"
+
+namespace reprise {
+
+inline constexpr std::size_t max_axis_count = 3;
+
+/// One axis of a grid. The first axis varies fastest, in memory and in the numbering of tiles.
+struct GridAxis {
+  std::size_t cell_count = 1;
+  std::size_t tile_count = 1;
+  std::size_t ghost_width = 0;  ///< On each side of a tile.
+  bool is_periodic = false;     ///< If not, the ghost cells outside the grid are zero.
+  bool operator==(const GridAxis&) const = default;
+};
+
+enum class Stencil : std::uint8_t {
+  box,
+  star  ///< Ghost cells diagonal to a tile are zero, which saves their messages.
+};
+
+/// The coordinates of a padded tile or of its interior. The memory is that of the padded tile in both cases.
+struct ViewShape {
+  using Coordinates = std::array<std::int64_t, max_axis_count>;
+  Coordinates begin{0, 0, 0};  ///< Of the cells that the tile owns.
+  Coordinates end{1, 1, 1};
+  Coordinates padded_begin{0, 0, 0};
+  Coordinates padded_end{1, 1, 1};
+  std::uint32_t axis_count = 1;
+  bool has_ghost_cells = true;  ///< If not, the task must access only the owned cells.
+
+  /// The distance in elements between neighbours along `axis`.
+  [[nodiscard]] std::int64_t get_stride(std::size_t axis) const {
+    std::int64_t stride = 1;
+    for (std::size_t faster = 0; faster < axis; ++faster) stride *= padded_end[faster] - padded_begin[faster];
+    return stride;
+  }
+  /// The index of `cell` in the memory of the padded tile.
+  [[nodiscard]] std::int64_t get_offset(Coordinates cell) const {
+    return cell[0] - padded_begin[0] + (cell[1] - padded_begin[1]) * get_stride(1) +
+           (cell[2] - padded_begin[2]) * get_stride(2);
+  }
+};
+
+/// A padded tile or its interior, indexed by the coordinates of the whole grid.
+template <class T, Privilege ViewPrivilege>
+class GridView {
+ public:
+  using Element = std::conditional_t<ViewPrivilege == Privilege::read, const T, T>;
+
+  GridView(Element* data, const ViewShape& shape)
+      : data_(data),
+        origin_(shape.get_offset({0, 0, 0})),
+        row_stride_(shape.get_stride(1)),
+        plane_stride_(shape.get_stride(2)),
+        begin_(shape.begin),
+        end_(shape.end) {}
+
+  /// The tile owns the coordinates [get_begin(axis), get_end(axis)).
+  [[nodiscard]] std::int64_t get_begin(std::size_t axis) const { return begin_[axis]; }
+  [[nodiscard]] std::int64_t get_end(std::size_t axis) const { return end_[axis]; }
+  Element& operator()(std::int64_t x, std::int64_t y = 0, std::int64_t z = 0) const {
+    return data_[origin_ + x + y * row_stride_ + z * plane_stride_];
+  }
+
+ private:
+  Element* data_;
+  std::int64_t origin_;
+  std::int64_t row_stride_;
+  std::int64_t plane_stride_;
+  ViewShape::Coordinates begin_;
+  ViewShape::Coordinates end_;
+};
+
+template <class T>
+using ReadGrid = GridView<T, Privilege::read>;
+template <class T>
+using WriteGrid = GridView<T, Privilege::write>;
+template <class T>
+using ReadWriteGrid = GridView<T, Privilege::read_write>;
+
+}  // namespace reprise

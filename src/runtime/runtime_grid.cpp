@@ -1,0 +1,141 @@
+// The calls of Runtime that create partitions with ghost cells.
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "data/names.hpp"
+#include "reprise/runtime.hpp"
+#include "runtime/internal_tasks.hpp"
+
+namespace reprise {
+namespace {
+
+[[noreturn]] void throw_usage_error(std::string_view call, CallSite site, std::string_view cause) {
+  throw Error(fmt::format("{} at {}:{}: {}", call, site.file, site.line, cause));
+}
+
+void validate_axes(std::span<const GridAxis> axes, CallSite site) {
+  const auto require_range = [&](const std::string& name, std::size_t value, std::size_t minimum, std::size_t maximum) {
+    if (value >= minimum && value <= maximum) return;
+    throw_usage_error("create_grid", site,
+                      fmt::format("{} is {}, but must be between {} and {}", name, static_cast<std::int64_t>(value),
+                                  minimum, maximum));
+  };
+  require_range("the number of axes", axes.size(), 1, max_axis_count);
+  std::size_t tile_count = 1;
+  std::size_t padded_count = 1;
+  for (const GridAxis& axis : axes) {
+    const std::string suffix = fmt::format(" of the {} axis", format_ordinal(&axis - axes.data()));
+    const std::size_t max_padded_count = max_element_count / padded_count;
+    require_range("the cell count" + suffix, axis.cell_count, 1, max_padded_count);
+    require_range("the tile count" + suffix, axis.tile_count, 1,
+                  std::min(axis.cell_count, max_tile_count / tile_count));
+    require_range("the ghost width" + suffix, axis.ghost_width, 0,
+                  std::min(std::max<std::size_t>(axis.cell_count, 64),
+                           (max_padded_count - axis.cell_count) / axis.tile_count / 2));
+    tile_count *= axis.tile_count;
+    padded_count *= axis.cell_count + 2 * axis.tile_count * axis.ghost_width;
+  }
+}
+
+}  // namespace
+
+Subset Partition::get_padded_tile(std::size_t tile) const {
+  if (tile >= get_padded_tiles().point_count) throw_tile_out_of_range(tile);
+  return padded_tiles_[tile];
+}
+
+Subset Partition::get_interior(std::size_t tile) const {
+  if (tile >= get_interiors().point_count) throw_tile_out_of_range(tile);
+  return interiors_[tile];
+}
+
+SubsetList Partition::get_padded_tiles() const {
+  require_ghost_cells();
+  return padded_list_;
+}
+
+SubsetList Partition::get_interiors() const {
+  require_ghost_cells();
+  return interior_list_;
+}
+
+void Partition::require_ghost_cells() const {
+  if (!has_ghost_cells())
+    throw Error("the partition has no ghost cells; create it with create_grid or add_ghost_cells");
+}
+
+Partition Runtime::create_padded_partition(GhostLayout layout, CallSite site) {
+  std::vector<std::size_t> sizes(layout.get_offsets().size());
+  std::adjacent_difference(layout.get_offsets().begin(), layout.get_offsets().end(), sizes.begin());
+  Partition partition = create_partition(std::span(sizes).subspan(1), site);
+  Registry& registry = frontend_->registry;
+  const std::shared_ptr<const GhostLayout> shared_layout = registry.intern_layout(std::move(layout));
+  for (std::uint32_t tile = 0; tile < partition.get_tile_count(); ++tile) {
+    partition.padded_tiles_.push_back({registry.create_tile_view({shared_layout, tile, TileView::Kind::padded})});
+    partition.interiors_.push_back({registry.create_tile_view({shared_layout, tile, TileView::Kind::interior})});
+  }
+  partition.padded_list_ = create_subset_list(partition.padded_tiles_, site);
+  partition.interior_list_ = create_subset_list(partition.interiors_, site);
+  return partition;
+}
+
+Partition Runtime::create_grid(const std::vector<GridAxis>& axes, Stencil stencil, CallSite site) {
+  validate_axes(axes, site);
+  if (stencil > Stencil::star) throw_usage_error("create_grid", site, "the stencil is neither box nor star");
+  return create_padded_partition({axes, stencil}, site);
+}
+
+Partition Runtime::add_ghost_cells(const Partition& tiles, SubsetList halos, CallSite site) {
+  frontend_->check_usable();
+  const Registry& registry = frontend_->registry;
+  const std::uint32_t key = registry.find_subset_key(halos.handle);
+  if (key == 0 || !registry.get_subset(key).is_list) {
+    throw_usage_error("add_ghost_cells", site, "halos is not a subset list, or was destroyed");
+  }
+  const std::vector<std::uint32_t>& members = registry.get_subset(key).members;
+  if (members.size() != tiles.get_tile_count()) {
+    throw_usage_error("add_ghost_cells", site,
+                      fmt::format("there are {} halos for {} tiles", members.size(), tiles.get_tile_count()));
+  }
+  std::vector<IndexSet> indices;
+  for (const std::uint32_t member : members) {
+    const std::size_t end = indices.emplace_back(registry.get_subset(member).indices).get_bounds().end;
+    if (end <= tiles.get_element_count()) continue;
+    throw_usage_error(
+        "add_ghost_cells", site,
+        fmt::format("the {} halo has the {} element of a partition of {} elements", format_ordinal(indices.size() - 1),
+                    format_ordinal(end - 1), tiles.get_element_count()));
+  }
+  return create_padded_partition({tiles.offsets_, std::move(indices)}, site);
+}
+
+Subset Runtime::create_box(const Partition& grid, const std::vector<std::size_t>& begin,
+                           const std::vector<std::size_t>& end, CallSite site) {
+  const Registry& registry = frontend_->registry;
+  const std::shared_ptr<const GhostLayout> layout = registry.find_layout(grid.padded_list_.handle);
+  if (!layout || layout->get_axes().empty())
+    throw_usage_error("create_box", site, "the partition is not a grid, or was destroyed");
+  const std::span<const GridAxis> axes = layout->get_axes();
+  if (begin.size() != axes.size() || end.size() != axes.size()) {
+    throw_usage_error("create_box", site,
+                      fmt::format("the corners have {} and {} coordinates, but the grid has {} axes", begin.size(),
+                                  end.size(), axes.size()));
+  }
+  ViewShape box;
+  for (std::size_t axis = 0; axis < axes.size(); ++axis) {
+    if (begin[axis] > end[axis] || end[axis] > axes[axis].cell_count) {
+      throw_usage_error("create_box", site,
+                        fmt::format("the {} to the {} cell is not a range of the {} cells of the {} axis",
+                                    format_ordinal(begin[axis]), format_ordinal(end[axis] - 1), axes[axis].cell_count,
+                                    format_ordinal(axis)));
+    }
+    box.begin[axis] = static_cast<std::int64_t>(begin[axis]);
+    box.end[axis] = static_cast<std::int64_t>(end[axis]);
+  }
+  std::vector<IndexRange> runs;
+  layout->append_box(box.begin, box.end, runs);
+  return register_subset(*frontend_, IndexSet(std::move(runs)));
+}
+
+}  // namespace reprise
