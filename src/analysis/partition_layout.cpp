@@ -10,14 +10,15 @@ void PartitionLayout::find_points(const Registry& registry, std::uint32_t list_k
   if (is_new) {
     const std::vector<std::uint32_t>& members = registry.get_subset(list_key).members;
     std::vector<std::uint32_t> last_points(offsets_.size(), ~std::uint32_t{0});
+    std::vector<IndexRange> buffer;
     for (std::uint32_t point = 0; point < members.size(); ++point) {
       const auto add_tile = [&](std::uint32_t tile, IndexRange) {
         if (std::exchange(last_points[tile], point) != point) tile_points.push_back({tile, point});
       };
       const SubsetEntry& member = registry.get_subset(members[point]);
-      for_each_tile_run(member.indices.get_runs(), offsets_, add_tile);
+      for_each_tile_run(member.indices.read_runs(buffer), offsets_, add_tile);
       if (const TileView& view = member.view; view.kind == TileView::Kind::padded) {
-        for_each_tile_run(view.layout->get_neighborhood(view.tile).get_runs(), offsets_, add_tile);
+        for_each_tile_run(view.layout->get_neighborhood(view.tile).read_runs(buffer), offsets_, add_tile);
       }
     }
     std::ranges::sort(tile_points, {}, &TilePoint::tile);

@@ -20,9 +20,10 @@ struct GhostLayout::Interval {
 GhostLayout::GhostLayout(std::vector<std::size_t> offsets, std::vector<IndexSet> halos)
     : offsets_(std::move(offsets)), neighborhoods_(std::move(halos)) {
   hash_ = detail::hash_bytes(std::as_bytes(std::span(offsets_)));
+  std::vector<IndexRange> buffer;
   for (std::size_t tile = 0; tile < neighborhoods_.size(); ++tile) {
     const IndexSet& halo = neighborhoods_[tile];
-    hash_ = detail::mix_hash(hash_, detail::hash_bytes(std::as_bytes(halo.get_runs())));
+    hash_ = detail::mix_hash(hash_, detail::hash_bytes(std::as_bytes(halo.read_runs(buffer))));
     padded_offsets_.push_back(padded_offsets_.back() + offsets_[tile + 1] - offsets_[tile] + halo.get_size());
   }
 }

@@ -3,9 +3,14 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <utility>
+
+#include "data/packed_runs.hpp"
 
 namespace reprise {
 namespace {
+
+constexpr std::size_t min_packed_run_count = 32;
 
 /// The runs of ascending `runs` that end after `index`.
 std::span<const IndexRange> skip_runs_before(std::span<const IndexRange> runs, std::size_t index) {
@@ -38,9 +43,39 @@ IndexSet::IndexSet(std::vector<IndexRange> runs) : runs_(std::move(runs)) {
   bounds_ = {get_sorted_runs().front().begin, get_sorted_runs().back().end};
 }
 
+void IndexSet::pack() {
+  if (runs_.size() < min_packed_run_count) return;
+  packed_ = std::make_shared<const PackedRuns>(*this);
+  runs_ = std::vector<IndexRange>();
+  sorted_runs_ = std::vector<IndexRange>();
+}
+
+void IndexSet::unpack() const {
+  IndexSet unpacked(std::exchange(packed_, nullptr)->unpack());
+  runs_ = std::move(unpacked.runs_);
+  sorted_runs_ = std::move(unpacked.sorted_runs_);
+}
+
+std::span<const IndexRange> IndexSet::read_runs(std::vector<IndexRange>& buffer) const {
+  return packed_ ? buffer = packed_->unpack() : get_runs();
+}
+
+std::size_t IndexSet::get_run_count() const { return packed_ ? packed_->get_run_count() : get_runs().size(); }
+
+std::size_t IndexSet::get_first_packed_index() const { return packed_->get_first_index(); }
+
+bool IndexSet::operator==(const IndexSet& other) const {
+  std::vector<IndexRange> buffer;
+  std::vector<IndexRange> other_buffer;
+  return bounds_ == other.bounds_ && std::ranges::equal(read_runs(buffer), other.read_runs(other_buffer));
+}
+
 bool IndexSet::search_intersection(IndexRange run) const {
-  const std::span<const IndexRange> rest = skip_runs_before(get_sorted_runs(), run.begin);
-  return run.begin < run.end && !rest.empty() && rest.front().begin < run.end;
+  const auto intersects = [run](std::span<const IndexRange> runs) {
+    const std::span<const IndexRange> rest = skip_runs_before(runs, run.begin);
+    return run.begin < run.end && !rest.empty() && rest.front().begin < run.end;
+  };
+  return (!packed_ || intersects(packed_->get_cover())) && intersects(get_sorted_runs());
 }
 
 std::optional<std::size_t> IndexSet::find_common_index(const IndexSet& other) const {

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -31,6 +32,8 @@ void append_run(Runs& runs, IndexRange run) {
   }
 }
 
+class PackedRuns;
+
 /// An immutable, ordered list of indices, stored as runs of consecutive indices.
 class IndexSet {
  public:
@@ -44,12 +47,26 @@ class IndexSet {
     return indices;
   }
 
+  /// Replaces a long list of runs with a compact encoding, until a call needs them. The set is then not thread-safe.
+  void pack();
+
   [[nodiscard]] std::span<const IndexRange> get_runs() const {
+    if (packed_) unpack();
     return runs_.empty() ? std::span(&bounds_, size_ != 0 ? 1 : 0) : std::span(runs_);
   }
   /// Ascending and disjoint.
   [[nodiscard]] std::span<const IndexRange> get_sorted_runs() const {
-    return sorted_runs_.empty() ? get_runs() : sorted_runs_;
+    const std::span<const IndexRange> runs = get_runs();
+    return sorted_runs_.empty() ? runs : sorted_runs_;
+  }
+
+  // These leave a packed set packed, and so does intersects_any() for runs that are far from its indices.
+  /// The result may refer to `buffer`.
+  [[nodiscard]] std::span<const IndexRange> read_runs(std::vector<IndexRange>& buffer) const;
+  [[nodiscard]] std::size_t get_run_count() const;
+  /// The set must not be empty.
+  [[nodiscard]] std::size_t get_first_index() const {
+    return packed_ ? get_first_packed_index() : get_runs().front().begin;
   }
   [[nodiscard]] std::size_t get_size() const { return size_; }
   /// The smallest run that holds every index.
@@ -66,13 +83,16 @@ class IndexSet {
   }
   [[nodiscard]] std::optional<std::size_t> find_common_index(const IndexSet& other) const;
   [[nodiscard]] bool contains_all(const IndexSet& other) const;
-  bool operator==(const IndexSet& other) const { return bounds_ == other.bounds_ && runs_ == other.runs_; }
+  bool operator==(const IndexSet& other) const;
 
  private:
   [[nodiscard]] bool search_intersection(IndexRange run) const;
+  [[nodiscard]] std::size_t get_first_packed_index() const;
+  void unpack() const;
 
-  std::vector<IndexRange> runs_;         ///< Empty if bounds_ is the only run.
-  std::vector<IndexRange> sorted_runs_;  ///< Ascending and disjoint; empty if runs_ already is.
+  mutable std::shared_ptr<const PackedRuns> packed_;  ///< While set, the two vectors are empty.
+  mutable std::vector<IndexRange> runs_;              ///< Empty if bounds_ is the only run.
+  mutable std::vector<IndexRange> sorted_runs_;       ///< Ascending and disjoint; empty if runs_ already is.
   std::size_t size_ = 0;
   IndexRange bounds_;
   std::optional<std::size_t> duplicate_;

@@ -11,6 +11,8 @@ constexpr std::size_t retained_field_bytes = std::size_t{64} << 20;
 constexpr std::size_t retained_subset_bytes = std::size_t{8} << 20;
 /// Most elements of a subset are local or on other nodes, so a copy of all of them counts only in part.
 constexpr std::size_t copy_bytes_per_weight = 32;
+/// Beyond this, new subsets are packed. A node unpacks only those in its share.
+constexpr std::size_t max_unpacked_bytes = std::size_t{2} << 20;
 constexpr std::size_t max_validated_bytes = std::size_t{1} << 20;
 constexpr std::size_t max_quarantined_keys = std::size_t{1} << 18;
 /// No handle has generation 0, and this slot differs from that of a default-constructed or all-ones one.
@@ -86,6 +88,8 @@ Handle Registry::create_subset(IndexSet indices) {
   const std::uint64_t hash = detail::hash_bytes(std::as_bytes(indices.get_runs()));
   const std::size_t weight = indices.get_size() * max_element_size_ / copy_bytes_per_weight;
   const auto [key, is_new] = subsets_.intern({.indices = std::move(indices), .dependent_weight = weight, .hash = hash});
+  if (is_new && subsets_.get_pinned_weight() - subsets_[key].get_weight() > max_unpacked_bytes)
+    subsets_[key].indices.pack();
   if (is_new) trim_subsets();
   return subset_handles_.insert(key);
 }

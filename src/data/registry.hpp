@@ -69,7 +69,9 @@ struct SubsetEntry {
   TileView view{};
 
   /// Approximates the bytes that the entry and its plans and copies keep allocated.
-  [[nodiscard]] std::size_t get_weight() const { return 1024 + indices.get_runs().size_bytes() + dependent_weight; }
+  [[nodiscard]] std::size_t get_weight() const {
+    return 1024 + indices.get_run_count() * sizeof(IndexRange) + dependent_weight;
+  }
   bool operator==(const SubsetEntry& other) const {
     return is_list == other.is_list && indices == other.indices && members == other.members && view == other.view;
   }

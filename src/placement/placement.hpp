@@ -29,7 +29,7 @@ inline Placement place_task(const Registry& registry, LaunchView launch, std::ui
   }
   if (subset == nullptr)
     return {static_cast<std::uint32_t>(point), static_cast<std::uint32_t>(launch.get_position_count())};
-  const std::size_t element = subset->indices.get_runs().front().begin;
+  const std::size_t element = subset->indices.get_first_index();
   std::uint32_t& tile = subset->tile_hint;
   if (tile >= field->get_tile_count() || element < field->offsets[tile] || element >= field->offsets[tile + 1]) {
     tile = find_tile(field->offsets, element);
