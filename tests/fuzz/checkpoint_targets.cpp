@@ -27,7 +27,14 @@ Block create_block(std::uint32_t offset, std::uint32_t size) {
 Blob create_blob() { return {create_block(0, 15), create_block(15, 2), create_block(21, 16)}; }
 
 CommitRecord create_record() {
-  return {1, CheckpointId{100, 90}, nlohmann::json(ManifestLocation{{create_pack()}, create_blob()}).dump()};
+  return {1,
+          CheckpointId{100, 90},
+          nlohmann::json(ManifestLocation{{create_pack()}, create_blob()}).dump(),
+          {CheckpointId{50, 40, CheckpointKind::requested, "spin-up"}}};
+}
+
+ComponentHashes create_components() {
+  return {{{ComponentKind::linked_code, "libmodel.so"}, 1}, {{ComponentKind::input_file, "forcing.nc"}, 2}};
 }
 
 cluster::NodeState create_state() {
@@ -98,6 +105,19 @@ void parse_checkpoint_structure(std::string_view input) {
   try_parse<Error>([&] { get_manifest_location({1, CheckpointId{}, std::string(input)}); });
   try_parse([&] { decode_reply(input); });
   try_parse([&] {
+    const ComponentHashes components = decode_components(input);
+    require_property(decode_components(encode_components(components)) == components, "components round-trip");
+    compare_components(create_components(), components, "two nodes");
+  });
+  try_parse([&] {
+    auto fields = decode_json(input);
+    fields.erase("checksum");
+    const std::string checksum = format_checksum(compute_checksum(fields.dump()));
+    fields["checksum"] = checksum;
+    const CommitRecord record = decode_commit_record(fields.dump()).value();
+    select_checkpoint(record, {find_checkpoint(record, "spin-up"), true});
+  });
+  try_parse([&] {
     std::string_view frame = input;
     const Request request = decode_request(frame);
     replace_file(get_node_directory().pack_path, get_node_directory().valid_pack);
@@ -111,7 +131,14 @@ std::vector<std::string> create_structures() {
   const Blob blob = create_blob();
   CheckpointMetadata metadata{{1, 2, 3, 4, 5}, {}, LoopMark{{}, {}, "variables", {{1, 2, {}, true}}, {1, 2}}};
   append_entry(metadata.future_values, 7, "value");
-  return {encode(Manifest{{create_pack()}, {{{{0, 5}}, blob}}, blob, blob, blob}),
+  metadata.components = create_components();
+  metadata.launch_samples.push_back({1, 2, 3});
+  metadata.fields.push_back({1, "depth", element_type_of<double>});
+  Manifest manifest{{create_pack()}, {{{{0, 5}}, blob}}, blob, blob, blob};
+  manifest.retained.push_back({create_record().manifest_location, {create_pack().id}});
+  return {encode(manifest),
+          encode_components(create_components()),
+          encode_commit_record(create_record()),
           encode(std::vector<TileEntry>{{{1, 2}, blob}}),
           encode(std::vector<OutputEntry>{{"path", 1, blob}}),
           cluster::encode(create_state()),

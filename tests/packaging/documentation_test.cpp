@@ -36,9 +36,9 @@ const std::map<std::string, std::string> compilers{
     {"c", "gcc -std=c11 -Wall -Werror $(pkg-config --cflags reprise) -x c"},
     {"fortran", "gfortran -ffree-form -Wall -Werror $(pkg-config --cflags reprise-fortran) -x f95"}};
 
-std::vector<std::string> list_pages_with_code() {
+std::vector<std::string> list_pages_with_code(const std::vector<std::string>& directories) {
   std::vector<std::string> pages;
-  for (const std::string directory : {"", "docs/"})
+  for (const std::string& directory : directories)
     for (const auto& entry : std::filesystem::directory_iterator(REPRISE_SOURCE_DIRECTORY "/" + directory))
       if (entry.path().extension() == ".md") pages.push_back(directory + entry.path().filename().string());
   std::erase_if(pages, [](const std::string& page) {
@@ -80,9 +80,13 @@ TEST_P(Documentation, CodeBuildsAndPrintsWhatThePageShows) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(, Documentation, ::testing::ValuesIn(list_pages_with_code()), [](const auto& page) {
+std::string format_page_name(const ::testing::TestParamInfo<std::string>& page) {
   return std::regex_replace(std::filesystem::path(page.param).stem().string(), std::regex("\\W"), "_");
-});
+}
+
+INSTANTIATE_TEST_SUITE_P(, Documentation, ::testing::ValuesIn(list_pages_with_code({"", "docs/"})), format_page_name);
+INSTANTIATE_TEST_SUITE_P(Released, Documentation,
+                         ::testing::ValuesIn(list_pages_with_code({"tests/compatibility/0.2.0/"})), format_page_name);
 
 }  // namespace
 }  // namespace reprise::testing
