@@ -98,6 +98,13 @@ void CheckpointReader::load_tiles(std::span<const TileKey> keys,
   Blob blocks;
   for (const TileEntry& tile : tiles) blocks.insert(blocks.end(), tile.content.begin(), tile.content.end());
 
+  for (const Block& block : blocks) {
+    if (block.size < min_reusable_block_bytes || !loaded_contents_.blocks.emplace(block.checksum, block).second)
+      continue;
+    loaded_contents_.referenced_bytes[block.pack] += block.size;
+    loaded_contents_.packs.try_emplace(block.pack, get_pack(packs_, block.pack));
+  }
+
   auto tile = tiles.begin();
   for (; tile != tiles.end() && tile->content.empty(); ++tile) get_destination(tile->key, 0);  // These sort first.
   std::span<std::byte> destination;

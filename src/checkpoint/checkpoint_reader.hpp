@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "checkpoint/replicated_store.hpp"
+#include "checkpoint/shard_writer.hpp"
 
 namespace reprise::storage {
 
@@ -21,6 +22,9 @@ class CheckpointReader {
   std::string read_log(std::uint64_t offset, std::size_t size);
   void load_tiles(std::span<const TileKey> keys, const CheckpointService::TileDestination& get_destination);
 
+  /// The blocks of the loaded tiles, which the next checkpoint need not write again.
+  ShardContents take_loaded_contents() { return std::move(loaded_contents_); }
+
  private:
   /// Returns the entries of `keys` in the order of their location in the packs.
   std::vector<TileEntry> find_tiles(std::span<const TileKey> keys);
@@ -29,6 +33,7 @@ class CheckpointReader {
   CheckpointId id_;
   Manifest manifest_;
   PackTable packs_;
+  ShardContents loaded_contents_;
   std::map<std::size_t, std::vector<TileEntry>> shard_indices_;  ///< By index in `manifest_.shards`.
   std::uint64_t log_size_ = 0;
   std::uint64_t cached_log_offset_ = 0;

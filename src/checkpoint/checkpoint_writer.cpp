@@ -29,7 +29,7 @@ CheckpointWriter::CheckpointWriter(Platform& platform, const StorageClientOption
       replicator_(store_, options),
       id_(options.resume_record ? options.resume_record->id : CheckpointId{}),
       log_(platform, options, replicator_),
-      retention_(options.kept_checkpoint_count) {}
+      retention_(options) {}
 
 CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position) {
   Report merged;
@@ -51,7 +51,8 @@ void CheckpointWriter::send_report(const Report& report) {
   store_.post_message(get_report_parent(options_.node_index), get_report_topic(options_.node_index), encode(report));
 }
 
-void CheckpointWriter::repair_checkpoint(Manifest manifest) {
+void CheckpointWriter::repair_checkpoint(Manifest manifest, ShardContents loaded_contents) {
+  previous_contents_ = std::move(loaded_contents);
   if (is_root()) outputs_.resume_catalog(store_, manifest);
   // One attempt is enough: the next checkpoint rewrites the tiles, and waits for the inherited packs.
   Report own_report;

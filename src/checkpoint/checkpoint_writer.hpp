@@ -21,7 +21,7 @@ class CheckpointWriter {
   CheckpointWriter(Platform& platform, const StorageClientOptions& options);
 
   /// Replaces the lost copies of the checkpoint that the epoch resumed from, and commits it again with the new holders.
-  void repair_checkpoint(Manifest manifest);
+  void repair_checkpoint(Manifest manifest, ShardContents loaded_contents);
 
   /// `bytes` must not extend past the end of a block.
   void append_log(std::string_view bytes) { log_.append_bytes(bytes, id_.position + 1); }

@@ -9,6 +9,12 @@
 namespace reprise::storage {
 namespace {
 
+constexpr std::uint64_t max_trailing_task_count = 100'000;
+
+bool is_requested(CheckpointKind kind) {
+  return kind == CheckpointKind::requested || kind == CheckpointKind::before_request;
+}
+
 template <class Packs>
 void append_ids(std::vector<PackId>& ids, const Packs& packs) {
   for (const Pack& pack : packs) ids.push_back(pack.id);
@@ -37,6 +43,27 @@ void Retention::set_resumed_checkpoint(const CommitRecord& record, const Manifes
   insert_packs(packs_, manifest.packs);
 }
 
+// An automatic checkpoint may lie among the reads and outputs after the last step. Reads add nothing to the task count,
+// and outputs little.
+std::set<std::size_t> Retention::find_fallbacks(const CheckpointId& id) const {
+  std::set<std::size_t> indices;
+  if (!has_final_checkpoint_ || is_requested(id.kind)) return indices;
+  std::size_t missing_count = is_final(id.kind) ? 2 : 1;
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    const CheckpointId& other = entries_[index].id;
+    if (other.position > id.position) continue;
+    const bool is_near = id.task_count - other.task_count <= std::min(id.task_count / 100, max_trailing_task_count);
+    if (is_requested(other.kind) && (is_near || missing_count != 0)) {
+      indices.insert(index);
+      break;
+    }
+    if (other.task_count == id.task_count || missing_count == 0) continue;
+    indices.insert(index);
+    missing_count = is_near ? missing_count - 1 : 0;
+  }
+  return indices;
+}
+
 std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId& id, Manifest& manifest) {
   // A resumed checkpoint is committed again, and replaces itself.
   if (!entries_.empty() && entries_.front().id.position == id.position) entries_.erase(entries_.begin());
@@ -44,11 +71,14 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId
   std::uint32_t count = is_final(id.kind) ? 0 : 1;
   std::vector<CheckpointId> ids;
   std::set<PackId> pack_ids;
+  const std::set<std::size_t> fallbacks = find_fallbacks(id);
+  std::size_t index = 0;
   for (Entry& entry : std::exchange(entries_, {})) {
+    const bool is_fallback = fallbacks.contains(index++);
     // After a resume from an older checkpoint, the later ones stay until the run has made up for them.
     const bool is_ahead = entry.id.position > id.position;
     const bool is_recent = !is_ahead && ++count <= kept_count_;
-    if (entry.id.name.empty() ? !is_ahead && !is_recent : entry.id.name == id.name) continue;
+    if (entry.id.name.empty() ? !is_ahead && !is_recent && !is_fallback : entry.id.name == id.name) continue;
     ids.push_back(entry.id);
     manifest.retained.push_back(entry.content);
     pack_ids.insert(entry.content.packs.begin(), entry.content.packs.end());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "checkpoint/format.hpp"
@@ -10,8 +11,8 @@ namespace reprise::storage {
 /// checkpoints among its own, so garbage collection keeps them and a restart repairs them.
 class Retention {
  public:
-  /// `kept_count` includes the newest checkpoint.
-  explicit Retention(std::uint32_t kept_count) : kept_count_(kept_count) {}
+  explicit Retention(const StorageClientOptions& options)
+      : kept_count_(options.kept_checkpoint_count), has_final_checkpoint_(options.has_final_checkpoint) {}
 
   /// Starts from the checkpoint that the epoch has resumed.
   void set_resumed_checkpoint(const CommitRecord& record, const Manifest& manifest);
@@ -26,7 +27,11 @@ class Retention {
     RetainedCheckpoint content;
   };
 
-  std::uint32_t kept_count_;
+  /// The indices of the entries that a longer run needs if the checkpoint `id` follows the last step.
+  [[nodiscard]] std::set<std::size_t> find_fallbacks(const CheckpointId& id) const;
+
+  std::uint32_t kept_count_;  ///< Includes the newest checkpoint.
+  bool has_final_checkpoint_;
   std::vector<Entry> entries_;  ///< The last committed one first.
   PackTable packs_;
 };

@@ -10,8 +10,6 @@ namespace {
 constexpr std::ptrdiff_t max_small_pack_count = 4;
 constexpr std::uint64_t small_pack_bytes = max_pack_bytes / 4;
 constexpr std::size_t index_block_bytes = std::size_t{16} << 10;
-/// Smaller blocks are always written, since remembering a block for reuse takes up to 350 bytes of memory.
-constexpr std::size_t min_reusable_block_bytes = 512;
 
 auto compute_tile_ranges(const std::set<std::uint32_t>& indices) {
   std::vector<std::pair<std::uint32_t, std::uint32_t>> ranges;

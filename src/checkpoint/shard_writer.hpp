@@ -13,6 +13,9 @@
 
 namespace reprise::storage {
 
+/// Smaller blocks are always written, since remembering a block for reuse takes up to 350 bytes of memory.
+inline constexpr std::size_t min_reusable_block_bytes = 512;
+
 /// What one node's part of a checkpoint references, which its next checkpoint can reuse.
 struct ShardContents {
   absl::flat_hash_map<Checksum, Block> blocks;

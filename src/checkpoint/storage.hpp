@@ -84,7 +84,7 @@ struct StorageClientOptions {
   Path fallback_staging_parent = "/dev/shm";  ///< Stages output files while `staging_directory` is nearly full.
   std::optional<CommitRecord> resume_record;
   std::uint32_t kept_checkpoint_count = 1;
-  bool has_final_checkpoint = true;
+  bool has_final_checkpoint = false;
   Duration checkpoint_interval = std::chrono::seconds(60);  ///< Zero disables automatic checkpoints.
   Duration request_timeout = std::chrono::seconds(30);      ///< After this long, another server is tried.
   /// The observer learns of a wait after this time. Shorter waits are normal while a failed node is being removed.

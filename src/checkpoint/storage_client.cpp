@@ -101,7 +101,10 @@ class Client final : public StorageClient {
     });
   }
 
-  void set_busy_worker_count(std::uint32_t count) override { writer_.set_upload_rate(count * upload_rate_per_worker); }
+  void set_busy_worker_count(std::uint32_t count) override {
+    // Until its first checkpoint, which includes all constant fields, the run has no protection.
+    writer_.set_upload_rate(acknowledged_position_ == 0 ? 0 : count * upload_rate_per_worker);
+  }
 
   std::uint64_t get_acknowledged_position() override {
     throw_if_failed();
@@ -148,13 +151,16 @@ class Client final : public StorageClient {
   void finish_resume() override {
     if (!options_.resume_record) return;
     Manifest manifest = get_reader().get_manifest();
+    ShardContents contents = get_reader().take_loaded_contents();
     if (options_.node_index == 0) {
       log_size_ = get_reader().get_log_size();
       pending_log_ = read_log(log_size_ - log_size_ % log_block_bytes, log_size_ % log_block_bytes);
     }
     reader_.reset();
     interval_start_ = platform_.get_clock().get_time();
-    submit_job([this, manifest = std::move(manifest)]() mutable { writer_.repair_checkpoint(std::move(manifest)); });
+    submit_job([this, manifest = std::move(manifest), contents = std::move(contents)]() mutable {
+      writer_.repair_checkpoint(std::move(manifest), std::move(contents));
+    });
   }
 
  private:

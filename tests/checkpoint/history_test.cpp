@@ -133,7 +133,8 @@ TEST_P(HistoryTest, WaitLogKeepsOnlyTheIterationsThatAResumeReads) {
   expect_output_from(40, {"--resume"}, {"41", "large", "loop-state", "request-end"});
   expect_output_from(41, {"--resume"}, {"80", "large", "loop-state", "request-end"});
   EXPECT_THAT(read_depth(""), Each(80));
-  EXPECT_LT(get_stored_bytes(), 7 << 20);
+  // Of 81 MiB, the first pack and those of the last checkpoints remain.
+  EXPECT_LT(get_stored_bytes(), 16 << 20);
 }
 
 TEST_P(HistoryTest, WaitLogWithoutACheckpointLeavesNoFile) {

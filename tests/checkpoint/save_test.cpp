@@ -78,6 +78,19 @@ TEST(SaveTest, UnchangedTilesAreNotRewritten) {
   }
 }
 
+TEST(SaveTest, UnchangedTilesAreNotRewrittenAfterARestart) {
+  SimulatedRun run({.workload = {.constant_tile_bytes = 100'000, .changing_tile_bytes = 10'000, .output_bytes = 0}});
+  run.start_epoch_on_first_nodes(4);
+  ASSERT_TRUE(run.run_to_step(2));
+  take_total_counters(run, 4);
+  run.start_epoch_on_first_nodes(4);
+  ASSERT_TRUE(run.run_to_step(3));
+  EXPECT_LT(take_total_counters(run, 4).written_bytes, 3 * 8 * 12'000);
+  run.start_epoch_on_first_nodes(3);
+  ASSERT_TRUE(run.run_to_step(5));
+  EXPECT_EQ(run.resumed_step, 3);
+}
+
 TEST(SaveTest, OnlyReferencedPacksRemainAndTheirNumberIsBounded) {
   SimulatedRun run(
       {.node_count = 1,

@@ -13,7 +13,7 @@ namespace {
 constexpr const char* static_tls_tunable = "glibc.rtld.optional_static_tls=65536";
 
 Path get_pinned_code_directory(const AgentConfig& agent) {
-  return weakly_canonical(Path(agent.directory).parent_path() / pinned_code_directory_name);
+  return weakly_canonical(Path(agent.directory).parent_path()) / pinned_code_directory_name;
 }
 
 }  // namespace
