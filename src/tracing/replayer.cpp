@@ -5,7 +5,7 @@
 namespace reprise {
 namespace {
 
-constexpr std::size_t max_recordings_per_fragment = 8;
+constexpr std::size_t max_recordings_per_fragment = 64;
 /// Longer traces consist of large index launches, and their links would only take memory.
 constexpr std::size_t max_trace_operations = std::size_t{1} << 18;
 /// The links of a trace that recurs after more traces than this would save too little for their memory.

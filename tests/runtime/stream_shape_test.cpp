@@ -68,6 +68,20 @@ TEST(StreamShape, NestedLoopsOfVaryingLengthAreReplayed) {
   EXPECT_GT(measure_replayed_fraction(create_config(2), 8, 1000, issue_step), 0.97);
 }
 
+TEST(StreamShape, FragmentIsReplayedInManyStatesOfItsCopies) {
+  const auto issue_step = [](Node& node, const Ring& ring, std::size_t step) {
+    for (std::size_t tile = 0; tile < 5; ++tile) {
+      if ((step >> tile & 1) != 0) node.runtime.launch<update_tile>(ring.fields[0][ring.tiles[tile]], node.create_id());
+      node.runtime.mark_time();
+    }
+    const Subset inputs = node.runtime.create_range(0, 5);
+    node.runtime.launch<copy_tile>(ring.fields[0][inputs], ring.fields[1][ring.tiles[9]], node.create_id());
+    node.runtime.destroy(inputs);
+    node.runtime.mark_time();
+  };
+  EXPECT_EQ(measure_replayed_fraction(create_config(2), 10, 256, issue_step), 1);
+}
+
 TEST(StreamShape, NewRemoteCopyLeavesTheRecordingsOfOtherFieldsReplayed) {
   const auto issue_step = [](Node& node, const Ring& ring, std::size_t step) {
     ring.issue_steps(1);
