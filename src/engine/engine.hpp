@@ -2,7 +2,7 @@
 
 #include "analysis/analyzer.hpp"
 #include "execution/executor.hpp"
-#include "messaging/collectives.hpp"
+#include "messaging/collective_tuner.hpp"
 #include "messaging/divergence_detector.hpp"
 #include "stream/stream.hpp"
 #include "tracing/replayer.hpp"
@@ -23,7 +23,9 @@ class Engine {
   /// Makes the current position a boundary that other nodes can compare and send up to.
   void publish_mark();
   /// Starts a collective at the latest boundary.
-  void start_collective(Collectives::Request request) { collectives_.start(mark_, std::move(request)); }
+  void start_collective(Collectives::Request&& request) { collectives_.start(mark_, std::move(request)); }
+  /// Call it after a wait of the program. It may block until all nodes are there.
+  void tune_collectives() { collective_tuner_.tune_if_due(mark_); }
   void on_tick(Duration now, Duration idle_duration) { divergence_detector_.on_tick(now, idle_duration); }
   void discard_recordings(Fragment& fragment) { replayer_.discard_recordings(fragment); }
   void discard_links(Trace& trace) { replayer_.discard_links(trace); }
@@ -62,6 +64,7 @@ class Engine {
   Messenger messenger_;
   Executor executor_;
   Collectives collectives_;
+  CollectiveTuner collective_tuner_{stream_.layout, *stream_.context.clock, messenger_, executor_, collectives_};
   DivergenceDetector divergence_detector_;
 };
 

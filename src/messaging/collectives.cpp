@@ -6,51 +6,32 @@ namespace reprise {
 namespace {
 
 constexpr std::size_t max_open_count = 256;
-/// The tree is updated at this call, and again whenever the number of calls has grown by this factor.
-constexpr std::uint64_t tree_rebuild_factor = 16;
+/// An all-gather gives every node all values, and up to 30 connections.
+constexpr std::size_t max_all_gather_bytes = std::size_t{64} << 10;
+constexpr std::uint32_t max_all_gather_node_count = 256;
+/// A result is critical if its first consumer is at most this many stream positions after the reduction.
+constexpr std::uint64_t max_critical_distance = 4;
+constexpr std::size_t recent_result_count = 4;
 
-using Nodes = std::vector<std::uint32_t>;
-
-/// The nodes that get at least a quarter as many messages as the one that gets most.
-Nodes list_frequent_peers(const std::vector<std::uint64_t>& send_counts) {
-  const std::uint64_t min_count = std::ranges::max(send_counts) / 4 + 1;
-  Nodes peers;
-  for (std::uint32_t node = 0; node < send_counts.size() && peers.size() < max_fan_out; ++node) {
-    if (send_counts[node] >= min_count) peers.push_back(node);
+/// Unless the node count is a power of two, the last stage of an all-gather brings some entries again.
+std::string remove_duplicate_entries(std::string_view entries) {
+  std::string unique_entries;
+  unique_entries.reserve(entries.size());
+  std::optional<std::uint64_t> previous_key;
+  for (const ValueEntry& entry : parse_entries(entries)) {
+    if (std::exchange(previous_key, entry.key) != entry.key) append_entry(unique_entries, entry.key, entry.value);
   }
-  return peers;
+  return unique_entries;
 }
 
 }  // namespace
 
 Collectives::Collectives(NodeLayout layout, Messenger& messenger, ExecutionState& execution)
     : layout_(layout),
-      control_tree_(
-          std::make_shared<NodeTree>(layout.node_index, choose_parents(std::vector<Nodes>(layout.node_count)))),
-      next_tree_rebuild_count_(tree_rebuild_factor),
+      control_tree_(std::make_shared<NodeTree>(
+          layout.node_index, choose_parents(std::vector<std::vector<std::uint32_t>>(layout.node_count)))),
       messenger_(messenger),
       execution_(execution) {}
-
-void Collectives::update_tree(StreamMark mark) {
-  Request request{.purpose = Purpose::tree_rebuild};
-  request.contribute = [this, peers = list_frequent_peers(messenger_.take_transfer_counts())] {
-    std::string entry;
-    append_entry(entry, layout_.node_index, view_elements(peers));
-    return entry;
-  };
-  request.finish = [](const std::string& entries) {
-    std::vector<Nodes> peers;
-    for (const ValueEntry& entry : parse_entries(entries)) peers.push_back(detail::decode_result<Nodes>(entry.value));
-    return std::string(view_elements(choose_parents(peers)));
-  };
-  request.on_result = [this](const std::string& parents) {
-    tree_ = std::make_shared<NodeTree>(layout_.node_index, detail::decode_result<Nodes>(parents));
-  };
-  const std::shared_ptr<const NodeTree> previous_tree = tree_;
-  start(mark, std::move(request));
-  execution_.block_until([&] { return tree_ != previous_tree; });
-  messenger_.flush();
-}
 
 Priority Collectives::get_priority(const Request& request, bool is_last_hop) const {
   if (request.result == nullptr) return {};
@@ -59,35 +40,64 @@ Priority Collectives::get_priority(const Request& request, bool is_last_hop) con
   return is_last_hop ? execution_.get_future_priority(*request.result) : Priority{};
 }
 
-void Collectives::start(StreamMark mark, Request request) {
-  if (request.purpose == Purpose::call && ++call_count_ == next_tree_rebuild_count_) {
-    next_tree_rebuild_count_ *= tree_rebuild_factor;
-    update_tree(mark);
+bool Collectives::predict_criticality(const Request& request) {
+  if (request.reduction_bytes == 0 || request.reduction_bytes > max_all_gather_bytes || layout_.node_count == 1 ||
+      layout_.node_count > max_all_gather_node_count) {
+    return false;
   }
+  const std::size_t critical_count = std::ranges::count_if(recent_results_, [](const FutureReference& result) {
+    return result->is_used && result->first_use_position - result->position <= max_critical_distance;
+  });
+  if (recent_results_.size() == recent_result_count) recent_results_.pop_front();
+  recent_results_.emplace_back(*request.result);
+  return 2 * critical_count >= recent_result_count;
+}
+
+void Collectives::start(StreamMark mark, Request&& request) {
+  if (request.purpose == Purpose::call) ++usage_.call_count;
+  const bool is_critical = predict_criticality(request);
+  if (is_critical) {
+    ++usage_.critical_count;
+    usage_.critical_bytes = request.reduction_bytes;
+  }
+  start_with_radix(mark, std::move(request), is_critical ? critical_radix_ : tree_radix);
+}
+
+void Collectives::start_with_radix(StreamMark mark, Request&& request, std::uint32_t radix) {
   execution_.block_until([this] { return open_.size() < max_open_count; });
   const Table::key_type key{mark.position - 1, {request.purpose, request.ordinal}};
-  const auto collective = open_.try_emplace(key, Collective{std::move(request), tree_, mark.digest}).first;
-  const Request& stored = collective->second.request;
-  collective->second.pending_count = 1 + tree_->children.size() + stored.futures.size() + (stored.is_fence ? 1 : 0);
+  const auto collective = open_.try_emplace(key, std::move(request)).first;
+  Collective& state = collective->second;
+  state.radix = radix;
+  state.digest = mark.digest;
+  state.pending_count = 1 + state.request.futures.size() + (state.request.is_fence ? 1 : 0);
   const auto on_input = [this, collective] { complete_input(collective); };
-  for (const auto& [entry_key, future] : stored.futures) future->call_when_ready(on_input);
-  if (stored.is_fence) execution_.call_when_retired(on_input, 0);
-  for (const NodeTree::Child& entry : tree_->children) {
-    messenger_.expect(
-        entry.node, get_key(collective, MessageKind::gather), [this, collective, child = entry.node](Payload payload) {
-          const std::size_t size = payload.bytes.size() - std::min(payload.bytes.size(), sizeof(std::uint64_t));
-          if (parse_payload<std::uint64_t>(payload.bytes.substr(size)) != collective->second.digest) {
-            throw_divergence(layout_.node_index, child, collective->first.first);
-          }
-          merge_part(collective->second, payload.bytes.substr(0, size));
-          complete_input(collective);
-        });
-  }
-  if (tree_->parent) {
-    messenger_.expect(*tree_->parent, get_key(collective, MessageKind::broadcast),
-                      [this, collective](Payload result) { broadcast(collective, result.take_string()); });
+  for (const auto& [entry_key, future] : state.request.futures) future->call_when_ready(on_input);
+  if (state.request.is_fence) execution_.call_when_retired(on_input, 0);
+  if (radix == tree_radix) {
+    state.tree = tree_;
+    for (const NodeTree::Child& child : tree_->children) expect_part(collective, child.node);
+    if (tree_->parent) {
+      messenger_.expect(*tree_->parent, get_key(collective, MessageKind::broadcast),
+                        [this, collective](Payload result) { broadcast_result(collective, result.take_string()); });
+    }
+  } else {
+    state.total.reserve(4 * state.request.reduction_bytes);  // An entry of 8 bytes takes 24.
   }
   complete_input(collective);
+}
+
+/// A part ends with the digest of its source.
+void Collectives::expect_part(Table::iterator collective, std::uint32_t source) {
+  ++collective->second.pending_count;
+  messenger_.expect(source, get_key(collective, MessageKind::gather), [this, collective](Payload payload) {
+    const std::size_t size = payload.bytes.size() - std::min(payload.bytes.size(), sizeof(std::uint64_t));
+    if (parse_payload<std::uint64_t>(payload.bytes.substr(size)) != collective->second.digest) {
+      throw_divergence(layout_.node_index, payload.source, collective->first.first);
+    }
+    merge_part(collective->second, payload.bytes.substr(0, size));
+    complete_input(collective);
+  });
 }
 
 void Collectives::merge_part(Collective& collective, std::string_view part) {
@@ -101,26 +111,63 @@ void Collectives::merge_part(Collective& collective, std::string_view part) {
 void Collectives::complete_input(Table::iterator collective) {
   Collective& state = collective->second;
   if (--state.pending_count != 0) return;
-  if (state.request.contribute) merge_part(state, state.request.contribute());
-  for (const auto& [key, future] : state.request.futures) future->append_entries(state.total, key);
-  if (const auto parent = state.tree->parent) {
-    messenger_.send_shared(*parent, get_key(collective, MessageKind::gather),
-                           std::make_shared<std::string>(std::move(state.total += view_bytes(state.digest))),
-                           get_priority(state.request, false));
-  } else {
-    broadcast(collective, state.request.finish ? state.request.finish(std::move(state.total)) : std::move(state.total));
+  const Request& request = state.request;
+  if (state.covered_count == 0) {
+    state.covered_count = 1;
+    if (request.contribute) merge_part(state, request.contribute());
+    std::string local_entries;
+    for (const auto& [key, future] : request.futures)
+      future->append_entries(request.is_finished_locally ? local_entries : state.total, key);
+    if (!local_entries.empty()) merge_part(state, request.finish(std::move(local_entries)));
   }
+  if (!state.tree) {
+    if (state.covered_count < layout_.node_count) return start_all_gather_stage(collective);
+    if (state.covered_count > layout_.node_count && !request.merge) state.total = remove_duplicate_entries(state.total);
+  } else if (const auto parent = state.tree->parent) {
+    return messenger_.send_shared(*parent, get_key(collective, MessageKind::gather),
+                                  std::make_shared<std::string>(std::move(state.total += view_bytes(state.digest))),
+                                  get_priority(request, false));
+  }
+  if (request.finish && !request.is_finished_locally) state.total = request.finish(std::move(state.total));
+  broadcast_result(collective, std::move(state.total));
 }
 
-void Collectives::broadcast(Table::iterator collective, std::string value) {
-  const auto result = std::make_shared<std::string>(std::move(value));
-  for (const NodeTree::Child child : collective->second.tree->children) {
-    messenger_.send_shared(child.node, get_key(collective, MessageKind::broadcast), result,
-                           get_priority(collective->second.request, child.is_leaf));
+/// Each stage multiplies the nodes whose values this node has by the radix. With a node count that is a power of two,
+/// the nodes exchange in pairs, so that TCP acknowledgements travel with data.
+void Collectives::start_all_gather_stage(Table::iterator collective) {
+  Collective& state = collective->second;
+  const auto [node, node_count] = layout_;
+  const bool is_pairwise = std::has_single_bit(node_count);
+  const std::uint32_t stride = state.covered_count;
+  const std::uint32_t end = state.covered_count *= std::min(state.radix, (node_count + stride - 1) / stride);
+  state.total += view_bytes(state.digest);
+  for (std::uint32_t offset = stride; offset < end; offset += stride) {
+    messenger_.send(is_pairwise ? node ^ offset : (node + offset) % node_count,
+                    get_key(collective, MessageKind::gather), state.total);
   }
+  state.total.resize(state.total.size() - sizeof state.digest);
+  state.pending_count = 1;
+  for (std::uint32_t offset = stride; offset < end; offset += stride) {
+    expect_part(collective, is_pairwise ? node ^ offset : (node + node_count - offset) % node_count);
+  }
+  complete_input(collective);
+}
+
+void Collectives::broadcast_result(Table::iterator collective, std::string result) {
+  const Collective& state = collective->second;
+  if (!state.tree || state.tree->children.empty()) return deliver_result(collective, std::move(result));
+  const auto shared_result = std::make_shared<std::string>(std::move(result));
+  for (const NodeTree::Child child : state.tree->children) {
+    messenger_.send_shared(child.node, get_key(collective, MessageKind::broadcast), shared_result,
+                           get_priority(state.request, child.is_leaf));
+  }
+  deliver_result(collective, shared_result.use_count() == 1 ? std::move(*shared_result) : *shared_result);
+}
+
+void Collectives::deliver_result(Table::iterator collective, std::string result) {
   const auto on_result = std::move(collective->second.request.on_result);
   open_.erase(collective);
-  if (on_result) on_result(result.use_count() == 1 ? std::move(*result) : *result);
+  if (on_result) on_result(std::move(result));
 }
 
 }  // namespace reprise

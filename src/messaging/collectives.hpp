@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -12,11 +13,12 @@
 namespace reprise {
 
 /// Non-blocking operations over all nodes: values travel up the tree, the root turns them into a result, and that
-/// travels down. Each one also verifies that all nodes have issued the same stream so far.
+/// travels down. A reduction on the critical path may instead be an all-gather, after which every node computes the
+/// result. Each one also verifies that all nodes have issued the same stream so far.
 class Collectives {
  public:
   /// Tells apart collectives that start at one stream position.
-  enum class Purpose : std::uint8_t { call, output, checkpoint, tree_rebuild, migration, skew_limit };
+  enum class Purpose : std::uint8_t { call, output, checkpoint, tuning, migration, skew_limit };
 
   struct Request {
     Purpose purpose = Purpose::call;
@@ -27,14 +29,36 @@ class Collectives {
     std::function<void(std::string& total, std::string_view part)> merge{};  ///< The default concatenates.
     std::function<std::string(std::string total)> finish{};  ///< On the root. The default returns `total`.
     std::function<void(std::string result)> on_result{};
-    const FutureState* result = nullptr;  ///< The future that `on_result` sets and keeps alive, if any.
-    std::uint32_t ordinal = 0;            ///< Tells apart collectives of one position and purpose.
+    FutureState* result = nullptr;  ///< The future that `on_result` sets and keeps alive, if any.
+    std::uint32_t ordinal = 0;      ///< Tells apart collectives of one position and purpose.
+    /// Set for a reduction of futures of known size, whose `finish` may run on any node: the bytes of all its values.
+    std::size_t reduction_bytes = 0;
+    /// The order of the values is irrelevant: each node applies `finish` to its own entries, and `merge` does the rest.
+    bool is_finished_locally = false;
   };
+  /// Equal on all nodes.
+  struct Usage {
+    std::uint64_t call_count = 0;
+    std::uint64_t critical_count = 0;  ///< Reductions that may be all-gathers.
+    std::size_t critical_bytes = 0;    ///< The `reduction_bytes` of the last one.
+  };
+
+  /// Selects the tree where the radix of an all-gather is expected.
+  static constexpr std::uint32_t tree_radix = 0;
 
   Collectives(NodeLayout layout, Messenger& messenger, ExecutionState& execution);
 
   /// `mark` is the latest boundary. Blocks if too many collectives are open.
-  void start(StreamMark mark, Request request);
+  void start(StreamMark mark, Request&& request);
+  /// `radix` is tree_radix or a power of two.
+  void start_with_radix(StreamMark mark, Request&& request, std::uint32_t radix);
+  // All nodes must call these two at the same position.
+  void set_tree(std::span<const std::uint32_t> parents) {
+    tree_ = std::make_shared<NodeTree>(layout_.node_index, parents);
+  }
+  void set_critical_radix(std::uint32_t radix) { critical_radix_ = radix; }
+
+  [[nodiscard]] const Usage& get_usage() const { return usage_; }
   [[nodiscard]] bool is_idle() const { return open_.empty(); }
   /// The position of the oldest open collective, or the largest value.
   [[nodiscard]] std::uint64_t get_oldest_position() const {
@@ -45,8 +69,12 @@ class Collectives {
 
  private:
   struct Collective {
+    explicit Collective(Request&& request) : request(std::move(request)) {}
+
     Request request;
-    std::shared_ptr<const NodeTree> tree;
+    std::shared_ptr<const NodeTree> tree{};  ///< Null for an all-gather.
+    std::uint32_t radix = tree_radix;
+    std::uint32_t covered_count = 0;  ///< Of an all-gather: the nodes in `total` once the current stage is complete.
     std::uint64_t digest = 0;
     std::size_t pending_count = 0;
     std::string total{};
@@ -59,17 +87,21 @@ class Collectives {
   }
   /// `is_last_hop`: the message takes the result to a leaf.
   [[nodiscard]] Priority get_priority(const Request& request, bool is_last_hop) const;
-  /// Fits the tree to the nodes that have exchanged data since the last time. Blocks until every node has got here.
-  void update_tree(StreamMark mark);
+  /// Predicts from the previous reductions whether the next launch or call will need the result of `request`.
+  bool predict_criticality(const Request& request);
+  void expect_part(Table::iterator collective, std::uint32_t source);
   static void merge_part(Collective& collective, std::string_view part);
   void complete_input(Table::iterator collective);
-  void broadcast(Table::iterator collective, std::string result);
+  void start_all_gather_stage(Table::iterator collective);
+  void broadcast_result(Table::iterator collective, std::string result);
+  void deliver_result(Table::iterator collective, std::string result);
 
   NodeLayout layout_;
   std::shared_ptr<const NodeTree> control_tree_;
   std::shared_ptr<const NodeTree> tree_ = control_tree_;
-  std::uint64_t call_count_ = 0;
-  std::uint64_t next_tree_rebuild_count_;
+  Usage usage_;
+  std::uint32_t critical_radix_ = tree_radix;
+  std::deque<FutureReference> recent_results_;
   Messenger& messenger_;
   ExecutionState& execution_;
   Table open_;

@@ -31,10 +31,12 @@ class TransferQueue {
     if (next_ < entries_.size() && is_match(entries_[next_])) [[likely]] {
       return &entries_[next_];
     }
-    const auto candidates = std::ranges::equal_range(std::span(entries_).subspan(first_), key.position, {},
-                                                     [](const Entry& entry) { return entry.key.position; });
-    const auto entry = std::ranges::find_if(candidates, is_match);
-    return entry == candidates.end() ? nullptr : &*entry;
+    auto entry = std::partition_point(entries_.begin() + static_cast<std::ptrdiff_t>(first_), entries_.end(),
+                                      [key](const Entry& other) { return other.key.position < key.position; });
+    for (; entry != entries_.end() && entry->key.position == key.position; ++entry) {
+      if (is_match(*entry)) return &*entry;
+    }
+    return nullptr;
   }
 
   /// Returns its operation.

@@ -55,6 +55,18 @@ void merge_times(std::string& total, std::string_view part) {
               part.data());
 }
 
+/// Sets the members of `request` from which Collectives chooses a pattern.
+void describe_reduction(Collectives::Request& request, Reduction reduction, ElementType type,
+                        const std::vector<detail::FutureHeader*>& futures) {
+  if (reduction == Reduction::sum) {
+    for (detail::FutureHeader* future : futures) request.reduction_bytes += get_state(future).point_count * type.size;
+  } else if (type.size != 0) {
+    request.reduction_bytes = type.size;
+    request.is_finished_locally = true;
+    request.merge = create_fold(reduction, type.scalar);
+  }
+}
+
 class ParallelBackend final : public Backend {
  public:
   explicit ParallelBackend(Stream& stream)
@@ -130,6 +142,7 @@ class ParallelBackend final : public Backend {
       block_until([&] { return future.is_ready && replicating_count_ == 0 && identity_exchange_->is_verified(); });
       engine_->get_executor().set_awaited_future(std::nullopt);
       resumer_.append_wait_result(future.value);
+      engine_->tune_collectives();
     }
     pass_candidate();
   }
@@ -179,7 +192,11 @@ class ParallelBackend final : public Backend {
         return combine_entries(reduction, result_type, entries);
       };
       request.on_result = create_setter(get_state(result.get_header()));
-      if (!reduction) limit_open_gathers(request);
+      if (reduction) {
+        describe_reduction(request, *reduction, result_type, futures);
+      } else {
+        limit_open_gathers(request);
+      }
       engine_->start_collective(std::move(request));
     }
     pass_candidate();
@@ -477,6 +494,7 @@ class ParallelBackend final : public Backend {
 
   void drain_messages(Duration timeout) {
     engine_->get_messenger().flush();
+    engine_->get_messenger().get_outbox().send_large_payloads(true);
     Transport& transport = *stream_.context.transport;
     const Duration deadline = stream_.context.clock->get_time() + timeout;
     while (transport.get_queued_bytes() != 0 && stream_.context.clock->get_time() < deadline) {

@@ -55,7 +55,7 @@ TEST(Checkpoint, AtEveryPositionOfAPartlyMatchedFragment) {
   }
 }
 
-// The 16th collective changes the tree, so the later ones can overtake those that are still open on the old tree.
+// A wait after the 16th collective changes the tree, so later ones can overtake those still open on the old tree.
 TEST(Checkpoint, AroundAChangeOfTheCollectiveTree) {
   constexpr std::uint32_t node_count = 20;
   for (std::size_t checkpoint_step = 13; checkpoint_step <= 16 && !HasFailure(); ++checkpoint_step) {
@@ -66,6 +66,7 @@ TEST(Checkpoint, AroundAChangeOfTheCollectiveTree) {
         ring.issue_steps(1);
         sums.push_back(ring.issue_sum());
         if (step == checkpoint_step) node.runtime.request_checkpoint();
+        if (step == 15) node.observe(node.runtime.wait(sums[0]));
       }
       for (const Future<double>& sum : sums) node.observe(node.runtime.wait(sum));
       node.observe_checksum();
