@@ -49,7 +49,7 @@ py::array ValueType::create_view(const void* data, std::size_t element_count, bo
 py::object ValueType::create_value(std::span<const std::byte> bytes, bool is_list) const {
   if (!is_list && element == element_type_of<double> && shape.empty())
     return py::float_(detail::load_value<double>(bytes.data()));
-  const py::object values = create_view(bytes.data(), bytes.size() / element.size, true).attr("copy")();
+  py::object values = create_view(bytes.data(), bytes.size() / element.size, true).attr("copy")();
   if (is_list) return values;
   return shape.empty() && !base_dtype.has_fields() ? values.attr("item")() : py::object(values[py::int_(0)]);
 }

@@ -25,6 +25,7 @@ void append_all(std::vector<T>& target, const std::vector<T>& source) {
 CheckpointWriter::CheckpointWriter(Platform& platform, const StorageClientOptions& options)
     : options_(options),
       outputs_(*options.outputs),
+      progress_(platform, *options.observer, "saving a checkpoint"),
       store_(platform, options),
       replicator_(store_, options),
       id_(options.resume_record ? options.resume_record->id : CheckpointId{}),
@@ -103,7 +104,11 @@ void CheckpointWriter::begin_checkpoint(const CheckpointId& id, TileSpool& spool
 }
 
 bool CheckpointWriter::finish_checkpoint(TileSpool& spool, std::string_view metadata) {
-  spool.drain_blocks([this](const SpooledBlock& block) { shard_writer_->save_block(block); });
+  progress_.add_pending_bytes(spool.get_changed_bytes());
+  spool.drain_blocks([this](const SpooledBlock& block) {
+    shard_writer_->save_block(block);
+    progress_.add_finished_bytes(block.bytes.size());
+  });
   Manifest manifest;
   Report report;
   if (is_root()) {

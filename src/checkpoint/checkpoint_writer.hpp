@@ -8,6 +8,7 @@
 
 #include "checkpoint/checkpoint_participant.hpp"
 #include "checkpoint/log_writer.hpp"
+#include "checkpoint/progress_meter.hpp"
 #include "checkpoint/retention.hpp"
 #include "checkpoint/shard_writer.hpp"
 
@@ -56,6 +57,7 @@ class CheckpointWriter {
 
   const StorageClientOptions& options_;
   CheckpointParticipant& outputs_;
+  ProgressMeter progress_;
   ReplicatedStore store_;
   PackReplicator replicator_;
   CheckpointId id_;  ///< The checkpoint that began last, or else the resumed one.

@@ -70,6 +70,8 @@ class StorageObserver {
   virtual void commit_checkpoint(const CommitRecord& record) = 0;
   /// A message for the user about what storage is waiting for: a missing copy or a full disk. Empty when it is over.
   virtual void report_storage_status(const std::string& message) = 0;
+  /// The bytes that `activity` has left and its rate, for the user. Empty when it is over.
+  virtual void report_storage_progress(const std::string& /*activity*/, const std::string& /*text*/) {}
 };
 
 struct StorageClientOptions {

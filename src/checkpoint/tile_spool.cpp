@@ -55,6 +55,12 @@ void TileSpool::add_tile(TileKey key, std::string_view bytes) {
   idle_writers_.splice(idle_writers_.begin(), writers);
 }
 
+std::uint64_t TileSpool::get_changed_bytes() const {
+  std::uint64_t byte_count = 0;
+  for (const Writer& writer : idle_writers_) byte_count += writer.changed_bytes;
+  return byte_count;
+}
+
 void TileSpool::add_block(Writer& writer, Entry entry, std::string_view bytes) {
   if (writer.pending_bytes.size() + bytes.size() > batch_bytes ||
       writer.pending_entries.size() == max_batch_block_count) {
@@ -63,6 +69,7 @@ void TileSpool::add_block(Writer& writer, Entry entry, std::string_view bytes) {
   }
   entry.size = static_cast<std::uint32_t>(bytes.size());
   writer.pending_entries.push_back(entry);
+  writer.changed_bytes += bytes.size();
   if (writer.pending_bytes.empty() && bytes.size() >= min_unbuffered_bytes) {
     write_batch(writer, bytes);
   } else {

@@ -41,6 +41,8 @@ class TileSpool {
   /// Call after the last add_tile(). Passes each tile's blocks to `consume`, consecutively and in order. A file is
   /// freed once `consume` holds no reference to it. Throws Error if a block does not match its checksum.
   void drain_blocks(const std::function<void(const SpooledBlock&)>& consume);
+  /// Call after the last add_tile(). The total size of the `bytes` that drain_blocks() passes.
+  [[nodiscard]] std::uint64_t get_changed_bytes() const;
 
  private:
   struct Entry {
@@ -62,6 +64,7 @@ class TileSpool {
     std::string pending_bytes;
     FileLocation file_end;
     std::uint64_t written_bytes = 0;
+    std::uint64_t changed_bytes = 0;
   };
 
   void add_block(Writer& writer, Entry entry, std::string_view bytes);

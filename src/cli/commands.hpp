@@ -23,4 +23,7 @@ struct NodeOptions {
 /// `reprise status`.
 int print_status(const std::string& run_directory, bool is_json);
 
+/// Returns the content of a `--secret-file`. Throws if it is too short, or if other users can read it.
+std::string read_secret(const std::string& path);
+
 }  // namespace reprise::cli

@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "cli/checkpoint_commands.hpp"
+#include "cli/collect_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/explain_command.hpp"
 #include "cli/launcher.hpp"
@@ -83,6 +84,11 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       ->check(CLI::IsMember({"on", "off"}))
       ->capture_default_str();
   add_checkpoint_options(command, options);
+  command
+      .add_option("--output-location", options.output_location,
+                  "Where output files appear; auto is shared if the nodes see the same directory, else coordinator")
+      ->check(CLI::IsMember(std::vector<std::string>(output_location_names.begin(), output_location_names.end())))
+      ->capture_default_str();
   command.add_option("--report", options.report_path, "Write task counts, memory use and recoveries to this JSON file");
   command.add_flag("--quiet", options.is_quiet, "Print no progress lines");
   command
@@ -139,23 +145,46 @@ void add_run_command(CLI::App& app, int& exit_status) {
   command->callback([=, &exit_status] { exit_status = launch_nodes(*options, *launch); });
 }
 
+void add_node_options(CLI::App& command, NodeOptions& node) {
+  auto* hosts = command.add_option("--hosts", node.hosts, "All nodes, spares last: HOST[:PORT],...")
+                    ->delimiter(',')
+                    ->allow_extra_args(false);
+  command.add_option("--hostfile", node.host_file, "The same, with one node on each line")->excludes(hosts);
+  command.add_option("--index", node.index,
+                     "This node's position among the hosts, from 0 [default: the rank under srun or mpirun]");
+  command.add_option("--port", node.port, "The first of the 5 ports of a node [default with --hosts: 7400]");
+  add_interface_option(command, node.interface);
+  command.add_option("--secret-file", node.secret_file, "At least 16 random bytes, with mode 0600");
+}
+
 void add_node_command(CLI::App& app) {
   auto* command = app.add_subcommand("node", "Run one node; every machine gets the same options except --index");
   const auto options = std::make_shared<RunOptions>();
   const auto node = std::make_shared<NodeOptions>();
-  auto* hosts = command->add_option("--hosts", node->hosts, "All nodes, spares last: HOST[:PORT],...")
-                    ->delimiter(',')
-                    ->allow_extra_args(false);
-  command->add_option("--hostfile", node->host_file, "The same, with one node on each line")->excludes(hosts);
-  command->add_option("--index", node->index,
-                      "This node's position among the hosts, from 0 [default: the rank under srun or mpirun]");
-  command->add_option("--port", node->port, "The first of the 5 ports of a node [default with --hosts: 7400]");
-  add_interface_option(*command, node->interface);
-  command->add_option("--secret-file", node->secret_file, "At least 16 random bytes, with mode 0600");
+  add_node_options(*command, *node);
   command->add_option("--run-directory", options->run_directory, "This node keeps its data in node-INDEX/ there")
       ->required();
   add_run_options(*command, *options);
   command->callback([=] { run_node(*options, *node); });
+}
+
+void add_collect_command(CLI::App& app, int& exit_status) {
+  auto* command =
+      app.add_subcommand("collect", "Gather the files of a run with --output-location local on one machine");
+  const auto options = std::make_shared<CollectOptions>();
+  command->add_option("--run-directory", options->run_directory, "The run's directory")->required();
+  command->add_option("--checkpoint-directory", options->checkpoint_directory, "That of the run, if it had one");
+  command->add_option("--ssh-config", options->ssh_config_file, "Use this file instead of ~/.ssh/config")
+      ->check(CLI::ExistingFile);
+  add_node_options(*command, options->nodes);
+  command
+      ->add_option("--destination", options->destination,
+                   "If the command runs on every machine: the index of the one that collects")
+      ->capture_default_str();
+  command->add_option("--timeout", options->timeout_seconds, "Seconds after which a silent machine is skipped")
+      ->check(create_seconds_validator(0.1))
+      ->capture_default_str();
+  command->callback([=, &exit_status] { exit_status = collect_outputs(*options); });
 }
 
 void add_status_command(CLI::App& app, int& exit_status) {
@@ -214,12 +243,15 @@ int run_command_line(int argument_count, char** arguments) {
   // A launcher starts agents as `reprise agent NODE`. The argument only labels the process.
   if (argument_count > 1 && std::string_view(arguments[1]) == "agent") run_launched_agent();
   if (argument_count > 1 && std::string_view(arguments[1]) == "remote-agent") run_remote_agent();
+  if (argument_count == 4 && std::string_view(arguments[1]) == "collect-agent")
+    return run_collect_agent(arguments[2], arguments[3]);
   CLI::App app("Runs a sequential program's tasks in parallel across a cluster.", "reprise");
   app.set_version_flag("--version", "reprise " REPRISE_VERSION);
   app.require_subcommand(1);
   int exit_status = 0;
   add_run_command(app, exit_status);
   add_node_command(app);
+  add_collect_command(app, exit_status);
   add_status_command(app, exit_status);
   add_checkpoints_command(app);
   add_export_command(app);

@@ -18,22 +18,6 @@ namespace {
 
 constexpr std::size_t min_secret_bytes = 16;
 
-std::string read_secret(const std::string& path) {
-  using std::filesystem::perms;
-  if (path.empty())
-    throw std::invalid_argument("--secret-file is required, except under mpirun or srun --mpi=pmix without --hosts");
-  std::string secret = read_file(get_system_disk(), path);
-  if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
-    throw std::invalid_argument(fmt::format("other users can access the secret file {}; set its mode to 0600", path));
-  }
-  secret.erase(secret.find_last_not_of("\r\n") + 1);
-  if (secret.size() < min_secret_bytes) {
-    throw std::invalid_argument(
-        fmt::format("the secret in {} has {} bytes; at least {} are required", path, secret.size(), min_secret_bytes));
-  }
-  return secret;
-}
-
 /// Waits while the disk has no space for `directory` or its lock file.
 Descriptor lock_when_writable(const Path& directory) {
   for (bool is_reported = false;; is_reported = true) {
@@ -66,6 +50,22 @@ std::size_t count_core_sharers(std::size_t colocated_count, bool has_launcher) {
 }
 
 }  // namespace
+
+std::string read_secret(const std::string& path) {
+  using std::filesystem::perms;
+  if (path.empty())
+    throw std::invalid_argument("--secret-file is required, except under mpirun or srun --mpi=pmix without --hosts");
+  std::string secret = read_file(get_system_disk(), path);
+  if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
+    throw std::invalid_argument(fmt::format("other users can access the secret file {}; set its mode to 0600", path));
+  }
+  secret.erase(secret.find_last_not_of("\r\n") + 1);
+  if (secret.size() < min_secret_bytes) {
+    throw std::invalid_argument(
+        fmt::format("the secret in {} has {} bytes; at least {} are required", path, secret.size(), min_secret_bytes));
+  }
+  return secret;
+}
 
 void run_node(const RunOptions& options, const NodeOptions& node_options) {
   const NodeLayout layout = discover_nodes(node_options);

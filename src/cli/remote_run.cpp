@@ -20,18 +20,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<std::string> wrap_in_ssh(const std::string& config_file, const std::string& host,
-                                     const std::vector<std::string>& command) {
-  std::vector<std::string> arguments{
-      "ssh", "-T", "-oBatchMode=yes", "-oConnectTimeout=20", "-oServerAliveInterval=10", "-oServerAliveCountMax=6"};
-  if (!config_file.empty()) arguments.insert(arguments.end(), {"-F", config_file});
-  // The remote shell parses this line. The user's program and arguments are not part of it.
-  std::string line = "exec";
-  for (const std::string& word : command) line += " '" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
-  arguments.insert(arguments.end(), {"--", host, line});
-  return arguments;
-}
-
 /// The variables of this process, without those that describe this machine or this login.
 std::vector<std::string> list_exported_variables() {
   static const std::regex local_name(R"(SSH_\w+|XDG_\w+|HOSTNAME|HOME|USER|LOGNAME|DISPLAY|TMPDIR|KRB5CCNAME)");
@@ -107,6 +95,18 @@ int run_remote_nodes(RemotePlan plan) {
 }
 
 }  // namespace
+
+std::vector<std::string> wrap_in_ssh(const std::string& config_file, const std::string& host,
+                                     const std::vector<std::string>& command) {
+  std::vector<std::string> arguments{
+      "ssh", "-T", "-oBatchMode=yes", "-oConnectTimeout=20", "-oServerAliveInterval=10", "-oServerAliveCountMax=6"};
+  if (!config_file.empty()) arguments.insert(arguments.end(), {"-F", config_file});
+  // The remote shell parses this line. The user's program and arguments are not part of it.
+  std::string line = "exec";
+  for (const std::string& word : command) line += " '" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
+  arguments.insert(arguments.end(), {"--", host, line});
+  return arguments;
+}
 
 int launch_nodes(const RunOptions& options, const LaunchOptions& launch_options) {
   RemotePlan plan{options, {}, {}, wrap_in_srun};

@@ -16,4 +16,8 @@ struct LaunchOptions {
 /// `reprise run`: on the hosts of the host file, else on those of a Slurm allocation, else on this machine.
 int launch_nodes(const RunOptions& options, const LaunchOptions& launch_options);
 
+/// Runs `command` on `host`. An empty `config_file` stands for that of the user.
+std::vector<std::string> wrap_in_ssh(const std::string& config_file, const std::string& host,
+                                     const std::vector<std::string>& command);
+
 }  // namespace reprise::cli

@@ -69,6 +69,8 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   if (!options.checkpoint_directory.empty()) {
     agent.shared_directory = std::filesystem::absolute(options.checkpoint_directory);
   }
+  agent.output_location = static_cast<OutputLocation>(
+      std::ranges::find(output_location_names, options.output_location) - output_location_names.begin());
   agent.is_resume = options.is_resume;
   agent.resume_name = options.resume_name;
   agent.kept_checkpoint_count = options.kept_checkpoint_count;

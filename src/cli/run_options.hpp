@@ -21,6 +21,7 @@ struct RunOptions {
   std::string tracing = "on";
   std::string transport = "auto";
   std::vector<std::string> runtime_options;  ///< [NODE:]NAME=VALUE
+  std::string output_location = "auto";
   std::string run_directory;
   std::string checkpoint_directory;
   bool is_resume = false;

@@ -82,6 +82,7 @@ void RunRecorder::handle(const cluster::Progress& progress) {
   if (status_.last_acknowledged_position != 0) {
     text += fmt::format(", checkpoint at task {}", status_.last_acknowledged_position);
   }
+  if (!status_.message.empty()) text += ", " + status_.message;
   if (progress_position_ == 0) text += ", run directory " + options_.run_directory;
   write_all(STDERR_FILENO, text + '\n');
   progress_time_ = now;

@@ -52,7 +52,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply
                                    task_position, heartbeat_delay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_stopped, terminating_count,
-                                   failed_store_members, storage_status, is_all_standing_by, standby_state)
+                                   failed_store_members, storage_status, storage_progress, is_all_standing_by,
+                                   standby_state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, load, heartbeat_delay,
                                    checkpoint_cost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
@@ -67,12 +68,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknow
                                    store_nodes)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_worker_count, secret, directory,
-                                   shared_directory, extra_directories, is_local, has_launcher, is_resume, is_restart,
-                                   is_store_external, should_replace_slow_workers, options, is_shared_memory_enabled,
-                                   checkpoint_interval, failure_timeout, startup_timeout, is_changed_program_accepted,
-                                   is_math_portable, has_fma, resume_name, kept_checkpoint_count,
-                                   is_checkpoint_interval_adaptive, is_failure_timeout_adaptive, standby_mode,
-                                   core_percent)
+                                   shared_directory, output_location, extra_directories, is_local, has_launcher,
+                                   is_resume, is_restart, is_store_external, should_replace_slow_workers, options,
+                                   is_shared_memory_enabled, checkpoint_interval, failure_timeout, startup_timeout,
+                                   is_changed_program_accepted, is_math_portable, has_fma, resume_name,
+                                   kept_checkpoint_count, is_checkpoint_interval_adaptive, is_failure_timeout_adaptive,
+                                   standby_mode, core_percent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, store_endpoints, store_tls)
 

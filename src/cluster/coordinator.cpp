@@ -163,6 +163,8 @@ void Coordinator::process_events() {
     state.is_stopping = true;
     member_.apply_state(std::move(state));
   }
+  if (std::exchange(storage_progress_, progress.storage_progress) != progress.storage_progress)
+    node_.host.emit_event(member_.create_status());
   if (storage_status_ != progress.storage_status) {
     storage_status_ = progress.storage_status;
     if (!storage_status_.empty()) node_.log(storage_status_);

@@ -48,6 +48,7 @@ class Coordinator final : public RootObserver {
   std::optional<CheckpointSchedule> schedule_;
   std::optional<std::string> handover_cause_;
   std::string storage_status_;
+  std::string storage_progress_;
   std::uint32_t no_quorum_tick_count_ = 0;
   std::optional<std::pair<Outcome, Duration>> relayed_error_;  ///< With the time of its arrival.
   std::optional<Outcome> outcome_;

@@ -26,6 +26,7 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   progress.terminating_count += other.terminating_count;
   std::ranges::copy(other.failed_store_members, std::back_inserter(progress.failed_store_members));
   if (progress.storage_status.empty()) progress.storage_status = other.storage_status;
+  if (progress.storage_progress.empty()) progress.storage_progress = other.storage_progress;
   progress.is_all_standing_by &= other.is_all_standing_by;
   total.checkpoint_cost = std::max(total.checkpoint_cost, part.checkpoint_cost);
   merge_reports(total.report, part.report);
@@ -357,7 +358,8 @@ RunStatus EpochMember::create_status() const {
   RunStatus status;
   status.epoch = state_.epoch;
   status.state = parent_ || awaited_process_id_count_ == 0 ? "running" : "starting";
-  status.message = aggregate_subtree().progress.storage_status;
+  const SubtreeProgress progress = aggregate_subtree().progress;
+  status.message = progress.storage_status.empty() ? progress.storage_progress : progress.storage_status;
   status.last_acknowledged_position = state_.history.acknowledged_task_count;
   status.workers = get_node_ids(start_.workers);
   status.pids.resize(status.workers.size());

@@ -245,6 +245,7 @@ struct SubtreeProgress {
   std::uint32_t terminating_count = 0;                  ///< Agents that have received SIGTERM.
   std::vector<std::string> failed_store_members;
   std::string storage_status;
+  std::string storage_progress;
   bool operator==(const SubtreeProgress&) const = default;
 };
 /// Sent up the tree as the heartbeat of a child.

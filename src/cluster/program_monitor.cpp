@@ -67,7 +67,9 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
       node_.log("a task has failed on " + node_.describe(node_.config.id) + text);
   } else if (const auto* status = std::get_if<StorageStatus>(&message)) {
     // Each waiting activity repeats its message. The first one is shown until an activity completes.
-    if (status->message.empty()) {
+    if (!status->activity.empty()) {
+      storage_progress_[status->activity] = status->message;
+    } else if (status->message.empty()) {
       storage_status_.clear();
     } else if (storage_status_.empty()) {
       storage_status_ = node_.describe(node_.config.id) + ": " + status->message;
@@ -200,6 +202,11 @@ void ProgramMonitor::fill_progress(SubtreeProgress& progress) const {
   progress.has_stopped = is_stopped_;
   progress.is_all_standing_by = standby_position_.has_value();
   progress.storage_status = storage_status_.empty() ? task_status_ : storage_status_;
+  for (const auto& [activity, text] : storage_progress_) {
+    if (text.empty()) continue;
+    progress.storage_progress += progress.storage_progress.empty() ? node_.describe(node_.config.id) + ": " : "; ";
+    progress.storage_progress += fmt::format("{}: {}", activity, text);
+  }
 }
 
 }  // namespace reprise::cluster

@@ -64,6 +64,7 @@ class ProgramMonitor {
   std::string output_tail_;
   std::string error_tail_;
   std::string storage_status_;
+  std::map<std::string, std::string> storage_progress_;  ///< By activity.
   std::string task_status_;
   std::optional<std::string> reported_error_;
   std::optional<UnreachablePeer> unreachable_peer_;

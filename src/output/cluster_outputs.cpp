@@ -37,6 +37,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
                  std::uint64_t epoch_token)
       : context_{platform, options, location, epoch_token, [this](const std::exception& error) { set_failure(error); }},
         monitor_(platform.create_monitor()),
+        progress_(platform, *options.observer, "saving output files"),
         staging_area_(context_),
         writer_(context_),
         publisher_(options.node_index == 0 ? std::make_unique<OutputPublisher>(context_) : nullptr),
@@ -78,6 +79,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
       }
       const std::uint64_t size = std::max(output.size, min_output_bytes);
       confirmed_bytes_ += size;
+      progress_.add_pending_bytes(size);
       open_group_->size += size;
       open_group_->position = position;
       open_group_->outputs.push_back(std::move(output));
@@ -164,6 +166,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     if (open_group_ == group) open_group_.reset();
     lock.unlock();
     relay_.add_reports(writer_.save_outputs(group->outputs, group->position));
+    progress_.add_finished_bytes(group->size);
     lock.lock();
     saved_bytes_ += group->size;
     is_degraded_ = writer_.is_degraded();
@@ -204,6 +207,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   bool is_degraded_ = false;
   bool is_cancelled_ = false;
 
+  ProgressMeter progress_;
   StagingArea staging_area_;
   OutputWriter writer_;
   std::unique_ptr<OutputPublisher> publisher_;

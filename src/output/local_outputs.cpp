@@ -72,13 +72,6 @@ class LocalOutputService final : public OutputService {
 
   void finish_outputs() override {}
 
- private:
-  struct Output {
-    Path staging_path;
-    Path target;
-    std::vector<std::string> member_names;
-  };
-
   /// Returns the staging path. `part` is null for a file.
   Path add_output(std::uint64_t position, const std::string& final_path, const DirectoryPart* part) {
     const Path target = resolve_output_path(disk_, final_path, part != nullptr);
@@ -99,6 +92,13 @@ class LocalOutputService final : public OutputService {
     }
     return output.staging_path;
   }
+
+ private:
+  struct Output {
+    Path staging_path;
+    Path target;
+    std::vector<std::string> member_names;
+  };
 
   void publish_output(const Output& output) {
     try {
@@ -136,6 +136,15 @@ class LocalOutputService final : public OutputService {
 };
 
 }  // namespace
+
+void publish_atomically(const std::string& final_path, bool is_directory,
+                        const std::function<void(const Path&)>& write) {
+  LocalOutputService service(get_system_platform());
+  const DirectoryPart empty_part;
+  write(service.add_output(0, final_path, is_directory ? &empty_part : nullptr));
+  service.confirm_outputs(1);
+}
+
 }  // namespace reprise::output
 
 namespace reprise {

@@ -11,4 +11,11 @@ namespace reprise {
 /// path, and confirm_outputs() renames the file. Destroying the service removes every file that is not published.
 std::shared_ptr<OutputService> create_local_output_service(Platform& platform = get_system_platform());
 
+namespace output {
+
+/// Publishes the file or directory that `write` creates and syncs at the path that it receives.
+void publish_atomically(const std::string& final_path, bool is_directory,
+                        const std::function<void(const Path&)>& write);
+
+}  // namespace output
 }  // namespace reprise

@@ -45,6 +45,7 @@ OutputPublisher::OutputPublisher(OutputContext& context)
                              ? max_marker_count
                              : 0),
       catalog_(context.platform, context.options),
+      progress_(context.platform, *context.options.observer, "delivering output files"),
       rename_monitor_(context.platform.create_monitor()),
       fence_(context),
       sync_monitor_(context.platform.create_monitor()),
@@ -88,10 +89,8 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
   const bool is_delivered = !record->delivery.disk_token.empty();
   bool is_intact = false;
   retry_while_full(store, record->path, [&] {
-    if (!disk.exists(target)) {
-      is_intact = is_delivered;  // The user has removed it.
-    } else if (record->is_directory()) {
-      is_intact = is_delivered;
+    if (record->is_directory() || !disk.exists(target)) {
+      is_intact = is_delivered;  // If it is missing, the user has removed it.
     } else {
       const bool is_trusted = is_delivered && record->size > max_compared_bytes;
       if (!is_delivered) {
@@ -152,10 +151,16 @@ void OutputPublisher::start_delivery(const VersionPointer& version, OutputRecord
   delivery->version = version;
   insert_packs(delivery->packs, std::exchange(record.packs, {}));
   delivery->record = std::move(record);
+  delivery->unmetered_bytes = delivery->record.size;
+  progress_.add_pending_bytes(delivery->record.size);
   ++open_delivery_count_;
   for (std::size_t index = 0; index < count_pieces(delivery->record); ++index) {
     pool_.submit_job([this, delivery, index](ReplicatedStore& store) { deliver_piece(store, *delivery, index); });
   }
+}
+
+void OutputPublisher::add_progress(Delivery& delivery, std::uint64_t byte_count) {
+  progress_.add_finished_bytes(std::clamp<std::int64_t>(delivery.unmetered_bytes.fetch_sub(byte_count), 0, byte_count));
 }
 
 void OutputPublisher::deliver_piece(ReplicatedStore& store, Delivery& delivery, std::size_t piece_index) {
@@ -167,6 +172,7 @@ void OutputPublisher::deliver_piece(ReplicatedStore& store, Delivery& delivery, 
     rename_version(store, delivery.version, delivery.record.is_directory() ? delivery.member_count.load() : 0);
     add_unsynced_version(delivery.version, !context_.is_shared(delivery.record.path, delivery.version->target));
   }
+  add_progress(delivery, delivery.record.size);
   remove_markers(--open_delivery_count_ == 0 ? kept_marker_count_ : max_marker_count);
 }
 
@@ -175,7 +181,11 @@ bool OutputPublisher::fetch_piece(ReplicatedStore& store, Delivery& delivery, st
     if (catalog_.has_later_version(*delivery.version)) throw Superseded{};
   };
   const BlockReader read_blocks = [&](const Blob& blob, const std::function<void(std::string_view)>& consume) {
-    store.read_blocks(delivery.packs, blob, consume, throw_if_superseded);
+    const auto consume_and_count = [&](std::string_view bytes) {
+      consume(bytes);
+      add_progress(delivery, bytes.size());
+    };
+    store.read_blocks(delivery.packs, blob, consume_and_count, throw_if_superseded);
   };
   const Path staging_path = get_staging_path(delivery.version);
   try {

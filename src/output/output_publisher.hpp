@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "checkpoint/progress_meter.hpp"
 #include "output/delivery_log.hpp"
 #include "output/delivery_pool.hpp"
 #include "output/output_catalog.hpp"
@@ -41,12 +42,14 @@ class OutputPublisher {
     storage::PackTable packs{};
     std::atomic<std::size_t> restored_piece_count = 0;
     std::atomic<std::uint64_t> member_count = 0;
+    std::atomic<std::int64_t> unmetered_bytes = 0;  ///< Those that progress_ still counts as pending.
     std::atomic<bool> is_superseded = false;
   };
 
   void add_output(storage::ReplicatedStore& store, storage::OutputReport report);
   void verify_version(storage::ReplicatedStore& store, const VersionPointer& version);
   void start_delivery(const VersionPointer& version, storage::OutputRecord record);
+  void add_progress(Delivery& delivery, std::uint64_t byte_count);
   void deliver_piece(storage::ReplicatedStore& store, Delivery& delivery, std::size_t piece_index);
   /// Returns false, and may leave the piece incomplete, if the path has a later version.
   bool fetch_piece(storage::ReplicatedStore& store, Delivery& delivery, std::size_t piece_index);
@@ -62,6 +65,7 @@ class OutputPublisher {
   OutputContext& context_;
   const std::size_t kept_marker_count_;
   OutputCatalog catalog_;
+  storage::ProgressMeter progress_;
   std::map<std::uint64_t, storage::OutputReport> partial_directories_;  ///< By position.
   std::atomic<std::size_t> open_delivery_count_ = 0;
 

@@ -1,4 +1,5 @@
 #include <sys/random.h>
+#include <sys/resource.h>
 
 #include <condition_variable>
 #include <mutex>
@@ -55,6 +56,8 @@ class SystemPlatform final : public Platform {
   std::unique_ptr<Thread> start_thread(std::function<void()> body) override {
     return std::make_unique<SystemThread>(std::move(body));
   }
+  // On Linux, the nice value belongs to a thread.
+  void lower_thread_priority() override { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + 15); }
   std::unique_ptr<Monitor> create_monitor() override { return std::make_unique<SystemMonitor>(); }
   std::string generate_random_bytes(std::size_t size) override {
     std::string bytes(size, '\0');

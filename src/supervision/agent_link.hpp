@@ -66,6 +66,7 @@ struct CommitRequest {
 };
 struct StorageStatus {
   std::string message;
+  std::string activity{};  ///< If not empty, `message` is its progress, and not the cause of a wait.
 };
 struct Diagnostics {
   std::uint32_t node_index = 0;

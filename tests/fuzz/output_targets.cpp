@@ -14,7 +14,7 @@ constexpr std::size_t max_read_bytes = std::size_t{1} << 12;
 /// The input has the array's metadata, its attributes and the content of every chunk, separated by form feeds.
 void parse_zarr_store(std::string_view input) {
   const auto take_section = [&] {
-    const std::string section(input.substr(0, input.find('\f')));
+    std::string section(input.substr(0, input.find('\f')));
     input.remove_prefix(std::min(input.size(), section.size() + 1));
     return section;
   };

@@ -1,8 +1,9 @@
 // Output files under the reprise command.
 #include <gmock/gmock.h>
 
+#include "cli/port_reservation.hpp"
+#include "cluster/run_observer.hpp"
 #include "output/read_tree.hpp"
-#include "support/reprise_run.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -83,6 +84,111 @@ TEST_F(LocalRunOutputTest, StagingIsPrivateAndDoesNotSurviveAnInterruptOrACrash)
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_THAT(list_hidden_names(output_directory), IsEmpty());
   EXPECT_EQ(read_tree(output_directory), compute_expected_tree(8));
+}
+
+std::size_t count_output_copies(const fs::path& directory) {
+  return std::count_if(fs::recursive_directory_iterator(directory), {}, [](const fs::directory_entry& entry) {
+    return entry.path().filename().string().starts_with("output-");
+  });
+}
+
+TEST_F(LocalRunOutputTest, CoordinatorLocationGivesTheSameFilesAndKeepsNoCopies) {
+  const RunResult result = run_reprise(get_options(3, "--output-location=coordinator"), get_program(6));
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(read_tree(output_directory), compute_expected_tree(6));
+  EXPECT_EQ(count_output_copies(directory / "run"), 0U);
+}
+
+/// Each node has a working directory of its own, which stands for its machine's disk.
+class SeparateDisksTest : public OutputCommandTest {
+ protected:
+  static constexpr int node_count = 4;
+
+  SeparateDisksTest() {
+    output_directory = "output";
+    write_file(directory / "secret", "0123456789abcdefghij");
+    fs::permissions(directory / "secret", fs::perms{0600});
+  }
+
+  fs::path get_disk(int node) { return directory / ("disk-" + std::to_string(node)); }
+
+  /// Starts `reprise SUBCOMMAND` on the nodes from `first_node` on.
+  void start_nodes(const std::string& subcommand, const Arguments& arguments, int first_node = 0) {
+    nodes.clear();
+    for (int node = first_node; node < node_count; ++node) {
+      Arguments command{"env",
+                        should_load_store ? "LOAD_STORE=1" : "--",
+                        get_program_path("reprise"),
+                        subcommand,
+                        "--hosts=127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4",
+                        "--port=" + std::to_string(port),
+                        "--index=" + std::to_string(node),
+                        "--secret-file",
+                        directory / "secret",
+                        "--run-directory=run"};
+      command.insert(command.end(), arguments.begin(), arguments.end());
+      create_directory(get_disk(node));
+      nodes[node] = std::make_unique<BackgroundCommand>(command, get_disk(node));
+    }
+  }
+
+  void start_run(Arguments options, int gate_step, int first_node = 0) {
+    options.insert(options.end(), {"--workers=1", "--"});
+    std::ranges::copy(get_program(10, gate_step), std::back_inserter(options));
+    start_nodes("node", options, first_node);
+  }
+
+  void destroy_first_machine_at_the_gate() {
+    wait_for_gate();
+
+    nodes.erase(0);  // Kills the agent, and with it the program.
+    rename(get_disk(0), directory / "destroyed");
+    write_file(directory / "gate", "");
+  }
+
+  void expect_success() {
+    for (const auto& [node, command] : nodes) {
+      const CommandResult result = command->wait();
+      ASSERT_EQ(result.exit_status, 0) << "node " << node << ": " << result;
+    }
+  }
+
+  bool should_load_store = false;
+  std::vector<Descriptor> reservations;
+  std::uint16_t port = cli::reserve_ports(reservations);
+  std::map<int, std::unique_ptr<BackgroundCommand>> nodes;
+};
+
+TEST_F(SeparateDisksTest, FilesReachTheCoordinatorAlthoughItsPredecessorIsDestroyed) {
+  should_load_store = true;
+  start_run({}, 9);
+  destroy_first_machine_at_the_gate();
+  expect_success();
+  std::vector<fs::path> directories;
+  for (const auto& [node, command] : nodes) {
+    if (exists(get_disk(node) / "output")) directories.push_back(get_disk(node) / "output");
+    EXPECT_EQ(count_output_copies(get_disk(node)), 0U);
+  }
+  ASSERT_EQ(directories.size(), 1U);
+  EXPECT_EQ(read_tree(directories[0]), compute_expected_tree(10));
+}
+
+TEST_F(SeparateDisksTest, LocalFilesAreCollectedAlthoughAMachineIsDestroyed) {
+  start_run({"--output-location=local", "--checkpoint-interval=0"}, 9);
+  destroy_first_machine_at_the_gate();
+  expect_success();
+  EXPECT_TRUE(exists(get_disk(3) / "output/step-0-6"));
+  EXPECT_FALSE(exists(get_disk(2) / "output/step-0-6"));
+  EXPECT_FALSE(exists(get_disk(2) / "output/latest.zarr"));
+  start_nodes("collect", {"--destination=2", "--timeout=5"}, 1);
+  expect_success();
+  EXPECT_EQ(read_tree(get_disk(2) / "output"), compute_expected_tree(10));
+  for (const auto& [node, command] : nodes) EXPECT_EQ(count_output_copies(get_disk(node)), 0U);
+
+  fs::remove(get_disk(2) / "output/latest");
+  start_nodes("collect", {"--destination=2"});
+  expect_success();
+  EXPECT_FALSE(exists(get_disk(2) / "output/latest"));
 }
 
 }  // namespace

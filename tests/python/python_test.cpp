@@ -10,7 +10,6 @@ TEST_F(Python, ModuleWorksInOneProcess) { run_script(REPRISE_PYTHON " $source/te
 
 TEST_F(Python, ProgramSurvivesACrashWithTheSequentialResult) {
   const std::string output = run_script("python=" REPRISE_PYTHON R"(
-    export PYTHONHASHSEED=0
     reprise run --sequential -- $python $source/tests/python/model.py expected > expected.txt
     reprise run --nodes 3 --workers 2 --report report.json -- $python $source/tests/python/model.py output crashed > output.txt
     diff -r expected output; diff expected.txt output.txt

@@ -249,8 +249,11 @@ std::unique_ptr<Program> start_system_program(ChildProcess::Options options, con
   for (std::size_t index = 0; index < stream_count; ++index)
     options.descriptors.emplace_back(streams.program_ends[index].get(), program_descriptors[index]);
   // libgfortran buffers standard output where fflush() does not reach it, which would misplace output marks.
-  options.added_variables.insert(options.added_variables.end(),
-                                 {std::string(agent_link_variable) + "=1", "GFORTRAN_UNBUFFERED_PRECONNECTED=y"});
+  options.added_variables.insert(
+      options.added_variables.end(),
+      {std::string(agent_link_variable) + "=1", "GFORTRAN_UNBUFFERED_PRECONNECTED=y", "PYTHONUNBUFFERED=1"});
+  // Otherwise the order of a Python set differs between nodes.
+  if (std::getenv("PYTHONHASHSEED") == nullptr) options.added_variables.emplace_back("PYTHONHASHSEED=0");
   // A batch scheduler signals every process, and the program must live to write the final checkpoint.
   options.is_sigterm_ignored = true;
   auto program =

@@ -1,0 +1,227 @@
+#include "cli/collect_command.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <atomic>
+#include <csignal>
+#include <fstream>
+#include <future>
+#include <mutex>
+#include <set>
+
+#include "cli/copy_sources.hpp"
+#include "cli/host_list.hpp"
+#include "cli/remote_run.hpp"
+#include "cli/run_directory.hpp"
+#include "cli/slurm.hpp"
+#include "cluster/system/agent_process.hpp"
+#include "output/local_outputs.hpp"
+#include "output/output_catalog.hpp"
+#include "output/output_copies.hpp"
+#include "output/output_files.hpp"
+
+namespace reprise::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace storage;
+
+constexpr std::size_t max_thread_count = 16;
+
+/// Calls `body` for each index below `count` on several threads, and then rethrows the first exception.
+void call_concurrently(std::size_t count, const std::function<void(std::size_t)>& body) {
+  std::atomic<std::size_t> next_index = 0;
+  std::vector<std::future<void>> threads(std::min(count, max_thread_count));
+  for (auto& thread : threads) {
+    thread = std::async(std::launch::async, [&] {
+      for (std::size_t index = 0; (index = next_index++) < count;) body(index);
+    });
+  }
+  for (auto& thread : threads) thread.get();
+}
+
+struct Machine {
+  std::string name;
+  std::unique_ptr<CopySource> source;
+  std::unique_ptr<std::mutex> mutex = std::make_unique<std::mutex>();
+
+  [[nodiscard]] Reply call(const CopyRequest& request) const {
+    const std::scoped_lock lock(*mutex);
+    return source->call(encode(request));
+  }
+};
+
+/// Restores the output files of the newest checkpoint from their copies, and then releases those.
+class Collector {
+ public:
+  Collector(std::vector<Machine> machines, Path run_directory)
+      : machines_(std::move(machines)), run_directory_(std::move(run_directory)) {}
+  ~Collector() { call_all({.kind = CopyRequest::Kind::finish, .epoch = is_complete_ ? record_->epoch : 0}); }
+
+  void collect_outputs() {
+    read_inventories();
+    const ManifestLocation location = get_manifest_location(*record_);
+    insert_packs(packs_, location.packs);
+    const auto manifest = decode<Manifest>(read_blob(location.manifest));
+    insert_packs(packs_, manifest.packs);
+    std::vector<OutputRecord> files;
+    std::vector<OutputRecord> stores;
+    for (auto& segment : output::read_catalog(manifest, std::bind_front(&Collector::read_blob, this))) {
+      for (OutputRecord& record : segment) {
+        const std::uint64_t epoch = record.packs.empty() ? record_->epoch : record.packs.front().id.epoch;
+        if (epoch <= released_epoch_) continue;
+        insert_packs(packs_, record.packs);
+        byte_count_ += record.size;
+        (record.is_directory() ? stores : files).push_back(std::move(record));
+      }
+    }
+    call_concurrently(files.size(), [&](std::size_t index) { collect_file(files[index]); });
+    CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch};
+    for (const OutputRecord& store : stores) {
+      restore_output(store);
+      release.paths.push_back(store.path);
+    }
+    fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(), byte_count_,
+               record_->id.task_count);
+    // A minority of the machines may not know the newest checkpoint.
+    if (2 * answer_count_ > machines_.size()) call_all(release);
+    is_complete_ = true;
+  }
+
+ private:
+  std::vector<Reply> call_all(const CopyRequest& request) {
+    std::vector<Reply> replies(machines_.size());
+    call_concurrently(machines_.size(), [&](std::size_t index) { replies[index] = machines_[index].call(request); });
+    return replies;
+  }
+
+  void read_inventories() {
+    const std::vector<Reply> replies = call_all({.kind = CopyRequest::Kind::describe});
+    for (std::size_t index = 0; index < replies.size(); ++index) {
+      if (!replies[index].is_success) {
+        if (index == 0) throw std::runtime_error(replies[index].data);
+        fmt::print(stderr, "reprise: skipping {}: {}\n", machines_[index].name, replies[index].data);
+        continue;
+      }
+      ++answer_count_;
+      const auto inventory = decode<CopyInventory>(replies[index].data);
+      const auto record = decode_commit_record(inventory.commit_record);
+      if (record && (!record_ || is_newer(*record, *record_))) record_ = record;
+      released_epoch_ = std::max(released_epoch_, inventory.released_epoch);
+      for (const std::string& name : inventory.file_names) holders_[name].push_back(index);
+    }
+    if (!record_) throw std::invalid_argument(run_directory_.string() + " holds no acknowledged checkpoint");
+  }
+
+  void read_blocks(const Blob& blob, const std::function<void(std::string_view)>& consume) const {
+    for (const Block& block : blob) consume(read_block(block));
+  }
+
+  [[nodiscard]] std::string read_block(const Block& block) const {
+    const CopyRequest request{CopyRequest::Kind::read_blocks, get_pack(packs_, block.pack), {block}};
+    const std::string name = format_file_name(request.pack);
+    if (const auto holders = holders_.find(name); holders != holders_.end()) {
+      for (const std::size_t index : holders->second) {
+        Reply reply = machines_[index].call(request);
+        if (reply.is_success && matches_blocks(reply.data, request.blocks)) return std::move(reply.data);
+      }
+    }
+    throw std::runtime_error(fmt::format("no machine that answered has an intact copy of {}, which nodes {} held", name,
+                                         fmt::join(request.pack.holders, ", ")));
+  }
+
+  [[nodiscard]] std::string read_blob(const Blob& blob) const {
+    std::string content;
+    read_blocks(blob, [&](std::string_view bytes) { content += bytes; });
+    return content;
+  }
+
+  void collect_file(const OutputRecord& record) const {
+    if (output::has_content(disk_, record.path, record.content)) return;
+    output::back_up_file(disk_, output::resolve_output_path(disk_, record.path, false),
+                         run_directory_ / "replaced-outputs" / std::to_string(record_->epoch));
+    restore_output(record);
+  }
+
+  void restore_output(const OutputRecord& record) const {
+    output::publish_atomically(record.path, record.is_directory(), [&](const Path& staging_path) {
+      call_concurrently(output::count_pieces(record), [&](std::size_t index) {
+        output::restore_piece(disk_, record, index, staging_path, std::bind_front(&Collector::read_blocks, this));
+      });
+    });
+  }
+
+  Disk& disk_ = get_system_disk();
+  std::vector<Machine> machines_;  ///< This one comes first.
+  Path run_directory_;
+  std::size_t answer_count_ = 0;
+  std::optional<CommitRecord> record_;
+  std::uint64_t released_epoch_ = 0;
+  std::map<std::string, std::vector<std::size_t>> holders_;  ///< The machines that have each file name.
+  PackTable packs_;
+  std::uint64_t byte_count_ = 0;
+  bool is_complete_ = false;
+};
+
+/// Returns the hosts of a launcher's run, unless this machine sees the directories of all its nodes.
+std::set<std::string> list_remote_hosts(const CollectOptions& options) {
+  std::vector<std::string> entries = options.nodes.hosts;
+  if (!options.nodes.host_file.empty()) entries = read_host_file(options.nodes.host_file);
+  std::set<std::string> hosts;
+  for (const std::string& entry : entries) hosts.insert(parse_hosts({entry}, 1).front().host);
+  const auto status = nlohmann::json::parse(std::ifstream(Path(options.run_directory) / "status.json"), nullptr, false);
+  if (!hosts.empty() || !status.is_object()) return hosts;
+  NodeId id = 0;
+  for (const std::string& host : status.value("hosts", std::vector<std::string>())) {
+    if (!exists(get_node_directory(options.run_directory, id++)) && !is_loopback_host(host)) hosts.insert(host);
+  }
+  return hosts;
+}
+
+void start_remote_agents(const CollectOptions& options, Duration timeout, std::vector<Machine>& machines) {
+  const std::vector<std::string> command{fs::read_symlink("/proc/self/exe"), "collect-agent", fs::current_path(),
+                                         options.run_directory};
+  const bool has_allocation = options.nodes.host_file.empty() && !list_allocated_hosts().empty();
+  for (const std::string& host : list_remote_hosts(options)) {
+    machines.push_back(
+        {host, create_process_source(
+                   has_allocation ? wrap_in_srun(host, command) : wrap_in_ssh(options.ssh_config_file, host, command),
+                   timeout)});
+  }
+}
+
+}  // namespace
+
+int run_collect_agent(const std::string& working_directory, const std::string& run_directory) {
+  fs::current_path(working_directory);
+  return serve_standard_streams({run_directory, ""});
+}
+
+int collect_outputs(const CollectOptions& options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  cluster::raise_descriptor_limit();
+  const RunLocation location{options.run_directory, options.checkpoint_directory};
+  const auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_seconds));
+  std::vector<Machine> machines;
+  machines.push_back({"this machine", create_local_source(location)});
+  if (options.nodes.index || !options.nodes.secret_file.empty() || !get_variable("PMIX_RANK").empty()) {
+    NodeLayout layout = discover_nodes(options.nodes);
+    if (layout.secret.empty()) layout.secret = read_secret(options.nodes.secret_file);
+    if (std::max(layout.index, options.destination) >= layout.nodes.size()) {
+      throw std::invalid_argument(fmt::format("--index {} and --destination {} must be below the number of hosts, {}",
+                                              layout.index, options.destination, layout.nodes.size()));
+    }
+    if (layout.index != options.destination) return serve_collector(location, layout, timeout);
+    for (NodeId id = 0; id < layout.nodes.size(); ++id) {
+      if (id != layout.index)
+        machines.push_back({format_address(layout.nodes[id]), create_network_source(layout, id, timeout)});
+    }
+  } else {
+    start_remote_agents(options, timeout, machines);
+  }
+  Collector(std::move(machines), options.run_directory).collect_outputs();
+  return 0;
+}
+
+}  // namespace reprise::cli
