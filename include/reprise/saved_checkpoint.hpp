@@ -9,6 +9,7 @@
 
 #include "reprise/data.hpp"
 #include "reprise/error.hpp"
+#include "reprise/grid.hpp"
 
 namespace reprise {
 
@@ -18,6 +19,7 @@ struct SavedField {
   std::uint32_t slot = 0;  ///< Of the field's handle.
   ElementType type;
   std::vector<std::size_t> tile_sizes{};  ///< In bytes. Empty tiles at the end are left out.
+  std::vector<GridAxis> axes{};  ///< Empty unless its partition is a grid, whose elements are numbered tile by tile.
 };
 
 struct SavedFuture {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/checkpoint_commands.hpp"
+#include "data/ghost_layout.hpp"
 #include "reprise/saved_checkpoint.hpp"
 #include "zarr/zarr_format.hpp"
 
@@ -22,6 +23,43 @@ std::string choose_array_name(const SavedField& field, std::set<std::string>& us
   return name;
 }
 
+/// Returns `cells` of a field on a grid, counted in the order of an ordinary array.
+std::string read_grid_cells(const SavedCheckpoint& checkpoint, const SavedField& field, const GhostLayout& layout,
+                            ElementRange cells) {
+  const auto width = static_cast<std::int64_t>(field.axes[0].cell_count);
+  const auto height = static_cast<std::int64_t>(field.axes.size() > 1 ? field.axes[1].cell_count : 1);
+  std::vector<IndexRange> runs;
+  while (cells.begin < cells.end) {
+    const auto [row, x] = std::div(static_cast<std::int64_t>(cells.begin), width);
+    const auto [z, y] = std::div(row, height);
+    const auto length = std::min<std::int64_t>(width - x, cells.end - cells.begin);
+    layout.append_box({x, y, z}, {x + length, y + 1, z + 1}, runs);
+    cells.begin += length;
+  }
+  // The rows of one tile are read together, since they share their blocks.
+  std::vector<IndexRange> sorted_runs = runs;
+  std::ranges::sort(sorted_runs, {}, &IndexRange::begin);
+  std::vector<IndexRange> spans;
+  for (const IndexRange run : sorted_runs) append_run(spans, run);
+  const std::size_t size = field.type.size;
+  std::map<std::size_t, std::string> span_bytes;
+  for (const IndexRange span : spans)
+    span_bytes[span.begin] = checkpoint.read_bytes(field, span.begin * size, span.end * size);
+  std::string bytes;
+  for (const IndexRange run : runs) {
+    const auto& [begin, content] = *std::prev(span_bytes.upper_bound(run.begin));
+    bytes.append(content, (run.begin - begin) * size, run.get_size() * size);
+  }
+  return bytes;
+}
+
+std::vector<std::size_t> get_shape(const SavedField& field) {
+  if (field.axes.empty()) return {std::reduce(field.tile_sizes.begin(), field.tile_sizes.end()) / field.type.size};
+  std::vector<std::size_t> shape(field.axes.size());
+  std::ranges::transform(field.axes, shape.rbegin(), &GridAxis::cell_count);
+  return shape;
+}
+
 }  // namespace
 
 void export_checkpoint(const std::string& run_directory, const std::string& name, const std::string& path) {
@@ -33,11 +71,14 @@ void export_checkpoint(const std::string& run_directory, const std::string& name
                       {"may_be_inside_step", std::int64_t{checkpoint.is_requested() ? 0 : 1}}};
   std::set<std::string> names;
   for (const SavedField& field : fields) {
-    const std::size_t element_count = std::reduce(field.tile_sizes.begin(), field.tile_sizes.end()) / field.type.size;
-    store.arrays.push_back(zarr::describe_array(choose_array_name(field, names), field.type, {element_count}));
+    store.arrays.push_back(zarr::describe_array(choose_array_name(field, names), field.type, get_shape(field)));
   }
+  std::map<std::size_t, GhostLayout> layouts;
   zarr::write_store(path, store, [&](std::size_t index, ElementRange elements) {
     const SavedField& field = fields[index];
+    if (!field.axes.empty())
+      return read_grid_cells(checkpoint, field, layouts.try_emplace(index, field.axes, Stencil::star).first->second,
+                             elements);
     return checkpoint.read_bytes(field, elements.begin * field.type.size, elements.end * field.type.size);
   });
 

@@ -13,7 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ElementType, size, scalar)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamState, position, task_count, token_digest, argument_digest, log_size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoopFuture, position, point_count, type, is_list)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSample, position, argument_digest, token)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedFieldEntry, slot, name, type)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GridAxis, cell_count, tile_count, ghost_width, is_periodic)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedFieldEntry, slot, name, type, axes)
 
 namespace {
 

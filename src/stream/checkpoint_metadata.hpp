@@ -9,6 +9,7 @@
 #include "identity/program_identity.hpp"
 #include "placement/tile_map.hpp"
 #include "reprise/data.hpp"
+#include "reprise/grid.hpp"
 
 namespace reprise {
 
@@ -56,6 +57,7 @@ struct SavedFieldEntry {
   std::uint32_t slot = 0;
   std::string name;
   ElementType type;
+  std::vector<GridAxis> axes{};  ///< Empty unless its partition is a grid.
 };
 
 struct CheckpointMetadata {

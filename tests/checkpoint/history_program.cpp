@@ -24,6 +24,12 @@ void add_one(reprise::ReadWrite<double> depth, reprise::Write<std::array<std::in
     labels[index] = {static_cast<std::int32_t>(point.value), static_cast<std::int32_t>(index)};
 }
 
+void number_cells(reprise::WriteGrid<std::int32_t> cells) {
+  for (auto y = cells.get_begin(1); y < cells.get_end(1); ++y) {
+    for (auto x = cells.get_begin(0); x < cells.get_end(0); ++x) cells(x, y) = static_cast<std::int32_t>(10 * y + x);
+  }
+}
+
 }  // namespace history
 
 int main(int argument_count, char** arguments) {
@@ -34,6 +40,9 @@ int main(int argument_count, char** arguments) {
   const auto depth = runtime.create_field<double>("depth", tiles);
   const auto labels = runtime.create_field<std::array<std::int32_t, 2>>("tile/index", tiles);
   runtime.create_field<float>("depth", tiles);
+  const auto grid = runtime.create_grid({{3, 2, 1}, {4, 2, 1}});
+  runtime.launch_index<history::number_cells>(4,
+                                              runtime.create_field<std::int32_t>("grid", grid)[grid.get_interiors()]);
   runtime.read(depth[tiles.get_whole()]);
   for (int step = 1; step <= step_count; ++step) {
     if (options.contains("loop-state")) runtime.register_loop_state(step);

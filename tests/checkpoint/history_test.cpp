@@ -69,12 +69,12 @@ TEST_P(HistoryTest, LongerRunContinuesFromTheFinalCheckpointIfItMatches) {
 
 TEST_P(HistoryTest, LongerRunTakesThePrecedingCheckpointAndSaysSo) {
   expect_output_from(1, {}, {"15", "request", "summary"});
-  EXPECT_THAT(list_names(), ElementsAre("final", "task-40"));
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-44"));
   expect_output_from(16, {"--resume"}, {"15", "request", "summary"});
-  EXPECT_THAT(list_names(), ElementsAre("final", "task-40"));
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-44"));
   const CommandResult result = expect_output_from(11, {"--resume"}, {"18", "request", "summary"});
-  EXPECT_THAT(result.standard_error, HasSubstr("from the checkpoint at task 40; cause: --resume takes the newest"));
-  EXPECT_THAT(list_names(), ElementsAre("final", "task-40"));
+  EXPECT_THAT(result.standard_error, HasSubstr("from the checkpoint at task 44; cause: --resume takes the newest"));
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-44"));
 }
 
 TEST_P(HistoryTest, RequestAfterTheLastStepLetsALongerRunRepeatNothing) {
@@ -82,7 +82,7 @@ TEST_P(HistoryTest, RequestAfterTheLastStepLetsALongerRunRepeatNothing) {
     expect_output_from(1, {"--overwrite"}, {"5", "request-end", "summary", option});
     expect_output_from(5, {"--resume"}, {"9", "request-end", "summary", option});
     expect_output_from(9, {"--resume"}, {"10", "request-end", "summary", option});
-    EXPECT_THAT(list_names(), ElementsAre("final", "task-40"));
+    EXPECT_THAT(list_names(), ElementsAre("final", "task-44"));
   }
 }
 
@@ -91,9 +91,9 @@ TEST_P(HistoryTest, RunThatMatchesNoCheckpointIsRefusedAndKeepsThem) {
   const CommandResult result = run_program({"--resume"}, {"7", "request", "summary"});
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error, HasSubstr("history_program.cpp:"));
-  EXPECT_THAT(run_program({"--resume-from", "spinup"}, {"15"}).standard_error, HasSubstr("final, task-40"));
+  EXPECT_THAT(run_program({"--resume-from", "spinup"}, {"15"}).standard_error, HasSubstr("final, task-44"));
   EXPECT_THAT(read_depth("final"), ElementsAre(15, 15));
-  EXPECT_THAT(read_depth("task-40"), ElementsAre(10, 10));
+  EXPECT_THAT(read_depth("task-44"), ElementsAre(10, 10));
 }
 
 TEST_P(HistoryTest, ResumeOfAFailedRunRepeatsNoLine) {
@@ -105,17 +105,17 @@ TEST_P(HistoryTest, ResumeOfAFailedRunRepeatsNoLine) {
 
 TEST_P(HistoryTest, KeepsNamedAndRecentCheckpointsAcrossResumes) {
   expect_output_from(1, {"--keep-checkpoints", "2"}, {"55", "request", "summary"});
-  EXPECT_THAT(list_names(), ElementsAre("final", "task-200", "task-160", "spin-up"));
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-204", "task-164", "spin-up"));
   expect_output_from(51, {"--resume"}, {"65", "request", "summary"});
-  EXPECT_THAT(list_names(), ElementsAre("final", "task-240", "task-200", "spin-up"));
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-244", "task-204", "spin-up"));
   EXPECT_THAT(read_depth("spin-up"), ElementsAre(20, 20));
 
   // A short branch does not delete the later checkpoints, and a long one replaces them.
   expect_output_from(21, {"--resume-from", "spin-up"}, {"25", "request", "summary"});
   EXPECT_THAT(read_depth("final"), ElementsAre(25, 25));
-  EXPECT_THAT(read_depth("task-240"), ElementsAre(60, 60));
-  expect_output_from(51, {"--resume-from", "task-200"}, {"85", "request", "summary"});
-  EXPECT_THAT(list_names(), ElementsAre("final", "task-320", "task-280", "spin-up"));
+  EXPECT_THAT(read_depth("task-244"), ElementsAre(60, 60));
+  expect_output_from(51, {"--resume-from", "task-204"}, {"85", "request", "summary"});
+  EXPECT_THAT(list_names(), ElementsAre("final", "task-324", "task-284", "spin-up"));
 }
 
 TEST_P(HistoryTest, ResumeRebuildsTheLostCopiesOfANamedCheckpoint) {
@@ -153,7 +153,8 @@ for name, array in xarray.open_zarr(sys.argv[1], chunks=None).items():
     print(name, array.dtype, array.values[-2:].tolist())
 )";
   EXPECT_EQ(run_command({"/usr/bin/python3", "-c", script, directory / "state.zarr"}).standard_output,
-            "depth float64 [20.0, 20.0]\ndepth_2 float32 [0.0, 0.0]\ntile_index int32 [[3, 0], [3, 1]]\n");
+            "depth float64 [20.0, 20.0]\ndepth_2 float32 [0.0, 0.0]\ngrid int32 [[20, 21, 22], [30, 31, "
+            "32]]\ntile_index int32 [[3, 0], [3, 1]]\n");
 }
 
 }  // namespace
