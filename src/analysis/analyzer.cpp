@@ -188,7 +188,7 @@ std::shared_ptr<TileOperations> Analyzer::plan_transfers(
   return operations;
 }
 
-AccessPlan* Analyzer::find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task) {
+inline AccessPlan* Analyzer::find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task) {
   LocalField& field = local_data_.get_field(access.get_field_key());
   const std::uint32_t key = registry_.resolve_point(access.get_subset_key(), point);
   if (!is_local_task) {
@@ -218,24 +218,27 @@ bool Analyzer::find_ghost_plans(LaunchView launch, std::uint64_t point, bool is_
 }
 
 void Analyzer::analyze_point(LaunchView launch, std::uint64_t point_index, std::uint32_t record_index) {
-  Point point{launch.get_action().get_position_offset() + point_index, static_cast<std::uint32_t>(point_index),
-              launch.get_action().get_owner()};
+  Point point{static_cast<std::uint32_t>(launch.get_action().get_position_offset() + point_index),
+              static_cast<std::uint32_t>(point_index), launch.get_action().get_owner()};
   if (launch.is_index()) {
     point.placement = place_task(registry_, launch, point_index);
     point.owner = local_data_.get_home(point.placement);
   }
   const bool is_local = point.owner == layout_.node_index;
   bool is_in_share = is_local;
+  bool has_remote_slices = !is_local;  // From the view of the task.
   point_plans_.clear();
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
-    is_in_share |=
-        point_plans_.emplace_back(find_relevant_plan(launch.get_access(index), point_index, is_local)) != nullptr;
+    const AccessPlan* plan =
+        point_plans_.emplace_back(find_relevant_plan(launch.get_access(index), point_index, is_local));
+    is_in_share |= plan != nullptr;
+    has_remote_slices = has_remote_slices || !plan->is_local;
   }
   if (registry_.has_ghost_cells()) is_in_share |= find_ghost_plans(launch, point_index, is_local);
   if (!is_in_share) return;
   if (!launch.is_index()) point.placement = place_task(registry_, launch, 0);
   if (!is_local) local_data_.add_remote_placement(point.placement);
-  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+  for (std::size_t index = 0; has_remote_slices && index < launch.get_access_count(); ++index) {
     // A write fetches too, so that elements which the task does not assign keep their values.
     if (point_plans_[index] != nullptr && !is_reduction(launch.get_access(index).get_privilege())) {
       fetch_slices(point, index, *point_plans_[index]);
@@ -286,9 +289,9 @@ bool Analyzer::add_padded_view(const TileView& view, std::size_t access_index, P
   }
   if (sources != nullptr && should_fill) {
     LocalData::get_view_segments(*sources);
-    for (const TileSlice& slice : sources->slices) links_.add_use(slice, false);
+    links_.add_uses(sources->slices, false);
   }
-  for (const TileSlice& slice : plan.slices) links_.add_use(slice, privilege != Privilege::read);
+  links_.add_uses(plan.slices, privilege != Privilege::read);
   if (padded.has_ghost_cells) links_.add_use(padded.ghost_slice, should_fill || privilege != Privilege::read);
   const std::size_t size = padded.get_stride(max_axis_count);
   draft_.views.push_back(should_fill
@@ -317,7 +320,7 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
     if (is_reduction(privilege)) {
       draft_.transfer_bytes += plan.element_count * plan.field->type.size;
     } else {
-      for (const TileSlice& slice : plan.slices) links_.add_use(slice, privilege != Privilege::read);
+      links_.add_uses(plan.slices, privilege != Privilege::read);
       const Segments& segments = LocalData::get_view_segments(plan);
       if (segments.is_contiguous()) direct_memory = segments.get_block().data();
     }
@@ -382,7 +385,6 @@ OperationPlan& Analyzer::add_transfer(OperationKind kind, const Point& point, st
   links_.finish_operation();
   draft_.transfer_bytes += slice.byte_count;
   return draft_.operations.emplace_back(OperationPlan{.kind = kind,
-
                                                       .position_offset = point.position_offset,
                                                       .placement = point.placement,
                                                       .peer = peer,

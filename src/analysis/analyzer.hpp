@@ -32,7 +32,7 @@ class Analyzer {
 
  private:
   struct Point {
-    std::uint64_t position_offset;
+    std::uint32_t position_offset;
     std::uint32_t index;
     std::uint32_t owner;
     Placement placement{};

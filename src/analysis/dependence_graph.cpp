@@ -26,7 +26,7 @@ void DependenceGraphBuilder::reset() {
   resources_.clear();
 }
 
-inline std::uint32_t DependenceGraphBuilder::find_history(Resource& resource) {
+[[gnu::always_inline]] inline History& DependenceGraphBuilder::find_history(Resource& resource) {
   std::uint32_t& index = resource.builder_indices[static_cast<std::size_t>(scope_)];
   if (index >= resources_.size() || resources_[index] != &resource) {
     index = static_cast<std::uint32_t>(resources_.size());
@@ -34,23 +34,31 @@ inline std::uint32_t DependenceGraphBuilder::find_history(Resource& resource) {
     if (histories_.size() == index) histories_.emplace_back();
     histories_[index].clear();
   }
-  return index;
+  return histories_[index];
 }
 
-void DependenceGraphBuilder::add_use(const TileSlice& slice, bool is_write) {
+void DependenceGraphBuilder::add_uses(std::span<const TileSlice> slices, bool is_write) {
   const std::uint32_t operation = get_operation();
-  const std::uint32_t history = find_history(*slice.resource);
-  const bool is_covered = histories_[history].find_conflicts(
-      slice.get_used_elements(), is_write, get_first_pending(), [&](std::uint64_t predecessor) {
-        graph_.distances.push_back(operation - static_cast<std::uint32_t>(predecessor));
-      });
-  uses_.push_back({&slice, operation, history, is_write, !is_covered && operation < window_size_});
+  const std::uint32_t first_pending = get_first_pending();
+  const auto add_edge = [&](std::uint64_t predecessor) {
+    graph_.distances.push_back(operation - static_cast<std::uint32_t>(predecessor));
+  };
+  for (std::size_t count = 0; !slices.empty(); slices = slices.subspan(count)) {
+    count = std::min(slices.size(), SliceUses::max_count);
+    bool is_covered = true;
+    for (const TileSlice& slice : slices.first(count))
+      is_covered &=
+          find_history(*slice.resource).find_conflicts(slice.get_used_elements(), is_write, first_pending, add_edge);
+    const bool is_entry = !is_covered && operation < window_size_;
+    uses_.push_back({{reinterpret_cast<std::uintptr_t>(slices.data()), is_write, is_entry, false, count}, operation});
+  }
 }
 
 void DependenceGraphBuilder::update_histories() {
   const std::uint32_t first_pending = get_first_pending();
   for (const Use use : std::span(uses_).subspan(std::exchange(finished_use_count_, uses_.size()))) {
-    histories_[use.history].add_use({use.slice->get_used_elements(), use.operation}, use.is_write, first_pending);
+    for (const TileSlice& slice : use.slices.get_slices())
+      get_history(slice).add_use({slice.get_used_elements(), use.operation}, use.slices.is_write, first_pending);
   }
 }
 
@@ -74,19 +82,19 @@ void DependenceGraphBuilder::append_graph(const DependenceGraph& graph) {
     const std::span<const std::uint32_t> distances = graph.get_distances(operation);
     graph_.distances.insert(graph_.distances.end(), distances.begin(), distances.end());
     for (const SliceUses use : graph.get_uses(operation)) {
-      for (const TileSlice& slice : use.get_slices()) {
-        if (use.is_entry) {
-          add_use(slice, use.is_write);
-        } else {
-          uses_.push_back({&slice, get_operation(), find_history(*slice.resource), use.is_write != 0, false});
-        }
+      if (use.is_entry) {
+        add_uses(use.get_slices(), use.is_write);
+        continue;
       }
+      for (const TileSlice& slice : use.get_slices()) find_history(*slice.resource);
+      uses_.push_back({use, get_operation()});
     }
     finish_distances();
   }
   update_histories();
   if (uses_.size() <= use_count_limit_) return;
-  std::erase_if(uses_, [first = get_first_pending()](Use use) { return !use.is_entry && use.operation < first; });
+  std::erase_if(uses_,
+                [first = get_first_pending()](Use use) { return !use.slices.is_entry && use.operation < first; });
   finished_use_count_ = uses_.size();
   use_count_limit_ = uses_.size() + uses_.size() / 4;
 }
@@ -99,19 +107,12 @@ const DependenceGraph& DependenceGraphBuilder::finish() {
     DependenceGraph::Offsets& offsets = graph_.offsets[operation];
     offsets.use = graph_.uses.size();
     for (; use != uses_.end() && use->operation == operation; ++use) {
-      const bool is_exit = operation >= first_pending && !histories_[use->history].is_replaced(operation);
-      if (!is_exit && !use->is_entry) continue;
-      if (is_exit) graph_.first_exit_operation = std::min(graph_.first_exit_operation, operation);
-      offsets.has_entry_use |= use->is_entry;
-      if (graph_.uses.size() != offsets.use) {
-        SliceUses& last = graph_.uses.back();
-        if (last.get_slices().data() + last.count == use->slice && last.is_write == use->is_write &&
-            last.is_entry == use->is_entry && last.is_exit == is_exit && last.count != SliceUses::max_count) {
-          ++last.count;
-          continue;
-        }
-      }
-      graph_.uses.push_back({reinterpret_cast<std::uintptr_t>(use->slice), use->is_write, use->is_entry, is_exit, 1});
+      SliceUses slices = use->slices;
+      const auto is_replaced = [&](const TileSlice& slice) { return get_history(slice).is_replaced(operation); };
+      slices.is_exit = operation >= first_pending && !std::ranges::all_of(slices.get_slices(), is_replaced);
+      if (slices.is_exit) graph_.first_exit_operation = std::min(graph_.first_exit_operation, operation);
+      offsets.has_entry_use |= slices.is_entry;
+      if (slices.is_exit || slices.is_entry) graph_.uses.push_back(slices);
     }
   }
   return graph_;

@@ -9,7 +9,8 @@
 
 namespace reprise {
 
-/// One operation's equal accesses to consecutive slices of an array, such as a whole halo.
+/// One operation's equal accesses to consecutive slices of an array, such as a whole halo. A flag is set if it
+/// holds for any of them.
 struct SliceUses {
   static constexpr std::uint64_t max_count = (1 << 13) - 1;
 
@@ -72,8 +73,9 @@ class DependenceGraphBuilder {
   DependenceGraphBuilder(Scope scope, std::uint32_t window_size) : scope_(scope), window_size_(window_size) {}
 
   void reset();
-  /// Adds an access to the current operation. `slice` must outlive the graph's use.
-  void add_use(const TileSlice& slice, bool is_write);
+  /// Adds an access to the current operation. `slices` must outlive the graph's use.
+  void add_uses(std::span<const TileSlice> slices, bool is_write);
+  void add_use(const TileSlice& slice, bool is_write) { add_uses({&slice, 1}, is_write); }
   void finish_operation();
   /// Appends a recorded sequence, turning its entry uses into edges where this sequence satisfies them.
   void append_graph(const DependenceGraph& graph);
@@ -82,14 +84,15 @@ class DependenceGraphBuilder {
 
  private:
   struct Use {
-    const TileSlice* slice;
+    SliceUses slices;  ///< `is_exit` is not set yet.
     std::uint32_t operation;
-    std::uint32_t history : 30;  ///< Index in `histories_`.
-    std::uint32_t is_write : 1;
-    std::uint32_t is_entry : 1;
   };
 
-  std::uint32_t find_history(Resource& resource);
+  /// Adds the history if `resource` has none yet.
+  History& find_history(Resource& resource);
+  History& get_history(const TileSlice& slice) {
+    return histories_[slice.resource->builder_indices[static_cast<std::size_t>(scope_)]];
+  }
   [[nodiscard]] std::uint32_t get_operation() const { return static_cast<std::uint32_t>(graph_.offsets.size() - 1); }
   [[nodiscard]] std::uint32_t get_first_pending() const {
     return std::max(get_operation() + 1, window_size_) - window_size_;

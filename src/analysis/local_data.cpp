@@ -162,10 +162,9 @@ std::unique_ptr<AccessPlan> LocalData::create_plan(LocalField& field, std::uint3
   if (!plan->layout) {
     const SubsetEntry& subset = registry_.get_subset(subset_key);
     const TileView& view = subset.view;
-    plan->layout =
-        view.kind == TileView::Kind::ghost_cells
-            ? std::make_shared<SubsetLayout>(field.partition, view.layout->list_ghost_cells(view.tile).sources)
-            : std::make_shared<SubsetLayout>(field.partition, subset.indices);
+    plan->layout = view.kind == TileView::Kind::ghost_cells
+                       ? new SubsetLayout(field.partition, view.layout->list_ghost_cells(view.tile).sources)
+                       : new SubsetLayout(field.partition, subset.indices);
   }
 
   plan->slices.reserve(plan->layout->get_regions().size());
@@ -200,8 +199,7 @@ void LocalData::prepare_home_slice(const AccessPlan& plan, TileSlice& slice) {
   slice.segments = create_segments(blocks);
 }
 
-const Segments& LocalData::get_view_segments(AccessPlan& plan) {
-  if (!plan.view_segments.is_empty()) return plan.view_segments;
+void LocalData::create_view_segments(AccessPlan& plan) {
   if (!plan.is_local) allocate_copies(plan);
   Blocks blocks;
   bool is_ordered = true;
@@ -215,7 +213,6 @@ const Segments& LocalData::get_view_segments(AccessPlan& plan) {
   }
   if (!is_ordered) order_blocks(plan.layout->get_regions(), plan.field->type.size, blocks);
   plan.view_segments = create_segments(blocks);
-  return plan.view_segments;
 }
 
 const PaddedView& LocalData::get_padded_view(AccessPlan& plan, const TileView& view) {

@@ -18,7 +18,7 @@
 namespace reprise {
 
 /// How one subset maps onto one field.
-struct AccessPlan {
+struct AccessPlan : Pooled<AccessPlan> {
   /// The memory behind a local task's view. Built when a local task first reads or writes through the plan.
   Segments view_segments;
   LocalField* field = nullptr;
@@ -26,7 +26,7 @@ struct AccessPlan {
   absl::InlinedVector<TileSlice, 1> slices;  ///< One for each region of `layout`.
   bool is_local = true;                      ///< This node is home to every slice.
   std::uint32_t share_version = 0;           ///< LocalData's when analysis last used the plan.
-  std::shared_ptr<const SubsetLayout> layout;
+  boost::intrusive_ptr<const SubsetLayout> layout;
   /// The remote slices in view order, so a remote halo needs no gathering.
   std::unique_ptr<std::byte[]> copy_storage;  // NOLINT(modernize-avoid-c-arrays)
   std::unique_ptr<PaddedView> padded_view;    ///< Replaces `view_segments` for a padded tile or an interior.
@@ -108,7 +108,10 @@ class LocalData {
   /// This node is `holder` or the slice's home. If it is both, the copy stands for ghost cells.
   Copy& get_copy(TileSlice& slice, std::uint32_t holder);
   /// The memory behind a local task's view. The first call allocates the copies of the remote slices.
-  static const Segments& get_view_segments(AccessPlan& plan);
+  static const Segments& get_view_segments(AccessPlan& plan) {
+    if (plan.view_segments.is_empty()) create_view_segments(plan);
+    return plan.view_segments;
+  }
   /// The same for the plan of `view`. If its tile is remote, the first call allocates a copy with room for ghost cells.
   static const PaddedView& get_padded_view(AccessPlan& plan, const TileView& view);
   /// Sets the segments of `slice`, whose home is this node, unless it has them.
@@ -129,6 +132,7 @@ class LocalData {
  private:
   struct RemovedMemory;
 
+  static void create_view_segments(AccessPlan& plan);
   LocalField& create_field(std::uint32_t key);
   void update_local_elements(LocalField& field);
   std::unique_ptr<AccessPlan> create_plan(LocalField& field, std::uint32_t subset_key);

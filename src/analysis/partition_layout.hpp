@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <boost/smart_ptr/intrusive_ptr.hpp>
+#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <memory>
 #include <vector>
 
@@ -36,7 +38,8 @@ class PartitionLayout {
 };
 
 /// The regions of one subset, in order of first appearance.
-class SubsetLayout {
+class SubsetLayout : public boost::intrusive_ref_counter<SubsetLayout, boost::thread_unsafe_counter>,
+                     public Pooled<SubsetLayout> {
  public:
   SubsetLayout(std::shared_ptr<PartitionLayout> partition, const IndexSet& indices);
   SubsetLayout(const SubsetLayout&) = delete;

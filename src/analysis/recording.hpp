@@ -29,14 +29,14 @@ enum class OperationKind : std::uint8_t {
 struct OperationPlan {
   OperationKind kind = OperationKind::task;
   Reduction reduction = Reduction::sum;
-  bool is_index = false;
-  bool is_plain = false;  ///< A task with no staged access, result or output file.
-  bool has_output = false;
+  bool is_index : 1 = false;
+  bool is_plain : 1 = false;  ///< A task with no staged access, result or output file.
+  bool has_output : 1 = false;
   std::uint16_t worker = 0;
   std::uint16_t access_count = 0;
   std::uint32_t point = 0;
   std::uint32_t record_index = 0;  ///< Among the fragment's local launch records.
-  std::uint64_t position_offset = 0;
+  std::uint32_t position_offset = 0;
   Placement placement{};  ///< Of the task, or of the task for which a transfer moves data.
 
   // A task has the first member of each union, and the other kinds have the second.

@@ -9,6 +9,8 @@
 #include <memory>
 #include <vector>
 
+#include "data/object_pool.hpp"
+
 namespace reprise {
 
 /// Gives equal entries the same key, so that a temporary that is created again matches the traces of its predecessor.
@@ -47,7 +49,7 @@ class InternTable {
     pinned_weight_ += entry.get_weight();
     const auto fingerprint = static_cast<std::uint16_t>(entry.hash >> 48);
     const bool has_recurred = std::exchange(seen_hashes_[entry.hash % seen_hashes_.size()], fingerprint) == fingerprint;
-    nodes_[key].reset(new Node{{}, key, has_recurred, 1, std::move(entry)});
+    nodes_[key].reset(new Node{{}, {}, key, has_recurred, 1, std::move(entry)});
     return {key, true};
   }
 
@@ -109,7 +111,7 @@ class InternTable {
   [[nodiscard]] std::size_t get_quarantined_count() const { return quarantined_keys_.size(); }
 
  private:
-  struct Node : boost::intrusive::list_base_hook<> {
+  struct Node : boost::intrusive::list_base_hook<>, Pooled<Node> {
     std::uint32_t key;
     bool is_worth_retaining;
     std::uint64_t pin_count;

@@ -1,6 +1,23 @@
 #include "execution/operation_issuer.hpp"
 
+#include "data/reduction.hpp"
+
 namespace reprise {
+namespace {
+
+/// The operation's part of Recording::transfer_bytes.
+std::size_t count_transfer_bytes(const OperationPlan& plan) {
+  if (plan.kind != OperationKind::task) return plan.slice->byte_count;
+  std::size_t bytes = 0;
+  for (std::size_t access = 0; access < plan.access_count; ++access) {
+    const AccessPlan* staged_plan = plan.get_staged_plan(access);
+    if (staged_plan != nullptr && is_reduction(plan.access_types[access].privilege))
+      bytes += staged_plan->element_count * plan.access_types[access].element.size;
+  }
+  return bytes;
+}
+
+}  // namespace
 
 std::span<const std::uint32_t> OperationIssuer::link_entry_uses(std::span<const std::uint32_t> distances,
                                                                 const DependenceGraph& links, std::size_t operation) {
@@ -24,8 +41,12 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
 
   const bool is_depth_first = loop_.has_long_tasks();
   scheduler_.set_depth_first(is_depth_first);
+  // A fragment ends only between launches, and one index launch can exceed the window of bytes many times.
+  const bool is_large = release.recording->transfer_bytes > options_.window_bytes;
+  const std::size_t batch_size = is_large ? 1 : std::max(options_.window_size / 8, 1U);
   for (std::size_t begin = 0; begin < plans.size();) {
-    const std::size_t end = std::min<std::size_t>(plans.size(), begin + std::max(options_.window_size / 8, 1U));
+    const std::size_t end = std::min(plans.size(), begin + batch_size);
+    if (is_large) loop_.wait_for_memory();
     loop_.wait_for_window(end - begin);
     for (; begin < end; ++begin) {
       const OperationPlan& plan = plans[begin];
@@ -38,16 +59,19 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
       if (options_.profiler != nullptr) [[unlikely]] {
         options_.profiler->record_issue(operation.index, plan, record, operation.position, distances);
       }
-      if (plan.is_plain && record->future_count == 0 && !is_depth_first) [[likely]] {
+      if (plan.kind == OperationKind::task && record->future_count == 0 && record->result == nullptr && !is_depth_first)
+          [[likely]] {
         scheduler_.enqueue(operation, plan.worker);
       } else {
         gate_operation(operation);
       }
     }
     scheduler_.publish();
+    if (is_large) loop_.call_when_retired(nullptr, count_transfer_bytes(plans[end - 1]));
   }
   loop_.end_release();
-  if (release.recording->transfer_bytes != 0) loop_.call_when_retired(nullptr, release.recording->transfer_bytes);
+  if (!is_large && release.recording->transfer_bytes != 0)
+    loop_.call_when_retired(nullptr, release.recording->transfer_bytes);
 }
 
 /// Holds the operation back until its message or its futures have arrived.

@@ -7,6 +7,8 @@ namespace reprise {
 namespace {
 
 constexpr std::size_t staging_alignment = 16;
+/// Otherwise every worker would keep a buffer of the largest view that it has ever staged.
+constexpr std::size_t max_retained_staging_bytes = std::size_t{16} << 20;
 
 std::size_t get_view_bytes(const OperationPlan& plan, std::size_t access) {
   return (plan.views[access].size & ~OperationPlan::staged_flag) * plan.access_types[access].element.size;
@@ -109,6 +111,7 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
       scatter_segments(plan.get_staged_plan(access)->view_segments, scratch.views[access].data);
     }
   }
+  if (scratch.staging.size() > max_retained_staging_bytes) scratch.staging = std::vector<std::byte>();
 }
 
 void OperationRunner::send_reduction(const OperationInput& input, std::size_t access, WorkerScratch& scratch) {

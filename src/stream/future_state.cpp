@@ -8,52 +8,6 @@
 #include "reprise/detail/values.hpp"
 
 namespace reprise {
-namespace {
-
-#ifdef __SANITIZE_ADDRESS__
-constexpr std::size_t pool_capacity = 0;  // Reuse would hide a use after free.
-#else
-constexpr std::size_t pool_capacity = 8192;
-#endif
-
-/// A stack of free blocks. Unlike a linked list, it lets the cache misses of consecutive allocations overlap. It has no
-/// destructor, because a static future may be released after the thread's destructors have run.
-struct StatePool {
-  void** blocks;
-  std::size_t count;
-  std::size_t capacity;  ///< 0 before and after the lifetime of the thread's PoolStorage.
-};
-[[gnu::tls_model("initial-exec")]] constinit thread_local StatePool pool{};
-
-class PoolStorage {
- public:
-  PoolStorage() { pool = {blocks_.data(), 0, blocks_.size()}; }
-  ~PoolStorage() {
-    for (void* block : std::span(blocks_).first(pool.count)) ::operator delete(block);
-    pool = {};
-  }
-
- private:
-  std::vector<void*> blocks_ = std::vector<void*>(pool_capacity);
-};
-
-[[gnu::noinline]] void* allocate_block(std::size_t size) {
-  thread_local const PoolStorage storage;
-  return ::operator new(size);
-}
-
-}  // namespace
-
-void* FutureState::operator new(std::size_t size) {
-  constexpr std::size_t prefetch_distance = 16;
-  if (pool.count > prefetch_distance) prefetch_memory(pool.blocks[pool.count - prefetch_distance], sizeof(FutureState));
-  return pool.count != 0 ? pool.blocks[--pool.count] : allocate_block(size);
-}
-
-void FutureState::operator delete(void* memory) {
-  if (pool.count == pool.capacity) return ::operator delete(memory);
-  pool.blocks[pool.count++] = memory;
-}
 
 void FutureState::throw_missing() const {
   throw Error(

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "data/object_pool.hpp"
 #include "reprise/data.hpp"
 #include "reprise/future.hpp"
 
@@ -18,7 +19,7 @@ using FutureHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<
 
 /// One node's state of a future. It is freed when neither the program nor the runtime refers to it. Only the issuing
 /// thread changes it; a task reads `value` after it is ready.
-struct FutureState final : detail::FutureHeader, FutureHook {
+struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState> {
   ElementType type;
 
   bool is_ready = false;     ///< `value` is complete on this node.
@@ -36,10 +37,6 @@ struct FutureState final : detail::FutureHeader, FutureHook {
   std::string value;  ///< For a list: entries (see append_entry) of the local points, keyed by stream position.
   std::vector<std::function<void()>> waiters;
   absl::InlinedVector<std::uint32_t, 2> destinations;  ///< Nodes to which the owner sends the value.
-
-  /// Every node creates a state for each launch that has a result, so the memory comes from a per-thread pool.
-  static void* operator new(std::size_t size);
-  static void operator delete(void* memory);
 
   /// Throws Error if `is_missing`.
   void check_usable() const {

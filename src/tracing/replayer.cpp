@@ -135,7 +135,7 @@ void Replayer::start_linking(Trace& trace, Tracer& tracer) {
   if (linking_ || !is_frequent || operation_count > max_trace_operations) return;
   if (trace.compiled && trace.compiled->recording_ids == ids) return;
   discard_links(trace);
-  const std::size_t max_link_bytes = options_.cache_bytes / 16;
+  const std::size_t max_link_bytes = options_.cache_bytes / 32;
   for (auto other = tracer.get_traces().begin(); link_bytes_ > max_link_bytes; ++other) {
     if (other == tracer.get_traces().end()) return;
     if (other->last_use_time < trace.previous_use_time) discard_links(*other);

@@ -15,7 +15,7 @@ class Replayer {
  public:
   struct Options {
     bool is_enabled = true;
-    std::size_t cache_bytes = 0;  ///< For recordings. Links may take a 16th of it in addition.
+    std::size_t cache_bytes = 0;  ///< For recordings. Links may take 1/32 of it in addition.
     std::uint32_t window_size = 0;
     /// Takes over memory that operations in flight may still use.
     std::function<void(std::shared_ptr<void>)> retain;

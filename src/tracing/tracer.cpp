@@ -13,7 +13,7 @@ constexpr std::uint64_t owner_mask =
 constexpr Chunker::Limits trace_limits{
     .mean_weight = 2048, .min_weight = 24576, .min_loop_weight = 0, .max_length = 2048};
 
-/// The window of bytes blocks only between fragments.
+/// The window of bytes blocks only between fragments. Each point counts as a byte, so position offsets fit 32 bits.
 constexpr std::size_t max_fragment_buffer_bytes = std::size_t{32} << 20;
 
 /// What a launch's first point can add to messages, private buffers and futures. A result of variable size may be
@@ -93,7 +93,7 @@ bool Tracer::add_to_draft(LaunchView launch) {
   draft_.add_launch(launch, token);
   draft_.last_token = options_.is_hash_constant ? 1 : token;
   draft_.ends_with_output = launch.has_output();
-  draft_buffer_bytes_ += estimate_buffer_bytes(registry_, launch) * launch.get_point_count();
+  draft_buffer_bytes_ += (estimate_buffer_bytes(registry_, launch) + 1) * launch.get_point_count();
   return fragment_chunker_.append(draft_.last_token, launch.get_position_count()) ||
          draft_buffer_bytes_ >= max_fragment_buffer_bytes;
 }
