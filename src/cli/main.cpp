@@ -80,6 +80,11 @@ void add_run_options(CLI::App& command, RunOptions& options) {
                    "Fail if a task accesses memory outside its views, or writes a read view");
   command.add_flag("--portable-math", options.is_math_portable,
                    "Use the math functions without FMA, which give equal bits on all x86-64 CPUs");
+  command
+      .add_option("--placement", options.placement,
+                  "Move tiles between nodes during the run, or keep consecutive blocks")
+      ->check(CLI::IsMember({"auto", "static"}))
+      ->capture_default_str();
   command.add_option("--tracing", options.tracing, "Find and replay repeated fragments")
       ->check(CLI::IsMember({"on", "off"}))
       ->capture_default_str();

@@ -94,6 +94,7 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   runtime.is_sequential = options.is_sequential;
   runtime.is_profiling = options.is_profiling;
   runtime.is_checked = options.is_checked;
+  runtime.is_placement_static = options.placement == "static";
   runtime.is_tracing = options.tracing == "on";
   runtime.worker_count = options.worker_count.value_or(std::max<std::size_t>(1, core_count / colocated_count));
   // On a single core, spinning would hold off the kernel's network processing and the agent.

@@ -19,6 +19,7 @@ struct RunOptions {
   bool is_profiling = false;
   bool is_checked = false;
   std::string tracing = "on";
+  std::string placement = "auto";
   std::string transport = "auto";
   std::vector<std::string> runtime_options;  ///< [NODE:]NAME=VALUE
   std::string output_location = "auto";

@@ -144,10 +144,15 @@ void RunRecorder::write_status() {
 void RunRecorder::write_report() const {
   const Json recoveries = Json::parse(cluster::format_recoveries(outcome_->recoveries));
   const cluster::RunReport& report = outcome_->report;
+  const Json migrations{{"count", report.migrations.count},
+                        {"tile_count", report.migrations.tile_count},
+                        {"bytes", report.migrations.bytes},
+                        {"seconds", to_seconds(report.migrations.duration)}};
   const std::string text = format_json({{"tasks_issued", report.tasks_analyzed + report.tasks_replayed},
                                         {"tasks_analyzed", report.tasks_analyzed},
                                         {"tasks_replayed", report.tasks_replayed},
                                         {"peak_rss_bytes", report.peak_rss_bytes},
+                                        {"migrations", migrations},
                                         {"recoveries", recoveries}});
   if (!write_all(cluster::open_descriptor(options_.report_path, O_WRONLY | O_CREAT | O_TRUNC).get(), text)) {
     throw std::system_error(errno, std::generic_category(), "cannot write " + options_.report_path);

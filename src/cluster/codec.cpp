@@ -22,7 +22,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replacement, epoch, workers, tasks_per_hour, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowNode, slowdown, run_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplacementHistory, run_time, pending, slow_nodes, work_ratios,
                                                 wasted_time, ineffective_replacement_count, backoff_end_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes, migrations)
 // The state files of release 0.1.0 lack `replacements`.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
                                                 kill_count, link_failure_count, excluded_nodes, replacements,

@@ -37,6 +37,10 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
 void merge_reports(RunReport& total, const RunReport& part) {
   total.tasks_analyzed += part.tasks_analyzed;
   total.tasks_replayed += part.tasks_replayed;
+  total.migrations.count += part.migrations.count;
+  total.migrations.tile_count += part.migrations.tile_count;
+  total.migrations.bytes += part.migrations.bytes;
+  total.migrations.duration += part.migrations.duration;
   total.peak_rss_bytes = std::max(total.peak_rss_bytes, part.peak_rss_bytes);
 }
 

@@ -51,6 +51,7 @@ struct RunReport {
   std::uint64_t tasks_analyzed = 0;
   std::uint64_t tasks_replayed = 0;
   std::uint64_t peak_rss_bytes = 0;
+  MigrationTotals migrations{};  ///< Only rank 0 contributes them.
 };
 
 /// What one epoch passes on to the next, besides the checkpoint.

@@ -191,7 +191,8 @@ void ProgramMonitor::request_checkpoint(CheckpointService::Request request) {
 }
 
 RunReport ProgramMonitor::get_run_report() const {
-  return {report_.tasks_analyzed, report_.tasks_replayed, exit_ ? exit_->peak_rss_bytes : 0};
+  return {report_.tasks_analyzed, report_.tasks_replayed, exit_ ? exit_->peak_rss_bytes : 0,
+          rank_ == 0 ? report_.migrations : MigrationTotals{}};
 }
 
 void ProgramMonitor::fill_progress(SubtreeProgress& progress) const {

@@ -7,12 +7,13 @@ namespace reprise {
 
 // Every member listed here can be set with `--option NAME=VALUE`, so the hooks for tests are left out.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worker_count, is_sequential, is_tracing,
-                                   may_spin, mean_fragment_length, trace_cache_bytes, window_size, window_bytes,
-                                   peer_credit_bytes, stall_report_interval, is_checked, is_profiling,
+                                   is_placement_static, may_spin, mean_fragment_length, trace_cache_bytes, window_size,
+                                   window_bytes, peer_credit_bytes, stall_report_interval, is_checked, is_profiling,
                                    profile_event_limit)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, tasks_analyzed, tasks_replayed, mismatch_count,
-                                   boundary_digest, is_fast_forwarding, is_final, elapsed_time, idle_time, issue_time,
-                                   loop_task_count, is_finishing, field_bytes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationTotals, count, tile_count, bytes, duration)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, migrations, tasks_analyzed, tasks_replayed,
+                                   mismatch_count, boundary_digest, is_fast_forwarding, is_final, elapsed_time,
+                                   idle_time, issue_time, loop_task_count, is_finishing, field_bytes)
 
 // A launcher encodes every node's address for every agent, and a string costs far less than an object.
 inline void to_json(nlohmann::json& document, const Address& address) { document = format_address(address); }

@@ -1,1 +1,2 @@
 reprise_add_test(balancer_test SOURCES balancer_test.cpp LABEL sanitize)
+reprise_add_test(placement_command_test SOURCES placement_command_test.cpp DEPENDS reprise_cli reprise-bench)
