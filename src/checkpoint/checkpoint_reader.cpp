@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "checkpoint/retention.hpp"
@@ -26,7 +27,7 @@ auto get_location(const TileEntry& tile) {
 }  // namespace
 
 CheckpointReader::CheckpointReader(Platform& platform, const StorageClientOptions& options)
-    : store_(platform, options), id_(options.resume_record->id) {
+    : store_(platform, options), id_(options.resume_record->id), node_id_(options.members[options.node_index].id) {
   const ManifestLocation location = get_manifest_location(*options.resume_record);
   insert_packs(packs_, location.packs);
   manifest_ = decode<Manifest>(store_.read_relayed_blob(packs_, location.manifest));
@@ -74,7 +75,15 @@ std::vector<TileEntry> CheckpointReader::find_tiles(std::span<const TileKey> key
   for (const TileKey& key : keys) tile_indices.insert(key.tile);
 
   std::vector<TileEntry> tiles;
-  for (std::size_t shard_index = 0; shard_index < manifest_.shards.size() && !missing_keys.empty(); ++shard_index) {
+  // The node's own shard usually has all of its tiles, and then no other node is asked.
+  std::vector<std::size_t> shard_order(manifest_.shards.size());
+  std::iota(shard_order.begin(), shard_order.end(), 0);
+  std::ranges::stable_partition(shard_order, [this](std::size_t index) {
+    const Blob& blocks = manifest_.shards[index].index;
+    return !blocks.empty() && is_holder(get_pack(packs_, blocks.front().pack), node_id_);
+  });
+  for (const std::size_t shard_index : shard_order) {
+    if (missing_keys.empty()) break;
     const Shard& shard = manifest_.shards[shard_index];
     if (!may_contain_any(shard, tile_indices)) continue;
     auto& entries = shard_indices_[shard_index];

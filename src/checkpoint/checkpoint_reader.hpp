@@ -31,6 +31,7 @@ class CheckpointReader {
 
   ReplicatedStore store_;
   CheckpointId id_;
+  NodeId node_id_;
   Manifest manifest_;
   PackTable packs_;
   ShardContents loaded_contents_;

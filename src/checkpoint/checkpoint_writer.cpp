@@ -52,12 +52,23 @@ void CheckpointWriter::send_report(const Report& report) {
   store_.post_message(get_report_parent(options_.node_index), get_report_topic(options_.node_index), encode(report));
 }
 
+// A holder has the pack on its own disk, and already exchanges copies with the other holders.
+bool CheckpointWriter::is_repaired_here(const Pack& pack) const {
+  const auto& members = options_.members;
+  for (const NodeId holder : pack.holders) {
+    const auto member = std::ranges::find(members, holder, &StoragePeer::id);
+    if (member != members.end()) return member - members.begin() == options_.node_index;
+  }
+  return pack.checksum[0] % members.size() == options_.node_index;
+}
+
 void CheckpointWriter::repair_checkpoint(Manifest manifest, ShardContents loaded_contents) {
   previous_contents_ = std::move(loaded_contents);
   if (is_root()) outputs_.resume_catalog(store_, manifest);
   // One attempt is enough: the next checkpoint rewrites the tiles, and waits for the inherited packs.
   Report own_report;
-  for (std::size_t index = options_.node_index; index < manifest.packs.size(); index += options_.members.size()) {
+  for (std::size_t index = 0; index < manifest.packs.size(); ++index) {
+    if (!is_repaired_here(manifest.packs[index])) continue;
     own_report.is_complete &= store_.repair_copies(manifest.packs[index]).is_success;
     own_report.packs.push_back(manifest.packs[index]);
   }
@@ -81,10 +92,9 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest, ShardContents loaded
 void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& report) {
   PackTable packs;
   insert_packs(packs, manifest.packs);
-  std::size_t index = 0;
   for (const OutputSegment& segment : manifest.output_segments) {
     for (Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, segment.packs))) {
-      if (index++ % options_.members.size() != options_.node_index || store_.is_released(pack)) continue;
+      if (!is_repaired_here(pack) || store_.is_released(pack)) continue;
       const bool is_repaired = store_.repair_copies(pack).is_success;
       if (is_repaired) report.output_packs.push_back(std::move(pack));
       report.is_complete &= is_repaired;

@@ -93,7 +93,7 @@ std::string read_chunk(File& file, std::uint64_t offset) { return file.read(head
 void remove_superseded_packs(Disk& disk, const Path& directory, const CommitRecord& record,
                              const std::function<bool(const std::string& name)>& is_referenced) {
   if (!disk.exists(directory)) return;
-  const std::regex pattern(R"((?:output-)?(\d+)-(\d+)-[0-9a-f]{32}\.pack(\..*\.tmp)?)");
+  static const std::regex pattern(R"((?:output-)?(\d+)-(\d+)-[0-9a-f]{32}\.pack(\..*\.tmp)?)");
   for (const std::string& name : disk.list_directory(directory)) {
     if (is_referenced(name)) continue;
     const auto origin = parse_file_name(name, pattern);

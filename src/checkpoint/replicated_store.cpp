@@ -112,7 +112,7 @@ Reply ReplicatedStore::add_copies(Pack& pack, const PackContent& content) {
 std::vector<Reply> ReplicatedStore::upload_pack(const std::vector<StoragePeer>& servers, const Pack& pack,
                                                 const PackContent& content) {
   std::vector<Reply> replies(servers.size(), Reply{true, {}});
-  const bool is_large = pack.size >= max_pack_bytes * 3 / 4;
+  const bool is_large = pack.size >= 2 * large_chunk_bytes;
   const std::size_t chunk_bytes = is_large ? large_chunk_bytes : small_chunk_bytes;
   Request request{.operation = Operation::write_chunk, .epoch = options_.epoch, .pack = pack};
   for (; request.index < content.get_size(); request.index += chunk_bytes) {

@@ -56,7 +56,7 @@ class ReplicatedStore {
   /// Calls `attempt` with increasing pauses until it succeeds, and returns its data. Tells the observer that
   /// `activity` is waiting if that takes long.
   std::string retry_until_success(std::string_view activity, const std::function<Reply()>& attempt);
-  /// Limits the uploads of nearly full packs, which only large checkpoints and files have. 0 means no limit.
+  /// Limits the uploads of packs with several large chunks. 0 means no limit.
   void set_upload_rate(std::uint64_t bytes_per_second) { upload_rate_ = bytes_per_second; }
   void cancel() { channel_.cancel(); }
 

@@ -20,6 +20,10 @@
 namespace reprise::storage {
 namespace {
 
+/// Fetching and decoding a larger manifest takes every node milliseconds, so frequent checkpoints share one collection.
+constexpr std::uint64_t max_small_manifest_bytes = std::uint64_t{32} << 10;
+constexpr Duration large_manifest_collection_interval = std::chrono::seconds(10);
+
 class Server final : public StorageServer {
  public:
   Server(Platform& platform, std::unique_ptr<Listener> listener, StorageServerOptions options)
@@ -250,9 +254,13 @@ class Server final : public StorageServer {
     const auto peers = begin_relay_job();
     if (is_superseded(record)) return;
     if (options_.is_directory_shared && (peers->empty() || peers->front().id != options_.id)) return;
+    const ManifestLocation location = get_manifest_location(record);
+    if (record.id.kind == CheckpointKind::automatic && get_total_size(location.manifest) > max_small_manifest_bytes &&
+        clock_.get_time() < next_collection_time_)
+      return;
+    next_collection_time_ = clock_.get_time() + large_manifest_collection_interval;
     relay_.clear_cache();
 
-    const ManifestLocation location = get_manifest_location(record);
     PackTable packs;
     insert_packs(packs, location.packs);
     const auto fetch_blob = [&](const Blob& blob) {
@@ -302,6 +310,7 @@ class Server final : public StorageServer {
   std::vector<std::pair<ConnectionId, Reply>> relayed_replies_;
 
   OutputPackSet output_packs_;
+  Duration next_collection_time_{0};  ///< Used by the relay thread.
   BlockRelay relay_;
   JobQueue relay_jobs_;
   std::unique_ptr<Thread> thread_;
