@@ -10,6 +10,12 @@
 namespace reprise {
 namespace {
 
+NodeContext create_worker_context(Platform& platform, const ProgramConfig& config,
+                                  const std::shared_ptr<AgentLink>& link);
+/// The result has no `checkpoints` if the checkpoint has been deleted.
+NodeContext create_follower_context(Platform& platform, const ProgramConfig& config,
+                                    const std::shared_ptr<AgentLink>& link);
+
 class LinkSupervisor final : public Supervisor, public StorageObserver {
  public:
   LinkSupervisor(Platform& platform, std::shared_ptr<AgentLink> link, const ProgramConfig& config)
@@ -26,13 +32,18 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
     return is_copy;
   }
   NodeContext stand_by(std::uint64_t position, bool may_fork) override {
-    ProgramConfig config;
     if (!is_copy_) link_->send_message(StandbyReady{position, epoch_});
-    // A standby that gets a rank first makes its successor, so that the next failure finds one too.
-    do {
-      config = link_->wait_for_config();
-    } while (!config.is_follower && may_fork && fork_standby(position));
-    return create_supervised_context(platform_, std::move(config), link_, position);
+    return find_context(link_->wait_for_config(), position, may_fork);
+  }
+  NodeContext find_context(ProgramConfig config, std::uint64_t position, bool may_fork) {
+    for (;; config = link_->wait_for_config()) {
+      // A standby that gets a rank first makes its successor, so that the next failure finds one too.
+      if (!config.is_follower && may_fork && fork_standby(position)) continue;
+      NodeContext context =
+          (config.is_follower ? create_follower_context : create_worker_context)(platform_, config, link_);
+      if (context.checkpoints) return context;
+      link_->send_message(StandbyReady{position, 0, false});
+    }
   }
   void report_progress(const NodeReport& report) override {
     if (epoch_ != 0) link_->send_message(report);
@@ -184,21 +195,22 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   return context;
 }
 
+NodeContext create_follower_context(Platform& platform, const ProgramConfig& config,
+                                    const std::shared_ptr<AgentLink>& link) {
+  NodeContext context;
+  context.options = config.options;
+  context.clock = &platform.get_clock();
+  context.supervisor = std::make_shared<LinkSupervisor>(platform, link, config);
+  context.checkpoints = open_followed_checkpoint(platform, config);
+  context.is_follower = true;
+  return context;
+}
+
 }  // namespace
 
-NodeContext create_supervised_context(Platform& platform, ProgramConfig config, const std::shared_ptr<AgentLink>& link,
-                                      std::uint64_t position) {
-  for (; config.is_follower; config = link->wait_for_config()) {
-    NodeContext context;
-    context.options = config.options;
-    context.clock = &platform.get_clock();
-    context.supervisor = std::make_shared<LinkSupervisor>(platform, link, config);
-    context.checkpoints = open_followed_checkpoint(platform, config);
-    context.is_follower = true;
-    if (context.checkpoints) return context;
-    link->send_message(StandbyReady{position, 0, false});
-  }
-  return create_worker_context(platform, config, link);
+NodeContext create_supervised_context(Platform& platform, const ProgramConfig& config,
+                                      const std::shared_ptr<AgentLink>& link) {
+  return LinkSupervisor(platform, link, config).find_context(config, 0, false);
 }
 
 }  // namespace reprise

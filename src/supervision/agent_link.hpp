@@ -136,9 +136,9 @@ class AgentLink {
   virtual bool fork_standby(std::uint64_t /*position*/) { return false; }
 };
 
-/// If `config` is that of a follower whose checkpoint has been deleted, this stands by at `position` for another one.
-NodeContext create_supervised_context(Platform& platform, ProgramConfig config, const std::shared_ptr<AgentLink>& link,
-                                      std::uint64_t position = 0);
+/// If `config` is that of a follower whose checkpoint has been deleted, this blocks for another one.
+NodeContext create_supervised_context(Platform& platform, const ProgramConfig& config,
+                                      const std::shared_ptr<AgentLink>& link);
 
 /// The number of cores in this process's affinity mask, or its container's CPU quota if that is less.
 std::uint32_t get_allowed_core_count();

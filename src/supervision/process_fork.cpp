@@ -21,9 +21,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration pause_timeout = std::chrono::milliseconds(10);
+constexpr Duration pause_timeout = std::chrono::milliseconds(5);
 /// A thread can be parked with a mutex that another one needs, and then only a new attempt helps.
-constexpr int max_pause_attempt_count = 5;
+constexpr int max_pause_attempt_count = 7;
 
 /// How the copy replaces one descriptor of the program.
 struct Replacement {
@@ -118,7 +118,7 @@ bool fork_standby_process(std::uint64_t position) {
   if (getpgrp() != getpid()) throw std::runtime_error("a wrapper has started the program without exec");
   std::cout.flush();
   std::fflush(nullptr);
-  for (int count = 1; !pause_background_threads(count * pause_timeout); ++count) {
+  for (int count = 1; !pause_background_threads(pause_timeout * (1 << count)); ++count) {
     if (count == max_pause_attempt_count) throw std::runtime_error("a background thread stays busy");
   }
   try {

@@ -4,7 +4,8 @@ foreach(program step_program counter_program)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
 
-reprise_add_test(cluster_logic_test SOURCES epoch_plan_test.cpp output_tracker_test.cpp state_file_test.cpp
+reprise_add_test(cluster_logic_test SOURCES epoch_plan_test.cpp fast_recovery_test.cpp
+                 output_tracker_test.cpp state_file_test.cpp
                  slow_worker_test.cpp LIBRARIES reprise_cluster LABEL sanitize)
 reprise_add_test(etcd_test SOURCES etcd_test.cpp LIBRARIES reprise_cluster_system)
 reprise_add_test(command_test SOURCES command_test.cpp standard_output_test.cpp

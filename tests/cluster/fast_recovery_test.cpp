@@ -1,0 +1,96 @@
+#include <gmock/gmock.h>
+
+#include "cluster/checkpoint_schedule.hpp"
+#include "cluster/succession.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+
+AgentConfig create_adaptive_config(std::size_t node_count) {
+  AgentConfig config;
+  config.nodes.resize(node_count);
+  config.failure_timeout = get_default_failure_timeout(node_count);
+  config.is_failure_timeout_adaptive = true;
+  return config;
+}
+
+Duration get_settled_duration(FailureTimeout& timeout) {
+  for (int count = 0; count < 60; ++count) timeout.handle_tick();
+  return timeout.get_duration();
+}
+
+TEST(FailureTimeout, FollowsTheDelaysWithinItsBounds) {
+  const AgentConfig config = create_adaptive_config(800);
+  FailureTimeout timeout(config);
+  EXPECT_EQ(timeout.get_duration(), 10s);
+  EXPECT_EQ(get_settled_duration(timeout), 1500ms);
+  timeout.add_gap(30s);
+  EXPECT_EQ(timeout.get_duration(), 1500ms);
+  timeout.add_gap(1500ms);
+  EXPECT_EQ(timeout.get_duration(), 3500ms);
+  timeout.set_remote_delay(9s);
+  EXPECT_EQ(timeout.get_duration(), 10s);
+}
+
+TEST(FailureTimeout, StaysLongOnAnOversubscribedMachineAndWhenTheUserSetsIt) {
+  AgentConfig config = create_adaptive_config(60);
+  FailureTimeout timeout(config);
+  EXPECT_EQ(get_settled_duration(timeout), 1s);
+  config.core_percent = 3;
+  EXPECT_EQ(timeout.get_duration(), 4s);
+  config.is_failure_timeout_adaptive = false;
+  config.failure_timeout = 20s;
+  EXPECT_EQ(timeout.get_duration(), 20s);
+}
+
+TEST(CheckpointSchedule, KeepsTheCostWithinItsBound) {
+  CheckpointSchedule schedule(0s);
+  EXPECT_FALSE(schedule.take_request(500ms, 1ms));
+  EXPECT_FALSE(schedule.take_request(4900ms, 100ms));
+  EXPECT_TRUE(schedule.take_request(5s, 100ms));
+  schedule.handle_acknowledgement();  // Of the resumed checkpoint.
+  EXPECT_FALSE(schedule.take_request(20s, 1ms));
+  schedule.handle_snapshot_end(20s);
+  schedule.handle_commit_request(23s);
+  schedule.handle_acknowledgement();
+  EXPECT_FALSE(schedule.take_request(28s, 1ms)) << "the disks are slow";
+  EXPECT_TRUE(schedule.take_request(29s, 1ms));
+}
+
+TEST(CheckpointCostMeter, IgnoresOneOutlierAndScalesWithTheShareOfACore) {
+  CheckpointCostMeter meter(50, 1s);
+  EXPECT_GT(meter.get_cost(128 << 20), 500ms);
+  meter.add_checkpoint(1010ms);
+  meter.add_checkpoint(3s);
+  EXPECT_EQ(meter.get_cost(128 << 20), 24ms);
+}
+
+/// Nodes 0 to 3 are the workers, and 4 and 5 the spares. Returns no workers unless `leader` requests a succession.
+std::vector<NodeId> plan_workers(NodeId leader, Failure::Kind kind, NodeId suspect,
+                                 std::vector<NodeId> lagging_spares) {
+  AgentConfig config = create_adaptive_config(6);
+  config.id = leader;
+  config.target_worker_count = 4;
+  EpochState state;
+  state.spares = {{4, 0}, {5, 0}};
+  state.lagging_spares = std::move(lagging_spares);
+  const auto request = plan_succession(config, {{0, 0}, {1, 0}, {2, 0}, {3, 0}}, state, {0, kind, suspect, "", {}});
+  return request ? get_node_ids(request->workers) : std::vector<NodeId>();
+}
+
+TEST(Succession, FillsTheVacantRankWithASpareThatIsReadyOrWithTheLastWorker) {
+  using Kind = Failure::Kind;
+  EXPECT_THAT(plan_workers(0, Kind::node_silent, 1, {}), ElementsAre(0, 4, 2, 3));
+  EXPECT_THAT(plan_workers(0, Kind::node_silent, 1, {4}), ElementsAre(0, 5, 2, 3));
+  EXPECT_THAT(plan_workers(0, Kind::node_lost, 1, {4, 5}), ElementsAre(0, 3, 2));
+  EXPECT_THAT(plan_workers(0, Kind::program_killed, 1, {}), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(plan_workers(1, Kind::node_lost, 0, {}), ElementsAre(4, 1, 2, 3));
+  EXPECT_THAT(plan_workers(1, Kind::node_lost, 2, {}), ElementsAre());
+  EXPECT_THAT(plan_workers(0, Kind::link_silent, 2, {}), ElementsAre());
+}
+
+}  // namespace
+}  // namespace reprise::cluster

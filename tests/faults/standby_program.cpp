@@ -1,0 +1,60 @@
+// standby_program DIRECTORY STEP_COUNT [MODE]: a program that shows how it was recovered. Each start appends a byte to
+// DIRECTORY/starts. Each step reads its argument from the open file DIRECTORY/input, and uses a temporary subset and
+// field. MODE is "loop-state", "thread", or "scratch", whose arguments change if DIRECTORY/scratch appears.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <reprise/reprise.hpp>
+#include <thread>
+
+namespace {
+
+using Word = std::uint64_t;
+constexpr std::size_t tile_count = 8;
+
+Word mix_tiles(reprise::Write<Word> output, reprise::Read<Word> neighbour, Word previous_sum, Word salt) {
+  usleep(500);
+  return output[0] = (neighbour[0] ^ neighbour[0] >> 29 ^ previous_sum) * 6364136223846793005U + salt;
+}
+
+void copy_first_element(reprise::Write<Word> output, reprise::Read<Word> input) { output[0] = input[0]; }
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  const std::filesystem::path directory = arguments[1];
+  const int step_count = std::stoi(arguments[2]);
+  const std::string mode = argument_count > 3 ? arguments[3] : "";
+  std::ofstream(directory / "starts", std::ios::app) << '.';
+  const bool had_scratch_file = exists(directory / "scratch");
+  const int input = open((directory / "input").c_str(), O_RDONLY);
+  if (mode == "thread") std::thread([] { pause(); }).detach();
+
+  reprise::Runtime runtime;
+  const reprise::Partition tiles = runtime.create_partition(tile_count, tile_count);
+  auto current = runtime.create_field<Word>("current", tiles);
+  auto next = runtime.create_field<Word>("next", tiles);
+  auto sum = runtime.launch<mix_tiles>(current[tiles[0]], next[tiles[0]], Word{0}, Word{1});
+  for (int step = 0; step < step_count; ++step) {
+    if (mode == "loop-state") runtime.register_loop_state(step, current, next, sum);
+    Word salt = mode == "scratch" && exists(directory / "scratch") != had_scratch_file ? 1U << 8 : 0;
+    if (mode != "loop-state" && read(input, &salt, 1) != 1) return 3;
+    std::vector<reprise::Future<Word>> values;
+    for (std::size_t tile = 0; tile < tile_count; ++tile)
+      values.push_back(
+          runtime.launch<mix_tiles>(next[tiles[tile]], current[tiles[(tile + 1) % tile_count]], sum, salt + tile));
+    std::swap(current, next);
+    sum = runtime.reduce(reprise::Reduction::sum, values);
+    const auto subset =
+        runtime.create_subset(std::array<std::size_t, 4>{step % 8U, step / 8 % 8U, step / 64 % 8U, step / 512 % 8U});
+    const auto temporary = runtime.create_field<Word>("temporary", tiles);
+    runtime.launch<copy_first_element>(temporary[tiles[0]], current[subset]);
+    runtime.destroy(temporary);
+    runtime.destroy(subset);
+    if (step % 10 == 0) std::printf("step %d sum %s\n", step, std::to_string(runtime.wait(sum)).c_str());
+  }
+  std::printf("checksum %s\n", std::to_string(runtime.compute_checksum()).c_str());
+}
