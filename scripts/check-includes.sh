@@ -21,4 +21,10 @@ if grep -rl 'fmt::join' benchmarks bindings examples src tests | xargs grep -L '
   echo "The files above use fmt::join, so they must include <fmt/ranges.h>" >&2
   status=1
 fi
+# Two classes of one name link without an error, and corrupt memory wherever their inline functions are not inlined.
+mapfile -t headers < <(find include src -name '*.hpp')
+if awk '/^namespace /{ scope = $2 } /^(class|struct) [A-Za-z]+ /{ print scope "::" $2 }' "${headers[@]}" | sort | uniq -d | grep .; then
+  echo "Several headers define the classes above" >&2
+  status=1
+fi
 exit "$status"

@@ -14,7 +14,7 @@ constexpr std::size_t max_pooled_bytes = std::size_t{32} << 20;
 
 }  // namespace
 
-BufferPool::Buffer BufferPool::acquire_buffer(std::size_t min_capacity) {
+QueueBufferPool::Buffer QueueBufferPool::acquire_buffer(std::size_t min_capacity) {
   for (auto entry = buffers_.end(); entry != buffers_.begin();) {
     if ((--entry)->capacity < min_capacity) continue;
     Buffer buffer = std::move(*entry);
@@ -26,7 +26,7 @@ BufferPool::Buffer BufferPool::acquire_buffer(std::size_t min_capacity) {
   return {std::make_unique_for_overwrite<char[]>(capacity), capacity};
 }
 
-void BufferPool::release_buffer(Buffer buffer) {
+void QueueBufferPool::release_buffer(Buffer buffer) {
   if (buffer.capacity == 0) return;
   total_capacity_ += buffer.capacity;
   buffers_.push_back(std::move(buffer));
@@ -48,7 +48,7 @@ void ByteQueue::make_space(std::size_t size) {
   if (bytes.size() <= start_ && bytes.size() + size <= buffer_.capacity) {
     std::memcpy(buffer_.bytes.get(), bytes.data(), bytes.size());
   } else {
-    BufferPool::Buffer buffer = pool_->acquire_buffer(bytes.size() + std::max(size, bytes.size() / 2));
+    QueueBufferPool::Buffer buffer = pool_->acquire_buffer(bytes.size() + std::max(size, bytes.size() / 2));
     bytes.copy(buffer.bytes.get(), bytes.size());
     pool_->release_buffer(std::exchange(buffer_, std::move(buffer)));
   }

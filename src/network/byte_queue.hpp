@@ -10,7 +10,7 @@ namespace reprise {
 
 /// Keeps a bounded number of unused buffers, so that steady traffic allocates nothing and idle connections hold
 /// nothing.
-class BufferPool {
+class QueueBufferPool {
  public:
   struct Buffer {
     std::unique_ptr<char[]> bytes;  ///< Uninitialized, so that unused pages cost no memory.
@@ -58,7 +58,7 @@ class PartReader {
 /// A contiguous FIFO of bytes, whose buffer comes from a pool.
 class ByteQueue {
  public:
-  explicit ByteQueue(BufferPool& pool) : pool_(&pool) {}
+  explicit ByteQueue(QueueBufferPool& pool) : pool_(&pool) {}
 
   /// Returns `size` bytes after the end of the queue. Invalidates earlier views.
   std::span<char> reserve(std::size_t size) {
@@ -77,8 +77,8 @@ class ByteQueue {
  private:
   void make_space(std::size_t size);
 
-  BufferPool* pool_;
-  BufferPool::Buffer buffer_;
+  QueueBufferPool* pool_;
+  QueueBufferPool::Buffer buffer_;
   std::size_t start_ = 0;
   std::size_t end_ = 0;
 };

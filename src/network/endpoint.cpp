@@ -25,7 +25,7 @@ constexpr std::size_t max_copied_frame_bytes = 4000;
 using Parts = std::span<const std::string_view>;
 
 struct Connection {
-  explicit Connection(BufferPool& pool) : reader(pool), queue(pool) {}
+  explicit Connection(QueueBufferPool& pool) : reader(pool), queue(pool) {}
   [[nodiscard]] std::size_t get_queued_bytes() const { return is_open ? queue.get_size() : early_frame_bytes; }
 
   ConnectionId id = 0;
@@ -352,7 +352,7 @@ class Endpoint::State {
   Platform& platform_;
   Credentials credentials_;
   EndpointOptions options_;
-  BufferPool pool_;
+  QueueBufferPool pool_;
   std::unique_ptr<Poller> poller_;
   std::unique_ptr<Listener> listener_;
   std::function<void()> clear_wake_source_;

@@ -45,7 +45,7 @@ class FrameEncoder {
 /// Reassembles and verifies frames. It holds a buffer only while it has undelivered bytes.
 class FrameReader {
  public:
-  explicit FrameReader(BufferPool& pool, std::uint64_t key = 0) : bytes_(pool), seed_(key) {}
+  explicit FrameReader(QueueBufferPool& pool, std::uint64_t key = 0) : bytes_(pool), seed_(key) {}
 
   /// Returns at least `min_size` bytes of space, and invalidates earlier frames. Requires that pop_frame() has returned
   /// nothing, without an error.

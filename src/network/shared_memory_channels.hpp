@@ -64,7 +64,7 @@ class SharedMemoryChannels {
   bool deliver_frames(Input& input, const Transport::FrameHandler& handler);
   void send_missed_wakeups();
 
-  BufferPool pool_;
+  QueueBufferPool pool_;
   SharedInbox inbox_;
   std::function<void(std::uint32_t)> wake_writer_;
   std::vector<std::unique_ptr<Output>> outputs_;  ///< By node index.

@@ -95,7 +95,7 @@ struct Transcript {
 };
 
 Transcript record_handshake(const Credentials& credentials) {
-  BufferPool pool;
+  QueueBufferPool pool;
   ByteQueue client_output(pool);
   ByteQueue server_output(pool);
   Script script{.unread_bytes = {}, .segment_size = max_frame_bytes, .is_complete = false};
@@ -148,7 +148,7 @@ std::string_view get_intact_frames(std::string_view stream) {
 }
 
 void parse_frames(std::string_view input) {
-  BufferPool pool;
+  QueueBufferPool pool;
   FrameReader reader(pool);
   FrameEncoder encoder;
   std::string delivered_frames;

@@ -70,7 +70,7 @@ class EndpointTest : public ::testing::Test {
   /// A connection without an Endpoint.
   struct RawClient {
     Credentials credentials = create_credentials(5);
-    BufferPool pool;
+    QueueBufferPool pool;
     ByteQueue output{pool};
     std::unique_ptr<Socket> socket;
     std::optional<TlsSession> session;
