@@ -17,8 +17,8 @@ class CheckpointParticipant {
   virtual void throw_if_failed() const = 0;
   /// Makes the blocking calls of the OutputService throw `error`.
   virtual void set_failure(const std::exception& error) = 0;
-  /// As PackReplicator::stop_waiting().
-  virtual void stop_waiting() = 0;
+  /// As PackReplicator::stop_waiting(). Returns false instead if the files need the final checkpoint, to be collected.
+  virtual bool try_stop_waiting() = 0;
   /// Makes the blocking calls below throw Cancelled.
   virtual void cancel() = 0;
 

@@ -127,8 +127,7 @@ class Client final : public StorageClient {
   }
 
   bool prepare_final_checkpoint() override {
-    writer_.stop_waiting();
-    options_.outputs->stop_waiting();
+    if (options_.outputs->try_stop_waiting()) writer_.stop_waiting();
     return options_.has_final_checkpoint;
   }
 

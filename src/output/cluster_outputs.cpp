@@ -98,7 +98,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   }
 
   void finish_outputs() override {
-    writer_.stop_waiting();
+    try_stop_waiting();
     start_flush();
     block_issuing_until([this] { return is_flushed_.load(); });
   }
@@ -107,7 +107,11 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     if (has_failed_) throw Error(failure_);
   }
 
-  void stop_waiting() override { writer_.stop_waiting(); }
+  bool try_stop_waiting() override {
+    if (context_.location == OutputLocation::local) return false;
+    writer_.stop_waiting();
+    return true;
+  }
 
   void mark_checkpoint() override {
     const std::scoped_lock lock(*monitor_);

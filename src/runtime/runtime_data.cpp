@@ -6,7 +6,7 @@
 
 #include "data/checksum.hpp"
 #include "reprise/runtime.hpp"
-#include "runtime/frontend.hpp"
+#include "runtime/internal_tasks.hpp"
 
 namespace reprise {
 namespace {
@@ -60,31 +60,11 @@ void hash_elements(const TaskContext& context) {
   context.set_result(std::as_bytes(std::span(&hash, 1)));
 }
 
-constexpr TaskType define_internal_task(std::string_view name, void (*function)(const TaskContext&),
-                                        std::optional<ElementType> result_type = std::nullopt) {
-  return {name,    detail::hash_name(name), function,
-          nullptr, result_type.has_value(), result_type.value_or(ElementType{}),
-          true};
-}
-
 constexpr TaskType clear_task = define_internal_task("create_field", clear_elements);
 constexpr TaskType read_task = define_internal_task("read", read_elements, ElementType{});
 constexpr TaskType write_task = define_internal_task("write", write_elements);
 constexpr TaskType borrowing_write_task = define_internal_task("write", write_borrowed_elements);
 constexpr TaskType hash_task = define_internal_task("compute_checksum", hash_elements, element_type_of<std::uint64_t>);
-
-/// Creation and destruction determine which keys are equal, so their order is part of the digest.
-Handle finish_subset_creation(detail::Frontend& frontend, Handle handle) {
-  frontend.add_to_digest(frontend.registry.get_subset(frontend.registry.find_subset_key(handle)).hash);
-  if (frontend.registry.should_collect())
-    frontend.call_backend([](Backend& backend) { backend.collect_retired_keys(); });
-  return handle;
-}
-
-Subset register_subset(detail::Frontend& frontend, IndexSet indices) {
-  frontend.check_usable();
-  return {finish_subset_creation(frontend, frontend.registry.create_subset(std::move(indices)))};
-}
 
 void destroy_subset(detail::Frontend& frontend, Handle handle, CallSite site) {
   const std::uint32_t key = frontend.registry.find_subset_key(handle);

@@ -114,6 +114,9 @@ TEST(OutputTest, CheckpointsDoNotWaitForDelivery) {
   EXPECT_EQ(run.list_files(0, workload.output_directory), get_expected_outputs(workload, 5));
   EXPECT_EQ(read_store(run, 0, workload), get_expected_store(workload, 5));
   EXPECT_THAT(list_paths_containing(run.get_shared_disk(), ".reprise-"), IsEmpty());
+  const std::vector<std::string>& progress = run.progress_messages.at("delivering output files");
+  EXPECT_THAT(progress, Contains(HasSubstr(" MB left at 0.0 MB/s")));
+  EXPECT_EQ(progress.back(), "");
 }
 
 TEST(OutputTest, OnlyFilesOutsideASharedFileSystemAreCopied) {

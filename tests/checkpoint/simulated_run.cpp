@@ -43,6 +43,9 @@ class SimulatedRun::Observer final : public StorageObserver {
   explicit Observer(SimulatedRun& run) : run_(run) {}
   void commit_checkpoint(const CommitRecord& record) override { run_.commit_checkpoint(record); }
   void report_storage_status(const std::string& message) override { run_.status_messages.push_back(message); }
+  void report_storage_progress(const std::string& activity, const std::string& text) override {
+    run_.progress_messages[activity].push_back(text);
+  }
 
  private:
   SimulatedRun& run_;

@@ -61,7 +61,8 @@ class SimulatedRun {
   std::optional<CommitRecord> record;  ///< The last acknowledged one.
   std::uint64_t resumed_step = 0;
   std::vector<std::string> status_messages;
-  std::vector<std::string> errors;  ///< Thrown by the clients.
+  std::map<std::string, std::vector<std::string>> progress_messages;  ///< By activity.
+  std::vector<std::string> errors;                                    ///< Thrown by the clients.
   /// Runs before every change of a disk, in the thread that makes it.
   std::function<void(NodeId)> disk_hook = [](NodeId) {};
   /// Ends run_to_step() and finish_run().

@@ -1,5 +1,6 @@
 // `reprise run --hostfile`, mostly without a shared run directory.
 #include "launch/test_cluster.hpp"
+#include "output/read_tree.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -41,6 +42,20 @@ TEST_F(HostFile, RunsOnEveryHostAndLeavesTheResultsWithTheLauncher) {
   EXPECT_EQ(run_command({reprise, "explain", "--run-directory", run_directory}).exit_status, 0);
   EXPECT_TRUE(exists(run_directory / "diagnostics/profile/2"));
   EXPECT_TRUE(exists(run_directory / "diagnostics/timeline.json"));
+}
+
+TEST_F(HostFile, LocalOutputFilesAreCollectedOnTheLaunchersHost) {
+  const std::string program = REPRISE_BINARY_DIRECTORY "/test-bin/output_program";
+  const auto run = run_command(create_command({"--output-location=local"}, {program, local_directory / "output", "3"}));
+  ASSERT_EQ(run.exit_status, 0) << run;
+  EXPECT_TRUE(exists(get_disk("wave4") / "output/step-2-6"));
+  crash_host("wave4");
+  const auto result =
+      run_command({reprise, "collect", "--run-directory", run_directory, "--ssh-config", ssh_config, "--timeout=10"});
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("skipping wave4"));
+  run_command({program, directory / "expected", "3"});
+  EXPECT_EQ(read_tree(local_directory / "output"), read_tree(directory / "expected"));
 }
 
 TEST_F(HostFile, PassesTextEnvironmentAndExitStatusUnchanged) {

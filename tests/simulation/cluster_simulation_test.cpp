@@ -38,7 +38,7 @@ TEST_P(ClusterSimulationScheduleTest, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationScheduleTest,
-                         ::testing::Values("permanent", "rollback", "outage", "publisher", "corruption"),
+                         ::testing::Values("permanent", "rollback", "outage", "publisher", "output", "corruption"),
                          [](const auto& information) { return information.param; });
 
 TEST(ClusterSimulationStandbyTest, KeepsEveryPromise) {
@@ -59,7 +59,8 @@ TEST_P(ClusterSimulationMigrationTest, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationMigrationTest,
-                         ::testing::Values("mixed", "permanent", "rollback", "outage", "publisher", "corruption"),
+                         ::testing::Values("mixed", "permanent", "rollback", "outage", "publisher", "output",
+                                           "corruption"),
                          [](const auto& information) { return information.param; });
 
 TEST(ClusterSimulationDeterminismTest, DependsOnlyOnSeeds) { EXPECT_EQ(simulate_seeds(0, 15), simulate_seeds(0, 15)); }

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "checkpoint/format.hpp"
+#include "output/output_catalog.hpp"
 
 namespace reprise::simulation {
 namespace {
@@ -28,6 +28,7 @@ Checker::Checker(Simulation& simulation, const std::vector<Machine*>& machines, 
 
 void Checker::observe_program_start(const ProgramConfig& config) {
   is_directory_shared_ = config.is_directory_shared;
+  output_location_ = config.output_location;
   Epoch started;
   for (const StoragePeer& peer : config.storage_peers) started.workers.push_back(peer.id);
   started.resume_record = config.resume_record;
@@ -94,12 +95,59 @@ void Checker::check_copies(const std::string& record, std::size_t required_count
   const auto location = storage::get_manifest_location(decode_commit_record(record).value());
   std::map<storage::PackId, std::string> contents;
   for (const storage::Pack& pack : location.packs) contents[pack.id] = check_pack(pack);
-  std::string manifest;
-  for (const storage::Block& block : location.manifest) {
-    if (contents.at(block.pack).empty()) return;
-    manifest += contents.at(block.pack).substr(block.offset, block.size);
+  // The result is empty if a damaged disk had the only copy.
+  const auto read_blob = [&](const storage::Blob& blob) {
+    std::string content;
+    for (const storage::Block& block : blob) {
+      if (contents.at(block.pack).empty()) return std::string();
+      content += contents.at(block.pack).substr(block.offset, block.size);
+    }
+    return content;
+  };
+  if (read_blob(location.manifest).empty()) return;
+  const auto manifest = storage::decode<storage::Manifest>(read_blob(location.manifest));
+  for (const storage::Pack& pack : manifest.packs) contents[pack.id] = check_pack(pack);
+  for (const storage::OutputSegment& segment : manifest.output_segments) {
+    if (read_blob(segment.packs).empty()) continue;
+    std::ranges::for_each(storage::decode<std::vector<storage::Pack>>(read_blob(segment.packs)), check_pack);
   }
-  for (const storage::Pack& pack : storage::decode<storage::Manifest>(manifest).packs) check_pack(pack);
+}
+
+DiskSnapshot Checker::collect_outputs(const Epoch& epoch) const {
+  std::vector<DiskSnapshot> disks{simulation_.get_shared_disk().get_durable_snapshot()};
+  for (Machine* machine : machines_) disks.push_back(machine->get_disk().get_durable_snapshot());
+  const auto location = storage::get_manifest_location(
+      decode_commit_record(epoch.requested_records.empty() ? epoch.resume_record
+                                                           : epoch.requested_records.rbegin()->second)
+          .value());
+  storage::PackTable packs;
+  insert_packs(packs, location.packs);
+  const auto read_blob = [&](const storage::Blob& blob) {
+    std::string content;
+    for (const storage::Block& block : blob) {
+      std::optional<std::string> copy;
+      for (auto disk = disks.begin(); disk != disks.end() && !copy; ++disk) {
+        copy = find_pack(*disk, is_directory_shared_ ? shared_directory : node_directory, packs.at(block.pack));
+      }
+      if (copy) content += copy->substr(block.offset, block.size);
+    }
+    return content;
+  };
+  const auto manifest = storage::decode<storage::Manifest>(read_blob(location.manifest));
+  insert_packs(packs, manifest.packs);
+  DiskSnapshot files;
+  for (const auto& segment : output::read_catalog(manifest, read_blob)) {
+    for (const storage::OutputRecord& record : segment) {
+      insert_packs(packs, record.packs);
+      files[record.path] = read_blob(record.content);
+      for (const storage::Blob& part : record.parts) {
+        for (const auto& member : storage::decode<std::vector<storage::MemberEntry>>(read_blob(part))) {
+          files[Path(record.path) / member.name] = read_blob(member.content);
+        }
+      }
+    }
+  }
+  return files;
 }
 
 void Checker::check_record_copies(const std::string& record, const Epoch& epoch) {
@@ -151,6 +199,8 @@ void Checker::check_outputs(std::uint64_t epoch) {
   }
   const NodeId publisher = epochs_.at(epoch).workers.front();
   DiskSnapshot disk = machines_[publisher]->get_disk().get_durable_snapshot();
+  if (output_location_ == OutputLocation::local) disk = collect_outputs(epochs_.at(epoch));
+  std::erase_if(disk, [](const auto& file) { return file.first.native().starts_with("/shared"); });
   disk.merge(simulation_.get_shared_disk().get_durable_snapshot());
   for (const auto& [path, content] : expected_.files) {
     const auto file = disk.find(path);

@@ -50,6 +50,8 @@ class Checker {
   };
 
   void check_resume_positions();
+  /// Returns the files that `reprise collect` would restore from the last checkpoint of `epoch`.
+  [[nodiscard]] DiskSnapshot collect_outputs(const Epoch& epoch) const;
   void check_copies(const std::string& record, std::size_t required_count);
   void check_record_copies(const std::string& record, const Epoch& epoch);
 
@@ -64,6 +66,7 @@ class Checker {
   std::uint64_t printed_line_count_ = 0;
   std::uint64_t repeated_line_count_ = 0;
   bool is_directory_shared_ = false;
+  OutputLocation output_location_ = OutputLocation::automatic;
   std::map<NodeId, Duration> damage_times_;  ///< Disks whose loss no later checkpoint has made up for yet.
 };
 

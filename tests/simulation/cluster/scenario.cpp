@@ -49,11 +49,14 @@ cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluste
   config.is_failure_timeout_adaptive = seed % 2 == 0;
   config.is_checkpoint_interval_adaptive = seed % 5 == 0;
   if (seed % 3 != 0 || schedule == Schedule::standby) config.standby_mode = cluster::StandbyMode::follower;
+  constexpr std::array locations{OutputLocation::automatic, OutputLocation::coordinator, OutputLocation::local};
+  if (schedule == Schedule::output) config.output_location = locations[seed / 3 % locations.size()];
   return config;
 }
 
 Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule, bool has_migrations) {
   Workload workload = generate_workload(random, config.target_worker_count, fault_free_duration);
+  workload.has_stores = schedule == Schedule::output;
   workload.has_migrations = has_migrations;
   if (schedule == Schedule::publisher) workload.output_directory = "/shared/output";
   if (schedule == Schedule::slow) balance_workload(random, config.target_worker_count, workload);

@@ -10,6 +10,7 @@ enum class Schedule {
   rollback,    ///< See inject_rollback_after_partition().
   outage,      ///< See inject_outage_after_output().
   publisher,   ///< See inject_pause_during_publication().
+  output,      ///< As mixed, with stores, and with each output location in turn.
   corruption,  ///< Flipped bits in packets, from the first handshakes on.
   standby,     ///< A false suspicion, and then random faults during the promotion of the standbys or during a handover.
   slow         ///< Slow workers, and in most seeds random transient faults from the first replacement on.

@@ -106,6 +106,10 @@ class Model {
         runtime_.launch<write_snapshot>(current_[tile],
                                         fmt::format("{}/step-{}.txt", workload_.output_directory, step));
         runtime_.launch<write_snapshot>(next_[tile], workload_.output_directory + "/latest.txt");
+        if (workload_.has_stores) {
+          runtime_.save_fields(fmt::format("{}/{}.zarr", workload_.output_directory, step / 40),
+                               {{"current", current_}, {"flux", flux_}});
+        }
         print_line(fmt::format("step {}: {:x}\n", step, runtime_.read(current_[tile])[0]));
       }
       if (workload_.checkpoint_interval != 0 && step % workload_.checkpoint_interval == 1) {

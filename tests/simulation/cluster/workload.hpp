@@ -20,6 +20,7 @@ struct Workload {
   std::uint64_t output_interval = 0;
   std::uint64_t checkpoint_interval = 0;  ///< Steps between requested checkpoints, or 0.
   bool has_migrations = false;            ///< Random tile maps replace the balancer.
+  bool has_stores = false;
   bool has_loop_state = false;
   bool has_solver_loop = false;
   std::string output_directory;
