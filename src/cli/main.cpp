@@ -59,10 +59,20 @@ void add_checkpoint_options(CLI::App& command, RunOptions& options) {
                    "Resume although the program's code or the math library's results have changed");
 }
 
-void add_run_options(CLI::App& command, RunOptions& options) {
+void add_task_options(CLI::App& command, RunOptions& options) {
   command
       .add_option("--workers", options.worker_count, "Worker threads of each node [default: its share of the cores]")
       ->check(CLI::Range(1U, max_worker_count));
+  command
+      .add_option("--task-threads", options.task_thread_count,
+                  "OpenMP threads of each task; divides the default --workers [default: 1]")
+      ->check(CLI::Range(1U, max_worker_count));
+  command.add_flag("--wait-for-debugger", options.should_wait_for_debugger,
+                   "A program that crashes names its host and process, and waits for a debugger");
+}
+
+void add_run_options(CLI::App& command, RunOptions& options) {
+  add_task_options(command, options);
   command.add_option("--spares", options.spare_count, "Nodes that stand by to replace failed ones")
       ->check(CLI::Range(0U, max_node_count));
   command

@@ -48,6 +48,14 @@ void apply_runtime_option(const std::string& assignment, NodeId id, RuntimeOptio
   if (!match[1].matched || std::stoul(match.str(1)) == id) options = values.get<RuntimeOptions>();
 }
 
+/// Sites often set OMP_NUM_THREADS to the core count, so it applies only to the cores that --workers leaves free.
+std::uint32_t choose_task_thread_count(const RunOptions& options, std::size_t core_count) {
+  const char* value = std::getenv("OMP_NUM_THREADS");
+  if (options.task_thread_count || value == nullptr || !options.worker_count)
+    return options.task_thread_count.value_or(1);
+  return std::max(1, std::min<int>(std::atoi(value), core_count / *options.worker_count));
+}
+
 bool should_replace_slow_workers(const RunOptions& options, const std::vector<Address>& nodes) {
   if (options.spare_count == 0 || options.slow_worker_replacement == "off") return false;
   const bool is_one_machine = std::ranges::all_of(nodes, [&](const Address& address) {
@@ -96,9 +104,12 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   runtime.is_checked = options.is_checked;
   runtime.is_placement_static = options.placement == "static";
   runtime.is_tracing = options.tracing == "on";
-  runtime.worker_count = options.worker_count.value_or(std::max<std::size_t>(1, core_count / colocated_count));
+  agent.task_thread_count = choose_task_thread_count(options, core_count / colocated_count);
+  agent.should_wait_for_debugger = options.should_wait_for_debugger;
+  runtime.worker_count =
+      options.worker_count.value_or(std::max<std::size_t>(1, core_count / colocated_count / agent.task_thread_count));
   // On a single core, spinning would hold off the kernel's network processing and the agent.
-  runtime.may_spin = core_count > 1 && runtime.worker_count * colocated_count <= core_count;
+  runtime.may_spin = core_count > 1 && runtime.worker_count * agent.task_thread_count * colocated_count <= core_count;
   for (const auto& assignment : options.runtime_options) apply_runtime_option(assignment, id, runtime);
   return config;
 }

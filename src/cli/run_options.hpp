@@ -15,6 +15,8 @@ struct RunOptions {
   std::uint32_t spare_count = 0;
   std::string slow_worker_replacement = "auto";
   std::optional<std::uint32_t> worker_count;
+  std::optional<std::uint32_t> task_thread_count;
+  bool should_wait_for_debugger = false;
   bool is_sequential = false;
   bool is_profiling = false;
   bool is_checked = false;

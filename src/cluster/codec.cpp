@@ -73,7 +73,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_w
                                    is_shared_memory_enabled, checkpoint_interval, failure_timeout, startup_timeout,
                                    is_changed_program_accepted, is_math_portable, has_fma, resume_name,
                                    kept_checkpoint_count, is_checkpoint_interval_adaptive, is_failure_timeout_adaptive,
-                                   standby_mode, core_percent)
+                                   standby_mode, core_percent, task_thread_count, should_wait_for_debugger)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, store_endpoints, store_tls)
 

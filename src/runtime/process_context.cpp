@@ -10,6 +10,7 @@
 #include <iostream>
 #include <mutex>
 
+#include "execution/task_threads.hpp"
 #include "execution/task_watchdog.hpp"
 #include "execution/worker_thread.hpp"
 #include "identity/input_files.hpp"
@@ -67,7 +68,8 @@ NodeContext create_process_context() {
   }
   set_input_file_receiver(std::make_shared<ProgramIdentity>(ComponentHashes{}, ProgramIdentity::Options{}));
   NodeContext context;
-  context.options.worker_count = get_allowed_core_count();
+  limit_task_threads();
+  context.options.worker_count = std::max(1U, get_allowed_core_count() / choose_task_thread_count());
   context.options.may_spin = true;
   context.transport = create_single_node_transport();
   context.outputs = create_local_output_service();

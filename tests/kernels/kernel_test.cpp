@@ -38,12 +38,40 @@ TEST(Kernel, SecondLockIsRefusedAndAFailedTaskReleasesItsFirst) {
   EXPECT_EQ(run_command({get_kernel_program("cpp"), "fail"}).exit_status, 1);
 }
 
+TEST(Kernel, OpenMpUsesOnlyTheCoresThatWorkersLeaveFree) {
+  const Arguments program{get_kernel_program("f90"), "threads"};
+  EXPECT_EQ(run_command(concatenate({"env", "-u", "OMP_NUM_THREADS"}, program)).standard_output, "1\n");
+  EXPECT_EQ(run_command(concatenate({"env", "OMP_NUM_THREADS=2"}, program)).standard_output, "2\n");
+  setenv("OMP_NUM_THREADS", "16", 1);
+  EXPECT_EQ(run_reprise({"--nodes", "2"}, program).standard_output, "1\n");
+  EXPECT_EQ(run_reprise({"--nodes", "2", "--task-threads", "3"}, concatenate({"sh", "-c", "\"$0\" \"$1\""}, program))
+                .standard_output,
+            "3\n");
+}
+
 TEST(Kernel, CrashOnAnotherNodeShowsItsBacktrace) {
   const RunResult result = run_reprise(two_nodes, {get_kernel_program("cpp"), "crash"});
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_THAT(result.standard_error,
               ContainsRegex("#0 kernels::write_through_null_pointer.. at [^\n]*kernel_program.cpp:[0-9]+\n"
                             "  #1 kernels::measure_tile"));
+}
+
+TEST(Kernel, CrashedProgramWaitsForADebuggerOnRequest) {
+  BackgroundRun run(concatenate(two_nodes, {"--wait-for-debugger"}), {get_kernel_program("cpp"), "crash"});
+  const std::string prefix = "run: gdb -p ";
+  std::string log;
+  ASSERT_TRUE(
+      wait_until([&] { return (log = run.get_command().read_standard_error()).find(prefix) != std::string::npos; }));
+  EXPECT_THAT(log, HasSubstr("node 1"));
+  const pid_t pid = std::stoi(log.substr(log.find(prefix) + prefix.size()));
+  ASSERT_TRUE(is_alive(pid));
+  ASSERT_EQ(ptrace(PTRACE_SEIZE, pid, nullptr, nullptr), 0);
+  // The fault recurs, on the traced thread or on another one.
+  int status = 0;
+  while (waitpid(pid, &status, __WALL) == pid && WIFSTOPPED(status))
+    ptrace(PTRACE_CONT, pid, nullptr, WSTOPSIG(status));
+  EXPECT_EQ(WTERMSIG(status), SIGSEGV);
 }
 
 }  // namespace

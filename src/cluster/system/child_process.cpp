@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <filesystem>
@@ -74,6 +75,9 @@ std::optional<std::string> find_executable(const std::string& name) {
 ChildProcess::ChildProcess(Options options) {
   std::vector<std::string> variables = options.added_variables;
   for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view name(*entry, std::strcspn(*entry, "=") + 1);
+    if (std::ranges::any_of(options.added_variables, [&](const std::string& added) { return added.starts_with(name); }))
+      continue;
     const auto& prefix = options.removed_variable_prefix;
     if (prefix.empty() || !std::string_view(*entry).starts_with(prefix)) variables.emplace_back(*entry);
   }

@@ -5,6 +5,7 @@
 
 #include "identity/math_fingerprint.hpp"
 #include "identity/pinned_code.hpp"
+#include "runtime/crash_report.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -33,6 +34,10 @@ ChildProcess::Options prepare_program_command(const AgentConfig& agent, const st
   options.arguments = command;
   options.executable = std::move(pinned.executable);
   options.added_variables = std::move(pinned.variables);
+  // OpenMP would bind the main thread to one core, and all workers would inherit that.
+  options.added_variables.insert(options.added_variables.end(),
+                                 {fmt::format("OMP_NUM_THREADS={}", agent.task_thread_count), "OMP_PROC_BIND=false"});
+  if (agent.should_wait_for_debugger) options.added_variables.push_back(fmt::format("{}=1", debugger_variable));
   std::vector<const char*> tunables;
   if (config.is_math_portable && !is_math_portable()) tunables.push_back(portable_math_tunable);
   if (!pinned.changed_paths.empty()) {
@@ -44,7 +49,6 @@ ChildProcess::Options prepare_program_command(const AgentConfig& agent, const st
   }
   if (!tunables.empty()) {
     if (const char* inherited = std::getenv("GLIBC_TUNABLES")) tunables.insert(tunables.begin(), inherited);
-    options.removed_variable_prefix = "GLIBC_TUNABLES=";
     options.added_variables.push_back(fmt::format("GLIBC_TUNABLES={}", fmt::join(tunables, ":")));
   }
   return options;

@@ -1,4 +1,4 @@
-// Starts every process of a run with the same code and the same variants of the math functions.
+// Starts every process of a run with the same code, variants of the math functions and OpenMP settings.
 #pragma once
 
 #include <functional>
