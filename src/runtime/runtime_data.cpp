@@ -45,7 +45,7 @@ void write_elements(const TaskContext& context) {
 
 /// Stands for ByteArguments in the digest, but passes only the address, so the bytes must outlive the task.
 struct BorrowedArguments : detail::ByteArguments {
-  [[nodiscard]] static std::size_t get_size() { return sizeof(bytes); }
+  [[nodiscard]] static std::size_t get_size() { return sizeof(std::span<const std::byte>); }
   void copy_to(std::byte* destination) const { detail::store_value(destination, bytes); }
 };
 
