@@ -92,6 +92,15 @@ class InternTable {
     }
   }
 
+  /// Forgets which entries have recurred. No entry may be retained.
+  void reset_recurrences() {
+    credit_ = max_credit_;
+    std::ranges::fill(seen_hashes_, 0);
+    for (const auto& node : nodes_) {
+      if (node) node->is_worth_retaining = true;
+    }
+  }
+
   /// Frees the retired entries, and returns their keys.
   std::vector<std::uint32_t> quarantine_retired_keys() {
     for (const std::uint32_t key : retired_keys_) nodes_[key].reset();

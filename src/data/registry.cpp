@@ -90,7 +90,7 @@ Handle Registry::create_subset(IndexSet indices) {
   const auto [key, is_new] = subsets_.intern({.indices = std::move(indices), .dependent_weight = weight, .hash = hash});
   if (is_new && subsets_.get_pinned_weight() - subsets_[key].get_weight() > max_unpacked_bytes)
     subsets_[key].indices.pack();
-  if (is_new) trim_subsets();
+  if (is_new) trim_subsets(retained_subset_bytes);
   return subset_handles_.insert(key);
 }
 
@@ -105,7 +105,7 @@ Handle Registry::create_list(std::vector<std::uint32_t> member_keys) {
       subsets_.intern({.is_list = true, .members = std::move(member_keys), .dependent_weight = weight, .hash = hash});
   if (is_new) {
     for (const std::uint32_t member : subsets_[key].members) subsets_.pin(member);
-    trim_subsets();
+    trim_subsets(retained_subset_bytes);
   }
   return subset_handles_.insert(key);
 }
@@ -151,8 +151,8 @@ std::shared_ptr<const GhostLayout> Registry::find_layout(Handle list) const {
   return key == 0 ? nullptr : subsets_[resolve_point(key, 0)].view.layout;
 }
 
-void Registry::trim_subsets() {
-  subsets_.trim(retained_subset_bytes, [this](const SubsetEntry& entry) {
+void Registry::trim_subsets(std::size_t weight_limit) {
+  subsets_.trim(weight_limit, [this](const SubsetEntry& entry) {
     for (const std::uint32_t member : entry.members) subsets_.unpin(member);
   });
 }
@@ -183,6 +183,22 @@ void Registry::add_validated_launch(std::string_view launch) const {
     validated_bytes_ = launch.size();
   }
   validated_launches_.insert(std::string(launch));
+}
+
+void Registry::forget_destroyed_entries() {
+  fields_.trim(0, [](const FieldEntry&) {});
+  trim_subsets(0);
+  const auto free_keys = [](auto& table) {
+    table.quarantine_retired_keys();
+    table.free_quarantined_keys();
+    table.reset_recurrences();
+  };
+  free_keys(fields_);
+  free_keys(subsets_);
+  validated_launches_.clear();
+  max_element_size_ = sizeof(double);
+  for (const Handle handle : list_live_fields())
+    max_element_size_ = std::max<std::size_t>(max_element_size_, fields_[find_field_key(handle)].type.size);
 }
 
 RetiredKeys Registry::collect_retired_keys() {

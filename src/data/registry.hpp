@@ -157,11 +157,14 @@ class Registry {
   }
   /// Frees the entries of retired keys. No unreleased launch may hold one.
   RetiredKeys collect_retired_keys();
+  /// Frees all destroyed entries, so that which later keys are equal depends only on the live ones. No launch may be
+  /// recorded or unreleased.
+  void forget_destroyed_entries();
 
  private:
   /// Pins and returns the key.
   std::uint32_t intern_tile_view(const TileView& view, std::vector<std::uint32_t> members);
-  void trim_subsets();
+  void trim_subsets(std::size_t weight_limit);
 
   detail::IssueState& state_;
   std::vector<std::uint64_t> field_handles_by_key_;
