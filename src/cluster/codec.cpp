@@ -15,17 +15,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, reta
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_position, redone_task_count, cause,
                                                 detection_time, election_time, fast_forward_time, restore_time,
                                                 repeated_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WorkerLoad, rank, busy_percent, task_percent)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadSummary, busiest_workers, busy_histogram, task_histogram, min_issue_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacedWorker, node, rank, busy_ratio, slowdown)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Replacement, epoch, workers, tasks_per_hour, estimated_cost)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SlowNode, slowdown, run_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplacementHistory, run_time, pending, slow_nodes, work_ratios,
-                                                wasted_time, ineffective_replacement_count, backoff_end_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacedWorker, node, rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes, migrations)
-// The state files of release 0.1.0 lack `replacements`.
+// The state files of earlier releases lack some members.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
-                                                kill_count, link_failure_count, excluded_nodes, replacements,
+                                                kill_count, link_failure_count, excluded_nodes, replaced_workers,
                                                 first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count,
                                                 end_epoch, end_exit_status, earlier_report)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineHashes, first_index, hashes)
@@ -54,7 +48,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, 
                                    has_runtime, has_exit_without_runtime, has_stopped, terminating_count,
                                    failed_store_members, storage_status, storage_progress, is_all_standing_by,
                                    standby_state)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, load, heartbeat_delay,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
                                    checkpoint_cost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)

@@ -3,7 +3,6 @@
 #include "cluster/checkpoint_committer.hpp"
 #include "cluster/output_forwarder.hpp"
 #include "cluster/recovery_timer.hpp"
-#include "cluster/slow_worker_monitor.hpp"
 #include "cluster/spare_admission.hpp"
 
 namespace reprise::cluster {
@@ -29,6 +28,8 @@ class Coordinator final : public RootObserver {
   [[nodiscard]] bool is_output_blocked() const override { return output_.is_blocked(); }
 
   void acknowledge_checkpoint(EpochState state);
+  /// Adds the slow workers that are due to `state`, and returns the cause of their handover.
+  std::optional<std::string> mark_slow_workers(EpochState& state) const;
   void update_lagging_spares();
   /// Ends the epoch once all programs stand by.
   void hand_over(const RunReport& report);
@@ -42,11 +43,11 @@ class Coordinator final : public RootObserver {
   SpareAdmission admission_{node_, member_};
   OutputForwarder output_{node_, member_};
   CheckpointCommitter committer_{node_, member_};
-  SlowWorkerMonitor slow_workers_{node_, member_.get_start(), state_, program_};
   RecoveryTimer recovery_timer_{node_, member_};
   bool is_recovering_ = !state_.history.recoveries.empty();
   std::optional<CheckpointSchedule> schedule_;
   std::optional<std::string> handover_cause_;
+  bool has_requested_replacement_ = false;
   std::string storage_status_;
   std::string storage_progress_;
   std::uint32_t no_quorum_tick_count_ = 0;

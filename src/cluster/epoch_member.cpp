@@ -319,17 +319,9 @@ SubtreeState EpochMember::aggregate_subtree() const {
   return total;
 }
 
-LoadSummary EpochMember::aggregate_load() const {
-  if (!program_ || !rank_) return {};
-  LoadSummary total = program_->get_load_meter().create_summary(*rank_, start_.workers.size());
-  for (const auto& [id, child] : children_) total.merge(child.subtree.load);
-  return total;
-}
-
 void EpochMember::report_to_parent(bool is_forced) {
   SubtreeState subtree = aggregate_subtree();
   if (std::exchange(reported_progress_, subtree.progress) != subtree.progress || is_forced) {
-    subtree.load = aggregate_load();
     node_.peers.send(*parent_, subtree);
   }
 }

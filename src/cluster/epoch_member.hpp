@@ -58,7 +58,6 @@ class EpochMember {
   [[nodiscard]] RunStatus create_status() const;
   /// Combines this node with the workers below it.
   [[nodiscard]] SubtreeState aggregate_subtree() const;
-  [[nodiscard]] LoadSummary aggregate_load() const;
 
   // For rank 0.
 

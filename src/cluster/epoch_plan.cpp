@@ -151,21 +151,19 @@ void assign_roles(const AgentConfig& config, const Presences& promises, std::uin
 
   std::vector<std::optional<Member>> ranks(std::min<std::size_t>(config.target_worker_count, available_count));
   std::vector<Member> unassigned;
-  const ReplacementHistory& replacements = start.state.history.replacements;
   for (const auto& entry : promises) {
     const Member member{entry.first, entry.second.incarnation};
     const NodeState& state = entry.second.state;
     if (is_excluded(entry)) {
       start.state.spares.push_back(member);
-    } else if (state.last_epoch == last_epoch && state.rank && *state.rank < ranks.size() && !ranks[*state.rank] &&
-               !replacements.is_replaced(member.node, last_epoch)) {
+    } else if (state.last_epoch == last_epoch && state.rank && *state.rank < ranks.size() && !ranks[*state.rank]) {
       ranks[*state.rank] = member;
     } else {
       unassigned.push_back(member);
     }
   }
   std::ranges::stable_sort(unassigned, {},
-                           [&](const Member& member) { return replacements.get_slowdown(member.node); });
+                           [&](const Member& member) { return start.state.history.is_slow(member.node); });
   auto next = unassigned.begin();
   for (const auto& rank : ranks) start.workers.push_back(rank ? *rank : *next++);
   start.state.spares.insert(start.state.spares.end(), next, unassigned.end());

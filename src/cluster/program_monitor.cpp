@@ -59,7 +59,6 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
   has_runtime_ = true;
   if (const auto* report = std::get_if<NodeReport>(&message)) {
     report_ = *report;
-    if (node_.config.should_replace_slow_workers) load_meter_.add_report(*report);
     is_running_ = !report->is_fast_forwarding;
   } else if (const auto* failure = std::get_if<ProgramFailure>(&message)) {
     if (!reported_error_) reported_error_ = failure->message;

@@ -25,7 +25,6 @@ class ProgramMonitor {
 
   [[nodiscard]] int get_pid() const { return pid_; }
   [[nodiscard]] const NodeReport& get_node_report() const { return report_; }
-  [[nodiscard]] const LoadMeter& get_load_meter() const { return load_meter_; }
   [[nodiscard]] Duration get_checkpoint_cost() const {
     return cost_meter_.get_cost(report_.field_bytes / workers_.size());
   }
@@ -56,7 +55,6 @@ class ProgramMonitor {
   int pid_ = 0;
   ProgramCommand command_;
   NodeReport report_;
-  LoadMeter load_meter_;
   std::optional<ProgramExit> exit_;
   bool has_runtime_ = false;
   bool is_running_ = false;

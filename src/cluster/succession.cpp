@@ -61,7 +61,7 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
     *suspect = take_candidate();
   } else if (failure.kind == Kind::handover) {
     for (Member& worker : request.workers) {
-      if (!candidates.empty() && state.history.replacements.is_replaced(worker.node, state.epoch))
+      if (!candidates.empty() && state.history.is_slow(worker.node) && !state.history.is_slow(candidates[0].node))
         request.spares.push_back(std::exchange(worker, take_candidate()));
     }
   }

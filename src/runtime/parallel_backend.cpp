@@ -323,7 +323,8 @@ class ParallelBackend final : public Backend {
     identity_exchange_ = std::make_unique<IdentityExchange>(stream_, *engine_);
     checkpointer_ = std::make_unique<Checkpointer>(stream_, *engine_, resumer_, *identity_exchange_);
     migrator_ = std::make_unique<Migrator>(stream_, *engine_);
-    if (stream_.layout.node_count > 1 && !stream_.context.options.is_placement_static) {
+    if (stream_.layout.node_count > 1 &&
+        (!stream_.context.options.is_placement_static || stream_.context.should_find_slow_nodes)) {
       load_monitor_ = std::make_unique<LoadMonitor>(stream_, *engine_);
       if (stream_.layout.node_index == 0) {
         placement_controller_ = std::make_unique<PlacementController>(stream_, *load_monitor_, *migrator_);
@@ -338,6 +339,7 @@ class ParallelBackend final : public Backend {
     // The processes of an epoch have come here in different ways, and must find the same boundaries from now on.
     const TracerOptions options = tracer_.get_options();
     tracer_.clear();
+    stream_.registry.forget_destroyed_entries();
     std::destroy_at(&tracer_);
     std::construct_at(&tracer_, stream_.registry, stream_.tile_map, stream_.layout, options, stream_.state.cursor,
                       create_tracer_listener());
@@ -370,7 +372,6 @@ class ParallelBackend final : public Backend {
 
   [[gnu::noinline]] void stand_by() {
     stream_.replace_context(!resumer_.has_loop());
-    start_time_ = stream_.context.clock->get_time();
     resumer_.start_fast_forward();
     stream_.report_progress();
   }
@@ -507,25 +508,20 @@ class ParallelBackend final : public Backend {
     engine_->on_tick(now, idle_duration);
     if (load_monitor_) load_monitor_->make_progress();
     if (placement_controller_) placement_controller_->on_tick(now);
-    if (stream_.is_report_due(now)) update_report_times(now);
+    if (stream_.is_report_due(now)) count_field_bytes();
     stream_.report_periodically(now);
   }
 
-  void update_report_times(Duration now) {
+  void count_field_bytes() {
     NodeReport& report = stream_.report;
-    report.elapsed_time = now - start_time_;
-    report.idle_time = engine_->get_executor().get_idle_time();
-    report.issue_time = report.elapsed_time - engine_->get_executor().get_loop_time();
     report.field_bytes = 0;
     for (const Handle handle : stream_.registry.list_live_fields()) {
       const FieldEntry& field = stream_.registry.get_field(stream_.registry.find_field_key(handle));
       report.field_bytes += field.offsets.back() * field.type.size;
     }
-    report.loop_task_count = resumer_.get_loop_task_count();
   }
 
   Stream& stream_;
-  Duration start_time_ = stream_.context.clock->get_time();
   Tracer tracer_;
   Resumer resumer_;
   // Null while the process follows the stream.

@@ -11,6 +11,7 @@
 #include "checkpoint/checkpoint_service.hpp"
 #include "network/transport.hpp"
 #include "output/output_service.hpp"
+#include "placement/slow_node.hpp"
 #include "placement/tile_map.hpp"
 #include "platform/clock.hpp"
 
@@ -65,14 +66,9 @@ struct NodeReport {
   MigrationTotals migrations{};
   std::uint64_t field_bytes = 0;  ///< Of the live fields, over all nodes.
   bool is_fast_forwarding = false;
-  bool is_finishing = false;  ///< The program has called finish().
-  bool is_final = false;      ///< Sent by finish(), after all nodes have agreed on the stream.
-
-  // As of the last periodic report after the fast-forward, and 0 before it.
-  Duration elapsed_time{0};           ///< Since the Runtime was created.
-  Duration idle_time{0};              ///< The part of it for which a worker had nothing to run: the workers' mean.
-  Duration issue_time{0};             ///< The part of it spent in the program and in issuing.
-  std::uint64_t loop_task_count = 0;  ///< Node 0 only: tasks that a resume skips by restoring registered loop state.
+  bool is_finishing = false;           ///< The program has called finish().
+  bool is_final = false;               ///< Sent by finish(), after all nodes have agreed on the stream.
+  std::vector<SlowNode> slow_nodes{};  ///< Node 0 only.
 };
 
 struct NodeContext;
@@ -108,6 +104,7 @@ struct NodeContext {
   std::shared_ptr<Supervisor> supervisor;          ///< Optional.
   std::shared_ptr<CheckpointService> checkpoints;  ///< Optional.
   std::shared_ptr<OutputService> outputs;          ///< Required if a task declares a file.
+  bool should_find_slow_nodes = false;             ///< Equal on all nodes.
   bool should_fork = false;                        ///< Whether to call Supervisor::fork_standby.
   bool is_follower = false;  ///< The process has no rank. At its checkpoint, it calls Supervisor::stand_by.
   std::shared_ptr<ProgramIdentity> identity;  ///< Optional.

@@ -46,10 +46,6 @@ class Resumer {
   std::string read_wait_result(CallSite site);
   /// See Runtime::exchange_loop_state.
   bool exchange_loop_state(detail::LoopState& state);
-  /// The tasks that a resume from the current position would jump over. Known on node 0 only.
-  [[nodiscard]] std::uint64_t get_loop_task_count() const {
-    return loop_mark_ ? loop_mark_->stream.task_count - loop_mark_->first_call.task_count : 0;
-  }
 
   /// Visits the tiles that this node saves and loads: the non-empty local ones of the live fields.
   void for_each_local_tile(const std::function<void(TileKey, std::span<std::byte>)>& visit) const;

@@ -116,22 +116,14 @@ TEST(EpochPlan, ByDefaultNoSingleRolledBackDiskHidesAnAcknowledgedRecord) {
 
 TEST(EpochPlan, ASlowWorkerIsTheLastSpareToGetARank) {
   const AgentConfig config = create_config(4, 2);
-  const auto plan_after_replacement = [&](std::uint64_t replacement_epoch, const std::vector<NodeId>& ids) {
+  const auto plan_after_replacement = [&](const std::vector<NodeId>& ids) {
     Presences presences = create_members(config, ids);
-    if (replacement_epoch != 4) std::swap(presences[2].state.rank, presences[4].state.rank);
-    presences[0].failure = Failure{4, Failure::Kind::handover, 0, "slow", {}};
-    RunHistory& history = presences[0].state.history;
-    history.replacements.pending = {replacement_epoch, {{2, 2, 300, 300}}, 1, {}};
-    history.replacements.slow_nodes[2] = {300, {}};
-    const auto start = std::get<EpochStart>(plan_epoch(config, proposal, presences));
-    EXPECT_EQ(start.workers.size() + start.state.spares.size(), ids.size());
-    EXPECT_EQ(start.state.history.crash_count + start.state.history.kill_count, 0);
-    return get_node_ids(start.workers);
+    std::swap(presences[2].state.rank, presences[4].state.rank);
+    presences[0].state.history.replaced_workers = {{2, 2}};
+    return get_node_ids(std::get<EpochStart>(plan_epoch(config, proposal, presences)).workers);
   };
-  EXPECT_THAT(plan_after_replacement(4, {0, 1, 2, 3, 4, 5}), ElementsAre(0, 1, 4, 3));
-  EXPECT_THAT(plan_after_replacement(4, {0, 1, 2, 3}), ElementsAre(0, 1, 2, 3));
-  EXPECT_THAT(plan_after_replacement(3, {0, 2, 3, 4, 5}), ElementsAre(0, 5, 4, 3));
-  EXPECT_THAT(plan_after_replacement(3, {0, 2, 3, 4}), ElementsAre(0, 2, 4, 3));
+  EXPECT_THAT(plan_after_replacement({0, 2, 3, 4, 5}), ElementsAre(0, 5, 4, 3));
+  EXPECT_THAT(plan_after_replacement({0, 2, 3, 4}), ElementsAre(0, 2, 4, 3));
 }
 
 TEST(EpochPlan, ASpareTakesTheVacantRank) {
