@@ -1,8 +1,10 @@
 // Hot starts.
+#include <csignal>
 #include <map>
 
 #include "cluster/run_observer.hpp"
 #include "coastal/fixtures.hpp"
+#include "coastal/netcdf_reader.hpp"
 #include "support/reprise_run.hpp"
 
 namespace coastal {
@@ -72,6 +74,75 @@ TEST_F(HotStart, StateOfAnotherMeshIsRefused) {
                 HasSubstr("is of another mesh"));
   }
   EXPECT_THAT(run_coastal(sequential, {"--initial-state", directory / "absent"}).standard_error, HasSubstr("absent"));
+}
+
+TEST_F(HotStart, RunDirectoryContinuesBitForBitFromAnyCheckpoint) {
+  for (const std::string name : {"finished", "stopped", "stopped-again"}) {
+    const Arguments options = concatenate(three_nodes, {"--run-directory", directory / name});
+    if (name == "finished") {
+      ASSERT_EQ(run_coastal(options, {"--steps", "47"}).exit_status, 0);
+    } else {
+      const std::filesystem::path output_directory = directory / (name + "-output");
+      BackgroundRun run(options, {get_program_path("coastal"), "--steps", "9999999", "--output-directory",
+                                  output_directory, "--snapshot-interval", "50"});
+      ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(output_directory / "snapshot_0000050.nc"); }));
+      kill(run.get_command().get_pid(), SIGTERM);
+      ASSERT_FALSE(run.wait().is_timed_out);
+    }
+    const auto state =
+        save_state("second.zarr", three_nodes, {"--steps", "25", "--tiles", "5", "--initial-state", directory / name});
+    const int step = nlohmann::json::parse(read_file(directory / "second.zarr/.zattrs")).at("step");
+    EXPECT_GE(step, 47 + 25);
+    EXPECT_EQ(state, save_state("expected.zarr", sequential, {"--steps", std::to_string(step)})) << name;
+  }
+}
+
+/// The time in hours and the face values of a snapshot, in an order that depends only on the mesh.
+std::vector<double> read_sorted_values(const std::filesystem::path& path) {
+  const std::vector<double> x = read_variable(path, "node_x", "node");
+  const std::vector<double> y = read_variable(path, "node_y", "node");
+  const std::vector<double> corners = read_variable(path, "face_nodes", "face", 3);
+  std::vector<std::pair<double, std::size_t>> faces(corners.size() / 3);
+  for (std::size_t index = 0; index < corners.size(); ++index) {
+    const auto node = static_cast<std::size_t>(corners[index]);
+    faces[index / 3] = {faces[index / 3].first + x.at(node) + 0.7548776 * y.at(node), index / 3};
+  }
+  std::ranges::sort(faces);
+  std::vector<double> sorted{read_variable(path, "time", "time").at(0) / 3600};
+  for (const char* name : {"elevation", "velocity_x", "velocity_y", "salinity", "temperature", "dye"}) {
+    const std::vector<double> values = read_variable(path, name, "face");
+    for (const auto& [key, face] : faces) sorted.push_back(values.at(face));
+  }
+  return sorted;
+}
+
+// Version 0.2.0 wrote the archive, and it must never be regenerated. Each directory has a run that SIGTERM stopped, and
+// that version's snapshots of the step in its name and of 20 steps later. The checkpoints of the steps 2420 and 60 lie
+// between the solver and the tracers.
+TEST_F(HotStart, RunDirectoriesOfVersion02ContinueFromTheirState) {
+  ASSERT_EQ(run_command({"tar", "xzf", REPRISE_SOURCE_DIRECTORY + std::string("/tests/coastal/runs-of-0.2.0.tar.gz"),
+                         "--no-same-owner", "-C", directory.get_path()})
+                .exit_status,
+            0);
+  const std::vector<std::pair<std::string, int>> runs{{"explicit", 1354}, {"explicit", 2420}, {"explicit", 3461},
+                                                      {"explicit", 7713}, {"implicit", 54},   {"implicit", 60}};
+  for (const auto& [solver, step] : runs) {
+    const std::filesystem::path root = directory / fmt::format("{}-{}", solver, step);
+    for (const int step_count : {0, 20}) {
+      const RunResult result =
+          run_coastal({"--nodes", "2", "--workers", "1"},
+                      {"--mesh", directory / "beach.14", "--refine", "2", "--tiles", "3", "--tide-amplitude", "2",
+                       "--solver", solver, "--cfl-interval", "1", "--initial-state", root / "run", "--steps",
+                       std::to_string(step_count), "--output-directory", root / "output"});
+      ASSERT_EQ(result.exit_status, 0) << result;
+      const std::string name = fmt::format("snapshot_{:07}.nc", step + step_count);
+      // The first step has a fresh CFL estimate, so its duration differs a little.
+      const double tolerance = step_count == 0 ? 1e-12 : 2e-3;
+      EXPECT_THAT(read_sorted_values(root / "output" / name),
+                  ::testing::Pointwise(::testing::DoubleNear(tolerance), read_sorted_values(root / "expected" / name)))
+          << name;
+    }
+  }
 }
 
 }  // namespace
