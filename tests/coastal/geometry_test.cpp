@@ -110,7 +110,12 @@ TEST(Geometry, LargeMeshInRandomOrderHasBalancedAndCompactTiles) {
   std::size_t cut_size = 0;
   for (std::size_t tile = 0; tile < 64; ++tile) {
     EXPECT_NEAR(plan.count_patches()[tile], 5000, 50);
-    cut_size += TileTopology(plan.list_patches(tile), plan.count_patches()[tile], plan.get_header()).layer_offsets[1];
+    const TileTopology topology(plan.list_patches(tile), plan.count_patches()[tile], plan.get_header());
+    for (const Neighbors& neighbors : std::span(topology.neighbors).first(topology.cell_count)) {
+      cut_size += std::ranges::count_if(neighbors, [&](Neighbor neighbor) {
+        return !neighbor.is_boundary() && neighbor.triangle >= topology.cell_count;
+      });
+    }
   }
   EXPECT_LT(cut_size, 1.4 * 2 * 14 * 400) << "square tiles would have 14 dividing lines of 400 sides";
 }

@@ -71,14 +71,13 @@ struct ShapeBlock {
   }
 };
 
-/// The local index of what lies across each side. Local indices count the cells of a tile, then its halo layer by
-/// layer, then its open sides. Across a wall lies the cell itself.
+/// The local index of what lies across each side. Local indices count the cells of a tile, then its ghost cells, then
+/// its open sides. Across a wall, and across the outer edge of the halo, lies the cell itself.
 using NeighborBlock = SideBlock<std::uint32_t>;
 
-/// Layer `k` holds the cells that are `k + 1` edges away from the tile.
+/// The halo of a tile holds the cells that are up to this many edges away. Its first cells, the thin halo, are those in
+/// the borders of their own tiles, and include all neighbours of the tile.
 inline constexpr std::size_t halo_depth = 4;
-/// The number of halo cells in the first 0, 1, ... layers.
-using LayerOffsets = std::array<std::uint32_t, halo_depth + 1>;
 
 /// A side on the open boundary.
 struct OpenSide {
@@ -117,20 +116,6 @@ struct StructureCounts {
 /// Stands for a river in MeshFields::donor_neighbors.
 inline constexpr std::uint32_t river_index = std::numeric_limits<std::uint32_t>::max();
 
-/// Each tile's own copy of the geometry of its halo, with which it can advance its neighbours' cells.
-struct HaloFields {
-  reprise::Partition cell_tiles;
-  reprise::Partition block_tiles;  ///< For all layers but the last.
-  reprise::Partition open_side_tiles;
-
-  reprise::Field<LayerOffsets> layer_offsets;
-  reprise::Field<Cell> cells;
-  reprise::Field<std::uint32_t> ordinals;  ///< Of each cell in MeshFields::halos.
-  reprise::Field<NeighborBlock> neighbors;
-  reprise::Field<ShapeBlock> shapes;
-  reprise::Field<OpenSide> open_sides;  ///< Of the tile and of all layers but the last.
-};
-
 /// The greatest depths below the datum.
 struct DepthRange {
   double maximum = 0;
@@ -144,6 +129,7 @@ struct MeshFields {
   std::size_t tile_count = 0;
   std::size_t cells_per_patch = 0;
   std::size_t nodes_per_patch = 0;
+  std::vector<std::size_t> local_cell_counts;  ///< Of each tile with its halo.
   DepthRange depths;
   StructureCounts structure_counts;
 
@@ -154,17 +140,20 @@ struct MeshFields {
   reprise::Partition patch_tiles;
   reprise::Partition node_tiles;
   reprise::Partition structure_tiles;
-  reprise::SubsetList halos;       ///< For each tile, a few ranges of cells; first those in the borders of their tiles.
-  reprise::SubsetList thin_halos;  ///< Only those first cells, which include the first layer.
-  reprise::SubsetList border_halos;  ///< The same cells in a field on `border_tiles`.
+  reprise::Partition open_side_tiles;
+  reprise::Partition local_block_tiles;  ///< As `block_tiles`, for the cells of a tile and of its halo.
+  reprise::Partition deep_ghost_tiles;   ///< `cell_tiles` with the halos as ghost cells.
+  reprise::Partition thin_ghost_tiles;   ///< The same with the thin halos.
+  reprise::SubsetList border_halos;      ///< The thin halos in a field on `border_tiles`.
 
-  reprise::Field<Cell> cells;
-  reprise::Field<float> cell_sizes;  ///< Area over perimeter.
-  reprise::Field<NeighborBlock> neighbors;
+  reprise::Field<Cell> cells;                     ///< On `deep_ghost_tiles`.
+  reprise::Field<float> cell_sizes;               ///< Area over perimeter.
+  reprise::Field<NeighborBlock> neighbors;        ///< On `local_block_tiles`, as are the next two.
   reprise::Field<NeighborBlock> donor_neighbors;  ///< As `neighbors`, with what lies behind rivers and weirs.
   reprise::Field<ShapeBlock> shapes;
   reprise::Field<StructureSide> structure_sides;
-  HaloFields halo;
+  reprise::Field<OpenSide> open_sides;  ///< Of the tile and of its halo.
+  reprise::Field<std::uint32_t> thin_halo_sizes;
   /// For each tile, the consecutive steps up to this one in which no water has moved, at most `settled_step_count`.
   reprise::Field<std::uint32_t> dry_step_counts;
   reprise::Field<std::uint32_t> cell_origins;  ///< `patch * cells_per_patch + child`, an index in the cell's own tile.
@@ -173,6 +162,8 @@ struct MeshFields {
   reprise::Field<Location> nodes;  ///< Patch by patch, so a node on a side of a patch is repeated.
   reprise::Field<std::array<std::uint32_t, 3>> patch_corners;  ///< Patch-local nodes of each child of any one patch.
   reprise::Subset all_patch_corners;
+
+  [[nodiscard]] reprise::Access<Cell> get_padded_cells() const { return cells[deep_ghost_tiles.get_padded_tiles()]; }
 };
 
 /// A tile that has been dry for this many steps has equal time levels, so its tasks have nothing to do.
@@ -204,7 +195,8 @@ struct FlowFields {
   reprise::Field<Flow> flow;
   /// Volume that left through each side during the last step. Stale in a dry tile.
   reprise::Field<SideBlock<double>> transports;
-  double time = 0;  ///< Of `flow`.
+  reprise::SubsetList padded_tiles;  ///< Of `flow`, with at least the thin halos.
+  double time = 0;                   ///< Of `flow`.
 };
 
 struct TracerDescription {

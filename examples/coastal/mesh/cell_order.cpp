@@ -15,8 +15,8 @@ using Readers = std::vector<std::uint32_t>;
 /// Calls `visit(number)` for each number of the encoding, in order.
 void visit_numbers(TileLayout& layout, const auto& visit) {
   auto export_count = static_cast<std::uint32_t>(layout.exports.size());
-  for (std::uint32_t* number : {&layout.border_count, &layout.inner_halo_count, &layout.open_side_count,
-                                &layout.structure_side_count, &export_count}) {
+  for (std::uint32_t* number :
+       {&layout.border_count, &layout.open_side_count, &layout.structure_side_count, &export_count}) {
     visit(*number);
   }
   layout.exports.resize(export_count);
@@ -66,8 +66,7 @@ std::size_t count_differences(const Readers& first, const Readers& second) {
 }
 
 void count_sides(const TileTopology& topology, TileLayout& layout) {
-  layout.inner_halo_count = topology.layer_offsets[halo_depth - 1];
-  for (std::uint32_t entry = 0; entry < topology.cell_count + layout.inner_halo_count; ++entry) {
+  for (std::uint32_t entry = 0; entry < topology.neighbors.size(); ++entry) {
     for (const Neighbor neighbor : topology.neighbors[entry]) {
       if (neighbor.triangle == Neighbor::open_boundary) ++layout.open_side_count;
       if (neighbor.is_structure && entry < topology.cell_count) ++layout.structure_side_count;

@@ -20,7 +20,6 @@ struct TileLayout {
   };
 
   std::uint32_t border_count = 0;
-  std::uint32_t inner_halo_count = 0;  ///< Cells in all layers but the last.
   std::uint32_t open_side_count = 0;
   std::uint32_t structure_side_count = 0;
   std::vector<Export> exports;

@@ -32,8 +32,8 @@ class Distributor {
     mesh_.cell_tiles = create_partition([this](std::size_t tile) { return count_cells(tile); });
     mesh_.cell_origins = runtime_.create_field<std::uint32_t>("cell_origins", mesh_.cell_tiles);
     order_tiles();
-    create_fields();
     create_halos();
+    create_fields();
     runtime_.write(mesh_.patch_corners[mesh_.all_patch_corners], lattice.corner_indices);
     build_tiles();
     return std::move(mesh_);
@@ -78,7 +78,7 @@ class Distributor {
 
   void create_fields() {
     mesh_.block_tiles = create_partition([this](std::size_t tile) { return count_blocks(count_cells(tile)); });
-    mesh_.border_tiles = create_partition([this](std::size_t tile) { return layouts_[tile].border_count; });
+    mesh_.open_side_tiles = create_partition([this](std::size_t tile) { return layouts_[tile].open_side_count; });
     mesh_.patch_tiles = create_partition([this](std::size_t tile) { return patch_counts_[tile]; });
     mesh_.node_tiles =
         create_partition([this](std::size_t tile) { return patch_counts_[tile] * mesh_.nodes_per_patch; });
@@ -86,10 +86,12 @@ class Distributor {
     mesh_.tile_elements = runtime_.create_partition(mesh_.tile_count, mesh_.tile_count);
     const reprise::Partition corner_tiles = runtime_.create_partition(mesh_.cells_per_patch, 1);
     mesh_.all_patch_corners = corner_tiles[0];
-    mesh_.cells = runtime_.create_field<Cell>("cells", mesh_.cell_tiles);
+    mesh_.cells = runtime_.create_field<Cell>("cells", mesh_.deep_ghost_tiles);
     mesh_.cell_sizes = runtime_.create_field<float>("cell_sizes", mesh_.cell_tiles);
-    mesh_.neighbors = runtime_.create_field<NeighborBlock>("neighbors", mesh_.block_tiles);
-    mesh_.shapes = runtime_.create_field<ShapeBlock>("side_shapes", mesh_.block_tiles);
+    mesh_.neighbors = runtime_.create_field<NeighborBlock>("neighbors", mesh_.local_block_tiles);
+    mesh_.shapes = runtime_.create_field<ShapeBlock>("side_shapes", mesh_.local_block_tiles);
+    mesh_.open_sides = runtime_.create_field<OpenSide>("open_sides", mesh_.open_side_tiles);
+    mesh_.thin_halo_sizes = runtime_.create_field<std::uint32_t>("thin_halo_sizes", mesh_.tile_elements);
     mesh_.dry_step_counts = runtime_.create_field<std::uint32_t>("dry_step_counts", mesh_.tile_elements);
     mesh_.structure_sides = runtime_.create_field<StructureSide>("structure_sides", mesh_.structure_tiles);
     mesh_.patch_ids = runtime_.create_field<std::uint32_t>("patch_ids", mesh_.patch_tiles);
@@ -98,8 +100,8 @@ class Distributor {
   }
 
   /// `tiles` is the partition of a field that holds the first cells of each tile.
-  reprise::SubsetList create_subset_list(const std::vector<std::vector<Import>>& imports,
-                                         const reprise::Partition& tiles) {
+  std::vector<reprise::Subset> create_subsets(const std::vector<std::vector<Import>>& imports,
+                                              const reprise::Partition& tiles) {
     std::vector<reprise::Subset> subsets;
     std::vector<std::size_t> indices;
     for (const std::vector<Import>& ranges : imports) {
@@ -110,7 +112,7 @@ class Distributor {
       }
       subsets.push_back(runtime_.create_subset(indices));
     }
-    return runtime_.create_subset_list(subsets);
+    return subsets;
   }
 
   void create_halos() {
@@ -129,35 +131,30 @@ class Distributor {
       }
     };
     add_imports(true);
-    mesh_.border_halos = create_subset_list(imports, mesh_.border_tiles);
-    mesh_.thin_halos = create_subset_list(imports, mesh_.cell_tiles);
+    thin_halo_sizes_ = halo_sizes;
+    mesh_.border_tiles = create_partition([this](std::size_t tile) { return layouts_[tile].border_count; });
+    mesh_.border_halos = runtime_.create_subset_list(create_subsets(imports, mesh_.border_tiles));
+    mesh_.thin_ghost_tiles = runtime_.add_ghost_cells(
+        mesh_.cell_tiles, runtime_.create_subset_list(create_subsets(imports, mesh_.cell_tiles)));
     add_imports(false);
-    mesh_.halos = create_subset_list(imports, mesh_.cell_tiles);
-
-    HaloFields& halo = mesh_.halo;
-    halo.cell_tiles = runtime_.create_partition(halo_sizes);
-    halo.block_tiles =
-        create_partition([this](std::size_t tile) { return count_blocks(layouts_[tile].inner_halo_count); });
-    halo.open_side_tiles = create_partition([this](std::size_t tile) { return layouts_[tile].open_side_count; });
-    halo.layer_offsets = runtime_.create_field<LayerOffsets>("halo_layer_offsets", mesh_.tile_elements);
-    halo.cells = runtime_.create_field<Cell>("halo_cells", halo.cell_tiles);
-    halo.ordinals = runtime_.create_field<std::uint32_t>("halo_ordinals", halo.cell_tiles);
-    halo.neighbors = runtime_.create_field<NeighborBlock>("halo_neighbors", halo.block_tiles);
-    halo.shapes = runtime_.create_field<ShapeBlock>("halo_side_shapes", halo.block_tiles);
-    halo.open_sides = runtime_.create_field<OpenSide>("open_sides", halo.open_side_tiles);
+    halos_ = create_subsets(imports, mesh_.cell_tiles);
+    mesh_.deep_ghost_tiles = runtime_.add_ghost_cells(mesh_.cell_tiles, runtime_.create_subset_list(halos_));
+    for (std::size_t tile = 0; tile < mesh_.tile_count; ++tile) {
+      mesh_.local_cell_counts.push_back(count_cells(tile) + halo_sizes[tile]);
+    }
+    mesh_.local_block_tiles =
+        create_partition([&](std::size_t tile) { return count_blocks(mesh_.local_cell_counts[tile]); });
   }
 
   reprise::Future<std::uint64_t> launch_build(std::size_t tile) {
-    const HaloFields& halo = mesh_.halo;
     const reprise::Subset cells = mesh_.cell_tiles[tile];
-    const reprise::Subset blocks = mesh_.block_tiles[tile];
+    const reprise::Subset blocks = mesh_.local_block_tiles[tile];
     const auto structure_sides = mesh_.structure_sides[mesh_.structure_tiles[tile]];
     reprise::Future<std::uint64_t> count = runtime_.launch<build_tile>(
-        halo.layer_offsets[mesh_.tile_elements[tile]], mesh_.cells[cells], mesh_.cell_sizes[cells],
+        mesh_.thin_halo_sizes[mesh_.tile_elements[tile]], mesh_.cells[cells], mesh_.cell_sizes[cells],
         mesh_.nodes[mesh_.node_tiles[tile]], mesh_.neighbors[blocks], mesh_.shapes[blocks],
-        halo.cells[halo.cell_tiles[tile]], halo.ordinals[halo.cell_tiles[tile]], halo.neighbors[halo.block_tiles[tile]],
-        halo.shapes[halo.block_tiles[tile]], halo.open_sides[halo.open_side_tiles[tile]], structure_sides,
-        mesh_.patch_ids[mesh_.patch_tiles[tile]], mesh_.cell_origins[cells],
+        mesh_.open_sides[mesh_.open_side_tiles[tile]], structure_sides, mesh_.patch_ids[mesh_.patch_tiles[tile]],
+        mesh_.cell_origins[cells], mesh_.cell_origins[halos_[tile]], static_cast<std::uint32_t>(thin_halo_sizes_[tile]),
         service_.query<&MeshPlan::list_geometry>("list_geometry", tile, mesh_.tile_count), header_);
     if (layouts_[tile].structure_side_count == 0) return count;
     return runtime_.launch<attach_structures>(
@@ -165,9 +162,6 @@ class Distributor {
   }
 
   void build_tiles() {
-    // One exchange for all batches. build_tile() replaces the origins with the ordinals.
-    runtime_.launch_index<copy_origins>(mesh_.tile_count, mesh_.halo.ordinals[mesh_.halo.cell_tiles],
-                                        mesh_.cell_origins[mesh_.halos]);
     const std::size_t batch_count = count_batches(sizeof(PatchGeometry));
     for (std::size_t batch = 0; batch < batch_count; ++batch) {
       std::vector<reprise::Future<std::uint64_t>> counts;
@@ -176,14 +170,10 @@ class Distributor {
     }
     mesh_.donor_neighbors = mesh_.neighbors;
     if (mesh_.structure_tiles.get_element_count() == 0) return;
-    mesh_.donor_neighbors = runtime_.create_field<NeighborBlock>("donor_neighbors", mesh_.block_tiles);
-    runtime_.launch_index<connect_structures>(mesh_.tile_count, mesh_.donor_neighbors[mesh_.block_tiles],
-                                              mesh_.neighbors[mesh_.block_tiles],
+    mesh_.donor_neighbors = runtime_.create_field<NeighborBlock>("donor_neighbors", mesh_.local_block_tiles);
+    runtime_.launch_index<connect_structures>(mesh_.tile_count, mesh_.donor_neighbors[mesh_.local_block_tiles],
+                                              mesh_.neighbors[mesh_.local_block_tiles],
                                               mesh_.structure_sides[mesh_.structure_tiles]);
-  }
-
-  static void copy_origins(reprise::Write<std::uint32_t> copy, reprise::Read<std::uint32_t> origins) {
-    std::ranges::copy(origins, copy.begin());
   }
 
   reprise::Runtime& runtime_;
@@ -191,6 +181,8 @@ class Distributor {
   PlanHeader header_;
   std::vector<std::uint32_t> patch_counts_;
   std::vector<TileLayout> layouts_;
+  std::vector<reprise::Subset> halos_;
+  std::vector<std::size_t> thin_halo_sizes_;
   MeshFields mesh_;
 };
 

@@ -13,23 +13,16 @@ namespace {
 using reprise::Read;
 using reprise::Write;
 
-/// Returns the local index of each entry of `topology`. Within a layer, the halo keeps the order of its subset.
+/// Returns the local index of each entry of `topology`.
 std::vector<std::uint32_t> number_entries(const TileTopology& topology, Read<std::uint32_t> origins,
-                                          std::span<std::uint32_t> halo_ordinals) {
-  const std::vector<std::uint32_t> halo_origins(halo_ordinals.begin(), halo_ordinals.end());
+                                          Read<std::uint32_t> halo_origins) {
   std::vector<std::uint32_t> local_indices(topology.origins.size());
   for (std::uint32_t cell = 0; cell < origins.size(); ++cell) local_indices[origins[cell] - topology.origins[0]] = cell;
-  absl::flat_hash_map<std::uint32_t, std::uint32_t> halo_entries;
-  for (std::uint32_t entry = 0; entry < topology.layer_offsets.back(); ++entry) {
-    halo_entries[topology.origins[topology.cell_count + entry]] = entry;
-  }
-  LayerOffsets next_indices = topology.layer_offsets;
-  for (std::uint32_t ordinal = 0; ordinal < halo_origins.size(); ++ordinal) {
-    const std::uint32_t entry = halo_entries.at(halo_origins[ordinal]);
-    const auto layer = std::ranges::upper_bound(topology.layer_offsets, entry) - topology.layer_offsets.begin() - 1;
-    halo_ordinals[next_indices[layer]] = ordinal;
-    local_indices[topology.cell_count + entry] = topology.cell_count + next_indices[layer]++;
-  }
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> halo_indices;
+  for (std::uint32_t index = 0; index < halo_origins.size(); ++index)
+    halo_indices[halo_origins[index]] = origins.size() + index;
+  for (std::size_t entry = origins.size(); entry < local_indices.size(); ++entry)
+    local_indices[entry] = halo_indices.at(topology.origins[entry]);
   return local_indices;
 }
 
@@ -43,21 +36,20 @@ struct SideWriter {
   std::uint32_t open_side_count = 0;
   std::uint32_t structure_side_count = 0;
 
-  /// `index` is the position of the entry in `neighbors` and `shapes`.
-  void write_sides(std::uint32_t entry, const Corners& corners, std::uint32_t source_triangle, std::size_t index,
+  void write_sides(std::uint32_t entry, const Corners& corners, std::uint32_t source_triangle,
                    std::span<NeighborBlock> neighbors, std::span<ShapeBlock> shapes) {
     const std::uint32_t cell = local_indices[entry];
-    ShapeBlock& block = shapes[index / block_size];
+    ShapeBlock& block = shapes[cell / block_size];
     for (std::uint32_t side = 0; side < 3; ++side) {
       const SideShape shape = surface.compute_side_shape(corners[side], corners[(side + 1) % 3]);
-      block.normal_x[side][index % block_size] = shape.normal_x;
-      block.normal_y[side][index % block_size] = shape.normal_y;
-      block.length[side][index % block_size] = shape.length;
+      block.normal_x[side][cell % block_size] = shape.normal_x;
+      block.normal_y[side][cell % block_size] = shape.normal_y;
+      block.length[side][cell % block_size] = shape.length;
       const Neighbor neighbor = topology.neighbors[entry][side];
       const std::uint32_t outside = neighbor.is_boundary() ? cell : local_indices[neighbor.triangle];
-      get_side(neighbors, index, side) = neighbor.is_structure ? cell : outside;
+      get_side(neighbors, cell, side) = neighbor.is_structure ? cell : outside;
       if (neighbor.triangle == Neighbor::open_boundary) {
-        get_side(neighbors, index, side) = local_indices.size() + open_side_count;
+        get_side(neighbors, cell, side) = local_indices.size() + open_side_count;
         open_sides[open_side_count++] = {cell, shape};
       } else if (neighbor.is_structure && entry < topology.cell_count) {
         structure_sides[structure_side_count++] = {cell, side, outside, 3 * source_triangle + side, shape};
@@ -68,12 +60,11 @@ struct SideWriter {
 
 }  // namespace
 
-std::uint64_t build_tile(Write<LayerOffsets> layer_offsets, Write<Cell> cells, Write<float> sizes,
+std::uint64_t build_tile(Write<std::uint32_t> thin_halo_sizes, Write<Cell> cells, Write<float> sizes,
                          Write<Location> nodes, Write<NeighborBlock> neighbors, Write<ShapeBlock> shapes,
-                         Write<Cell> halo_cells, reprise::ReadWrite<std::uint32_t> halo_ordinals,
-                         Write<NeighborBlock> halo_neighbors, Write<ShapeBlock> halo_shapes, Write<OpenSide> open_sides,
-                         Write<StructureSide> structure_sides, Write<std::uint32_t> patch_ids,
-                         Read<std::uint32_t> origins, std::span<const PatchGeometry> geometry,
+                         Write<OpenSide> open_sides, Write<StructureSide> structure_sides,
+                         Write<std::uint32_t> patch_ids, Read<std::uint32_t> origins, Read<std::uint32_t> halo_origins,
+                         std::uint32_t thin_halo_size, std::span<const PatchGeometry> geometry,
                          const PlanHeader& header) {
   const Surface& surface = header.surface;
   const Subdivision subdivision(header.level);
@@ -82,25 +73,18 @@ std::uint64_t build_tile(Write<LayerOffsets> layer_offsets, Write<Cell> cells, W
   std::ranges::transform(geometry, patches.begin(), &PatchGeometry::patch);
   std::ranges::transform(std::span(patches).first(patch_ids.size()), patch_ids.begin(), &Patch::id);
   const TileTopology topology(patches, patch_ids.size(), header);
-  layer_offsets[0] = topology.layer_offsets;
-  const std::vector<std::uint32_t> local_indices = number_entries(topology, origins, halo_ordinals);
+  thin_halo_sizes[0] = thin_halo_size;
+  const std::vector<std::uint32_t> local_indices = number_entries(topology, origins, halo_origins);
   SideWriter writer{surface, topology, local_indices, open_sides, structure_sides};
   for (std::uint32_t entry = 0; entry < local_indices.size(); ++entry) {
     const std::uint32_t ordinal = topology.patch_ordinals[entry];
     const std::uint32_t source_triangle = Subdivision(header.patch_level).get_parent(patches[ordinal].id);
     const Corners corners = subdivision.compute_child_corners(geometry[ordinal].corners, topology.origins[entry]);
     const std::uint32_t cell = local_indices[entry];
-    if (cell >= cells.size()) {
-      const std::uint32_t index = cell - cells.size();
-      halo_cells[index] = surface.compute_cell(corners);
-      if (index < topology.layer_offsets[halo_depth - 1]) {
-        writer.write_sides(entry, corners, source_triangle, index, halo_neighbors, halo_shapes);
-      }
-      continue;
-    }
+    writer.write_sides(entry, corners, source_triangle, neighbors, shapes);
+    if (cell >= cells.size()) continue;
     cells[cell] = surface.compute_cell(corners);
     sizes[cell] = static_cast<float>(cells[cell].area / surface.compute_perimeter(corners));
-    writer.write_sides(entry, corners, source_triangle, cell, neighbors, shapes);
     const std::uint32_t child = entry - ordinal * subdivision.get_child_count();
     for (std::uint32_t corner = 0; corner < 3; ++corner) {
       const std::uint32_t node = lattice.corner_indices[child][corner];

@@ -8,15 +8,13 @@
 
 namespace coastal::mesh {
 
-/// The task that fills one tile of the mesh fields, once all tiles are ordered. On entry, `halo_ordinals` holds the
-/// origins of MeshFields::halos. Returns the cell count.
-std::uint64_t build_tile(reprise::Write<LayerOffsets> layer_offsets, reprise::Write<Cell> cells,
+/// The task that fills one tile of the mesh fields, once all tiles are ordered. Returns its cell count.
+std::uint64_t build_tile(reprise::Write<std::uint32_t> thin_halo_sizes, reprise::Write<Cell> cells,
                          reprise::Write<float> sizes, reprise::Write<Location> nodes,
                          reprise::Write<NeighborBlock> neighbors, reprise::Write<ShapeBlock> shapes,
-                         reprise::Write<Cell> halo_cells, reprise::ReadWrite<std::uint32_t> halo_ordinals,
-                         reprise::Write<NeighborBlock> halo_neighbors, reprise::Write<ShapeBlock> halo_shapes,
                          reprise::Write<OpenSide> open_sides, reprise::Write<StructureSide> structure_sides,
                          reprise::Write<std::uint32_t> patch_ids, reprise::Read<std::uint32_t> origins,
+                         reprise::Read<std::uint32_t> halo_origins, std::uint32_t thin_halo_size,
                          std::span<const PatchGeometry> geometry, const PlanHeader& header);
 
 /// The task that completes the structure sides of a tile from the result of MeshPlan::list_structures(). Returns their

@@ -27,7 +27,6 @@ TileTopology::TileTopology(std::span<const Patch> patches, std::uint32_t own_pat
     return halo_entries[origin] = origins.size() - 1;
   };
   for (std::uint32_t layer = 0; layer <= halo_depth; ++layer) {
-    layer_offsets[layer] = origins.size() - cell_count;
     for (std::size_t entry = neighbors.size(), end = origins.size(); entry < end; ++entry) {
       neighbors.push_back(subdivision.find_child_neighbors(patches[patch_ordinals[entry]].neighbors, origins[entry]));
       for (Neighbor& neighbor : neighbors.back()) {

@@ -18,7 +18,6 @@ struct TileTopology {
   TileTopology(std::span<const Patch> patches, std::uint32_t own_patch_count, const PlanHeader& header);
 
   std::uint32_t cell_count = 0;
-  LayerOffsets layer_offsets{};
   std::vector<std::uint32_t> origins;
   std::vector<std::uint32_t> patch_ordinals;  ///< Into `patches`.
   std::vector<Neighbors> neighbors;           ///< Their `triangle` is an entry.

@@ -8,7 +8,6 @@
 #include <stdexcept>
 #include <vector>
 
-#include "common/neighborhood.hpp"
 #include "common/vectorize.hpp"
 
 namespace coastal::solver {
@@ -35,11 +34,11 @@ using DotProducts = std::array<double, 3>;
 
 /// The matrix rows of a tile and of its halo.
 struct TileMatrix {
-  Read<Cell> cells;
+  Read<Cell> cells;        ///< Without the halo.
+  std::size_t thin_count;  ///< The cells of the tile and of its thin halo.
   std::span<const double> inverse_diagonal;
-  const NeighborBlock *neighbors, *halo_neighbors;
-  const SideBlock<float>*conductances, *halo_conductances;
-  LayerOffsets layer_offsets;
+  const NeighborBlock* neighbors;
+  const SideBlock<float>* conductances;
 };
 
 /// Indices from `boundary_index` upwards read the zero that `values` has there.
@@ -52,26 +51,22 @@ void gather_neighbors(const NeighborBlock& __restrict neighbors, const double* _
   }
 }
 
-/// One step of Horner's rule, for the tile and the first `halo_count` cells of the halo.
-COASTAL_VECTORIZED void apply_jacobi_matrix(const TileMatrix& matrix, std::size_t halo_count,
+/// One step of Horner's rule for the first `cell_count` cells. It leaves one layer of the halo less valid.
+COASTAL_VECTORIZED void apply_jacobi_matrix(const TileMatrix& matrix, std::size_t cell_count,
                                             const double* __restrict values, const double* __restrict residuals,
                                             double coefficient, double* __restrict next) {
-  const auto apply_range = [&](std::size_t first, std::size_t end, const NeighborBlock* neighbors,
-                               const SideBlock<float>* conductances) {
-    const double* __restrict inverse_diagonal = matrix.inverse_diagonal.data();
-    for (; first < end; first += block_size, ++neighbors, ++conductances) {
-      alignas(64) SideBlock<double> outside;
-      gather_neighbors(*neighbors, values, matrix.inverse_diagonal.size(), outside);
-      for (std::size_t lane = 0, count = std::min(block_size, end - first); lane < count; ++lane) {
-        double sum = coefficient * residuals[first + lane];
+  const double* __restrict inverse_diagonal = matrix.inverse_diagonal.data();
+  for (std::size_t first = 0; first < cell_count; first += block_size) {
+    const SideBlock<float>& conductances = matrix.conductances[first / block_size];
+    alignas(64) SideBlock<double> outside;
+    gather_neighbors(matrix.neighbors[first / block_size], values, matrix.inverse_diagonal.size(), outside);
+    for (std::size_t lane = 0, count = std::min(block_size, cell_count - first); lane < count; ++lane) {
+      double sum = coefficient * residuals[first + lane];
 #pragma GCC unroll 3
-        for (std::size_t side = 0; side < 3; ++side) sum += (*conductances)[side][lane] * outside[side][lane];
-        next[first + lane] = inverse_diagonal[first + lane] * sum;
-      }
+      for (std::size_t side = 0; side < 3; ++side) sum += conductances[side][lane] * outside[side][lane];
+      next[first + lane] = inverse_diagonal[first + lane] * sum;
     }
-  };
-  apply_range(0, matrix.cells.size(), matrix.neighbors, matrix.conductances);
-  apply_range(matrix.cells.size(), matrix.cells.size() + halo_count, matrix.halo_neighbors, matrix.halo_conductances);
+  }
 }
 
 /// Each lane of a block has its own partial sums.
@@ -105,18 +100,16 @@ COASTAL_VECTORIZED DotProducts multiply_matrix(const TileMatrix& matrix, const d
 DotProducts precondition_and_multiply(const TileMatrix& matrix, std::span<const double> residuals,
                                       std::span<double> preconditioned, double* products, double tolerance) {
   const std::size_t count = residuals.size();
-  thread_local std::vector<double> buffer;
-  buffer.resize(std::max(buffer.size(), 2 * (count + 1)));
-  double* values = buffer.data();
-  double* next = values + count + 1;
+  double* values = reprise::allocate_scratch<double>(count + 1).data();
+  double* next = reprise::allocate_scratch<double>(count + 1).data();
   values[count] = next[count] = 0;
   std::ranges::transform(residuals, matrix.inverse_diagonal, values, std::multiplies());
-  std::size_t layer_count = halo_depth;
-  for (const double coefficient : polynomial_coefficients) {
-    apply_jacobi_matrix(matrix, matrix.layer_offsets[--layer_count], values, residuals.data(), coefficient, next);
+  for (std::size_t term = 0; term < polynomial_coefficients.size(); ++term) {
+    apply_jacobi_matrix(matrix, term + 1 < polynomial_coefficients.size() ? count : matrix.thin_count, values,
+                        residuals.data(), polynomial_coefficients[term], next);
     std::swap(values, next);
   }
-  std::copy_n(values, matrix.cells.size() + matrix.layer_offsets[1], preconditioned.begin());
+  std::copy_n(values, matrix.thin_count, preconditioned.begin());
   DotProducts result = multiply_matrix(matrix, values, residuals.data(), products);
   result[0] /= tolerance * tolerance;
   return result;
@@ -125,26 +118,19 @@ DotProducts precondition_and_multiply(const TileMatrix& matrix, std::span<const 
 DotProducts start_iteration(Write<KrylovScalars> scalars, Write<double> products, Write<double> solution,
                             Write<double> residuals, Write<double> preconditioned, Write<double> directions,
                             Write<double> direction_products, Write<double> inverse_diagonal,
-                            Write<SideBlock<float>> conductances, Write<SideBlock<float>> halo_conductances,
-                            Read<Equation> equations, Read<Equation> halo, Read<Cell> cells,
-                            Read<NeighborBlock> neighbors, Read<NeighborBlock> halo_neighbors,
-                            Read<LayerOffsets> layer_offsets, Read<std::uint32_t> halo_ordinals) {
-  const Neighborhood<Equation> all_equations{equations, halo, {}, halo_ordinals};
+                            Write<SideBlock<float>> conductances, Read<Equation> equations, Read<Cell> cells,
+                            Read<NeighborBlock> neighbors, Read<std::uint32_t> thin_halo_size) {
   for (std::size_t index = 0; index < residuals.size(); ++index) {
-    const auto& [right_side, sides, area] = all_equations[index];
+    const auto& [right_side, sides, area] = equations[index];
     solution[index] = directions[index] = direction_products[index] = 0;
     residuals[index] = right_side;
     inverse_diagonal[index] = 1 / std::accumulate(sides.begin(), sides.end(), static_cast<double>(area));
-    if (index >= cells.size() + layer_offsets[0][halo_depth - 1]) continue;
-    for (std::size_t side = 0; side < 3; ++side) {
-      (index < cells.size() ? get_side(conductances, index, side)
-                            : get_side(halo_conductances, index - cells.size(), side)) = sides[side];
-    }
+    for (std::size_t side = 0; side < 3; ++side) get_side(conductances, index, side) = sides[side];
   }
   scalars[0] = {absolute_tolerance, 0, 1};
-  return precondition_and_multiply({cells, inverse_diagonal, neighbors.data(), halo_neighbors.data(),
-                                    conductances.data(), halo_conductances.data(), layer_offsets[0]},
-                                   residuals, preconditioned, products.data(), absolute_tolerance);
+  return precondition_and_multiply(
+      {cells, cells.size() + thin_halo_size[0], inverse_diagonal, neighbors.data(), conductances.data()}, residuals,
+      preconditioned, products.data(), absolute_tolerance);
 }
 
 /// `directions = sources + direction_weight * directions`, and then `values += step_length * directions`.
@@ -159,10 +145,8 @@ COASTAL_VECTORIZED void advance_vector(std::span<const double> sources, double* 
 DotProducts advance_iteration(ReadWrite<KrylovScalars> scalars, Write<double> next_products, ReadWrite<double> solution,
                               ReadWrite<double> residuals, ReadWrite<double> preconditioned,
                               ReadWrite<double> directions, ReadWrite<double> direction_products,
-                              Read<double> inverse_diagonal, Read<SideBlock<float>> conductances,
-                              Read<SideBlock<float>> halo_conductances, Read<double> products, Read<double> halo,
-                              Read<Cell> cells, Read<NeighborBlock> neighbors, Read<NeighborBlock> halo_neighbors,
-                              Read<LayerOffsets> layer_offsets, Read<std::uint32_t> halo_ordinals,
+                              Read<double> inverse_diagonal, Read<SideBlock<float>> conductances, Read<double> products,
+                              Read<Cell> cells, Read<NeighborBlock> neighbors, Read<std::uint32_t> thin_halo_size,
                               const DotProducts& dot_products) {
   const auto [squared_error, residual_product, matrix_product] = dot_products;
   auto& [tolerance, previous_residual_product, step_length] = scalars[0];
@@ -171,57 +155,45 @@ DotProducts advance_iteration(ReadWrite<KrylovScalars> scalars, Write<double> ne
   const double weight = is_first ? 0 : residual_product / previous_residual_product;
   step_length = residual_product / (matrix_product - weight * residual_product / step_length);
   previous_residual_product = residual_product;
-  thread_local std::vector<double> halo_products;
-  halo_products.resize(halo.size());
-  for (std::size_t index = 0; index < halo.size(); ++index) halo_products[index] = halo[halo_ordinals[index]];
-  advance_vector(preconditioned.first(cells.size() + layer_offsets[0][1]), directions.data(), solution.data(), weight,
+  advance_vector(preconditioned.first(cells.size() + thin_halo_size[0]), directions.data(), solution.data(), weight,
                  step_length);
   advance_vector(products, direction_products.data(), residuals.data(), weight, -step_length);
-  advance_vector(halo_products, direction_products.data() + cells.size(), residuals.data() + cells.size(), weight,
-                 -step_length);
-  return precondition_and_multiply({cells, inverse_diagonal, neighbors.data(), halo_neighbors.data(),
-                                    conductances.data(), halo_conductances.data(), layer_offsets[0]},
-                                   residuals, preconditioned, next_products.data(), tolerance);
+  return precondition_and_multiply(
+      {cells, cells.size() + thin_halo_size[0], inverse_diagonal, neighbors.data(), conductances.data()}, residuals,
+      preconditioned, next_products.data(), tolerance);
 }
 
 }  // namespace
 
 ConjugateGradient::ConjugateGradient(reprise::Runtime& runtime, const MeshFields& mesh)
     : runtime_(runtime), mesh_(mesh) {
-  std::vector<std::size_t> sizes(mesh.tile_count);
-  for (const reprise::Partition* tiles : {&mesh.cell_tiles, &mesh.halo.cell_tiles}) {
-    for (std::size_t tile = 0; tile < sizes.size(); ++tile)
-      sizes[tile] += tiles->get_offset(tile + 1) - tiles->get_offset(tile);
-  }
-  local_tiles_ = runtime.create_partition(sizes);
+  local_tiles_ = runtime.create_partition(mesh.local_cell_counts);
   solution_ = runtime.create_field<double>("elevation_increments", local_tiles_);
   residuals_ = runtime.create_field<double>("residuals", local_tiles_);
   preconditioned_ = runtime.create_field<double>("preconditioned_residuals", local_tiles_);
   directions_ = runtime.create_field<double>("search_directions", local_tiles_);
   direction_products_ = runtime.create_field<double>("direction_products", local_tiles_);
   inverse_diagonal_ = runtime.create_field<double>("inverse_diagonal", local_tiles_);
-  products_ = {runtime.create_field<double>("matrix_products_0", mesh.cell_tiles),
-               runtime.create_field<double>("matrix_products_1", mesh.cell_tiles)};
-  conductances_ = runtime.create_field<SideBlock<float>>("conductances", mesh.block_tiles);
-  halo_conductances_ = runtime.create_field<SideBlock<float>>("halo_conductances", mesh.halo.block_tiles);
+  products_ = {runtime.create_field<double>("matrix_products_0", mesh.deep_ghost_tiles),
+               runtime.create_field<double>("matrix_products_1", mesh.deep_ghost_tiles)};
+  conductances_ = runtime.create_field<SideBlock<float>>("conductances", mesh.local_block_tiles);
   scalars_ = runtime.create_field<KrylovScalars>("krylov_scalars", mesh.tile_elements);
 }
 
 void ConjugateGradient::solve_system(reprise::Field<Equation> equations,
                                      const std::function<void()>& on_first_iteration) {
   const reprise::Partition& cells = mesh_.cell_tiles;
-  const reprise::Partition& blocks = mesh_.block_tiles;
+  const reprise::Partition& blocks = mesh_.local_block_tiles;
   const reprise::Partition& tiles = mesh_.tile_elements;
   const reprise::Partition& local = local_tiles_;
-  const HaloFields& halo = mesh_.halo;
+  const reprise::SubsetList padded = mesh_.deep_ghost_tiles.get_padded_tiles();
   auto sums =
       runtime_.reduce(reprise::Reduction::sum,
                       runtime_.launch_index<start_iteration>(
                           mesh_.tile_count, scalars_[tiles], products_[0][cells], solution_[local], residuals_[local],
                           preconditioned_[local], directions_[local], direction_products_[local],
-                          inverse_diagonal_[local], conductances_[blocks], halo_conductances_[halo.block_tiles],
-                          equations[cells], equations[mesh_.halos], mesh_.cells[cells], mesh_.neighbors[blocks],
-                          halo.neighbors[halo.block_tiles], halo.layer_offsets[tiles], halo.ordinals[halo.cell_tiles]));
+                          inverse_diagonal_[local], conductances_[blocks], equations[padded], mesh_.cells[cells],
+                          mesh_.neighbors[blocks], mesh_.thin_halo_sizes[tiles]));
   on_first_iteration();
   for (int iteration = 0;; ++iteration) {
     if (iteration >= expected_iteration_count_) {
@@ -240,9 +212,8 @@ void ConjugateGradient::solve_system(reprise::Field<Equation> equations,
     const auto tile_sums = runtime_.launch_index_if<advance_iteration>(
         reprise::Predicate(sums, 1), mesh_.tile_count, scalars_[tiles], products_[1 - iteration % 2][cells],
         solution_[local], residuals_[local], preconditioned_[local], directions_[local], direction_products_[local],
-        inverse_diagonal_[local], conductances_[blocks], halo_conductances_[halo.block_tiles], products[cells],
-        products[mesh_.halos], mesh_.cells[cells], mesh_.neighbors[blocks], halo.neighbors[halo.block_tiles],
-        halo.layer_offsets[tiles], halo.ordinals[halo.cell_tiles], sums);
+        inverse_diagonal_[local], conductances_[blocks], products[padded], mesh_.cells[cells], mesh_.neighbors[blocks],
+        mesh_.thin_halo_sizes[tiles], sums);
     sums = runtime_.reduce(reprise::Reduction::sum, tile_sums);
   }
 }

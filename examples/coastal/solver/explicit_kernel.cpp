@@ -158,38 +158,39 @@ void prefetch_object(const T& object) {
 
 }  // namespace
 
-COASTAL_VECTORIZED void load_range(const CellRange& range, std::span<const Flow> flow, const Cell* cells,
-                                   State* states) {
+COASTAL_VECTORIZED void load_blocks(std::span<const Flow> flow, const Cell* cells, WorkBlock* blocks, State* states) {
   for (std::size_t first = 0; first < flow.size(); first += block_size) {
-    WorkBlock& block = range.blocks[first / block_size];
+    WorkBlock& block = blocks[first / block_size];
     if (flow.size() - first < block_size) block = {};
     load_block(block, &flow[first], cells + first, std::min(block_size, flow.size() - first));
-    store_states(block, states + range.first_index + first);
+    store_states(block, states + first);
   }
 }
 
-COASTAL_VECTORIZED void advance_range(const CellRange& range, const State* states, State* next,
-                                      SideBlock<double>* transports, bool is_first_substep, const Sources& sources) {
-  for (std::uint32_t index = 0; index < range.blocks.size(); ++index) {
+COASTAL_VECTORIZED void advance_blocks(std::span<WorkBlock> blocks, const NeighborBlock* neighbors,
+                                       const ShapeBlock* shapes, const State* states, State* next,
+                                       std::span<SideBlock<double>> transports, bool is_first_substep,
+                                       const Sources& sources) {
+  for (std::uint32_t index = 0; index < blocks.size(); ++index) {
     // A block is read in an order that the hardware prefetcher does not follow.
-    if (index + 1 < range.blocks.size()) {
-      prefetch_object(range.neighbors[index + 1]);
-      prefetch_object(range.shapes[index + 1]);
+    if (index + 1 < blocks.size()) {
+      prefetch_object(neighbors[index + 1]);
+      prefetch_object(shapes[index + 1]);
     }
-    const std::uint32_t first_index = range.first_index + index * block_size;
-    WorkBlock& block = range.blocks[index];
+    const std::uint32_t first_index = index * block_size;
+    WorkBlock& block = blocks[index];
     FluxBlock fluxes;
-    compute_fluxes(first_index, block, range.neighbors[index], range.shapes[index], states,
-                   static_cast<float>(sources.duration), fluxes);
-    if (transports != nullptr) add_transports(transports[index], fluxes, is_first_substep);
+    compute_fluxes(first_index, block, neighbors[index], shapes[index], states, static_cast<float>(sources.duration),
+                   fluxes);
+    if (index < transports.size()) add_transports(transports[index], fluxes, is_first_substep);
     apply_fluxes(block, fluxes, sources);
     store_states(block, next + first_index);
   }
 }
 
-COASTAL_VECTORIZED void store_range(const CellRange& range, std::span<Flow> flow) {
+COASTAL_VECTORIZED void store_blocks(const WorkBlock* blocks, std::span<Flow> flow) {
   for (std::size_t first = 0; first < flow.size(); first += block_size) {
-    store_block(range.blocks[first / block_size], &flow[first], std::min(block_size, flow.size() - first));
+    store_block(blocks[first / block_size], &flow[first], std::min(block_size, flow.size() - first));
   }
 }
 

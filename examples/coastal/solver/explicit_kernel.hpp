@@ -21,20 +21,13 @@ struct alignas(64) WorkBlock {
   std::array<float, block_size> bed, coriolis, curvature;
 };
 
-/// Consecutive cells of a tile or of its halo.
-struct CellRange {
-  std::uint32_t first_index = 0;  ///< Local index of the first cell.
-  std::span<WorkBlock> blocks;
-  const NeighborBlock* neighbors = nullptr;
-  const ShapeBlock* shapes = nullptr;
-};
+// All arrays are addressed by local index. The unused lanes of the last block are written too.
 
-// `states` and `next` are addressed by local index. The unused lanes of a range's last block are written too.
-
-void load_range(const CellRange& range, std::span<const Flow> flow, const Cell* cells, State* states);
-/// Advances `range` by one substep. Adds to `transports` unless it is null, or replaces them in the first substep.
-void advance_range(const CellRange& range, const State* states, State* next, SideBlock<double>* transports,
-                   bool is_first_substep, const Sources& sources);
-void store_range(const CellRange& range, std::span<Flow> flow);
+void load_blocks(std::span<const Flow> flow, const Cell* cells, WorkBlock* blocks, State* states);
+/// Advances `blocks` by one substep. Adds to as many `transports` as there are, or replaces them in the first substep.
+void advance_blocks(std::span<WorkBlock> blocks, const NeighborBlock* neighbors, const ShapeBlock* shapes,
+                    const State* states, State* next, std::span<SideBlock<double>> transports, bool is_first_substep,
+                    const Sources& sources);
+void store_blocks(const WorkBlock* blocks, std::span<Flow> flow);
 
 }  // namespace coastal::solver

@@ -1,8 +1,8 @@
 // Forward Euler substeps with hydrostatic reconstruction. Mass and normal momentum use the Rusanov flux; tangential
 // momentum is upwinded with the mass flux, which keeps slow currents from being smeared at the wave speed.
 //
-// One task runs several substeps while its tile is in the cache. It advances the halo too, one layer less in each
-// substep. A cell's arithmetic is the same in every tile that performs it, so the tiles agree bit for bit.
+// One task runs several substeps while its tile is in the cache. It advances the halo too, of which each substep leaves
+// one layer less valid. A cell's arithmetic is the same in every tile that performs it, so the tiles agree bit for bit.
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -24,10 +24,6 @@ constexpr std::size_t substep_count = halo_depth;
 /// Depths stay positive up to 4/3, and waves are stable up to 2.
 constexpr double substep_courant_number = 1.2;
 
-struct alignas(64) AlignedStates {
-  std::array<State, block_size> states;
-};
-
 /// Keeps the outgoing Riemann invariant, so that the elevation on the edge is `elevation`.
 State create_open_ghost(const State& inside, const SideShape& shape, double elevation) {
   const double inside_depth = get_edge_depth(inside.elevation, inside.bed);
@@ -39,57 +35,48 @@ State create_open_ghost(const State& inside, const SideShape& shape, double elev
           static_cast<float>(velocity * shape.normal_y), inside.bed};
 }
 
-/// Whether water may enter a dry tile from its halo or from the open boundary.
-bool has_wet_surroundings(Read<Flow> halo, Read<Cell> cells, Read<Cell> halo_cells, Read<std::uint32_t> ordinals,
-                          Read<OpenSide> open_sides, const Forcing& forcing) {
-  for (std::size_t index = 0; index < halo.size(); ++index) {
-    if (may_be_wet(halo[ordinals[index]], halo_cells[index])) return true;
+/// Whether water may enter a dry tile of `cell_count` cells from its halo or from the open boundary.
+bool has_wet_surroundings(std::size_t cell_count, Read<Flow> flow, Read<Cell> cells, Read<OpenSide> open_sides,
+                          const Forcing& forcing) {
+  for (std::size_t cell = cell_count; cell < cells.size(); ++cell) {
+    if (may_be_wet(flow[cell], cells[cell])) return true;
   }
   const Flow boundary{std::max(forcing.start_elevation, forcing.end_elevation)};
-  return std::ranges::any_of(open_sides, [&](const OpenSide& side) {
-    return may_be_wet(boundary, Neighborhood<Cell>{cells, halo_cells}[side.cell]);
-  });
+  return std::ranges::any_of(open_sides, [&](const OpenSide& side) { return may_be_wet(boundary, cells[side.cell]); });
 }
 
+/// `flow` and `cells` are padded tiles.
 void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports,
-                      ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Flow> halo, Read<Cell> cells,
-                      Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<LayerOffsets> layer_offsets,
-                      Read<Cell> halo_cells, Read<std::uint32_t> halo_ordinals, Read<NeighborBlock> halo_neighbors,
-                      Read<ShapeBlock> halo_shapes, Read<OpenSide> open_sides, const Sources& step) {
-  if (dry_step_count[0] != 0 &&
-      !has_wet_surroundings(halo, cells, halo_cells, halo_ordinals, open_sides, step.forcing)) {
-    if (dry_step_count[0] < settled_step_count) std::ranges::copy(flow, next_flow.begin());
+                      ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Cell> cells,
+                      Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<std::uint32_t> thin_halo_size,
+                      Read<OpenSide> open_sides, const Sources& step) {
+  const std::size_t cell_count = next_flow.size();
+  if (dry_step_count[0] != 0 && !has_wet_surroundings(cell_count, flow, cells, open_sides, step.forcing)) {
+    if (dry_step_count[0] < settled_step_count) std::ranges::copy(flow.first(cell_count), next_flow.begin());
     return;
   }
-  const auto cell_count = static_cast<std::uint32_t>(cells.size());
-  thread_local std::vector<AlignedStates> state_buffer;
-  thread_local std::vector<WorkBlock> blocks;
-  thread_local std::vector<Flow> halo_flow;
-  const std::size_t state_block_count = count_blocks(cell_count + halo.size() + open_sides.size()) + 1;
-  state_buffer.resize(std::max(state_buffer.size(), 2 * state_block_count));
-  blocks.resize(std::max(blocks.size(), state_block_count));
-  halo_flow.resize(halo.size());
-  auto* states = reinterpret_cast<State*>(state_buffer.data());
-  State* next = states + state_block_count * block_size;
-  for (std::size_t index = 0; index < halo.size(); ++index) halo_flow[index] = halo[halo_ordinals[index]];
-  const CellRange own_range{0, std::span(blocks).first(neighbors.size()), neighbors.data(), shapes.data()};
-  CellRange halo_range{cell_count, std::span(blocks).subspan(neighbors.size()), halo_neighbors.data(),
-                       halo_shapes.data()};
-  load_range(own_range, flow, cells.data(), states);
-  load_range(halo_range, halo_flow, halo_cells.data(), states);
+  const std::size_t block_count = count_blocks(cells.size() + open_sides.size());
+  const std::span blocks = reprise::allocate_scratch<WorkBlock>(block_count);
+  State* states = reprise::allocate_scratch<State>(block_count * block_size).data();
+  State* next = reprise::allocate_scratch<State>(block_count * block_size).data();
+  load_blocks(flow, cells.data(), blocks.data(), states);
   const Sources sources{step.duration / substep_count, step.friction, step.forcing};
+  const std::array<std::size_t, substep_count> counts{cells.size(), cells.size(), cell_count + thin_halo_size[0],
+                                                      cell_count};
   for (std::size_t substep = 0; substep < substep_count; ++substep) {
     const double boundary_elevation = std::lerp(step.forcing.start_elevation, step.forcing.end_elevation,
                                                 static_cast<double>(substep) / substep_count);
-    State* ghost = states + cell_count + halo.size();
+    State* ghost = states + cells.size();
     for (const OpenSide& side : open_sides)
       *ghost++ = create_open_ghost(states[side.cell], side.shape, boundary_elevation);
-    halo_range.blocks = halo_range.blocks.first(count_blocks(layer_offsets[0][halo_depth - 1 - substep]));
-    advance_range(own_range, states, next, transports.data(), substep == 0, sources);
-    advance_range(halo_range, states, next, nullptr, substep == 0, sources);
+    advance_blocks({blocks.data(), count_blocks(counts[substep])}, neighbors.data(), shapes.data(), states, next,
+                   transports, substep == 0, sources);
     std::swap(states, next);
   }
-  store_range(own_range, next_flow);
+  store_blocks(blocks.data(), next_flow);
+  for (std::size_t cell = cell_count; cell % block_size != 0; ++cell) {
+    for (std::size_t side = 0; side < 3; ++side) get_side(transports, cell, side) = 0;
+  }
   const auto has_transport = [](const SideBlock<double>& block) { return block != SideBlock<double>{}; };
   if (dry_step_count[0] != 0) dry_step_count[0] = std::ranges::any_of(transports, has_transport) ? 0 : 1;
 }
@@ -102,16 +89,13 @@ class ExplicitScheme final : public Scheme {
 
   void advance_flow(FlowFields& fields, reprise::Field<Flow>& next_flow, const Sources& sources,
                     const std::function<void()>& on_first_iteration) override {
-    const reprise::Partition& cells = mesh_.cell_tiles;
-    const reprise::Partition& blocks = mesh_.block_tiles;
+    const reprise::Partition& blocks = mesh_.local_block_tiles;
     const reprise::Partition& tiles = mesh_.tile_elements;
-    const HaloFields& halo = mesh_.halo;
-    runtime_.launch_index<advance_substeps>(
-        mesh_.tile_count, next_flow[cells], fields.transports[blocks], mesh_.dry_step_counts[tiles], fields.flow[cells],
-        fields.flow[mesh_.halos], mesh_.cells[cells], mesh_.neighbors[blocks], mesh_.shapes[blocks],
-        halo.layer_offsets[tiles], halo.cells[halo.cell_tiles], halo.ordinals[halo.cell_tiles],
-        halo.neighbors[halo.block_tiles], halo.shapes[halo.block_tiles], halo.open_sides[halo.open_side_tiles],
-        sources);
+    runtime_.launch_index<advance_substeps>(mesh_.tile_count, next_flow[mesh_.cell_tiles],
+                                            fields.transports[mesh_.block_tiles], mesh_.dry_step_counts[tiles],
+                                            fields.flow[fields.padded_tiles], mesh_.get_padded_cells(),
+                                            mesh_.neighbors[blocks], mesh_.shapes[blocks], mesh_.thin_halo_sizes[tiles],
+                                            mesh_.open_sides[mesh_.open_side_tiles], sources);
     on_first_iteration();
     std::swap(fields.flow, next_flow);
   }

@@ -52,13 +52,14 @@ struct Stencil {
   alignas(64) SideBlock<double> elevation, velocity_x, velocity_y;
   SideBlock<float> edge_bed, area_sum;
 
-  void load_block(std::size_t block, const Neighborhood<Flow>& all_flow, const Neighborhood<Cell>& all_cells,
-                  Read<NeighborBlock> tile_neighbors, Read<ShapeBlock> tile_shapes) {
+  void load_block(std::size_t block, std::size_t tile_size, const Neighborhood<Flow>& all_flow,
+                  const Neighborhood<Cell>& all_cells, Read<NeighborBlock> tile_neighbors,
+                  Read<ShapeBlock> tile_shapes) {
     first_cell = block * block_size;
-    cell_count = std::min(block_size, all_flow.tile.size() - first_cell);
-    first_open_index = all_flow.get_first_open_index();
-    flow = &all_flow.tile[first_cell];
-    cells = &all_cells.tile[first_cell];
+    cell_count = std::min(block_size, tile_size - first_cell);
+    first_open_index = all_flow.values.size();
+    flow = &all_flow[first_cell];
+    cells = &all_cells[first_cell];
     neighbors = &tile_neighbors[block];
     shapes = &tile_shapes[block];
     visit_sides([&](std::size_t lane, std::size_t side, std::uint32_t neighbor) {
@@ -116,13 +117,12 @@ COASTAL_VECTORIZED void assemble_sides(const Stencil& __restrict stencil, Source
 }
 
 /// Writes the system for the change of elevation.
-void assemble_system(Write<Equation> equations, Write<SideBlock<double>> transports, Read<Flow> flow, Read<Flow> halo,
-                     Read<Cell> cells, Read<Cell> halo_cells, Read<std::uint32_t> ordinals,
+void assemble_system(Write<Equation> equations, Write<SideBlock<double>> transports, Read<Flow> flow, Read<Cell> cells,
                      Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, const Sources& sources) {
   Stencil stencil;
-  for (std::size_t block = 0; block < neighbors.size(); ++block) {
-    stencil.load_block(block, {flow, halo, {sources.forcing.end_elevation}, ordinals},
-                       {cells, halo_cells, open_boundary_cell}, neighbors, shapes);
+  for (std::size_t block = 0; block < transports.size(); ++block) {
+    stencil.load_block(block, equations.size(), {flow, {sources.forcing.end_elevation}}, {cells, open_boundary_cell},
+                       neighbors, shapes);
     alignas(64) SideBlock<float> conductances;
     assemble_sides(stencil, sources, conductances, transports[block]);
     for (std::size_t lane = 0, cell = stencil.first_cell; lane < stencil.cell_count; ++lane, ++cell) {
@@ -195,22 +195,21 @@ COASTAL_VECTORIZED void update_block(const Stencil& __restrict stencil, const Si
 }
 
 void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, ReadWrite<std::uint32_t> dry_step_count,
-                 Read<Flow> flow, Read<Flow> flow_halo, Read<double> increments, Read<double> fractions,
-                 Read<double> fraction_halo, Read<Cell> cells, Read<Cell> halo_cells, Read<std::uint32_t> ordinals,
-                 Read<float> sizes, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, const Sources& sources) {
+                 Read<Flow> flow, Read<double> increments, Read<double> fractions, Read<Cell> cells, Read<float> sizes,
+                 Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, const Sources& sources) {
   const Neighborhood<double> all_increments{increments};
-  const Neighborhood<double> all_fractions{fractions, fraction_halo, 1, ordinals};
+  const Neighborhood<double> all_fractions{fractions, 1};
   Stencil stencil;
   alignas(64) SideBlock<double> differences;
-  for (std::size_t block = 0; block < neighbors.size(); ++block) {
-    stencil.load_block(block, {flow, flow_halo, {sources.forcing.end_elevation}, ordinals},
-                       {cells, halo_cells, open_boundary_cell}, neighbors, shapes);
+  for (std::size_t block = 0; block < transports.size(); ++block) {
+    stencil.load_block(block, next.size(), {flow, {sources.forcing.end_elevation}}, {cells, open_boundary_cell},
+                       neighbors, shapes);
     stencil.visit_sides([&](std::size_t lane, std::size_t side, std::uint32_t neighbor) {
       const std::uint32_t cell = block * block_size + lane;
       differences[side][lane] = all_increments[neighbor] - increments[cell];
       double& transport = transports[block][side][lane];
       transport *= all_fractions[get_donor(cell, neighbor, transport)];
-      if (neighbor >= cells.size() && transport != 0) dry_step_count[0] = 0;
+      if (neighbor >= next.size() && transport != 0) dry_step_count[0] = 0;
     });
     update_block(stencil, differences, transports[block], &sizes[stencil.first_cell], sources,
                  &next[stencil.first_cell]);
@@ -223,8 +222,8 @@ class ImplicitScheme final : public Scheme {
       : runtime_(runtime),
         mesh_(mesh),
         linear_solver_(runtime, mesh),
-        equations_(runtime.create_field<Equation>("equations", mesh.cell_tiles)),
-        supply_fractions_(runtime.create_field<double>("supply_fractions", mesh.cell_tiles)) {}
+        equations_(runtime.create_field<Equation>("equations", mesh.deep_ghost_tiles)),
+        supply_fractions_(runtime.create_field<double>("supply_fractions", mesh.thin_ghost_tiles)) {}
 
   [[nodiscard]] double get_wave_courant_number() const override { return wave_courant_number; }
 
@@ -233,21 +232,19 @@ class ImplicitScheme final : public Scheme {
     const reprise::Partition& cells = mesh_.cell_tiles;
     const reprise::Partition& blocks = mesh_.block_tiles;
     const reprise::Partition& tiles = mesh_.tile_elements;
-    const reprise::SubsetList halos = mesh_.thin_halos;
-    const auto halo_cells = mesh_.halo.cells[mesh_.halo.cell_tiles];
-    const auto ordinals = mesh_.halo.ordinals[mesh_.halo.cell_tiles];
-    runtime_.launch_index<assemble_system>(mesh_.tile_count, equations_[cells], fields.transports[blocks],
-                                           fields.flow[cells], fields.flow[halos], mesh_.cells[cells], halo_cells,
-                                           ordinals, mesh_.neighbors[blocks], mesh_.shapes[blocks], sources);
+    const auto flow = fields.flow[fields.padded_tiles];
+    const auto neighbors = mesh_.neighbors[mesh_.local_block_tiles];
+    const auto shapes = mesh_.shapes[mesh_.local_block_tiles];
+    runtime_.launch_index<assemble_system>(mesh_.tile_count, equations_[cells], fields.transports[blocks], flow,
+                                           mesh_.get_padded_cells(), neighbors, shapes, sources);
     linear_solver_.solve_system(equations_, on_first_iteration);
     runtime_.launch_index<correct_transports>(mesh_.tile_count, supply_fractions_[cells], fields.transports[blocks],
                                               linear_solver_.get_solution(), equations_[cells], fields.flow[cells],
-                                              mesh_.cells[cells], mesh_.neighbors[blocks]);
+                                              mesh_.cells[cells], neighbors);
     runtime_.launch_index<update_flow>(mesh_.tile_count, next_flow[cells], fields.transports[blocks],
-                                       mesh_.dry_step_counts[tiles], fields.flow[cells], fields.flow[halos],
-                                       linear_solver_.get_solution(), supply_fractions_[cells],
-                                       supply_fractions_[halos], mesh_.cells[cells], halo_cells, ordinals,
-                                       mesh_.cell_sizes[cells], mesh_.neighbors[blocks], mesh_.shapes[blocks], sources);
+                                       mesh_.dry_step_counts[tiles], flow, linear_solver_.get_solution(),
+                                       supply_fractions_[fields.padded_tiles], mesh_.get_padded_cells(),
+                                       mesh_.cell_sizes[cells], neighbors, shapes, sources);
     std::swap(fields.flow, next_flow);
   }
 

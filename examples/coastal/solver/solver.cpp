@@ -15,14 +15,19 @@ void initialize_flow(Read<Cell> cells, Write<Flow> flow, double elevation) {
   for (std::size_t cell = 0; cell < cells.size(); ++cell) flow[cell] = {std::max<double>(elevation, cells[cell].bed)};
 }
 
+const reprise::Partition& get_flow_tiles(const MeshFields& mesh, Method method) {
+  return method == Method::semi_implicit ? mesh.thin_ghost_tiles : mesh.deep_ghost_tiles;
+}
+
 }  // namespace
 
 Solver::Solver(reprise::Runtime& runtime, const MeshFields& mesh, const Options& options)
     : mesh_(mesh),
       friction_(options.friction),
-      fields_{runtime.create_field<Flow>("flow_0", mesh.cell_tiles),
-              runtime.create_field<SideBlock<double>>("transports", mesh.block_tiles)},
-      next_flow_(runtime.create_field<Flow>("flow_1", mesh.cell_tiles)),
+      fields_{runtime.create_field<Flow>("flow_0", get_flow_tiles(mesh, options.method)),
+              runtime.create_field<SideBlock<double>>("transports", mesh.block_tiles),
+              get_flow_tiles(mesh, options.method).get_padded_tiles()},
+      next_flow_(runtime.create_field<Flow>("flow_1", get_flow_tiles(mesh, options.method))),
       scheme_(options.method == Method::semi_implicit ? create_implicit_scheme(runtime, mesh)
                                                       : create_explicit_scheme(runtime, mesh)),
       step_control_(runtime, mesh, scheme_->get_wave_courant_number(), options.cfl_interval) {

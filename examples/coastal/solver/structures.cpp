@@ -25,9 +25,8 @@ double compute_overflow(const Structure& weir, double crest, double upper_elevat
 }
 
 /// The two sides of an internal weir compute exactly opposite volumes.
-void compute_volumes(reprise::Write<double> volumes, Read<StructureSide> sides, Read<Flow> flow, Read<Flow> halo,
-                     Read<Cell> cells, Read<Cell> halo_cells, Read<std::uint32_t> halo_ordinals, double duration,
-                     std::span<const double> discharges) {
+void compute_volumes(reprise::Write<double> volumes, Read<StructureSide> sides, Read<Flow> flow, Read<Cell> cells,
+                     double duration, std::span<const double> discharges) {
   for (std::size_t index = 0; index < sides.size(); ++index) {
     const StructureSide& side = sides[index];
     const Structure& structure = side.structure;
@@ -39,10 +38,8 @@ void compute_volumes(reprise::Write<double> volumes, Read<StructureSide> sides, 
       const double crest = std::max(structure.crest, cell.bed);
       volumes[index] = compute_overflow(structure, crest, inside, crest, cell.area, duration);
     } else {
-      const bool is_in_tile = side.partner < cells.size();
-      const Cell& partner = is_in_tile ? cells[side.partner] : halo_cells[side.partner - cells.size()];
-      const double outside =
-          (is_in_tile ? flow[side.partner] : halo[halo_ordinals[side.partner - cells.size()]]).elevation;
+      const Cell& partner = cells[side.partner];
+      const double outside = flow[side.partner].elevation;
       const double volume =
           compute_overflow(structure, std::max({structure.crest, cell.bed, partner.bed}), std::max(inside, outside),
                            std::min(inside, outside), std::min(cell.area, partner.area), duration);
@@ -84,19 +81,16 @@ void apply_volumes(ReadWrite<Flow> flow, ReadWrite<SideBlock<double>> transports
 Structures::Structures(reprise::Runtime& runtime, const MeshFields& mesh)
     : runtime_(runtime),
       mesh_(mesh),
-      volumes_(runtime.create_field<double>("structure_volumes", mesh.structure_tiles)),
-      no_cells_(runtime.create_range(0, 0)) {}
+      volumes_(runtime.create_field<double>("structure_volumes", mesh.structure_tiles)) {}
 
 void Structures::exchange_water(const FlowFields& fields, double duration, std::span<const double> discharges) {
   const reprise::Partition& cells = mesh_.cell_tiles;
   const reprise::Partition& sides = mesh_.structure_tiles;
-  const HaloFields& halo = mesh_.halo;
   // Only internal weirs need a second halo exchange.
-  const auto halo_flow =
-      mesh_.structure_counts.internal_weir_count > 0 ? fields.flow[mesh_.halos] : fields.flow[no_cells_];
-  runtime_.launch_index<compute_volumes>(mesh_.tile_count, volumes_[sides], mesh_.structure_sides[sides],
-                                         fields.flow[cells], halo_flow, mesh_.cells[cells], halo.cells[halo.cell_tiles],
-                                         halo.ordinals[halo.cell_tiles], duration, discharges);
+  const auto flow =
+      mesh_.structure_counts.internal_weir_count > 0 ? fields.flow[fields.padded_tiles] : fields.flow[cells];
+  runtime_.launch_index<compute_volumes>(mesh_.tile_count, volumes_[sides], mesh_.structure_sides[sides], flow,
+                                         mesh_.get_padded_cells(), duration, discharges);
   runtime_.launch_index<apply_volumes>(mesh_.tile_count, fields.flow[cells], fields.transports[mesh_.block_tiles],
                                        mesh_.dry_step_counts[mesh_.tile_elements], volumes_[sides],
                                        mesh_.structure_sides[sides], mesh_.cells[cells], duration);

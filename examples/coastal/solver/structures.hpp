@@ -19,7 +19,6 @@ class Structures {
   reprise::Runtime& runtime_;
   const MeshFields& mesh_;
   reprise::Field<double> volumes_;  ///< That leave through each structure side.
-  reprise::Subset no_cells_;
 };
 
 }  // namespace coastal::solver

@@ -84,7 +84,7 @@ COASTAL_VECTORIZED void move_masses(TracerMasses* __restrict next, Donor* __rest
     donors[cell + 1].concentrations =
         Concentrations{masses[cell][0], masses[cell][1], masses[cell][2]} * inverse_volume;
   });
-  for (std::uint32_t block = 0; block < neighbors.size(); ++block) {
+  for (std::uint32_t block = 0; block < transports.size(); ++block) {
     const std::uint32_t first = block * block_size;
     alignas(64) NeighborBlock indices;
     for (std::size_t side = 0; side < 3; ++side) {
@@ -104,26 +104,22 @@ COASTAL_VECTORIZED void move_masses(TracerMasses* __restrict next, Donor* __rest
   }
 }
 
+/// `cells` is a padded tile.
 void transport_masses(Write<TracerMasses> next, Read<std::uint32_t> dry_step_count, Read<TracerMasses> masses,
                       Read<TracerMasses> halo, Read<Flow> flow, Read<Cell> cells, Read<NeighborBlock> neighbors,
-                      Read<SideBlock<double>> transports, Read<LayerOffsets> layer_offsets,
-                      Read<std::uint32_t> halo_ordinals, Read<OpenSide> open_sides) {
+                      Read<SideBlock<double>> transports, Read<OpenSide> open_sides) {
   if (dry_step_count[0] != 0) {
     if (dry_step_count[0] < settled_step_count) std::ranges::copy(masses, next.begin());
     return;
   }
-  thread_local std::vector<Donor> donors;
-  const std::size_t first_open_index = cells.size() + halo_ordinals.size();
-  donors.resize(std::max(donors.size(), 1 + first_open_index + open_sides.size()));
-  const auto set_donor = [](std::uint32_t index, const TracerMasses& values) {
+  const std::span donors = reprise::allocate_scratch<Donor>(1 + cells.size() + open_sides.size());
+  const auto set_donor = [&](std::uint32_t index, const TracerMasses& values) {
     donors[index + 1].concentrations = Concentrations{values[0], values[1], values[2]};
   };
   set_donor(river_index, river_concentrations);
-  for (std::size_t index = 0; index < layer_offsets[0][1]; ++index)
-    set_donor(cells.size() + index, halo[halo_ordinals[index]]);
-  for (std::size_t index = 0; index < open_sides.size(); ++index)
-    set_donor(first_open_index + index, ocean_concentrations);
-  move_masses(next.data(), donors.data(), masses, flow, cells, neighbors, transports);
+  for (std::size_t index = 0; index < halo.size(); ++index) set_donor(masses.size() + index, halo[index]);
+  for (std::size_t index = 0; index < open_sides.size(); ++index) set_donor(cells.size() + index, ocean_concentrations);
+  move_masses(next.data(), donors.data(), masses, flow, {cells.data(), masses.size()}, neighbors, transports);
 }
 
 }  // namespace
@@ -142,15 +138,13 @@ void Tracers::advance_step(const FlowFields& flow) {
   const reprise::Partition& cells = mesh_.cell_tiles;
   const reprise::Partition& blocks = mesh_.block_tiles;
   const reprise::Partition& tiles = mesh_.tile_elements;
-  const HaloFields& halo = mesh_.halo;
   runtime_.launch_index<compute_border_concentrations>(mesh_.tile_count, border_concentrations_[mesh_.border_tiles],
                                                        mesh_.dry_step_counts[tiles], masses_[cells], flow.flow[cells],
                                                        mesh_.cells[cells], flow.transports[blocks]);
   runtime_.launch_index<transport_masses>(mesh_.tile_count, next_masses_[cells], mesh_.dry_step_counts[tiles],
                                           masses_[cells], border_concentrations_[mesh_.border_halos], flow.flow[cells],
-                                          mesh_.cells[cells], mesh_.donor_neighbors[blocks], flow.transports[blocks],
-                                          halo.layer_offsets[tiles], halo.ordinals[halo.cell_tiles],
-                                          halo.open_sides[halo.open_side_tiles]);
+                                          mesh_.get_padded_cells(), mesh_.donor_neighbors[mesh_.local_block_tiles],
+                                          flow.transports[blocks], mesh_.open_sides[mesh_.open_side_tiles]);
   std::swap(masses_, next_masses_);
 }
 
