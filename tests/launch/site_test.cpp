@@ -2,11 +2,13 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <netinet/in.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include "launch/test_cluster.hpp"
 #include "platform/descriptor.hpp"
+#include "supervision/agent_link.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -40,7 +42,7 @@ class Site : public ClusterTest {
   }
 
   [[nodiscard]] Arguments create_node_command(const Arguments& options, const std::string& step_count) const {
-    write_file(directory / "secret", "0123456789abcdef");
+    if (!exists(directory / "secret")) write_file(directory / "secret", "0123456789abcdef");
     permissions(directory / "secret", fs::perms(0600));
     const Arguments common{reprise,
                            "node",
@@ -115,6 +117,29 @@ TEST_F(Site, ASilentNameServerDelaysOnlyTheStart) {
   EXPECT_EQ(wait_for_status(run_directory, has_checkpoint)["epoch"], 1) << first.read_standard_error();
 }
 
+TEST_F(Site, RanksThatAreBoundUseAllTheirCores) {
+  cpu_set_t allowed_cores;
+  ASSERT_EQ(sched_getaffinity(0, sizeof allowed_cores, &allowed_cores), 0);
+  std::vector<std::string> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed_cores)) cores.push_back(std::to_string(core));
+  }
+  const std::size_t cores_per_rank = get_allowed_core_count() >= 4 ? 2 : 1;
+  const auto create_rank_command = [&](std::size_t rank) {
+    Arguments command = create_node_command({"--hosts=login,login"}, "");
+    command.resize(command.size() - 2);
+    std::erase(command, "--workers=1");
+    const std::string core_list =
+        cores[rank * cores_per_rank % cores.size()] + ',' + cores[((rank + 1) * cores_per_rank - 1) % cores.size()];
+    return concatenate(concatenate({"env", "PMI_RANK=" + std::to_string(rank), "taskset", "-c", core_list}, command),
+                       {get_program_path("reprise-bench"), "stencil", "--tiles=1", "--phases=1", "--task-us=1:1"});
+  };
+  const BackgroundCommand second_rank(create_rank_command(1));
+  const CommandResult result = run_command(create_rank_command(0));
+  // Each worker of both nodes could run a million steps of 1 us in a second.
+  EXPECT_EQ(parse_last_line(result.standard_output)["ideal_steps_per_second"], 2e6 * cores_per_rank);
+}
+
 /// In this process and its descendants, each query of a lock fails as on Lustre with the mount option noflock.
 class SiteWithoutLocks : public Site {
  protected:
@@ -134,10 +159,13 @@ class SiteWithoutLocks : public Site {
 TEST_F(SiteWithoutLocks, CheckpointsResumesAndLeavesNoEtcdData) {
   BackgroundCommand run(create_command({"--nodes=1"}));
   wait_for_status(run_directory, has_checkpoint);
-  fs::path data_directory;
-  for (const auto& [pid, command_line] : list_run_processes("wave1")) {
-    if (command_line.starts_with("etcd")) data_directory = &command_line[command_line.rfind('=') + 1];
-  }
+  const auto find_data_directory = [&] {
+    for (const auto& [pid, command_line] : list_run_processes("wave1")) {
+      if (command_line.starts_with("etcd")) return fs::path(&command_line[command_line.rfind('=') + 1]);
+    }
+    throw std::runtime_error("etcd is not running");
+  };
+  fs::path data_directory = find_data_directory();
   EXPECT_TRUE(exists(data_directory / "member"));
   EXPECT_THAT(data_directory.string(), Not(HasSubstr(run_directory)));
   kill(run.get_pid(), SIGKILL);
@@ -145,9 +173,12 @@ TEST_F(SiteWithoutLocks, CheckpointsResumesAndLeavesNoEtcdData) {
   run.wait();
   EXPECT_TRUE(wait_until([&] { return !exists(data_directory); }));
   const auto position = read_status(run_directory)["last_acknowledged_position"];
-  const BackgroundCommand resumed_run(create_command({"--nodes=1", "--resume"}));
+  BackgroundCommand resumed_run(create_command({"--nodes=1", "--resume"}));
   EXPECT_TRUE(wait_until([&] { return read_status(run_directory)["last_acknowledged_position"] > position; }))
       << resumed_run.read_standard_error();
+  data_directory = find_data_directory();
+  kill(resumed_run.get_pid(), SIGINT);
+  EXPECT_TRUE(wait_until([&] { return !exists(data_directory); }));
 }
 
 // NFS turns an open file that is deleted into another file, which keeps its directory from being deleted.

@@ -117,9 +117,15 @@ class ScratchDirectory {
     check_system_call(::mkdtemp(path_.data()) == nullptr ? -1 : 0, "cannot create", path_);
     auto [input, output] = create_pipe();
     ChildProcess::Options options;
-    options.arguments = {"sh", "-c", R"(trap '' TERM HUP; read -r line; rm -rf -- "$0")", path_};
+    // In a session of its own, the shell survives the agent's killing of its children. etcd may outlive the agent
+    // briefly.
+    options.arguments = {"setsid",
+                         "--wait",
+                         "sh",
+                         "-c",
+                         R"(trap '' TERM HUP; read -r line; rm -rf -- "$0" || { sleep 1; rm -rf -- "$0"; })",
+                         path_};
     options.descriptors = {{input.get(), STDIN_FILENO}};
-    options.parent_death_signal = 0;
     remover_.emplace(std::move(options));
     remover_input_ = std::move(output);
   }
