@@ -51,6 +51,7 @@ cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluste
   if (seed % 3 != 0 || schedule == Schedule::standby) config.standby_mode = cluster::StandbyMode::follower;
   constexpr std::array locations{OutputLocation::automatic, OutputLocation::coordinator, OutputLocation::local};
   if (schedule == Schedule::output) config.output_location = locations[seed / 3 % locations.size()];
+  if (schedule == Schedule::publisher) config.output_location = locations[seed / 3 % 2];
   return config;
 }
 
