@@ -33,7 +33,7 @@ DIMENSIONS = [
     Dimension("--interleaved --blocks {}", 2),
     Dimension("--launch index --blocks {}", 2),
     Dimension("--reduce --blocks {}", 2),
-    Dimension("--shared-input --blocks {}"),
+    Dimension("--shared-input --blocks {}", is_work=True),  # Each task depends on every block of a tile.
     Dimension("--halos {}", is_work=True),
     Dimension("--tiles 1024 --neighbors {}", is_work=True),
     Dimension("--cells 4096 --halo-cells {}", is_work=True),
@@ -66,7 +66,8 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=1, help="duration of each timed run")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--timeout", type=float, default=120, help="seconds for each run")
-    parser.add_argument("--max-ratio", type=float, default=4, help="of the highest cost over that at the first value")
+    parser.add_argument("--max-ratio", type=float, default=8,
+                        help="of a cost over that at any lower value; outgrowing the CPU caches accounts for 3 to 7")
     options = parser.parse_args()
     harness = Harness(options.bin_directory, Path(tempfile.gettempdir()), options.repeats, options.timeout,
                       options.launcher_options)
@@ -83,7 +84,7 @@ def main() -> int:
             except BenchmarkError as error:
                 print(error, file=sys.stderr)
                 results.append((float("inf"), 0))
-        ratio = max(results)[0] / results[0][0]
+        ratio = max(cost / min(results[:index + 1])[0] for index, (cost, _) in enumerate(results))
         is_level = is_level and ratio <= options.max_ratio
         cells = " | ".join(f"{format_number(cost)} ({fraction:.0%})" for cost, fraction in results)
         print(f"| `{dimension.arguments.format('N')}` | {dimension.first_value} | {cells} | {ratio:.1f} |", flush=True)

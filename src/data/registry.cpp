@@ -14,7 +14,7 @@ constexpr std::size_t copy_bytes_per_weight = 32;
 /// Beyond this, new subsets are packed. A node unpacks only those in its share.
 constexpr std::size_t max_unpacked_bytes = std::size_t{2} << 20;
 constexpr std::size_t max_validated_bytes = std::size_t{1} << 20;
-constexpr std::size_t max_quarantined_keys = std::size_t{1} << 18;
+constexpr std::size_t max_quarantined_keys = std::size_t{1} << 16;
 /// No handle has generation 0, and this slot differs from that of a default-constructed or all-ones one.
 constexpr std::uint64_t no_handle = 0x9e3779b9;
 

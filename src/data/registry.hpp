@@ -104,7 +104,7 @@ struct RetiredKeys {
   std::vector<std::uint32_t> fields;
   std::vector<std::uint32_t> subsets;
   std::size_t bytes = 0;           ///< Of the fields, over all nodes.
-  bool are_keys_recycled = false;  ///< Keys may now get another meaning, so every recorded launch must be discarded.
+  bool are_keys_recycled = false;  ///< Keys may now get another meaning, so recorded launches must not hold them.
 };
 
 class Registry {
@@ -153,7 +153,7 @@ class Registry {
 
   /// Whether enough memory is held by retired keys to be worth collecting.
   [[nodiscard]] bool should_collect() const {
-    return fields_.get_retired_weight() != 0 || subsets_.get_retired_weight() > (std::size_t{1} << 20);
+    return fields_.get_retired_weight() != 0 || subsets_.get_retired_weight() > (std::size_t{256} << 10);
   }
   /// Frees the entries of retired keys. No unreleased launch may hold one.
   RetiredKeys collect_retired_keys();

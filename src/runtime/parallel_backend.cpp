@@ -404,7 +404,7 @@ class ParallelBackend final : public Backend {
   [[gnu::noinline]] void free_retired_keys() {
     const RetiredKeys keys = stream_.registry.collect_retired_keys();
     if (engine_) engine_->remove_keys(keys);
-    if (keys.are_keys_recycled) tracer_.clear();
+    if (keys.are_keys_recycled) tracer_.remove_obsolete_fragments();
   }
 
   void release_launches() {

@@ -83,9 +83,10 @@ class Dictionary {
     credit_ = std::min(probation_limit_, credit_ + entry.bytes / 4);
   }
 
-  void clear() {
+  template <class Predicate>
+  void evict_if(const Predicate& is_obsolete) {
     for (Entry& entry : entries_) {
-      if (entry.id != 0) evict(entry);
+      if (entry.id != 0 && is_obsolete(entry)) evict(entry);
     }
   }
 

@@ -257,8 +257,17 @@ void Tracer::predict(std::uint64_t position_limit) {
 }
 
 void Tracer::clear() {
-  traces_.clear();
-  fragments_.clear();
+  traces_.evict_if([](const Trace&) { return true; });
+  fragments_.evict_if([](const Fragment&) { return true; });
+}
+
+void Tracer::remove_obsolete_fragments() {
+  fragments_.evict_if([this](const Fragment& fragment) {
+    bool is_obsolete = false;
+    for_each_launch(fragment.get_launches(),
+                    [&](LaunchView launch) { is_obsolete = is_obsolete || has_freed_key(registry_, launch); });
+    return is_obsolete;
+  });
 }
 
 }  // namespace reprise

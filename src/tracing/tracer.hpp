@@ -51,6 +51,8 @@ class Tracer {
   void predict(std::uint64_t position_limit);
   /// Forgets all fragments and traces. Allowed between end_fragment() and predict().
   void clear();
+  /// The same for the fragments that hold a freed key.
+  void remove_obsolete_fragments();
   /// Call this before predict() if the tile map or the layout has changed. Each stored fragment gets its new owners
   /// when it is next used, so neither the dictionary nor any boundary depends on the placement.
   void invalidate_owners() { ++owner_version_; }

@@ -115,7 +115,7 @@ TEST(LongStream, NeverRepeatingShortLivedSubsets) {
                                    node.create_id());
     node.runtime.destroy(subset);
   };
-  // A key takes a few bytes until 2^18 keys are recycled together, so memory is level only after that many steps.
+  // A key takes a few bytes until 2^16 keys are recycled together, so memory is level only after that many steps.
   check_constant_memory(create_small_cache_config(), 3 << 18, issue_step);
 }
 

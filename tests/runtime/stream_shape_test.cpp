@@ -82,6 +82,16 @@ TEST(StreamShape, FragmentIsReplayedInManyStatesOfItsCopies) {
   EXPECT_EQ(measure_replayed_fraction(create_config(2), 10, 256, issue_step), 1);
 }
 
+TEST(StreamShape, RecyclingOfKeysLeavesOtherFragmentsReplayed) {
+  const auto issue_step = [](Node& node, const Ring& ring, std::size_t step) {
+    ring.issue_steps(1);
+    node.runtime.mark_time();
+    for (std::size_t index = 0; index < 300'000 && step == 6; ++index)
+      node.runtime.destroy(node.runtime.create_range(index, index + 2));
+  };
+  EXPECT_EQ(measure_replayed_fraction(create_config(1), 100, 10, issue_step), 1);
+}
+
 TEST(StreamShape, NewRemoteCopyLeavesTheRecordingsOfOtherFieldsReplayed) {
   const auto issue_step = [](Node& node, const Ring& ring, std::size_t step) {
     ring.issue_steps(1);
