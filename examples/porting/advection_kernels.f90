@@ -2,6 +2,7 @@
 module advection_kernels
   use, intrinsic :: iso_fortran_env
   implicit none
+  private :: interpolate_face
   integer, parameter :: ghost_width = 2
 
 contains

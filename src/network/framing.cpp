@@ -22,13 +22,29 @@ constexpr std::size_t read_ahead_bytes = std::size_t{64} << 10;
 static_assert(max_frame_bytes <= size_mask);
 static_assert(std::endian::native == std::endian::little, "The wire format is little-endian");
 
+/// libxxhash 0.8.1 returns from its AVX code with the upper halves of the vector registers in use, which makes later
+/// SSE code on the thread, such as a task's, up to 3 times slower. See journal/porting-examples.md.
+std::uint64_t clear_upper_registers(std::uint64_t hash) {
+#ifdef __x86_64__
+  // The operand orders the instruction after the library call, which is declared pure.
+  if (__builtin_cpu_supports("avx")) {
+    __asm__ volatile("vzeroupper"
+                     : "+r"(hash)
+                     :
+                     : "memory", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9",
+                       "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15");
+  }
+#endif
+  return hash;
+}
+
 /// The low half is the header's checksum, and the whole is the seed of the data's.
 std::uint64_t hash_header(std::uint32_t size_and_type, std::uint64_t seed) {
   return XXH3_64bits_withSeed(&size_and_type, sizeof size_and_type, seed);
 }
 
 std::uint64_t hash_data(std::string_view data, std::uint64_t header_hash) {
-  return XXH3_64bits_withSeed(data.data(), data.size(), header_hash);
+  return clear_upper_registers(XXH3_64bits_withSeed(data.data(), data.size(), header_hash));
 }
 
 std::uint64_t hash_parts(std::span<const std::string_view> parts, std::uint64_t header_hash) {
@@ -37,7 +53,7 @@ std::uint64_t hash_parts(std::span<const std::string_view> parts, std::uint64_t 
   if (!state) throw std::bad_alloc();
   XXH3_64bits_reset_withSeed(state.get(), header_hash);
   for (const std::string_view part : parts) XXH3_64bits_update(state.get(), part.data(), part.size());
-  return XXH3_64bits_digest(state.get());
+  return clear_upper_registers(XXH3_64bits_digest(state.get()));
 }
 
 }  // namespace

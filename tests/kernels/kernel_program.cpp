@@ -1,4 +1,4 @@
-// Usage: kernel_program [crash|fail|uninitialized]
+// Usage: kernel_program [crash|fail|uninitialized|registers]
 //
 // Each of 8 tiles has 4 elements, which are 1 for 5 steps and then 2 for 5 steps. A task adds the cached sum of their
 // squares, a sum through scratch memory, and 1000 if it finds another task inside the library. The program prints the
@@ -10,6 +10,10 @@
 #include <numeric>
 
 #include "reprise/reprise.hpp"
+
+#ifdef __x86_64__
+#include <cpuid.h>
+#endif
 
 namespace kernels {
 
@@ -41,12 +45,29 @@ double measure_tile(reprise::Read<double> tile, reprise::PointIndex point, std::
          (is_overlapping ? 1000 : 0);
 }
 
+/// False on a CPU that cannot tell.
+bool are_upper_registers_in_use(reprise::Read<double> /*values*/) {
+  unsigned state = 0;
+#ifdef __x86_64__
+  unsigned features = 0;
+  unsigned unused = 0;
+  __get_cpuid_count(0xd, 1, &features, &unused, &unused, &unused);
+  if ((features & 4) != 0) __asm__ volatile("xgetbv" : "=a"(state), "=d"(unused) : "c"(1));
+#endif
+  return (state & 4) != 0;
+}
+
 }  // namespace kernels
 
 int main(int argument_count, char** arguments) {
   using namespace kernels;
   const std::string_view mode = argument_count > 1 ? arguments[1] : "";
   reprise::Runtime runtime;
+  if (mode == "registers") {
+    const auto halves = runtime.create_partition(2000, 2);
+    const auto field = runtime.create_field<double>("field", halves);
+    return runtime.wait(runtime.launch<are_upper_registers_in_use>(field[halves.get_whole()])) ? 3 : 0;
+  }
   const auto tiles = runtime.create_partition(32, 8);
   const auto values = runtime.create_field<double>("values", tiles);
   double total = 0;

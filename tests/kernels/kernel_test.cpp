@@ -49,6 +49,17 @@ TEST(Kernel, OpenMpUsesOnlyTheCoresThatWorkersLeaveFree) {
             "3\n");
 }
 
+// In use, they slow down the SSE instructions of a kernel that was compiled for any x86-64 CPU.
+TEST(Kernel, MessagesLeaveTheUpperVectorRegistersAsTheyAre) {
+  const Arguments program{get_kernel_program("cpp"), "registers"};
+  const int expected_status = run_reprise({"--sequential"}, program).exit_status;
+  for (const char* transport : {"auto", "tcp"}) {
+    EXPECT_THAT(run_reprise({"--nodes", "2", "--workers", "1", "--transport", transport}, program).exit_status,
+                ::testing::AnyOf(0, expected_status))
+        << transport;
+  }
+}
+
 TEST(Kernel, CrashOnAnotherNodeShowsItsBacktrace) {
   const RunResult result = run_reprise(two_nodes, {get_kernel_program("cpp"), "crash"});
   EXPECT_EQ(result.exit_status, 1);
