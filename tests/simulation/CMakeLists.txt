@@ -16,3 +16,8 @@ set_target_properties(simulate_cluster PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PRO
 target_link_libraries(simulate_cluster PRIVATE reprise_simulator reprise_cluster CLI11::CLI11)
 
 reprise_add_test(cluster_simulation_test SOURCES cluster_simulation_test.cpp DEPENDS simulate_cluster)
+
+# A few seeds also run under the sanitizers, which make them many times slower.
+add_test(NAME ClusterSimulation.KeepsEveryPromiseForAFewSeeds COMMAND simulate_cluster --jobs 1 --seed 0 --count 4)
+set_tests_properties(ClusterSimulation.KeepsEveryPromiseForAFewSeeds PROPERTIES LABELS sanitize TIMEOUT 600)
+add_dependencies(sanitize_tests simulate_cluster)
