@@ -18,7 +18,7 @@ enum class Operation : std::uint8_t {
   relay_block,    ///< Like read_blocks for one block that all nodes need, from wherever it is stored.
   list_peers,     ///< Returns the live agents.
   forward,        ///< Sends the data, which is an encoded request, to node `index`, and returns its reply.
-  find_file,      ///< Succeeds if the path in the data exists on the server's machine.
+  find_file,      ///< Returns "1" if the path in the data exists on the server's machine, and else "0".
   check_release,  ///< Succeeds if the server has released the output files of the epoch of `pack`.
   // Refused if `epoch` is stale.
   check_epoch,

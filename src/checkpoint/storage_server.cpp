@@ -114,8 +114,7 @@ class Server final : public StorageServer {
         return encode(entries);
       }
       case Operation::find_file:
-        if (!disk_.exists(data)) throw std::runtime_error("the file does not exist");
-        return "";
+        return disk_.exists(data) ? "1" : "0";
       case Operation::check_release:
         if (!is_released(request.pack)) throw std::runtime_error("the pack is not released");
         return "";

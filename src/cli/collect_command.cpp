@@ -76,7 +76,7 @@ class Collector {
         (record.is_directory() ? stores : files).push_back(std::move(record));
       }
     }
-    call_concurrently(files.size(), [&](std::size_t index) { collect_file(files[index]); });
+    call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
     CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch};
     for (const OutputRecord& store : stores) {
       restore_output(store);
@@ -137,18 +137,14 @@ class Collector {
     return content;
   }
 
-  void collect_file(const OutputRecord& record) const {
-    if (output::has_content(disk_, record.path, record.content)) return;
-    output::back_up_file(disk_, output::resolve_output_path(disk_, record.path, false),
-                         run_directory_ / "replaced-outputs" / std::to_string(record_->epoch));
-    restore_output(record);
-  }
-
   void restore_output(const OutputRecord& record) const {
+    const output::BlockReader reader = std::bind_front(&Collector::read_blocks, this);
+    if (output::has_content(disk_, record.path, record, reader)) return;
+    output::back_up_output(disk_, output::resolve_output_path(disk_, record.path, record.is_directory()),
+                           run_directory_ / "replaced-outputs" / std::to_string(record_->epoch));
     output::publish_atomically(record.path, record.is_directory(), [&](const Path& staging_path) {
-      call_concurrently(output::count_pieces(record), [&](std::size_t index) {
-        output::restore_piece(disk_, record, index, staging_path, std::bind_front(&Collector::read_blocks, this));
-      });
+      call_concurrently(output::count_pieces(record),
+                        [&](std::size_t index) { output::restore_piece(disk_, record, index, staging_path, reader); });
     });
   }
 

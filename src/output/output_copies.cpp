@@ -1,5 +1,6 @@
 #include "output/output_copies.hpp"
 
+#include <algorithm>
 #include <system_error>
 
 #include "output/output_files.hpp"
@@ -18,31 +19,7 @@ void write_blob(File& file, const Blob& blob, const BlockReader& read_blocks) {
   });
 }
 
-}  // namespace
-
-std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t piece_index, const Path& path,
-                            const BlockReader& read_blocks) {
-  if (!record.is_directory()) {
-    disk.remove(path);  // An earlier attempt may have left it read-only.
-    const auto file = disk.open_file(path, OpenMode::replace);
-    write_blob(*file, record.content, read_blocks);
-    if (record.mode != 0 && record.mode != disk.get_default_mode()) disk.set_mode(path, record.mode);
-    file->sync();
-    return 1;
-  }
-  std::string index;
-  read_blocks(record.parts[piece_index], [&](std::string_view bytes) { index += bytes; });
-  disk.create_directory(path);
-  std::vector<std::string> names;
-  for (const MemberEntry& member : decode<std::vector<MemberEntry>>(index)) {
-    write_blob(*create_member(disk, path, member.name), member.content, read_blocks);
-    names.push_back(member.name);
-  }
-  sync_members(disk, path, names);
-  return names.size();
-}
-
-bool has_content(Disk& disk, const Path& path, const Blob& content) {
+bool has_blocks(Disk& disk, const Path& path, const Blob& content) {
   try {
     const auto file = disk.open_file(path, OpenMode::read);
     std::uint64_t offset = 0;
@@ -56,9 +33,50 @@ bool has_content(Disk& disk, const Path& path, const Blob& content) {
   }
 }
 
-void back_up_file(Disk& disk, const Path& path, const Path& backup_directory) {
+std::vector<MemberEntry> read_members(const Blob& part, const BlockReader& read_blocks) {
+  std::string index;
+  read_blocks(part, [&](std::string_view bytes) { index += bytes; });
+  return decode<std::vector<MemberEntry>>(index);
+}
+
+}  // namespace
+
+std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t piece_index, const Path& path,
+                            const BlockReader& read_blocks) {
+  if (!record.is_directory()) {
+    disk.remove(path);  // An earlier attempt may have left it read-only.
+    const auto file = disk.open_file(path, OpenMode::replace);
+    write_blob(*file, record.content, read_blocks);
+    if (record.mode != 0 && record.mode != disk.get_default_mode()) disk.set_mode(path, record.mode);
+    file->sync();
+    return 1;
+  }
+  disk.create_directory(path);
+  std::vector<std::string> names;
+  for (const MemberEntry& member : read_members(record.parts[piece_index], read_blocks)) {
+    write_blob(*create_member(disk, path, member.name), member.content, read_blocks);
+    names.push_back(member.name);
+  }
+  sync_members(disk, path, names);
+  return names.size();
+}
+
+bool has_content(Disk& disk, const Path& path, const OutputRecord& record, const BlockReader& read_blocks) {
+  if (!record.is_directory()) return has_blocks(disk, path, record.content);
+  return std::ranges::all_of(record.parts, [&](const Blob& part) {
+    return std::ranges::all_of(read_members(part, read_blocks), [&](const MemberEntry& member) {
+      return has_blocks(disk, path / member.name, member.content);
+    });
+  });
+}
+
+void back_up_output(Disk& disk, const Path& path, const Path& backup_directory) {
   const Path backup_path = backup_directory / path.relative_path();
   try {
+    if (disk.get_status(path).is_directory) {
+      for (const std::string& name : disk.list_directory(path)) back_up_output(disk, path / name, backup_directory);
+      return;
+    }
     const auto source = disk.open_file(path, OpenMode::read);
     create_directories(disk, backup_path.parent_path());
     const auto backup = disk.open_file(backup_path, OpenMode::replace_private);

@@ -19,9 +19,9 @@ inline std::size_t count_pieces(const storage::OutputRecord& record) {
 /// Writes and syncs a piece of `record` at `path`, whose parent exists. Returns the number of files written.
 std::uint64_t restore_piece(Disk& disk, const storage::OutputRecord& record, std::size_t piece_index, const Path& path,
                             const BlockReader& read_blocks);
-/// Whether `path` is a readable file with `content`.
-bool has_content(Disk& disk, const Path& path, const storage::Blob& content);
-/// Copies the file `path` into the private directory `backup_directory`, under its own ancestors. Ignores failures.
-void back_up_file(Disk& disk, const Path& path, const Path& backup_directory);
+/// Whether `path` is readable and has the content of `record`. A directory may have further files.
+bool has_content(Disk& disk, const Path& path, const storage::OutputRecord& record, const BlockReader& read_blocks);
+/// Copies the file or directory `path` into `backup_directory`, under its own ancestors. Ignores failures.
+void back_up_output(Disk& disk, const Path& path, const Path& backup_directory);
 
 }  // namespace reprise::output

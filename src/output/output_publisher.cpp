@@ -19,12 +19,16 @@ using namespace storage;
 /// Up to this many nodes, a confirmation for each batch is cheap, so no temporary directory stays between batches.
 constexpr std::size_t max_small_node_count = 16;
 constexpr std::size_t max_marker_count = 16;
-/// A restart compares the content of a delivered file up to this size, and only the size of a larger one.
+/// A restart compares the content of a delivered output up to this size, and only the size of a larger file.
 constexpr std::uint64_t max_compared_bytes = std::uint64_t{1} << 20;
 constexpr std::size_t removal_checks_per_checkpoint = 64;
 
 /// Ends the delivery of a version whose copies a checkpoint may have deleted.
 struct Superseded {};
+
+void throw_if_superseded(OutputCatalog& catalog, const OutputCatalog::Version& version) {
+  if (catalog.has_later_version(version)) throw Superseded{};
+}
 
 void merge_part(OutputReport& merged, OutputReport part) {
   merged.is_staged &= part.is_staged;
@@ -89,18 +93,26 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
   const bool is_delivered = !record->delivery.disk_token.empty();
   bool is_intact = false;
   retry_while_full(store, record->path, [&] {
-    if (record->is_directory() || !disk.exists(target)) {
-      is_intact = is_delivered;  // If it is missing, the user has removed it.
+    if (!disk.exists(target)) {
+      is_intact = is_delivered;  // The user has removed it.
+    } else if (is_delivered && record->size > max_compared_bytes) {
+      is_intact = record->is_directory() || disk.open_file(target, OpenMode::read)->get_size() == record->size;
     } else {
-      const bool is_trusted = is_delivered && record->size > max_compared_bytes;
       if (!is_delivered) {
         const std::scoped_lock lock(*rename_monitor_);
         fence_.exclude_older_epochs(store, target.parent_path());
       }
-      is_intact = is_trusted ? disk.open_file(target, OpenMode::read)->get_size() == record->size
-                             : has_content(disk, target, record->content);
+      PackTable packs;
+      insert_packs(packs, record->packs);
+      try {
+        is_intact = has_content(disk, target, *record, [&](const Blob& blob, const auto& consume) {
+          store.read_blocks(packs, blob, consume, [&] { throw_if_superseded(catalog_, *version); });
+        });
+      } catch (const Superseded&) {  // Handled below.
+      }
     }
   });
+  if (catalog_.has_later_version(*version)) return;
   if (is_intact) {
     // An older epoch may have crashed before syncing its rename.
     if (!is_delivered) add_unsynced_version(version, !context_.is_shared(record->path, target));
@@ -108,9 +120,7 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
   }
   resolve_output_path(disk, record->path, record->is_directory());  // Refuses to replace a path of another type.
   // A file that differs is usually a later version from the failed epoch, but it may be the user's edit.
-  if (!record->is_directory()) {
-    back_up_file(disk, target, context_.node_directory / "replaced-outputs" / std::to_string(context_.options.epoch));
-  }
+  back_up_output(disk, target, context_.node_directory / "replaced-outputs" / std::to_string(context_.options.epoch));
   start_delivery(version, std::move(*record));
 }
 
@@ -177,20 +187,18 @@ void OutputPublisher::deliver_piece(ReplicatedStore& store, Delivery& delivery, 
 }
 
 bool OutputPublisher::fetch_piece(ReplicatedStore& store, Delivery& delivery, std::size_t piece_index) {
-  const auto throw_if_superseded = [&] {
-    if (catalog_.has_later_version(*delivery.version)) throw Superseded{};
-  };
+  const auto check_version = [&] { throw_if_superseded(catalog_, *delivery.version); };
   const BlockReader read_blocks = [&](const Blob& blob, const std::function<void(std::string_view)>& consume) {
     const auto consume_and_count = [&](std::string_view bytes) {
       consume(bytes);
       add_progress(delivery, bytes.size());
     };
-    store.read_blocks(delivery.packs, blob, consume_and_count, throw_if_superseded);
+    store.read_blocks(delivery.packs, blob, consume_and_count, check_version);
   };
   const Path staging_path = get_staging_path(delivery.version);
   try {
     retry_while_full(store, delivery.record.path, [&] {
-      throw_if_superseded();
+      check_version();
       context_.directories.create_entry(staging_path.parent_path());
       context_.directories.sync_list();
       delivery.member_count += restore_piece(context_.disk, delivery.record, piece_index, staging_path, read_blocks);

@@ -36,18 +36,20 @@ bool SharingDetector::is_visible_to_witnesses(const Path& path) {
   storage::ReplicatedStore store(platform_, options_);
   const StoragePeer& self = options_.members[options_.node_index];
   const std::vector<StoragePeer> peers = store.list_agents();
-  std::vector<StoragePeer> witnesses;
-  std::set<std::string> machines{self.machine};
-  for (const StoragePeer& peer : peers) {
-    if (witnesses.size() < witness_count && machines.insert(peer.machine).second) witnesses.push_back(peer);
-  }
-  if (witnesses.empty() && peers.size() < options_.agent_count) return false;  // The absent nodes may be elsewhere.
-  const auto is_visible = [&](std::span<const StoragePeer> servers) {
-    return std::ranges::all_of(store.call_servers(servers, storage::Operation::find_file, path.native()),
-                               &storage::Reply::is_success);
+  const auto find_file = [&](const StoragePeer& server) {
+    return store.call_servers({&server, 1}, storage::Operation::find_file, path.native()).front();
   };
+  std::set<std::string> machines{self.machine};
+  for (auto peer = peers.begin(); peer != peers.end() && machines.size() <= witness_count; ++peer) {
+    if (machines.contains(peer->machine)) continue;
+    const storage::Reply reply = find_file(*peer);
+    if (reply.is_success && reply.data != "1") return false;
+    if (reply.is_success) machines.insert(peer->machine);
+  }
+  const auto colocated_count = static_cast<std::size_t>(std::ranges::count(peers, self.machine, &StoragePeer::machine));
+  if (machines.size() == 1 && colocated_count < std::max<std::size_t>(peers.size(), options_.agent_count)) return false;
   // Node 0 comes last, so that it gets no request from every node unless the file system is shared.
-  return is_visible(witnesses) && (options_.node_index == 0 || is_visible(std::span(options_.members).first(1)));
+  return options_.node_index == 0 || find_file(options_.members.front()).data == "1";
 }
 
 }  // namespace reprise::output

@@ -83,6 +83,33 @@ TEST(OutputTest, DamagedFilesAreRestoredAndRemovedOrIntactOnesAreNotRewritten) {
   EXPECT_LT(run.get_counters(0).written_bytes, 150'000);
 }
 
+TEST(OutputTest, DamagedStoreIsRestoredAndKept) {
+  const Workload workload{.has_store = true};
+  SimulatedRun run({.workload = workload});
+  run.start_epoch({0, 1, 2, 3});
+  ASSERT_TRUE(run.run_to_step(1));
+  ASSERT_TRUE(run.finish_run());
+  run.lose_all_power();
+  auto snapshot = run.get_disk(0).get_visible_snapshot();
+  snapshot.at("/output/store/array/3") = "edited";
+  run.get_disk(0).restore_snapshot(snapshot);
+  run.start_epoch({0, 1, 2, 3});
+  ASSERT_TRUE(run.run_to_step(1));
+  ASSERT_TRUE(run.finish_run());
+  EXPECT_EQ(read_store(run, 0, workload), get_expected_store(workload, 1));
+  EXPECT_EQ(run.get_disk(0).get_visible_snapshot().at("/replaced-outputs/2/output/store/array/3"), "edited");
+}
+
+TEST(OutputTest, UnreachableSpareDoesNotHideASharedFileSystem) {
+  SimulatedRun run({.workload = {.output_directory = "/shared/output"}, .output_location = OutputLocation::automatic});
+  run.start_epoch({0, 1, 2}, {3});
+  run.set_paused(3, true);
+  std::size_t copy_count = 0;
+  run.disk_hook = [&](NodeId) { copy_count += count_output_copies(run, 3); };
+  ASSERT_TRUE(run.run_to_step(2));
+  EXPECT_EQ(copy_count, 0U);
+}
+
 TEST(OutputTest, FilesThatARolledBackOrEmptyDiskLacksAreRestored) {
   for (const bool is_empty : {false, true}) {
     SimulatedRun run({});

@@ -199,9 +199,8 @@ void Checker::check_outputs(std::uint64_t epoch) {
   }
   const NodeId publisher = epochs_.at(epoch).workers.front();
   DiskSnapshot disk = machines_[publisher]->get_disk().get_durable_snapshot();
-  if (output_location_ == OutputLocation::local) disk = collect_outputs(epochs_.at(epoch));
-  std::erase_if(disk, [](const auto& file) { return file.first.native().starts_with("/shared"); });
   disk.merge(simulation_.get_shared_disk().get_durable_snapshot());
+  if (output_location_ == OutputLocation::local) disk = collect_outputs(epochs_.at(epoch));
   for (const auto& [path, content] : expected_.files) {
     const auto file = disk.find(path);
     if (file != disk.end() && file->second == content) continue;
