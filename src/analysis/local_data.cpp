@@ -9,6 +9,7 @@ namespace {
 
 /// A plan with no valid copy is freed once this many changes of the share have passed without a use.
 constexpr std::uint32_t max_unused_share_count = 4;
+constexpr std::uint32_t losses_per_expiry = 32;
 
 /// Plans of one subset that are searched for one with the same partition.
 constexpr int max_searched_plan_count = 16;
@@ -49,6 +50,16 @@ void order_blocks(std::span<const Region> regions, std::size_t element_size, Blo
 
 bool has_valid_copy(const TileSlice& slice) {
   return slice.copies && std::ranges::any_of(*slice.copies, [](const auto& entry) { return entry.second.is_valid; });
+}
+
+void invalidate_held_copies(const TileSlice& slice, const absl::flat_hash_set<std::uint32_t>& holders) {
+  if (!has_valid_copy(slice)) return;
+  std::vector<Copy*> kept_copies;
+  for (auto& [holder, copy] : *slice.copies) {
+    if (copy.is_valid && !holders.contains(holder)) kept_copies.push_back(&copy);
+  }
+  slice.tile->valid_copies.remove_slice(slice);
+  for (Copy* copy : kept_copies) copy->validate();
 }
 
 auto find_first_run_after(const std::vector<IndexRange>& runs, std::size_t index) {
@@ -322,7 +333,21 @@ void LocalData::move_tiles(LocalField& field, TileMove move, IndexRange tiles, R
   if (is_send) removed.storage.push_back(field.storage.remove_tiles(tiles));
 }
 
+void LocalData::expire_copies(std::span<const TileMove> moves) {
+  absl::flat_hash_set<std::uint32_t> holders;
+  for (const TileMove move : moves) holders.insert(move.source);
+  absl::erase_if(holders, [this](std::uint32_t node) { return ++loss_counts_[node] % losses_per_expiry != 0; });
+  if (holders.empty()) return;
+  for (const std::unique_ptr<LocalField>& field : fields_) {
+    if (!field) continue;
+    for (const auto& [key, plan] : field->plans) {
+      for (const TileSlice& slice : plan->slices) invalidate_held_copies(slice, holders);
+    }
+  }
+}
+
 ShareChange LocalData::apply_moves(std::span<const TileMove> moves) {
+  expire_copies(moves);
   std::vector<std::pair<TileMove, IndexRange>> local_moves;
   bool is_share_changed = false;
   for (const TileMove move : moves) {

@@ -138,6 +138,9 @@ class LocalData {
   std::unique_ptr<AccessPlan> create_plan(LocalField& field, std::uint32_t subset_key);
   /// Also invalidates the plan's copies.
   void remove_plan(LocalField& field, std::uint32_t subset_key, RemovedMemory& removed);
+  /// A copy of a field that is never written would stay valid after the task that read it has moved away. So both ends
+  /// invalidate all copies of a node whenever that has lost tiles in a number of migrations.
+  void expire_copies(std::span<const TileMove> moves);
   /// Removes the plans that touch a moved tile or are no longer used, and then the remote tiles without a plan.
   void remove_obsolete_plans(LocalField& field, RemovedMemory& removed);
   /// `move` has this node at one end. It stands for `tiles`, which are consecutive.
@@ -157,6 +160,7 @@ class LocalData {
   std::uint32_t share_version_ = 0;  ///< The number of migrations that have changed this node's share.
   absl::flat_hash_map<std::uint32_t, std::vector<std::uint32_t>> local_tiles_;  ///< By tile count; ascending.
   absl::flat_hash_set<std::uint64_t> remote_placements_;
+  absl::flat_hash_map<std::uint32_t, std::uint32_t> loss_counts_;  ///< By node: migrations in which it lost a tile.
 };
 
 }  // namespace reprise

@@ -30,6 +30,7 @@ void SkewLimiter::start_round() {
   if (intervals_.front() == 0) {
     unblocked_round_count_ = 0;
     engine_.get_executor().run_until([this] { return intervals_.front() != 0; });
+    engine_.get_executor().flush_before_return();
   }
   next_position_ = stream_.position + intervals_.front();
   intervals_.pop_front();

@@ -40,7 +40,9 @@ void StreamBarrier::broadcast_decision(std::uint64_t candidate) {
 }
 
 void StreamBarrier::wait_for_decision() {
+  if (is_decided_) return;
   engine_.get_executor().run_until([this] { return is_decided_; });
+  engine_.get_executor().flush_before_return();
 }
 
 std::string StreamBarrier::take_proposal() {

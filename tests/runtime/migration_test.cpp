@@ -1,5 +1,6 @@
 // Tiles that move during a run change no result.
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <thread>
 
@@ -224,6 +225,35 @@ TEST(Migration, ReachesANodeThatWaitsForNoOther) {
     }
   });
   EXPECT_GT(result.nodes[1].report.tasks_replayed, 15'000U);
+}
+
+TEST(Migration, FreesTheCopiesOfTasksThatHaveMovedAway) {
+  constexpr std::uint32_t tile_count = 256;
+  constexpr std::size_t table_bytes = std::size_t{64} << 20;
+  std::uint32_t visited_tile = 0;
+  ClusterConfig config = create_config(2);
+  set_placement(config, [&](TileMap map) {
+    Homes homes(tile_count, 0);
+    homes[visited_tile] = 1;
+    map.set_homes(tile_count, homes);
+    return map;
+  });
+  std::vector<std::size_t> heap_sizes;
+  const Program program = [&](Node& node) {
+    Runtime& runtime = node.runtime;
+    const Partition rows = runtime.create_partition(table_bytes / sizeof(Word), tile_count);
+    const auto table = runtime.create_field<Word>("table", runtime.create_partition(rows.get_element_count(), 1));
+    runtime.launch<update_tile>(table[rows.get_whole()], node.create_id());
+    for (std::uint32_t step = 0; step < 10 * tile_count; ++step) {
+      if (node.index == 0) visited_tile = step / 10;
+      runtime.wait(
+          runtime.launch_at<measure_tile>(rows.get_placement(step / 10), table[rows[step / 10]], node.create_id()));
+      if (node.index == 1) heap_sizes.push_back(mallinfo2().uordblks + mallinfo2().hblkhd);
+    }
+  };
+  const ClusterResult result = check_against_sequential(config, program);
+  EXPECT_GT(result.nodes[1].report.tasks_analyzed, tile_count / 2);
+  EXPECT_LT(heap_sizes.back(), heap_sizes.front() + table_bytes / 4);
 }
 
 TEST(Migration, DoesNotHideADivergence) {
