@@ -75,3 +75,61 @@ from 2.6-3.6 s to 1.5-2.2 s (three alternating runs, load average about 100; 2.5
 - A restore overwrote any file that differed from the checkpoint. Usually that is a later version from the failed epoch,
   but it can be a user's edit, so the old content is now kept in the node's directory.
 - The rename replaced symbolic links and special files.
+
+## Taking the bytes off node 0
+
+On 800 machines a snapshot of 1.6 GB took 45 to 80 s to pass through node 0, and checkpoints waited behind it. On one
+machine, 40 snapshots added 18 s to a run, and 3.8 GB of output left 11.5 GB of copies. So the two options that the first
+table rejects had to be built after all.
+
+### Who renames
+
+| Option | Assessment |
+| --- | --- |
+| The coordinator grants each rename to its writer (design.md section 10) | Not built. A grant, a rename and an acknowledgement for each file, and the next version of a path waits for all three |
+| The writer stages and syncs beside the final path, and node 0 renames | Chosen for shared file systems. No byte moves, the order of versions is still one map, and the fence is unchanged. Renames into one directory take turns in the file server anyway, and a store is one rename |
+| The writer of a later version renames the staged older ones away | Chosen for `local`, where node 0 cannot rename. A version is confirmed only after all earlier tasks have finished, so the older files are already there. It needs no message |
+
+Any node may now create the epoch's temporary directory, so its existence no longer proves that a quorum confirmed it. A
+marker inside it does. A removed store first loses its name, and node 0 counts a store's files before the rename: otherwise
+an old epoch could publish a store that a new one was half-way through deleting.
+
+Reports go up the checkpoint tree, and inner nodes hold them for 200 ms. Direct reports would have been 512 connections to
+node 0 for each snapshot.
+
+### Detection
+
+"A wrong detection loses files" was the objection. A node creates a directory with a random name and asks two other
+machines, and then node 0. Node 0 alone is no witness, since it shares its own disk with itself. Every doubt gives copies.
+The first version took an unreachable witness for a no; the simulator (seed 2113 of the `output` schedule) then had one cut-off
+spare hide the shared file system.
+
+### When copies are released
+
+| Option | Assessment |
+| --- | --- |
+| After a commit records the delivery | Used where the directory is shared. Elsewhere, the loss of rank 0's machine would lose all earlier files: the mutation `output-early-release` fails at the fourth seed |
+| When the run has succeeded, or the user has removed the file | Chosen for rank 0's own disk. The price is three copies during the run |
+| In the final checkpoint | Not built. A disk lost between that commit and the exit would give status 0 without the files |
+
+A missing file is either removed by the user or lost with a disk. A token and a counter in the node's directory tell these
+apart, also for a rolled-back disk. At first a delivered store was trusted if it existed; the simulator's corrupt disks (seed
+1386) showed that files were compared and stores were not.
+
+The manifest used to list every output pack, and every node reads it at every checkpoint. The main job would reach 100,000
+packs. The list is now in segments, of which a checkpoint rewrites, and a server reads, only the changed ones.
+
+### Figures
+
+Single runs. One machine: 8 cores, 4 nodes, `coastal --refine 4 --steps 1000`, while other work used the same disk. Separate
+machines: 64 one-core VMs and 3 spares on a tunnelled network, `coastal --refine 4 --tiles 320 --steps 1600`, which gives a
+node 33,000 triangles against the main job's 42,000.
+
+| Case | Without output | With output |
+| --- | --- | --- |
+| One machine, 40 snapshots, 3.9 GB; `dd` with an fsync takes 8.3 s | 18.7 s | 19.9 s, and no copy |
+| 64 machines, a snapshot every 500 steps, `local` | 87.2 steps/s; 21.0 s | 86.2 steps/s; 21.6 s |
+| The same, `coordinator` | | 85.0 steps/s; 25.4 s |
+
+With a snapshot every 100 steps, one machine losing power and another destroyed, `reprise collect` restored 1 GB in 21 s, 5 of
+them waiting for those two. Every file equalled that of the sequential run.
