@@ -12,8 +12,6 @@ namespace {
 constexpr double min_sample_count = 12;
 /// The first window holds the program's set-up, and the second has no estimate of the noise.
 constexpr std::uint64_t first_planned_window = 3;
-/// Smaller gains, as a share of the elapsed time, are within the error of the cost model.
-constexpr double min_gain = 0.02;
 /// A new partition moves most tiles, so it must gain this much more than diffusion.
 constexpr double min_partition_gain = 0.03;
 
@@ -51,6 +49,18 @@ void merge_load(NodeLoad& total, const NodeLoad& part) {
         sum.access_count += traffic.access_count;
         sum.volume += traffic.volume;
       });
+}
+
+/// The most tiles that one node sends and receives, plus an allowance for analyzing the stream again.
+double get_migration_size(const Assignment& current, const Assignment& planned) {
+  std::vector<int> counts(current.get_model().nodes.size());
+  for (std::size_t vertex = 0; vertex < current.get_homes().size(); ++vertex) {
+    if (current.get_homes()[vertex] == planned.get_homes()[vertex]) continue;
+    ++counts[current.get_homes()[vertex]];
+    ++counts[planned.get_homes()[vertex]];
+  }
+  return std::ranges::max(counts) + 1 +
+         0.1 * static_cast<double>(current.get_homes().size()) / static_cast<double>(counts.size());
 }
 
 }  // namespace
@@ -94,18 +104,13 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
 
   const Assignment current(cost_model, std::move(homes));
   const Assignment planned = plan_assignment(current);
-  const double gain = current.get_run_seconds() - planned.get_run_seconds();
   // The highest of many noisy loads exceeds their mean, although the next window will not repeat it.
   const double noise = model_.get_noise_seconds() * std::sqrt(2 * std::log(static_cast<double>(merged.nodes.size())));
-  const double excess_gain = gain - min_gain * model_.get_elapsed_seconds() - noise;
-  if (excess_gain <= 0) {
-    lost_seconds_ = total_excess_gain_ = 0;
+  if (!trigger_.should_migrate({model_.get_elapsed_seconds(), current.get_run_seconds(), planned.get_run_seconds(),
+                                noise, static_cast<double>(merged.position_count), get_migration_size(current, planned),
+                                model_.has_stream_changed()})) {
     return {};
   }
-  lost_seconds_ += gain * static_cast<double>(merged.position_count);
-  total_excess_gain_ += excess_gain;
-  if (lost_seconds_ < migration_seconds_ || total_excess_gain_ < 2 * noise) return {};
-  lost_seconds_ = total_excess_gain_ = 0;
   std::vector<TileMove> moves;
   for (std::uint32_t vertex = 0; vertex < current.get_homes().size(); ++vertex) {
     const TileId tile = model_.get_tile(vertex);
@@ -132,7 +137,7 @@ Assignment Balancer::plan_assignment(const Assignment& current) {
 }
 
 void Balancer::record_migration(double seconds) {
-  migration_seconds_ = (migration_seconds_ + seconds) / 2;
+  trigger_.record_migration(seconds);
   merged_window_ = {};
 }
 

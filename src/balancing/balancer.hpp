@@ -1,6 +1,7 @@
 #pragma once
 
 #include "balancing/load_model.hpp"
+#include "balancing/migration_trigger.hpp"
 
 namespace reprise {
 
@@ -32,9 +33,7 @@ class Balancer {
   std::uint64_t window_count_ = 0;
   std::uint64_t next_partition_window_ = 0;
   std::uint64_t partition_interval_ = 16;
-  double lost_seconds_ = 0;       ///< What the planned assignments would have saved since they became worthwhile.
-  double total_excess_gain_ = 0;  ///< By how much their gains have exceeded the noise, summed over those windows.
-  double migration_seconds_ = 0.01;
+  MigrationTrigger trigger_;
 };
 
 }  // namespace reprise

@@ -63,7 +63,10 @@ std::vector<std::uint32_t> select_phases(const LoadWindow& window) {
 
 void LoadModel::add_window(const LoadWindow& window) {
   nodes_.resize(window.nodes.size());
-  elapsed_seconds_ = window.elapsed_seconds / static_cast<double>(window.position_count);
+  // Operations finish out of order, so one window's positions say little about the time that they took.
+  recent_seconds_ = 0.7 * recent_seconds_ + window.elapsed_seconds;
+  recent_position_count_ = 0.7 * recent_position_count_ + static_cast<double>(window.position_count);
+  elapsed_seconds_ = recent_seconds_ / recent_position_count_;
   store_measurements(window);
   store_traffic(window);
   if (window_count_++ == 0) {
@@ -181,8 +184,9 @@ void LoadModel::update_noise() {
   std::ranges::min_element(errors)->second = 0;
   // A sudden large error is a change of speed, not noise.
   const double max_error = window_count_ <= 4 ? elapsed_seconds_ : 2 * noise_seconds_ + 0.01 * elapsed_seconds_;
-  const double weight = 1 / std::min(static_cast<double>(window_count_ - 1), 8.0);
-  noise_seconds_ += weight * (std::min(get_weighted_median(errors), max_error) - noise_seconds_);
+  const double error = std::min(get_weighted_median(errors), max_error);
+  noise_seconds_ += (error - noise_seconds_) /
+                    std::min(static_cast<double>(window_count_ - 1), 2 * error < noise_seconds_ ? 3.0 : 8.0);
 }
 
 void LoadModel::update_speeds() {
@@ -257,6 +261,12 @@ void LoadModel::update_work(std::uint64_t position_count) {
     tile.task_rate += weight * (tile.latest.task_rate - tile.task_rate);
     tile.sample_count = tile.latest.sample_count;
   }
+}
+
+bool LoadModel::has_stream_changed() const {
+  return std::ranges::any_of(tiles_, [this](const Tile& tile) {
+    return tile.has_new_rate && std::abs(tile.latest.seconds - tile.previous_seconds) > 0.03 * elapsed_seconds_;
+  });
 }
 
 std::vector<std::uint32_t> LoadModel::list_homes(const TileMap& tile_map) const {

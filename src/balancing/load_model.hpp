@@ -49,8 +49,10 @@ class LoadModel {
     std::ranges::transform(nodes_, factors.begin(), [](const Node& node) { return node.slowness.get_value(); });
     return factors;
   }
-  /// The elapsed seconds for each stream position in the last window.
+  /// The elapsed seconds for each stream position in the last few windows.
   [[nodiscard]] double get_elapsed_seconds() const { return elapsed_seconds_; }
+  /// Whether the last window has changed the number of tasks of a tile with a noticeable load.
+  [[nodiscard]] bool has_stream_changed() const;
   /// The typical error with which a node's task time in a window was predicted, in seconds for each stream position.
   [[nodiscard]] double get_noise_seconds() const { return noise_seconds_; }
 
@@ -103,6 +105,8 @@ class LoadModel {
   std::vector<Tile> tiles_;
   std::vector<Node> nodes_;
   std::uint64_t window_count_ = 0;
+  double recent_seconds_ = 0;
+  double recent_position_count_ = 0;
   double elapsed_seconds_ = 0;
   double noise_seconds_ = 0;
   CostModel cost_model_;

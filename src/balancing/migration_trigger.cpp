@@ -1,0 +1,54 @@
+#include "balancing/migration_trigger.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace reprise {
+namespace {
+
+/// Smaller gains, as a share of the elapsed time, are within the error of the cost model.
+constexpr double min_gain_share = 0.015;
+/// The filtered speeds of the nodes follow a change within this many windows.
+constexpr std::uint32_t evaluation_window_count = 3;
+constexpr double unrealized_share_decay = 0.98;
+
+}  // namespace
+
+bool MigrationTrigger::should_migrate(const Plan& plan) {
+  evaluate_last_migration(plan);
+  // If even the busiest node waits for messages most of the time, those waits hide its load.
+  const double utilization = std::min(plan.current_seconds / plan.elapsed_seconds / 0.8, 1.0);
+  const double gain = (1 - unrealized_share_) * plan.current_seconds - plan.planned_seconds - plan.noise_seconds;
+  const double excess_gain = gain * utilization * utilization - min_gain_share * plan.elapsed_seconds;
+  if (excess_gain <= 0) {
+    lost_seconds_ = total_excess_gain_ = 0;
+    return false;
+  }
+  lost_seconds_ += (gain + plan.noise_seconds) * utilization * utilization * plan.position_count;
+  total_excess_gain_ += excess_gain;
+  // Task counts are not subject to the noise of the timings.
+  const bool is_certain = plan.has_stream_changed || total_excess_gain_ >= 2 * plan.noise_seconds;
+  if (lost_seconds_ < plan.migration_size * unit_migration_seconds_ || !is_certain) return false;
+  lost_seconds_ = total_excess_gain_ = 0;
+  last_plan_ = plan;
+  remaining_evaluation_windows_ = evaluation_window_count;
+  return true;
+}
+
+void MigrationTrigger::evaluate_last_migration(const Plan& plan) {
+  unrealized_share_ *= plan.has_stream_changed ? 0.5 : unrealized_share_decay;
+  if (plan.has_stream_changed) remaining_evaluation_windows_ = 0;
+  if (remaining_evaluation_windows_ == 0 || --remaining_evaluation_windows_ != 0) return;
+  const double promised_gain = last_plan_.current_seconds - last_plan_.planned_seconds;
+  const bool is_realized = last_plan_.current_seconds - plan.current_seconds > promised_gain / 3;
+  unrealized_share_ = is_realized ? unrealized_share_ / 2 : std::min(promised_gain / last_plan_.current_seconds, 0.25);
+}
+
+void MigrationTrigger::record_migration(double seconds) {
+  const double unit_seconds = std::max(seconds / last_plan_.migration_size, 1e-6);
+  if (!std::exchange(has_measured_migration_, true)) unit_migration_seconds_ = unit_seconds;
+  // A node that stalls during a migration makes it look longer than it was.
+  unit_migration_seconds_ += (std::min(unit_seconds, 3 * unit_migration_seconds_) - unit_migration_seconds_) / 2;
+}
+
+}  // namespace reprise
