@@ -124,10 +124,10 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
 Assignment Balancer::plan_assignment(const Assignment& current) {
   if (method_ == BalancingMethod::partition) return partition_graph(current);
   Assignment diffused = current;
-  diffuse_load(diffused);
+  diffuse_load(diffused, model_.get_noise_seconds() / 2);
   if (method_ == BalancingMethod::diffusion || window_count_ < next_partition_window_) return diffused;
   Assignment partitioned = partition_graph(current);
-  diffuse_load(partitioned);
+  diffuse_load(partitioned, model_.get_noise_seconds() / 2);
   if (diffused.get_run_seconds() - partitioned.get_run_seconds() > min_partition_gain * diffused.get_run_seconds()) {
     return partitioned;
   }

@@ -3,6 +3,7 @@
 #include "balancing/diffusion.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <queue>
 
@@ -13,10 +14,10 @@ namespace {
 constexpr double tolerated_imbalance = 0.01;
 constexpr double move_cost = 0.004;
 constexpr double min_relief = 0.0005;
-/// The nodes that one search may visit.
-constexpr std::size_t max_search_node_count = 48;
-/// Edges that may be visited for each vertex and edge of the graph.
-constexpr std::int64_t budget_factor = 200;
+/// The nodes that the first and the second search for a chain may visit.
+constexpr std::size_t short_search_node_count = 4, long_search_node_count = 32;
+/// Edges that may be visited for each vertex and edge of the graph, with no imbalance and with one of 100% or more.
+constexpr double min_budget_factor = 10, max_budget_factor = 80;
 
 constexpr std::uint32_t no_link = ~std::uint32_t{0};
 
@@ -29,13 +30,21 @@ class Diffusion {
     mean_load_ /= static_cast<double>(assignment.get_phase_count() * node_count_);
   }
 
-  void lower_max_load() {
+  void lower_max_load(double tolerance_seconds) {
+    if (mean_load_ <= 0) return;
+    const double imbalance = std::min(assignment_.get_load(find_extreme_nodes()) / mean_load_ - 1, 1.0);
+    budget_ = std::llround(std::lerp(min_budget_factor, max_budget_factor, imbalance * imbalance) *
+                           static_cast<double>(model_.work.size() + model_.edges.size() + 1000));
+    // With several phases, the highest load may fall only once every node has exchanged vertices.
+    if (assignment_.get_phase_count() > 1) budget_ *= 8;
     while (budget_ > 0) {
       const std::uint32_t node = find_extreme_nodes();
       const double load = assignment_.get_load(node);
-      if (load <= (1 + tolerated_imbalance) * mean_load_) return;
+      if (load <= (1 + tolerated_imbalance) * mean_load_ + tolerance_seconds) return;
       // The lower limit avoids moving a vertex again when the highest load has fallen further.
-      if (!relieve_node(node, (load + mean_load_) / 2) && !relieve_node(node, load - min_relief * mean_load_)) return;
+      if (!relieve_node(node, (load + mean_load_) / 2, short_search_node_count) &&
+          !relieve_node(node, load - min_relief * mean_load_, long_search_node_count))
+        return;
     }
   }
 
@@ -128,12 +137,24 @@ class Diffusion {
       assignment_.move_vertex(links_[link].vertex, links_[link].source);
   }
 
+  /// Roughly the most by which the load of `node` falls without `vertex`.
+  [[nodiscard]] double get_max_relief(std::uint32_t vertex, std::uint32_t node) const {
+    if (assignment_.get_phase_count() > 1) return std::numeric_limits<double>::max();
+    double seconds = model_.work[vertex][0] * model_.nodes[node].slowness + 2 * model_.peer_seconds;
+    for (const CostModel::Edge& edge : model_.get_edges(vertex)) seconds += edge.seconds;
+    return seconds / model_.nodes[node].worker_count;
+  }
+
   /// Queues the moves that take `node`, which ends the applied chain `link`, to `source_limit` or below.
   void extend_chain(std::uint32_t link, std::uint32_t node, double source_limit) {
     const double initial_load = assignment_.get_load(node);
     vertices_ = assignment_.get_vertices(node);
     for (const std::uint32_t vertex : vertices_) {
+      if (initial_load - get_max_relief(vertex, node) > source_limit) continue;
       list_neighbor_nodes(vertex);
+      // A vertex in the interior would become an island.
+      if (destinations_.empty() && model_.get_edges(vertex).size() > 1 && assignment_.get_peer_count(node) != 0)
+        continue;
       for (const std::uint32_t destination : least_loaded_nodes_) add_destination(vertex, destination);
       for (const std::uint32_t destination : destinations_) {
         if (is_visited_[destination] && destination != origin_) continue;
@@ -155,7 +176,7 @@ class Diffusion {
   }
 
   /// Applies the cheapest chain that lowers the load of `origin` and leaves its other nodes at `limit` or below.
-  bool relieve_node(std::uint32_t origin, double limit) {
+  bool relieve_node(std::uint32_t origin, double limit, std::size_t max_search_node_count) {
     origin_ = origin;
     limit_ = limit;
     max_load_ = std::min(max_load_, assignment_.get_load(origin));
@@ -187,7 +208,7 @@ class Diffusion {
   const CostModel& model_ = assignment_.get_model();
   const std::uint32_t node_count_ = model_.nodes.size();
   const std::vector<std::uint32_t> initial_homes_ = assignment_.get_homes();
-  std::int64_t budget_ = budget_factor * (std::ssize(model_.work) + std::ssize(model_.edges));
+  std::int64_t budget_ = 0;
   double mean_load_ = 0;
   std::vector<std::uint32_t> least_loaded_nodes_;
   std::vector<std::uint32_t> destinations_;
@@ -205,9 +226,9 @@ class Diffusion {
 
 }  // namespace
 
-void diffuse_load(Assignment& assignment) {
+void diffuse_load(Assignment& assignment, double tolerance_seconds) {
   Diffusion diffusion(assignment);
-  diffusion.lower_max_load();
+  diffusion.lower_max_load(tolerance_seconds);
   diffusion.reduce_communication();
 }
 

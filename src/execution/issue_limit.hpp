@@ -8,15 +8,18 @@
 namespace reprise {
 
 /// Keeps the operations in flight to about one second of work. A checkpoint is taken where issuing has got to, so a
-/// full window of long tasks would delay it, and with it a stop that a batch scheduler has asked for.
+/// full window of long tasks would delay it, and with it a stop that a batch scheduler has asked for. Beyond 1,024
+/// operations for each worker, it keeps them to an eighth of a second: a new tile map takes effect there too, and tasks
+/// of low priority lag by the whole window.
 class IssueLimit {
  public:
   IssueLimit(std::uint32_t worker_count, Duration now, std::uint64_t retired_count)
       : min_limit_(std::max<std::uint64_t>(64, 4 * std::uint64_t{worker_count})),
+        full_limit_(1024 * std::uint64_t{worker_count}),
         start_time_(now),
         start_count_(retired_count) {}
 
-  [[nodiscard]] std::uint64_t get_limit() const { return limit_; }
+  [[nodiscard]] std::uint64_t get_limit() const { return std::max(limit_ / 8, std::min(limit_, full_limit_)); }
 
   /// `retired_count` is the number of operations that have finished so far.
   void update(Duration now, std::uint64_t retired_count) {
@@ -36,6 +39,7 @@ class IssueLimit {
   static constexpr Duration target_duration = std::chrono::seconds(1);
 
   std::uint64_t min_limit_;
+  std::uint64_t full_limit_;
   std::uint64_t limit_ = std::max<std::uint64_t>(min_limit_, 1024);
   Duration start_time_;
   std::uint64_t start_count_;
