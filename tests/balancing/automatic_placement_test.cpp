@@ -1,0 +1,92 @@
+// The runtime measures and moves tiles by itself. Tasks sleep, so that their durations do not depend on free cores.
+#include <gtest/gtest.h>
+
+#include <array>
+#include <atomic>
+#include <thread>
+
+#include "runtime/harness.hpp"
+
+namespace reprise::testing {
+namespace {
+
+constexpr std::uint32_t node_count = 3;
+constexpr std::uint32_t tile_count = 18;
+
+thread_local std::uint32_t current_node = 0;
+std::array<std::atomic<std::uint32_t>, tile_count> last_nodes;
+std::array<int, node_count> slowness;
+
+Word mix_tile(Read<Word> neighbor, ReadWrite<Word> cells, std::uint32_t tile, int duration_ms) {
+  std::this_thread::sleep_for(std::chrono::milliseconds(duration_ms * slowness[current_node]));
+  last_nodes[tile] = current_node;
+  return cells[0] = hash_value(cells[0] + tile, neighbor[0]);
+}
+
+class AutomaticPlacement : public ::testing::Test {
+ protected:
+  /// Each step has two phases, each of which ends in a wait.
+  void run_steps(const std::function<int(std::uint32_t tile, int phase)>& get_duration_ms, int step_count) {
+    const auto program = [&](Node& node) {
+      current_node = node.index;
+      const Partition tiles = node.runtime.create_partition(tile_count, tile_count);
+      const std::array fields{node.runtime.create_field<Word>("even", tiles),
+                              node.runtime.create_field<Word>("odd", tiles)};
+      for (int phase = 0; phase < 2 * step_count; ++phase) {
+        std::vector<Future<Word>> results;
+        results.reserve(tile_count);
+        for (std::uint32_t tile = 0; tile < tile_count; ++tile) {
+          results.push_back(node.runtime.launch<mix_tile>(fields[phase % 2][tiles[(tile + 1) % tile_count]],
+                                                          fields[1 - phase % 2][tiles[tile]], tile,
+                                                          get_duration_ms(tile, phase % 2)));
+        }
+        node.observe(node.runtime.wait(node.runtime.reduce(Reduction::sum, results)));
+      }
+    };
+    slowness = {};
+    const ClusterResult expected = run_cluster(create_sequential_config(), program);
+    slowness = node_slowness;
+    const ClusterResult result = run_cluster(config, program);
+    expect_equal_results(expected, result);
+    migration_count = result.nodes[0].report.migrations.count;
+  }
+
+  /// Of the tiles [begin, end), those whose last task ran on `node`.
+  static std::ptrdiff_t count_tiles(std::uint32_t node, std::uint32_t begin, std::uint32_t end) {
+    return std::count(last_nodes.begin() + begin, last_nodes.begin() + end, node);
+  }
+
+  ClusterConfig config = create_config(node_count);
+  std::array<int, node_count> node_slowness{1, 1, 1};
+  std::uint64_t migration_count = 0;
+};
+
+int get_uneven_duration_ms(std::uint32_t tile, int /*phase*/) { return tile < 6 ? 3 : 0; }
+
+TEST_F(AutomaticPlacement, SpreadsTheBusyTiles) {
+  run_steps(get_uneven_duration_ms, 250);
+  for (std::uint32_t node = 0; node < node_count; ++node) EXPECT_LE(count_tiles(node, 0, 6), 3) << node;
+}
+
+TEST_F(AutomaticPlacement, IsOffWithStaticPlacement) {
+  config.options.is_placement_static = true;
+  run_steps(get_uneven_duration_ms, 50);
+  EXPECT_EQ(migration_count, 0);
+  EXPECT_EQ(count_tiles(0, 0, 6), 6);
+}
+
+TEST_F(AutomaticPlacement, UnloadsASlowNode) {
+  node_slowness[1] = 6;
+  run_steps([](std::uint32_t, int) { return 1; }, 150);
+  EXPECT_LE(count_tiles(1, 0, tile_count), 3);
+}
+
+TEST_F(AutomaticPlacement, SpreadsTheBusyTilesOfEachPhase) {
+  run_steps([](std::uint32_t tile, int phase) { return (tile < 9) == (phase == 0) ? 2 : 0; }, 250);
+  for (std::uint32_t node = 0; node < node_count; ++node) {
+    EXPECT_LE(std::max(count_tiles(node, 0, 9), count_tiles(node, 9, 18)), 5) << node;
+  }
+}
+
+}  // namespace
+}  // namespace reprise::testing
