@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the runtime, the command and the examples with conda-forge's current compilers and libraries, and runs them on
+# Builds the runtime, its bindings and the examples with conda-forge's current compilers and libraries, and runs them on
 # 3 nodes. Needs micromamba and etcd. Usage: check-current-toolchain.sh [BUILD_DIRECTORY]
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -10,12 +10,13 @@ if ! cmp --silent scripts/conda-packages.txt "$prefix/conda-packages.txt"; then
   micromamba create --yes --quiet --prefix "$prefix" --override-channels --channel conda-forge --file scripts/conda-packages.txt
   cp scripts/conda-packages.txt "$prefix"
 fi
-export PATH=$prefix/bin:$PATH PKG_CONFIG_LIBDIR=$prefix/lib/pkgconfig CC=gcc CXX=g++ FC=gfortran
+export PATH=$prefix/bin:$PATH CONDA_PREFIX=$prefix PKG_CONFIG_LIBDIR=$prefix/lib/pkgconfig CC=gcc CXX=g++ FC=gfortran
 
 # The build type None has no optimization, which would take most of the time.
 cmake -G Ninja --log-level=WARNING -B "$build" -DCMAKE_BUILD_TYPE=None -DREPRISE_BUILD_TESTS=OFF \
   -DCMAKE_PREFIX_PATH="$prefix" -DCMAKE_IGNORE_PREFIX_PATH='/;/usr;/usr/local' -DCMAKE_DISABLE_FIND_PACKAGE_MPI=ON
-cmake --build "$build" --parallel "${JOBS:-$(nproc)}" --target reprise_cli coastal mixed reprise-bench -- -k 0
+cmake --build "$build" --parallel "${JOBS:-$(nproc)}" \
+  --target reprise_cli reprise_python_module coastal mixed reprise-bench -- -k 0
 
 run_program() {
   "$build/bin/reprise" run --quiet --overwrite --run-directory "$build/run" "$@" | tail -n 1 | sed -E 's/.*"checksum": ?"(\w+)".*/\1/'
@@ -28,6 +29,8 @@ check_program() {
   [[ $actual == "$expected" ]] || { echo "$* printed $actual on 3 nodes instead of $expected" >&2 && exit 1; }
 }
 
+PYTHONPATH=$(echo "$build"/lib/python*/site-packages) check_program "$prefix/bin/python" -c \
+  'import reprise; runtime = reprise.Runtime(); print(runtime.compute_checksum())'
 check_program "$build/bin/mixed"
 check_program "$build/bin/coastal" --steps 20
 check_program "$build/bin/reprise-bench" stencil --tiles 6 --steps 40 --task-us 500:500 --task-mode sleep

@@ -136,6 +136,7 @@ TEST_F(Site, RanksThatAreBoundUseAllTheirCores) {
   };
   const BackgroundCommand second_rank(create_rank_command(1));
   const CommandResult result = run_command(create_rank_command(0));
+  ASSERT_EQ(result.exit_status, 0) << result;
   // Each worker of both nodes could run a million steps of 1 us in a second.
   EXPECT_EQ(parse_last_line(result.standard_output)["ideal_steps_per_second"], 2e6 * cores_per_rank);
 }
