@@ -27,14 +27,15 @@ target_include_directories(reprise_fortran_bindings SYSTEM PRIVATE ${CMAKE_CURRE
 # CMake recompiles the users of a changed module only if it is a source of the target that they link.
 target_sources(reprise PRIVATE fortran/reprise.f90)
 set_target_properties(reprise PROPERTIES Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/fortran LINKER_LANGUAGE CXX)
-target_compile_options(reprise PRIVATE $<$<COMPILE_LANGUAGE:Fortran>:-std=f2018>
-                                       $<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-frecursive>)
+target_compile_options(reprise PRIVATE "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:-std=f2018;-frecursive>")
 target_include_directories(reprise INTERFACE $<BUILD_INTERFACE:${PROJECT_BINARY_DIR}/fortran>)
 # For users' Fortran code. Tasks run on several threads, so large local arrays must not be static. A launch is located
 # by its return address, so the optimizer must not merge two calls into one.
 set(reprise_fortran_options -frecursive -fno-crossjumping -fno-tree-tail-merge)
 target_compile_options(reprise INTERFACE "$<$<COMPILE_LANG_AND_ID:Fortran,GNU>:${reprise_fortran_options}>")
-set(reprise_fortran_options ${reprise_fortran_options} PARENT_SCOPE)
+if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
+  set(reprise_fortran_options ${reprise_fortran_options} PARENT_SCOPE)
+endif()
 
 # With Ninja, a changed include file does not recompile the module.
 file(GLOB fortran_include_files CONFIGURE_DEPENDS fortran/*.inc)
