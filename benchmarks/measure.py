@@ -11,6 +11,7 @@ from pathlib import Path
 
 from harness import (BenchmarkError, Harness, Mpi, Peer, Reprise, Summary, System, add_options, divide_values,
                      get_values, print_header, print_row)
+from placement import PlacementMeasurements
 from timed_runs import find_metg_us, run_for
 
 SOLVERS = ("explicit", "implicit")
@@ -40,6 +41,9 @@ class Measurements:
 
     def get_cluster(self) -> Reprise:
         return Reprise(self.node_count or self.core_count)
+
+    def get_placement(self) -> PlacementMeasurements:
+        return PlacementMeasurements(self.harness, self.core_count, self.seconds)
 
     def format_workload(self, name: str, step_count: int, options: str = "") -> str:
         return f"{name} --tiles {self.get_tile_count()} --steps {step_count} {options}"
@@ -365,6 +369,10 @@ GROUPS: dict[str, dict[str, Callable[[Measurements], None]]] = {
     "messages": {"shared-memory": Measurements.measure_rounds,
                  "tcp": lambda measurements: measurements.measure_rounds(is_tcp=True),
                  "patterns": Measurements.measure_patterns},
+    "placement": {"storm": lambda measurements: measurements.get_placement().measure_storm(),
+                  "uneven": lambda measurements: measurements.get_placement().measure_uneven_loads(),
+                  "even": lambda measurements: measurements.get_placement().measure_even_load(),
+                  "slow-node": lambda measurements: measurements.get_placement().measure_slow_node()},
     "efficiency": {"efficiency": Measurements.measure_efficiency},
     "baselines": {"baselines": Measurements.measure_baselines},
     "slow-steps": {"event-steps": Measurements.measure_event_steps,
