@@ -80,6 +80,8 @@ bool EventLoop::run_batch() {
   const std::uint64_t first_pending = scheduler_.get_first_pending();
   const std::size_t count = scheduler_.run_operations(batch_size_);
   const bool is_out_of_work = count < batch_size_;
+  // The bookkeeping below can overlap the flight of the frames.
+  if (is_out_of_work && !has_long_tasks() && count != 0) flush_policy_.flush_if_cheap();
   const bool has_results = retire_operations();
   const Duration previous = std::exchange(now_, clock_.get_time());
   const bool has_progress = count != 0 || has_results || scheduler_.get_first_pending() != first_pending;
@@ -143,8 +145,7 @@ void EventLoop::spin_for_event() {
   const bool is_distributed = options_.layout.node_count > 1;
   for (int count = 0; count < spin_poll_count; ++count) {
     if (is_distributed && (poll_without_blocking() || messenger_.needs_socket_polls())) return;
-    if (count != 0 && options_.worker_count == 1) continue;
-    if (scheduler_.has_event() || runner_.has_posted_results()) return;
+    if ((count == 0 || options_.worker_count > 1) && (scheduler_.has_event() || runner_.has_posted_results())) return;
   }
 }
 

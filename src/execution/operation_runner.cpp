@@ -1,6 +1,7 @@
 #include "execution/operation_runner.hpp"
 
 #include "data/reduction.hpp"
+#include "execution/spin_lock.hpp"
 #include "stream/future_state.hpp"
 
 namespace reprise {
@@ -137,20 +138,25 @@ void OperationRunner::post_result(Result result, WorkerScratch& scratch) {
     return;
   }
   {
-    const std::lock_guard guard(mutex_);
-    posted_results_.emplace_back(result, std::move(scratch.bytes));
-    has_posted_results_.store(true);
+    Mailbox& mailbox = mailboxes_[scratch.worker_index];
+    const SpinGuard<true> guard(mailbox.is_locked);
+    mailbox.results.emplace_back(result, std::move(scratch.bytes));
+    mailbox.has_results.store(true);
   }
   notify_issuer_();
 }
 
 void OperationRunner::deliver_posted_results() {
-  std::unique_lock guard(mutex_);
-  delivered_results_.swap(posted_results_);
-  has_posted_results_.store(false);
-  guard.unlock();
-  for (auto& [result, bytes] : delivered_results_) deliver_result(result, bytes);
-  delivered_results_.clear();
+  for (Mailbox& mailbox : mailboxes_) {
+    if (!mailbox.has_results.load()) continue;
+    {
+      const SpinGuard<true> guard(mailbox.is_locked);
+      delivered_results_.swap(mailbox.results);
+      mailbox.has_results.store(false, std::memory_order_relaxed);
+    }
+    for (auto& [result, bytes] : delivered_results_) deliver_result(result, bytes);
+    delivered_results_.clear();
+  }
 }
 
 void OperationRunner::deliver_result(const Result& result, std::string& bytes) {

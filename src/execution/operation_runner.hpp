@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <functional>
-#include <mutex>
 #include <string>
 #include <vector>
 
@@ -35,6 +34,7 @@ struct OperationInput {
 
 /// Memory that one worker reuses from operation to operation.
 struct WorkerScratch {
+  std::size_t worker_index = 0;
   bool is_issuer = false;
   std::int32_t priority = 0;  ///< Of the current operation.
   std::vector<DynamicView> views;
@@ -55,7 +55,9 @@ class OperationRunner {
   /// Consumes `message` if the operation is a fold.
   void run_operation(const OperationInput& input, std::string& message, WorkerScratch& scratch);
 
-  [[nodiscard]] bool has_posted_results() const { return has_posted_results_.load(); }
+  [[nodiscard]] bool has_posted_results() const {
+    return std::ranges::any_of(mailboxes_, [](const Mailbox& mailbox) { return mailbox.has_results.load(); });
+  }
   /// Delivers what other workers have posted. An operation posts before it finishes.
   void deliver_posted_results();
 
@@ -66,6 +68,13 @@ class OperationRunner {
     std::uint32_t destination;
     MessageKey key;
     std::int32_t priority = 0;
+  };
+
+  /// What one worker has posted.
+  struct alignas(64) Mailbox {
+    std::atomic<bool> is_locked = false;
+    std::atomic<bool> has_results = false;
+    std::vector<std::pair<Result, std::string>> results;
   };
 
   static TaskContext create_context(const OperationInput& input) {
@@ -85,9 +94,7 @@ class OperationRunner {
   ExecutionOptions options_;
   Messenger& messenger_;
   std::function<void()> notify_issuer_;
-  alignas(64) std::atomic<bool> has_posted_results_ = false;
-  std::mutex mutex_;
-  std::vector<std::pair<Result, std::string>> posted_results_;
+  std::vector<Mailbox> mailboxes_ = std::vector<Mailbox>(options_.worker_count);
   std::vector<std::pair<Result, std::string>> delivered_results_;  ///< Empty outside of deliver_posted_results().
 };
 

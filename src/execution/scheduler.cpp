@@ -4,12 +4,16 @@
 #include <chrono>
 #include <limits>
 
+#include "execution/spin_lock.hpp"
 #include "execution/task_watchdog.hpp"
 
 namespace reprise {
 namespace {
 
 constexpr auto max_spin_duration = std::chrono::microseconds(200);
+
+/// About 1 us. Workers that stole at once would all contend for each operation that its own worker is about to take.
+constexpr int polls_before_stealing = 32;
 
 /// Folds and snapshots are short and other work waits for them, so they precede every task.
 constexpr std::int32_t fold_priority = std::numeric_limits<std::int32_t>::max();
@@ -21,26 +25,6 @@ std::int32_t get_priority(const Operation& operation) {
   return operation.plan->kind == OperationKind::task ? operation.priority.load(std::memory_order_relaxed)
                                                      : fold_priority;
 }
-
-/// Guards a ready heap, which is held for a few nanoseconds.
-template <bool IsConcurrent>
-class SpinGuard {
- public:
-  explicit SpinGuard(std::atomic<bool>& is_locked) : is_locked_(is_locked) {
-    if constexpr (!IsConcurrent) return;
-    for (int attempt = 0;
-         is_locked_.load(std::memory_order_relaxed) || is_locked_.exchange(true, std::memory_order_acquire);
-         ++attempt) {
-      attempt < 100 ? pause_processor() : std::this_thread::yield();
-    }
-  }
-  ~SpinGuard() {
-    if constexpr (IsConcurrent) is_locked_.store(false, std::memory_order_release);
-  }
-
- private:
-  std::atomic<bool>& is_locked_;
-};
 
 }  // namespace
 
@@ -63,7 +47,10 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
       issued_count_(options.initial_position),
       first_pending_(options.initial_position) {
   workers_[0].scratch.is_issuer = !(is_concurrent_ && is_distributed_);  // It posts its results during a lease.
-  for (Worker& worker : workers_) worker.queue = std::vector<std::atomic<std::uint32_t>>(window_size_);
+  for (Worker& worker : workers_) {
+    worker.queue = std::vector<std::atomic<std::uint32_t>>(window_size_);
+    worker.scratch.worker_index = &worker - workers_.data();
+  }
   start();
 }
 
@@ -252,11 +239,16 @@ void Scheduler::publish() {
     workers_[0].tail.store(workers_[0].unpublished_tail, std::memory_order_relaxed);
     return;
   }
-  for (std::size_t index = 0; index < workers_.size(); ++index) {
-    Worker& worker = workers_[index];
-    if (worker.tail.load(std::memory_order_relaxed) == worker.unpublished_tail) continue;
-    worker.tail.store(worker.unpublished_tail);
-    wake_for_work(index);
+  // One fence after all stores lets their cache misses overlap.
+  for (Worker& worker : workers_) {
+    if (worker.published_tail != worker.unpublished_tail)
+      worker.tail.store(worker.unpublished_tail, std::memory_order_release);
+  }
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  const bool has_sleeping_worker = sleeping_worker_count_.load() != 0;
+  for (Worker& worker : workers_) {
+    if (std::exchange(worker.published_tail, worker.unpublished_tail) != worker.unpublished_tail && has_sleeping_worker)
+      wake_for_work(&worker - workers_.data());
   }
 }
 
@@ -268,14 +260,18 @@ void Scheduler::activate(Operation& operation) {
   }
 }
 
+Operation* Scheduler::take_operation_of(std::size_t worker_index) {
+  Operation* operation = take_operation<true>(workers_[worker_index]);
+  // There may be more than the awake workers can take.
+  if (operation != nullptr && sleeping_worker_count_.load(std::memory_order_relaxed) != 0 && has_work())
+    wake_for_work(worker_index);
+  return operation;
+}
+
 Operation* Scheduler::find_operation(std::size_t worker_index) {
   for (std::size_t offset = 0; offset < workers_.size(); ++offset) {
     const std::size_t victim = worker_index + offset - (worker_index + offset < workers_.size() ? 0 : workers_.size());
-    if (Operation* operation = take_operation<true>(workers_[victim])) {
-      // The victim may have more than the awake workers can take.
-      if (sleeping_worker_count_.load(std::memory_order_relaxed) != 0 && has_work()) wake_for_work(victim);
-      return operation;
-    }
+    if (Operation* operation = take_operation_of(victim)) return operation;
   }
   return nullptr;
 }
@@ -322,11 +318,7 @@ std::int32_t Scheduler::get_highest_ready_priority() {
   return operation != nullptr ? get_priority(*operation) : -1;
 }
 
-bool Scheduler::has_work() const {
-  return std::any_of(workers_.begin(), workers_.end(), [](const Worker& worker) {
-    return worker.ready_count.load() != 0 || worker.head.load() < worker.tail.load();
-  });
-}
+bool Scheduler::has_work() const { return std::ranges::any_of(workers_, &Worker::has_work); }
 
 bool Scheduler::wake_worker(std::size_t worker_index) {
   std::atomic<int>& is_sleeping = workers_[worker_index].is_sleeping;
@@ -365,10 +357,11 @@ bool Scheduler::announce_sleep() {
 
 void Scheduler::wait_for_work(Worker& worker, Duration spin_deadline) {
   while (spin_deadline != Duration::zero()) {
-    for (int count = 0; count < 32; ++count) {
+    for (int count = 0; count < polls_before_stealing; ++count) {
       pause_processor();
-      if (has_work()) return;
+      if (worker.has_work()) return;
     }
+    if (has_work()) return;
     if (get_system_clock().get_time() >= spin_deadline) break;
   }
   sleeping_worker_count_.fetch_add(1);
@@ -382,15 +375,19 @@ void Scheduler::run_worker(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
   register_task_thread();
   SpinPolicy spin_policy(may_spin_);
+  bool should_steal = true;
   try {
     while (!is_stopping_.load(std::memory_order_relaxed)) {
-      if (Operation* operation = find_operation(worker_index)) {
+      if (Operation* operation =
+              should_steal || is_depth_first() ? find_operation(worker_index) : take_operation_of(worker_index)) {
+        should_steal = operation->plan->worker != worker_index;
         run_operation<true>(*operation, worker);
       } else {
         const Duration now = get_system_clock().get_time();
         const auto offset = worker.idle_time.load(std::memory_order_relaxed) - now;
         worker.idle_time.store(offset, std::memory_order_relaxed);
         wait_for_work(worker, spin_policy.should_spin(now) ? now + max_spin_duration : Duration::zero());
+        should_steal = true;
         worker.idle_time.store(offset + get_system_clock().get_time(), std::memory_order_relaxed);
       }
     }

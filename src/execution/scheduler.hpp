@@ -162,6 +162,7 @@ class Scheduler {
   struct Worker {                                               // NOLINT(clang-analyzer-optin.performance.Padding)
     alignas(64) std::vector<std::atomic<std::uint32_t>> queue;  ///< Slots; thieves take from the head too.
     alignas(64) std::uint64_t unpublished_tail = 0;
+    std::uint64_t published_tail = 0;  ///< Equals `tail`.
     alignas(64) std::atomic<std::uint64_t> tail = 0;
     alignas(64) std::atomic<std::uint64_t> head = 0;
     alignas(64) std::atomic<bool> is_locked = false;
@@ -175,6 +176,8 @@ class Scheduler {
     std::uint32_t sample_countdown = 1;  ///< Tasks until the next one to time.
     WorkerScratch scratch;
     std::optional<WorkerThread> thread;
+
+    [[nodiscard]] bool has_work() const { return ready_count.load() != 0 || head.load() < tail.load(); }
   };
 
   [[nodiscard]] std::uint32_t get_slot(const Operation& operation) const {
@@ -199,6 +202,7 @@ class Scheduler {
   [[nodiscard]] bool has_ready_transfers() const { return first_ready_transfer_.load() != 0; }
   std::size_t run_ready_transfers();
   void record_failure();
+  Operation* take_operation_of(std::size_t worker_index);
   Operation* find_operation(std::size_t worker_index);
   [[nodiscard]] bool has_work() const;
   bool wake_worker(std::size_t worker_index);

@@ -4,12 +4,6 @@
 
 namespace reprise {
 
-inline void pause_processor() {
-#if defined(__x86_64__)
-  __builtin_ia32_pause();
-#endif
-}
-
 /// Decides whether one idle thread spins. Spinning on a core that another process needs delays the very work that is
 /// awaited. So a thread that has waited for a core for a third of the time pauses spinning, with exponential backoff.
 class SpinPolicy {

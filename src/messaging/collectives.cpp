@@ -82,7 +82,7 @@ void Collectives::start_with_radix(StreamMark mark, Request&& request, std::uint
                         [this, collective](Payload result) { broadcast_result(collective, result.take_string()); });
     }
   } else {
-    state.total.reserve(4 * state.request.reduction_bytes);  // An entry of 8 bytes takes 24.
+    state.total.reserve(3 * state.request.reduction_bytes + sizeof state.digest);  // An entry of 8 bytes takes 24.
   }
   complete_input(collective);
 }
@@ -145,6 +145,8 @@ void Collectives::start_all_gather_stage(Table::iterator collective) {
     messenger_.send(is_pairwise ? node ^ offset : (node + offset) % node_count,
                     get_key(collective, MessageKind::gather), state.total);
   }
+  // Cheap frames leave before the bookkeeping below. Others may still be joined by the sends of the last task.
+  if (!messenger_.needs_socket_polls()) messenger_.flush(Urgency::urgent);
   state.total.resize(state.total.size() - sizeof state.digest);
   state.pending_count = 1;
   for (std::uint32_t offset = stride; offset < end; offset += stride) {

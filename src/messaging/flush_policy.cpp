@@ -18,14 +18,19 @@ constexpr int earlier_round_factor = 1024, same_round_factor = 128;
 
 }  // namespace
 
+bool FlushPolicy::flush_if_cheap() {
+  if (remaining_untimed_count_ == 0) return false;
+  --remaining_untimed_count_;
+  outbox_.flush_if([](const PendingFrame&) { return true; });
+  return true;
+}
+
 Duration FlushPolicy::flush_by_time(Duration now, bool is_idle) {
   if (!is_idle && !full_flush_.is_due(now)) return now;
+  if (flush_if_cheap()) return full_flush_.end_time = now;
   outbox_.flush_if([](const PendingFrame&) { return true; });
-  if (full_flush_.cost < 1us && flush_count_++ % 16 != 0) {
-    full_flush_.end_time = now;
-  } else {
-    full_flush_.record(now, clock_.get_time());
-  }
+  full_flush_.record(now, clock_.get_time());
+  if (full_flush_.cost < 1us) remaining_untimed_count_ = 31;
   return full_flush_.end_time;
 }
 

@@ -26,6 +26,8 @@ class FlushPolicy {
   /// time.
   /// Returns the time afterwards, which is `now` if sending is cheaper than reading the clock often.
   Duration flush_by_time(Duration now, bool is_idle);
+  /// Sends all frames and returns true, unless that is costly or is due to be timed.
+  bool flush_if_cheap();
   /// Sends the frames that have no reason to wait. Returns how much longer the others may be held.
   Duration flush_by_priority(const Conditions& conditions);
 
@@ -38,7 +40,7 @@ class FlushPolicy {
   Clock& clock_;
   Outbox& outbox_;
   ExecutionState& execution_;
-  std::uint64_t flush_count_ = 0;
+  std::uint32_t remaining_untimed_count_ = 0;
   PacedAction full_flush_{16};
   PacedAction frame_flush_{0};  ///< Only its cost is used.
 };

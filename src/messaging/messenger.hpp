@@ -153,7 +153,7 @@ class Messenger {
   std::uint64_t first_requested_position_ = no_position;
   std::size_t deferred_bytes_ = 0;
   std::uint64_t frame_count_ = 0;
-  bool needs_socket_polls_ = false;
+  bool needs_socket_polls_ = true;
 };
 
 }  // namespace reprise

@@ -11,6 +11,9 @@ std::optional<RingReader::Record> RingReader::pop_record() {
     if (kind != Ring::jump) {
       const std::size_t offset = std::exchange(offset_, offset_ + Ring::get_record_bytes(argument));
       ++record_count_;
+      const std::size_t prefetch_end = std::min(offset_, offset + Ring::prefetch_bytes);
+      for (std::size_t line = offset + Ring::line_bytes; line < prefetch_end; line += Ring::line_bytes)
+        __builtin_prefetch(ring_->get_data(line));
       __builtin_prefetch(ring_->get_data(offset_));
       return Record{{ring_->get_data(offset), argument}, kind == Ring::last_fragment};
     }

@@ -25,6 +25,7 @@ struct Ring {
   static constexpr std::size_t segment_count = small_segment_count + 8;
   static constexpr std::size_t large_segment_bytes = std::size_t{68} << 10;
   static constexpr std::size_t line_bytes = 64;
+  static constexpr std::size_t prefetch_bytes = 7 * line_bytes;
   static constexpr std::size_t header_bytes = sizeof(std::uint64_t);
 
   /// The low byte of a header. The rest is the size of the data, or the segment of a jump.

@@ -64,6 +64,7 @@ void append_entry(std::string& entries, std::uint64_t key, std::string_view valu
 std::vector<ValueEntry> parse_entries(std::string_view entries) {
   using Header = std::array<std::uint64_t, 2>;
   std::vector<ValueEntry> parsed;
+  parsed.reserve(std::min<std::size_t>(entries.size() / sizeof(Header), 32));
   while (!entries.empty()) {
     if (entries.size() < sizeof(Header)) throw Error("a list of future values is truncated");
     const auto [key, size] = detail::load_value<Header>(entries.data());
