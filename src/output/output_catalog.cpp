@@ -12,6 +12,8 @@ using namespace storage;
 /// A segment is closed once its records have this many bytes. Smaller ones are merged with the next.
 constexpr std::size_t segment_bytes = std::size_t{32} << 10;
 constexpr Duration scrub_time_per_pack = std::chrono::seconds(1);
+/// Each verification in a larger run costs node 0 new connections, so it becomes rarer in proportion.
+constexpr std::size_t max_full_rate_node_count = 32;
 constexpr std::size_t max_scrubbed_pack_count = 16;
 
 /// Format version 1 lists the files in one blob, and their packs in the manifest.
@@ -175,8 +177,10 @@ PackTable OutputCatalog::select_packs_to_verify(std::size_t required_copy_count)
     const auto copy_count = std::ranges::count_if(pack.holders, [&](NodeId id) { return member_ids.contains(id); });
     return pack.id.epoch == options_.epoch && static_cast<std::size_t>(copy_count) >= required_copy_count;
   };
+  const Duration scrub_period =
+      scrub_time_per_pack * std::max<std::int64_t>(1, options_.members.size() / max_full_rate_node_count);
   const std::size_t scrubbed_count =
-      std::min<std::size_t>((clock_.get_time() - scrub_time_) / scrub_time_per_pack, max_scrubbed_pack_count);
+      std::min<std::size_t>((clock_.get_time() - scrub_time_) / scrub_period, max_scrubbed_pack_count);
   if (scrubbed_count != 0) scrub_time_ = clock_.get_time();
 
   PackTable packs;
