@@ -37,6 +37,10 @@ void define_handles(py::module_& module) {
              }
              return partition[(tile + count) % count];
            })
+      .def("get_padded_tile", &Partition::get_padded_tile, "tile"_a)
+      .def("get_interior", &Partition::get_interior, "tile"_a)
+      .def_property_readonly("padded_tiles", &Partition::get_padded_tiles)
+      .def_property_readonly("interiors", &Partition::get_interiors)
       .def("get_offset", &Partition::get_offset, "tile"_a)
       .def("get_placement", &Partition::get_placement, "tile"_a)
       .def_property_readonly("element_count", &Partition::get_element_count)
@@ -97,6 +101,30 @@ void define_subset_calls(RuntimeClass& type) {
   type.def("destroy", wrap_call<const Subset&>(destroy));
   type.def("destroy", wrap_call<const SubsetList&>(destroy));
   type.def("destroy", wrap_call<const Partition&>(destroy));
+}
+
+void define_grid_calls(py::module_& module, RuntimeClass& type) {
+  py::class_<GridAxis>(module, "GridAxis")
+      .def(py::init<std::size_t, std::size_t, std::size_t, bool>(), "cell_count"_a, "tile_count"_a = 1,
+           "ghost_width"_a = 0, "is_periodic"_a = false);
+  // NumPy's last axis varies fastest, and the runtime's first.
+  using Axes = const std::vector<GridAxis>&;
+  type.def("_create_grid", wrap_call<Axes, bool>([](Runtime& runtime, CallSite site, Axes axes, bool is_star) {
+             return runtime.create_grid({axes.rbegin(), axes.rend()}, is_star ? Stencil::star : Stencil::box, site);
+           }));
+  using Cell = const std::vector<std::size_t>&;
+  type.def("create_box",
+           wrap_call<const Partition&, Cell, Cell>(
+               [](Runtime& runtime, CallSite site, const Partition& grid, Cell begin, Cell end) {
+                 return runtime.create_box(grid, {begin.rbegin(), begin.rend()}, {end.rbegin(), end.rend()}, site);
+               }),
+           "grid"_a, "begin"_a, "end"_a, "The cells from begin up to, but without, end, in row-major order.");
+  type.def(
+      "add_ghost_cells",
+      wrap_call<const Partition&, const SubsetList&>([](Runtime& runtime, CallSite site, const auto&... arguments) {
+        return runtime.add_ghost_cells(arguments..., site);
+      }),
+      "tiles"_a, "halos"_a, "The same tiles, whose fields store a copy of halo i after tile i.");
 }
 
 void define_field_calls(RuntimeClass& type) {
@@ -167,21 +195,19 @@ void define_store_calls(py::module_& module, RuntimeClass& type) {
 void define_task_calls(RuntimeClass& type) {
   type.def(
       "launch",
-      [](PythonRuntime&, py::handle function, const py::args& arguments) {
-        return launch_task(function, arguments, {});
+      [](PythonRuntime&, py::handle function, const py::args& arguments, const py::kwargs& options) {
+        return launch_task(function, arguments, {}, options);
       },
       "Issues function(*arguments). Returns a Future if the function has a return annotation.");
   type.def(
       "launch_at",
-      [](PythonRuntime&, py::handle function, Placement placement, const py::args& arguments) {
-        return launch_task(function, arguments, {.placement = placement});
-      },
+      [](PythonRuntime&, py::handle function, Placement placement, const py::args& arguments,
+         const py::kwargs& options) { return launch_task(function, arguments, {.placement = placement}, options); },
       "As launch, with a placement hint before the arguments.");
   type.def(
       "launch_index",
-      [](PythonRuntime&, py::handle function, std::size_t point_count, const py::args& arguments) {
-        return launch_task(function, arguments, {.point_count = point_count});
-      },
+      [](PythonRuntime&, py::handle function, std::size_t point_count, const py::args& arguments,
+         const py::kwargs& options) { return launch_task(function, arguments, {.point_count = point_count}, options); },
       "As launch, with a point count before the arguments. Reduce or gather the result.");
 }
 
@@ -208,12 +234,14 @@ void define_future_calls(RuntimeClass& type) {
                }));
   type.def(
       "request_checkpoint",
-      [](PythonRuntime&) {
+      [](PythonRuntime&, const std::optional<std::string>& name) {
         const ValueType& type = ValueType::get(py::dtype::of<std::uint64_t>());
         return call_runtime([&](Runtime& runtime, CallSite site) {
-          return PythonFuture(runtime.request_checkpoint(site), type, false);
+          return PythonFuture(name ? runtime.request_checkpoint(*name, site) : runtime.request_checkpoint(site), type,
+                              false);
         });
       },
+      "name"_a = py::none(),
       "Starts a checkpoint. The future holds the number of tasks before it, once it is acknowledged.");
   // `get_types(bytes)` returns the dtype and the list flag of each future in the restored bytes.
   type.def("_exchange_loop_state",
@@ -252,6 +280,7 @@ PYBIND11_MODULE(_reprise, module) {
   RuntimeClass type(module, "Runtime");
   type.def(py::init());
   define_subset_calls(type);
+  define_grid_calls(module, type);
   define_field_calls(type);
   define_store_calls(module, type);
   define_task_calls(type);

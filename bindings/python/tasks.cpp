@@ -78,8 +78,11 @@ py::tuple decode_arguments(const Task& task, const TaskContext& context) {
   for (std::size_t index = 0; index < task.parameters.size(); ++index) {
     const auto kind = static_cast<Parameter>(kinds[index]);
     if (kind <= Parameter::max_privilege) {
+      const ViewShape* cells = context.access_types[view_index].shape;
       const DynamicView view = context.views[view_index++];
-      arguments[index] = take_type().create_view(view.data, view.size, static_cast<Privilege>(kind) != Privilege::read);
+      const bool is_writable = static_cast<Privilege>(kind) != Privilege::read;
+      arguments[index] = cells != nullptr ? take_type().create_grid_view(view.data, *cells, is_writable)
+                                          : take_type().create_view(view.data, view.size, is_writable);
     } else if (kind == Parameter::value) {
       arguments[index] = py::handle(PyList_GET_ITEM(values.ptr(), value_index++));
     } else if (kind == Parameter::point_index) {
@@ -125,12 +128,31 @@ std::unique_lock<std::mutex> wait_for_turn(Task& task) {
   return {mutex, std::adopt_lock};
 }
 
+/// Keeps a Python thread state for as long as a worker lives, since creating one costs more than a short task.
+class WorkerThreadState {
+ public:
+  WorkerThreadState() {
+    if (PyGILState_GetThisThreadState() != nullptr) return;
+    PyGILState_Ensure();
+    state_ = PyEval_SaveThread();
+  }
+  ~WorkerThreadState() {
+    if (state_ == nullptr || Py_IsInitialized() == 0) return;
+    PyEval_RestoreThread(state_);
+    PyGILState_Release(PyGILState_UNLOCKED);
+  }
+  WorkerThreadState(const WorkerThreadState&) = delete;
+  WorkerThreadState& operator=(const WorkerThreadState&) = delete;
+
+ private:
+  PyThreadState* state_ = nullptr;
+};
+
 void invoke_task(const TaskContext& context) {
   auto& task = *static_cast<Task*>(context.user_data);
   const std::unique_lock turn = wait_for_turn(task);
-  py::gil_scoped_acquire gil;
-  thread_local bool has_thread_state = false;
-  if (!std::exchange(has_thread_state, true)) gil.inc_ref();
+  thread_local const WorkerThreadState thread_state;
+  const py::gil_scoped_acquire gil;
   const auto start_time = std::chrono::steady_clock::now();
   try {
     const py::tuple arguments = decode_arguments(task, context);
@@ -212,11 +234,38 @@ class LaunchEncoder {
   std::string output_path;
 };
 
+struct Condition {
+  const PythonFuture* future = nullptr;
+  double threshold = 0;
+  std::vector<std::byte> default_result;
+};
+
+Condition parse_condition(const Task& task, const py::kwargs& options) {
+  Condition condition;
+  for (const auto& [key, value] : options) {
+    const auto name = key.cast<std::string>();
+    if (name == "predicate" && py::isinstance<PythonFuture>(value)) {
+      condition.future = value.cast<const PythonFuture*>();
+    } else if (name == "threshold" && options.contains("predicate")) {
+      condition.threshold = py::float_(py::reinterpret_borrow<py::object>(value));
+    } else if (name == "default" && options.contains("predicate") && task.result_type != nullptr) {
+      const py::array result = task.result_type->convert_values(value);
+      std::ranges::copy(get_bytes(result), std::back_inserter(condition.default_result));
+    } else {
+      throw py::type_error("a launch of " + task.name + " cannot take this value of " + name +
+                           "; its keywords are predicate, a future, and with that threshold and the default result");
+    }
+  }
+  return condition;
+}
+
 }  // namespace
 
-py::object launch_task(py::handle function, const py::args& arguments, DynamicLaunch launch) {
+py::object launch_task(py::handle function, const py::args& arguments, DynamicLaunch launch,
+                       const py::kwargs& options) {
   Task& task = get_task(function);
   const LaunchEncoder encoder(task, arguments);
+  const Condition condition = parse_condition(task, options);
   DynamicFuture result = call_runtime([&](Runtime& runtime, CallSite site) {
     std::optional<ElementType> result_type;
     if (task.result_type != nullptr) result_type = task.result_type->element;
@@ -227,6 +276,8 @@ py::object launch_task(py::handle function, const py::args& arguments, DynamicLa
     launch.arguments = std::as_bytes(std::span(encoder.bytes));
     launch.futures = futures;
     launch.output_path = encoder.output_path;
+    if (condition.future != nullptr) launch.predicate.emplace(condition.future->future, condition.threshold);
+    launch.default_result = condition.default_result;
     return runtime.launch_dynamic(runtime.define_task(task.name, invoke_task, &task, result_type), launch, site);
   });
   if (task.result_type == nullptr) return py::none();

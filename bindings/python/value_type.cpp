@@ -1,5 +1,7 @@
 #include "value_type.hpp"
 
+#include <pybind11/stl.h>
+
 #include <map>
 #include <string>
 
@@ -44,6 +46,26 @@ py::array ValueType::create_view(const void* data, std::size_t element_count, bo
   py::array view(base_dtype, std::move(view_shape), {}, data, base_dtype);
   if (!is_writable) view.attr("setflags")(false);
   return view;
+}
+
+py::array ValueType::create_grid_view(const void* data, const ViewShape& cells, bool is_writable) const {
+  std::vector<py::ssize_t> padded_shape;
+  py::list interior;
+  for (std::size_t axis = cells.axis_count; axis-- != 0;) {
+    const std::int64_t origin = cells.padded_begin[axis];
+    padded_shape.push_back(cells.padded_end[axis] - origin);
+    interior.append(py::slice(cells.begin[axis] - origin, cells.end[axis] - origin, 1));
+  }
+  padded_shape.insert(padded_shape.end(), shape.begin(), shape.end());
+  py::array view = create_view(data, cells.get_stride(cells.axis_count), is_writable);
+  view.attr("shape") = py::cast(padded_shape);
+  if (cells.has_ghost_cells) return view;
+  // The result must be the base of the task's own slices, or its reference count would not show that one is kept.
+  const py::array slice = view[py::tuple(interior)];
+  py::array interior_view(base_dtype, std::vector(slice.shape(), slice.shape() + slice.ndim()),
+                          std::vector(slice.strides(), slice.strides() + slice.ndim()), slice.data(), base_dtype);
+  if (!is_writable) interior_view.attr("setflags")(false);
+  return interior_view;
 }
 
 py::object ValueType::create_value(std::span<const std::byte> bytes, bool is_list) const {

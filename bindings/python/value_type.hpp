@@ -6,7 +6,7 @@
 #include <span>
 #include <vector>
 
-#include "reprise/data.hpp"
+#include "reprise/grid.hpp"
 
 namespace reprise::python {
 
@@ -25,6 +25,8 @@ struct ValueType {
 
   /// An array of `element_count` elements that does not own `data`.
   [[nodiscard]] py::array create_view(const void* data, std::size_t element_count, bool is_writable) const;
+  /// An array of a padded tile or of its interior, with the grid's first axis last.
+  [[nodiscard]] py::array create_grid_view(const void* data, const ViewShape& cells, bool is_writable) const;
   /// Copies `bytes`. A single number becomes a Python number.
   [[nodiscard]] py::object create_value(std::span<const std::byte> bytes, bool is_list) const;
   /// Returns `values` as a contiguous array of this type. Refuses a conversion that drops a fraction.

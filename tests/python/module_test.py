@@ -22,6 +22,10 @@ def number(tile: Write, point: PointIndex) -> np.dtype((np.float32, 2)):
     return point, len(tile)
 
 
+def shift_diagonally(padded: Read, interior: Write):
+    interior[:] = padded[:-2, 2:]
+
+
 def keep_view(tile: Read):
     observations.append(tile[1:])
 
@@ -76,6 +80,23 @@ class ModuleTest(unittest.TestCase):
         self.assertEqual(self.runtime.get_tile_sizes(found), [2, 0, 3])
         self.assertEqual(self.runtime.read(found[self.tiles.whole]).tolist(), [0, 0, 2, 2, 2])
 
+    def test_grid_views_have_the_shape_of_their_tile(self):
+        runtime, values = self.runtime, np.arange(70.0).reshape(5, 7, 2)
+        grid = runtime.create_grid([reprise.GridAxis(5, 2, 1, True), reprise.GridAxis(7, 3, 1, True)])
+        source, target = (runtime.create_field(name, grid, (float, 2)) for name in "ab")
+        box = runtime.create_box(grid, (0, 0), (5, 7))
+        runtime.write(source[box], values)
+        runtime.launch_index(shift_diagonally, len(grid), source[grid.padded_tiles], target[grid.interiors])
+        np.testing.assert_array_equal(runtime.read(target[box]).reshape(5, 7, 2), np.roll(values, (1, -1), (0, 1)))
+
+    def test_a_false_predicate_skips_the_task_and_gives_the_default(self):
+        runtime, access = self.runtime, self.field[self.tiles[2]]
+        runtime.launch(record, None)
+        task_count = runtime.request_checkpoint("named")
+        for threshold, expected in [(0, [0, 3]), (1, [7, 8])]:
+            result = runtime.launch(number, access, predicate=task_count, threshold=threshold, default=(7, 8))
+            self.assertEqual(runtime.wait(result).tolist(), expected)
+
     def test_stores_go_to_xarray_and_back(self):
         with tempfile.TemporaryDirectory() as directory:
             path = Path(directory, "state.zarr")
@@ -96,6 +117,7 @@ class ModuleTest(unittest.TestCase):
                 (lambda: runtime.launch(record, access), "needs an annotation"),
                 (lambda: runtime.launch(record, {1, 2}), "type set cannot be passed"),
                 (lambda: runtime.launch(lambda: access), "uses access of an enclosing function"),
+                (lambda: runtime.launch(number, access, tile=1), "its keywords are predicate"),
                 (lambda: runtime.launch(self.setUp), "must be a function"),
                 (lambda: runtime.create_subset([0.5]), "float64 cannot be converted"),
                 (lambda: runtime.create_subset([True]), "is a mask"),

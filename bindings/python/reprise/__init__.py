@@ -1,10 +1,11 @@
 """Runs a sequential program's tasks in parallel across a cluster. docs/python.md describes this module."""
 
-from ._reprise import Access, Error, Field, Future, Partition, Placement, Subset, SubsetList
+from ._reprise import Access, Error, Field, Future, GridAxis, Partition, Placement, Subset, SubsetList
 from ._runtime import Runtime, StoredField
 from ._signature import Max, Min, OutputFile, PointIndex, Read, ReadWrite, Sum, Write, declare_input_file
 
 __all__ = [
-    "Access", "Error", "Field", "Future", "Max", "Min", "OutputFile", "Partition", "Placement", "PointIndex", "Read",
-    "ReadWrite", "Runtime", "StoredField", "Subset", "SubsetList", "Sum", "Write", "declare_input_file",
+    "Access", "Error", "Field", "Future", "GridAxis", "Max", "Min", "OutputFile", "Partition", "Placement",
+    "PointIndex", "Read", "ReadWrite", "Runtime", "StoredField", "Subset", "SubsetList", "Sum", "Write",
+    "declare_input_file",
 ]

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from . import _reprise
-from ._reprise import Field, Future, Partition, Subset
+from ._reprise import Field, Future, GridAxis, Partition, Subset
 from ._values import convert_values, decode_dtype, decode_value, encode_dtype, encode_value
 
 Attributes = Mapping[str, str | int | float]
@@ -96,6 +96,12 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         if tile_count is not None:
             return self._create_partition(sizes, tile_count)
         return self._create_partition(convert_values(sizes, INDEX_DTYPE))
+
+    def create_grid(self, axes: Sequence[GridAxis], stencil: Literal["box", "star"] = "box") -> Partition:
+        """A grid with ghost cells. The axes are in NumPy's order, so the last varies fastest."""
+        if stencil not in ("box", "star"):
+            raise ValueError(f"stencil is {stencil!r}, expected 'box' or 'star'")
+        return self._create_grid(axes, stencil == "star")
 
     def create_subset(self, indices: ArrayLike) -> Subset:
         if np.asarray(indices).dtype == bool:
