@@ -183,6 +183,10 @@ void reprise_register_loop_state(const reprise_value* variables, size_t variable
   });
 }
 
+void reprise_flush_launches() {
+  call_runtime(__func__, [](BindingState& state, CallSite) { state.runtime.flush_launches(); });
+}
+
 void reprise_mark_time() {
   call_runtime(__func__, [](BindingState& state, CallSite) { state.runtime.mark_time(); });
 }

@@ -174,6 +174,11 @@ interface
     type(*), dimension(..), intent(inout), optional :: variable5, variable6, variable7, variable8
   end subroutine
 
+  ! Starts the tasks launched so far, which otherwise wait for some more launches or for a blocking call. Call it
+  ! before a long computation of the program, on every node.
+  subroutine reprise_flush_launches() bind(c)
+  end subroutine
+
   ! Records, without blocking, the time at which all tasks issued so far have finished.
   subroutine reprise_mark_time() bind(c)
   end subroutine

@@ -27,7 +27,7 @@ module reprise
   public :: reprise_request_checkpoint, reprise_request_named_checkpoint, reprise_register_loop_state
   public :: reprise_declare_input_file, reprise_allocate_scratch, reprise_lock_library, reprise_unlock_library
   public :: reprise_get_cached, reprise_cache_builder, reprise_cache_destructor
-  public :: reprise_mark_time, reprise_collect_times, reprise_collect_statistics
+  public :: reprise_flush_launches, reprise_mark_time, reprise_collect_times, reprise_collect_statistics
 
   ! Types of field elements and results.
   integer(c_int), parameter, public :: reprise_byte = 0, reprise_real32 = 1, reprise_real64 = 2

@@ -279,6 +279,10 @@ void reprise_register_loop_state(const reprise_value* variables, size_t variable
 
 // Measurement. The values vary between runs, so they must not influence later launches.
 
+/// Starts the tasks launched so far, which otherwise wait for some more launches or for a blocking call. Call it
+/// before a long computation of the program, on every node.
+void reprise_flush_launches(void);
+
 /// Records, without blocking, the time at which all tasks issued so far have finished.
 void reprise_mark_time(void);
 /// Blocks, and returns the marks since the previous call in seconds. The array is valid until the next call.

@@ -228,6 +228,10 @@ class Runtime {
 
   // Measurement
 
+  /// Starts the tasks launched so far, which otherwise wait for some more launches or for a blocking call. Call it
+  /// before a long computation of the program, on every node.
+  void flush_launches();
+
   /// Records, without blocking, the time at which all tasks issued so far have finished.
   void mark_time();
   /// Blocks, and returns the marks since the previous call in seconds: for each, the latest time on any node. Marks

@@ -43,6 +43,12 @@ class EventLoop final : public ExecutionState {
   void make_progress() {
     if (++progress_call_count_ % 16 == 0) service_from_issue();
   }
+  /// Runs no task.
+  void send_ready_messages() {
+    scheduler_.run_transfers();
+    messenger_.flush();
+    messenger_.poll(Duration::zero());
+  }
   /// Sends what other nodes may be blocked on, since the program may not call the runtime again for a long time.
   void flush_before_return() {
     messenger_.flush(has_priorities() && critical_path_.has_slack() ? Urgency::urgent : Urgency::none);

@@ -39,6 +39,7 @@ class Executor {
   }
   void set_awaited_future(std::optional<std::uint64_t> position) { loop_.set_awaited_future(position); }
   void flush_before_return() { loop_.flush_before_return(); }
+  void send_ready_messages() { loop_.send_ready_messages(); }
   void make_progress() { loop_.make_progress(); }
 
   [[nodiscard]] std::uint64_t get_issued_count() const { return scheduler_.get_issued_count(); }

@@ -46,6 +46,8 @@ class Backend {
   /// Blocks until the files of all earlier tasks are published.
   virtual void flush_outputs() = 0;
   virtual bool exchange_loop_state(detail::LoopState& state) = 0;
+  /// Takes no stream position.
+  virtual void flush_launches() {}
   virtual void mark_time() = 0;
   virtual std::vector<double> collect_times() = 0;
   virtual Statistics collect_statistics() = 0;

@@ -241,6 +241,12 @@ class ParallelBackend final : public Backend {
     return has_jumped;
   }
 
+  void flush_launches() override {
+    release_launches();
+    predict();
+    if (!is_fast_forwarding()) engine_->get_executor().send_ready_messages();
+  }
+
   void mark_time() override {
     begin_call(Call::mark_time);
     if (!is_fast_forwarding()) {
@@ -413,6 +419,7 @@ class ParallelBackend final : public Backend {
 
   void begin_call(Call call, std::uint64_t argument = 0) {
     release_launches();
+    if (call == Call::wait || call == Call::combine) tracer_.record_call();
     stream_.add_call(call, argument);
     if (!is_fast_forwarding()) engine_->publish_mark();
   }

@@ -165,6 +165,10 @@ bool Runtime::exchange_loop_state(detail::LoopState& state) {
   return frontend_->call_backend([&](Backend& backend) { return backend.exchange_loop_state(state); });
 }
 
+void Runtime::flush_launches() {
+  frontend_->call_backend([](Backend& backend) { backend.flush_launches(); });
+}
+
 void Runtime::mark_time() {
   frontend_->call_backend([](Backend& backend) { backend.mark_time(); });
 }

@@ -21,6 +21,9 @@ struct Fragment : DictionaryEntry, LaunchTotals {
   std::vector<std::uint64_t> words;  ///< The launches, then a zero word, which no launch matches.
   std::uint64_t last_token = 0;
   bool ends_with_output = false;
+  /// A call has ended it, so its last launch has action_is_last, and releases it without waiting for that call.
+  bool anticipates_call = false;
+  bool has_missed_call = false;     ///< It once anticipated a call that did not follow.
   std::uint32_t owner_version = 0;  ///< The Tracer's when it last wrote the owners into the actions.
   // These three belong to the StreamRecorder. Its counters are here so that a replay touches no further cache line.
   FragmentUsage* usage = nullptr;
@@ -36,7 +39,7 @@ struct Fragment : DictionaryEntry, LaunchTotals {
   absl::InlinedVector<std::shared_ptr<Recording>, 1> compiled;
 
   [[nodiscard]] std::span<const std::uint64_t> get_launches() const { return {words.data(), words.size() - 1}; }
-  /// Ignores the owners.
+  /// Ignores the owners and `anticipates_call`.
   [[nodiscard]] bool has_same_content(const Fragment& other) const;
 };
 

@@ -55,12 +55,14 @@ bool has_freed_key(const Registry& registry, LaunchView launch) {
 }  // namespace
 
 bool Fragment::has_same_content(const Fragment& other) const {
-  if (owner_version == other.owner_version || words.size() != other.words.size()) return words == other.words;
+  if (words.size() != other.words.size()) return false;
+  const std::uint64_t ignored_bits = anticipates_call || other.anticipates_call ? detail::action_is_last : 0;
+  if (owner_version == other.owner_version && ignored_bits == 0) return words == other.words;
   bool is_equal = true;
   for_each_launch(get_launches(), [&](LaunchView launch) {
     const LaunchView other_launch(other.words.data() + (launch.get_words().data() - words.data()));
     is_equal = is_equal && std::ranges::equal(launch.get_words(), other_launch.get_words()) &&
-               ((launch.get_action().word ^ other_launch.get_action().word) & ~owner_mask) == 0;
+               ((launch.get_action().word ^ other_launch.get_action().word) & ~(owner_mask | ignored_bits)) == 0;
   });
   return is_equal;
 }
@@ -150,10 +152,29 @@ Fragment& Tracer::store_draft() {
   return stored != nullptr ? *stored : draft_;
 }
 
+void Tracer::record_call() {
+  if (std::exchange(is_call_anticipated_, false)) return;
+  Fragment* fragment = previous_.get();
+  if (fragment == nullptr || fragment->has_missed_call) return;
+  std::uint64_t& last_action = fragment->words[fragment->words.size() - 2];
+  if (!Action{last_action}.is_last()) fragment->anticipates_call = true;
+  last_action |= detail::action_is_last;
+}
+
+void Tracer::cancel_anticipation() {
+  Fragment* fragment = previous_.get();
+  if (fragment == nullptr) return;
+  fragment->words[fragment->words.size() - 2] &= ~detail::action_is_last;
+  fragment->anticipates_call = false;
+  fragment->has_missed_call = true;
+}
+
 Tracer::Occurrence Tracer::end_fragment() {
+  if (is_call_anticipated_) cancel_anticipation();
   const bool is_predicted = predicted_ != nullptr && *cursor_ == 0;
   if (is_predicted) fragments_.record_hit(*predicted_);
   Fragment& fragment = is_predicted ? *predicted_ : store_draft();
+  is_call_anticipated_ = fragment.anticipates_call;
   Occurrence occurrence{.fragment = &fragment, .is_mispredicted = std::exchange(is_mispredicted_, false)};
   predicted_ = nullptr;
   cursor_ = &no_prediction;

@@ -47,6 +47,8 @@ class Tracer {
   }
   /// Ends the fragment, which must have a launch. Call predict() before the next launch.
   Occurrence end_fragment();
+  /// A wait or a reduction follows the last fragment. Call predict() before the next launch.
+  void record_call();
   /// Predicts the next fragment, unless that has more than `position_limit` positions.
   void predict(std::uint64_t position_limit);
   /// Forgets all fragments and traces. Allowed between end_fragment() and predict().
@@ -82,6 +84,7 @@ class Tracer {
   // What does not happen at every fragment is out of line, so that the rest needs few registers.
   [[gnu::noinline]] Fragment& store_draft();
   [[gnu::noinline]] void reset_draft();
+  [[gnu::noinline]] void cancel_anticipation();
   void compose(Occurrence& occurrence);
   [[gnu::noinline]] Trace* choose_trace(const Fragment& fragment);
   [[gnu::noinline]] void end_trace(Occurrence& occurrence);
@@ -103,6 +106,7 @@ class Tracer {
   Fragment draft_;  ///< Otherwise they are here.
   std::size_t draft_buffer_bytes_ = 0;
   EntryReference<Fragment> previous_;
+  bool is_call_anticipated_ = false;
 
   Dictionary<Trace> traces_;
   Chunker trace_chunker_;

@@ -1,4 +1,4 @@
-// Large transfers, and the network during a long task.
+// Large transfers, and progress while the issuing thread is busy.
 #include <gtest/gtest.h>
 
 #include <random>
@@ -112,6 +112,27 @@ TEST(ProgressThread, MovesMessagesDuringALongTaskOfTheIssuingThread) {
     EXPECT_EQ(node.runtime.read(get_link(9))[0], 8U);
   });
   for (const NodeResult& node : result.nodes) EXPECT_EQ(node.error, "");
+}
+
+std::atomic<int> started_step = 0;
+int record_step(int step) { return started_step = step; }
+
+/// The program does not call the runtime while it waits.
+bool wait_for_step(int step) {
+  return wait_until([step] { return started_step == step; }, std::chrono::seconds(60));
+}
+
+TEST(LaunchedTask, StartsAtAFlushOrBeforeARecurringWait) {
+  started_step = 0;
+  const ClusterResult result = run_cluster(create_config(1, 2), [](Node& node) {
+    for (int step = 1; step <= 10; ++step) {
+      const Future<int> future = node.runtime.launch<record_step>(step);
+      if (step <= 4) node.runtime.flush_launches();
+      ASSERT_TRUE(wait_for_step(step));
+      EXPECT_EQ(node.runtime.wait(future), step);
+    }
+  });
+  EXPECT_EQ(result.nodes[0].error, "");
 }
 
 }  // namespace
