@@ -46,6 +46,8 @@ std::shared_ptr<Recording> Analyzer::finish() {
     operation.views = recording->views.data() + offset;
     operation.access_types = recording->access_types.data() + *access_type_offset++;
     offset += operation.access_count;
+    operation.has_following_views =
+        offset + std::size_t{2} * operation.access_count <= draft_.views.size() - plan_views_.size();
   }
   return recording;
 }

@@ -32,6 +32,7 @@ struct OperationPlan {
   bool is_index : 1 = false;
   bool is_plain : 1 = false;  ///< A task with no staged access, result or output file.
   bool has_output : 1 = false;
+  bool has_following_views : 1 = false;  ///< `views` continues with at least twice as many of later tasks.
   std::uint16_t worker = 0;
   std::uint16_t access_count = 0;
   std::uint32_t point = 0;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "data/index_set.hpp"
+#include "data/object_pool.hpp"
 
 namespace reprise {
 
@@ -19,7 +20,7 @@ class OverlapIndex;
 struct Region : TilePart {
   enum class Relation : std::uint8_t { disjoint, overlapping, covering };
   /// Most regions are compared only with whole tiles, and never get one.
-  struct Cache {
+  struct Cache : Pooled<Cache> {
     std::vector<std::pair<std::uint64_t, Relation>> relations;  ///< With the region of each id.
     // These belong to the OverlapIndex.
     bool is_indexed = false;

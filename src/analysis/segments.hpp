@@ -10,6 +10,8 @@
 #include <span>
 #include <utility>
 
+#include "data/bytes.hpp"
+
 namespace reprise {
 
 /// `count` blocks of `size` bytes. They are `stride` bytes apart, like a column of a structured grid, or each has an
@@ -42,6 +44,7 @@ class Segments {
 
   [[nodiscard]] bool is_empty() const { return size_ == 0; }
   [[nodiscard]] bool is_contiguous() const { return (size_ & list_flag) == 0; }
+  [[gnu::always_inline]] void prefetch() const { prefetch_memory(data_, 256); }
   /// Requires is_contiguous().
   [[nodiscard]] std::span<std::byte> get_block() const { return {data_, size_}; }
   // These two require the opposite.

@@ -29,6 +29,9 @@ class InternTable {
   const Entry& operator[](std::uint32_t key) const { return nodes_[key]->entry; }
   Entry& operator[](std::uint32_t key) { return nodes_[key]->entry; }
   [[nodiscard]] bool contains(std::uint32_t key) const { return nodes_[key] != nullptr; }
+  [[nodiscard]] bool is_retired(std::uint32_t key) const {
+    return !contains(key) || (nodes_[key]->pin_count == 0 && !nodes_[key]->is_linked());
+  }
 
   /// Pins and returns the key of `entry`, and whether the key is new.
   std::pair<std::uint32_t, bool> intern(Entry&& entry) {

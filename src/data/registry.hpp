@@ -133,6 +133,12 @@ class Registry {
   /// False once the key is freed. A recorded launch may still hold it.
   [[nodiscard]] bool has_field(std::uint32_t key) const { return fields_.contains(key); }
   [[nodiscard]] bool has_subset(std::uint32_t key) const { return subsets_.contains(key); }
+  /// A retired key never gets a handle again. It may be freed already.
+  [[nodiscard]] bool is_field_retired(std::uint32_t key) const { return fields_.is_retired(key); }
+  [[nodiscard]] bool is_subset_retired(std::uint32_t key) const { return subsets_.is_retired(key); }
+  [[nodiscard]] bool has_retired_keys() const {
+    return fields_.get_retired_weight() + subsets_.get_retired_weight() != 0;
+  }
   [[nodiscard]] const FieldEntry& get_field(std::uint32_t key) const { return fields_[key]; }
   [[nodiscard]] const SubsetEntry& get_subset(std::uint32_t key) const { return subsets_[key]; }
   /// The key of the subset that `point` receives through `key`, which names a subset or a list.

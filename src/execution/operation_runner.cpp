@@ -15,6 +15,14 @@ std::size_t get_view_bytes(const OperationPlan& plan, std::size_t access) {
   return (plan.views[access].size & ~OperationPlan::staged_flag) * plan.access_types[access].element.size;
 }
 
+/// A gather starts with two dependent cache misses, for the plan and for its segments. The next tasks of a loop have
+/// the same accesses, and usually run next on the same worker.
+[[gnu::always_inline]] inline void prefetch_following_plans(const OperationPlan& plan, std::size_t access) {
+  if (!plan.has_following_views) return;
+  __builtin_prefetch(plan.views[access + std::size_t{2} * plan.access_count].data);
+  if (const AccessPlan* next = plan.get_staged_plan(access + plan.access_count)) next->view_segments.prefetch();
+}
+
 /// Gives each staged access its private buffer, filled with the elements or with the reduction's identity. Returns
 /// whether the task changes one of them.
 bool stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
@@ -44,6 +52,7 @@ bool stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
     if (is_reduction(type.privilege)) {
       fill_identity(get_reduction(type.privilege), type.element.scalar, {buffer, size});
     } else {
+      prefetch_following_plans(plan, access);
       gather_segments(staged_plan->view_segments, buffer);
     }
     has_staged_output = has_staged_output || type.privilege != Privilege::read;
