@@ -38,6 +38,7 @@ std::vector<char*> get_pointers(std::vector<std::string>& strings) {
 [[noreturn]] void execute_child(ChildProcess::Options& options, pid_t parent, char** arguments, char** variables) {
   setpgid(0, 0);
   prctl(PR_SET_PDEATHSIG, options.parent_death_signal);
+  prctl(PR_SET_TIMERSLACK, options.timer_slack.count());
   if (getppid() != parent) _exit(1);
   for (auto& [source, target] : options.descriptors) source = fcntl(source, F_DUPFD_CLOEXEC, first_scratch_descriptor);
   for (const auto& [source, target] : options.descriptors) dup2(source, target);

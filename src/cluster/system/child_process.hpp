@@ -34,6 +34,7 @@ class ChildProcess {
     std::string removed_variable_prefix;
     int parent_death_signal = SIGKILL;  ///< Sent when the creating thread ends.
     bool is_sigterm_ignored = false;
+    Duration timer_slack{};    ///< How late the kernel may end the child's timeouts; 0 for the default.
     std::string executable{};  ///< If empty, the first argument is searched in PATH.
   };
 

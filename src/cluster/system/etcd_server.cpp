@@ -156,6 +156,8 @@ class EtcdProcess final : public StoreProcess {
     options.descriptors = {{null_device.get(), STDIN_FILENO}, {log.get(), STDOUT_FILENO}, {log.get(), STDERR_FILENO}};
     options.removed_variable_prefix = "ETCD_";
     options.added_variables = create_variables(config);
+    // Go's monitor thread sleeps for 20 us at a time after each event, and each wake-up preempts a worker.
+    options.timer_slack = std::chrono::milliseconds(5);
     process_.emplace(std::move(options));
   }
   ~EtcdProcess() override {
