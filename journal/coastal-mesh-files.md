@@ -54,3 +54,19 @@ before, and 2.6, 2.4 and 2.5 s after.
 
 The cost: a small file with `--refine` starts later, because one node lists all halos, which are four times as deep.
 Albemarle-Pamlico at `--refine 4`, with two steps and one snapshot of 486 MB, took 5.8 s against 4.6 s.
+
+## Set-up of 4,096 tiles (issue 12)
+
+Node 0 listed about 4 million halo cells, broadcast them, and sent each as a triangle of 120 bytes: about 500 MB by
+calculation. Every node kept the lists.
+
+| Option | Assessment |
+| --- | --- |
+| A send buffer for each neighbour, packed by hand | One range for each, but it is MPI's style, and rules out ghost cells |
+| Order a tile's cells by the set of tiles that read them | Chosen. Under 16 ranges for a tile, found by a task at its home |
+| Every node computes the plan | No message, but METIS takes 0.64 s, on the slowest of 800 machines or 1,000 times on one |
+| One planner for 128 tiles | Chosen, for files of up to 16 MiB |
+
+On 64 separate machines with 1,024 tiles, the waits of the set-up sum to 0.75 s, of which the plan is 0.43 s. The cost: a
+tile takes 4 ms to order and build. The file of 2 million triangles on 16 busy local nodes takes 3.2 s from launch to exit
+against 2.9 s, although the new run also writes a final checkpoint.

@@ -152,3 +152,24 @@ The implicit solver was 10 times slower on 16 workers than on 16 nodes. My first
 little. `--option may_spin=false` reproduced it: whenever the spin policy stops spinning, workers sleep on a
 `std::atomic<bool>`. libstdc++ has no futex for one byte, so it parks such waiters on a shared word and wakes all of them
 at each notification. With `std::atomic<int>`, 2.2, 1.6 and 2.2 steps/s became 36.4, 33.1 and 34.6.
+
+## One message round (issues 13 and 14)
+
+Single runs on a shared machine unless stated.
+
+| Change | Result |
+| --- | --- |
+| CFL minimum every 20 steps; forcing and time as arguments; tracers export border concentrations right after the solver | 7 index launches and a reduction in a step became 4 and none |
+| A tile that stays dry is neither scanned nor copied; explicit kernel on whole blocks | With the above, one core at `--refine 3`: 25, 27, 30 to 40, 40, 46 steps/s. Not measured apart |
+| More prefetching, and the store fused into the last substep | 39, 40, 43. Not kept |
+| `-fschedule-insns`, a split update loop, blocks of 64 | 4.5 to 6 ns for a cell and substep, all within the noise. Not kept |
+| Ghost cells, with no halo layers or ordinals | 8 nodes: 219, 211 to 237, 229 steps/s, and less code |
+| Chebyshev preconditioner of degree 3 over the deep halo | Implicit, one core: 3.8 to 5.1 steps/s, and a quarter of the reductions by its convergence rate |
+
+Roofline: a substep has about 23 vector operations for a cell, and a shared core here retires 8.3 in a nanosecond, or half
+as many conversions. With the square roots that is about 4 ns; the kernel alone takes 4.7 to 5.2 ns. Wrong guess: I expected a
+factor of 3 from the kernel. In the model a substep takes about 9 ns, since a tile's 1.3 MB exceed the L2 cache.
+
+The lagged wait first made 8 nodes slower than the release: 74 against 175 steps/s. A node with 20 steps in flight held
+the reduction's frame for 100 ms, while its peer's program was blocked on it. Bounding that hold by the cost of a send
+gave 240.
