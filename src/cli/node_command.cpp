@@ -12,6 +12,7 @@
 #include "cli/run_recorder.hpp"
 #include "cli/slurm.hpp"
 #include "cluster/system/agent_process.hpp"
+#include "output/temporary_directories.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -81,7 +82,10 @@ void run_node(const RunOptions& options, const NodeOptions& node_options) {
 
   const Path directory = config.agent.directory;
   const Descriptor lock = lock_when_writable(directory);
-  if (options.is_overwrite) clear_locked_directory(directory);
+  if (options.is_overwrite) {
+    output::remove_listed_directories(get_system_disk(), directory);
+    clear_locked_directory(directory);
+  }
   // Two runs in one shared directory would delete each other's checkpoints.
   const bool has_shared_lock = id == 0 && !options.checkpoint_directory.empty();
   const Descriptor shared_lock = has_shared_lock ? lock_directory(options.checkpoint_directory) : Descriptor();

@@ -70,7 +70,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     std::vector<StagedOutput> outputs = staging_area_.take_outputs(position);
     if (outputs.empty()) return;
     block_issuing_until([this] { return confirmed_bytes_ - saved_bytes_ < max_unsaved_bytes; });
-    writer_.set_upload_rate(background_upload_rate);
+    if (!is_finishing_) writer_.set_upload_rate(background_upload_rate);
     const std::scoped_lock lock(*monitor_);
     for (StagedOutput& output : outputs) {
       if (!open_group_ || open_group_->size >= max_group_bytes) {
@@ -108,6 +108,8 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   }
 
   bool try_stop_waiting() override {
+    is_finishing_ = true;
+    writer_.set_upload_rate(0);
     if (context_.location == OutputLocation::local) return false;
     writer_.stop_waiting();
     return true;
@@ -199,6 +201,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   OutputContext context_;
   std::atomic<bool> is_flushed_ = true;
+  std::atomic<bool> is_finishing_ = false;
   std::atomic<bool> has_failed_ = false;
   std::string failure_;  ///< Constant once has_failed_ is set.
 

@@ -173,6 +173,21 @@ TEST_F(SeparateDisksTest, FilesReachTheCoordinatorAlthoughItsPredecessorIsDestro
   EXPECT_EQ(read_tree(directories[0]), compute_expected_tree(10));
 }
 
+TEST_F(SeparateDisksTest, ResumeAndOverwriteRemoveTheTemporaryDirectoriesOfACrash) {
+  for (const char* flag : {"--resume", "--overwrite"}) {
+    for (const char* name : {"gate", "gate.waiting"}) fs::remove(directory / name);
+    start_run({"--output-location=local", "--overwrite"}, 9);
+    const fs::path staging_path = wait_for_gate();
+    nodes.clear();
+    ASSERT_TRUE(exists(staging_path));
+    write_file(directory / "gate", "");
+    port = cli::reserve_ports(reservations);
+    start_run({"--output-location=local", flag}, 9);
+    expect_success();
+    for (int node = 0; node < node_count; ++node) EXPECT_THAT(list_hidden_names(get_disk(node) / "output"), IsEmpty());
+  }
+}
+
 TEST_F(SeparateDisksTest, LocalFilesAreCollectedAlthoughAMachineIsDestroyed) {
   start_run({"--output-location=local", "--checkpoint-interval=0"}, 9);
   destroy_first_machine_at_the_gate();
