@@ -73,12 +73,12 @@ class PlacementMeasurements:
             with tempfile.TemporaryDirectory(dir=self.harness.scratch_directory) as path, ThreadPoolExecutor() as pool:
                 run = pool.submit(self.harness.run, Reprise(self.core_count, options=options), workload,
                                   self.core_count, Path(path, "run"))
-                status_path = Path(path, "run", "status.json")
+                command = [f"{self.harness.bin_directory}/reprise", "status", "--json", f"--run-directory={path}/run"]
                 pids: list[int] = []
                 while not run.done() and not (pids and all(pids)):
                     time.sleep(0.02)
-                    if status_path.exists():
-                        pids = [node["pid"] for node in json.loads(status_path.read_text())["nodes"]]
+                    if status := subprocess.run(command, capture_output=True, check=False).stdout:
+                        pids = [node["pid"] for node in json.loads(status)["nodes"]]
                 # The runtime may change a node's affinity to leave a busy core, which a slow machine cannot do.
                 while not run.done():
                     with contextlib.suppress(ProcessLookupError):
