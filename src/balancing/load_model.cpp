@@ -116,7 +116,7 @@ void LoadModel::store_measurements(const LoadWindow& window) {
     // The ends of the window change a count by a few tasks, and sampling by a few standard deviations.
     const double task_count = std::max(tile.task_rate, tile.latest.task_rate) * position_count;
     const double stride = task_count / std::max({tile.sample_count, tile.latest.sample_count, 1.0});
-    const double tolerance = 0.15 * task_count + 3 + 4 * std::sqrt(task_count * std::max(stride - 1, 0.0));
+    const double tolerance = 0.2 * task_count + 6 + 4 * std::sqrt(task_count * std::max(stride - 1, 0.0));
     tile.has_new_rate = std::abs(tile.latest.task_rate - tile.task_rate) * position_count > tolerance;
   }
 }

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration min_window_duration = 100ms;
+constexpr Duration min_window_duration = 150ms;
 constexpr Duration max_window_duration = 3s;
 /// A window lasts this many times as long as planning, so that node 0's share of time does not grow with the run's
 /// size.
