@@ -53,7 +53,7 @@ class IdentityTest : public ::testing::Test {
                                       const Arguments& program = {"./program", "20"}) {
     remove(directory / "paused");
     write_file(directory / "pause", "");
-    BackgroundCommand run(create_command({}, program), directory.get_path());
+    BackgroundCommand run(create_command(recovery_options, program), directory.get_path());
     EXPECT_TRUE(wait_until([&] { return run.has_exited() || (exists(directory / "paused") && is_plugin_pinned()); }));
     interfere(wait_for_status(directory / "run", has_checkpoint).at("nodes").at(1).at("pid"));
     remove(directory / "pause");
@@ -118,6 +118,7 @@ class IdentityTest : public ::testing::Test {
 
   TemporaryDirectory directory;
   std::string expected_output;
+  Arguments recovery_options{"--standby", "off"};  ///< A standby has loaded its code already, and needs no copy.
 };
 
 class CodeFileTest : public IdentityTest, public ::testing::WithParamInterface<std::string> {
@@ -170,7 +171,16 @@ TEST_F(IdentityTest, ProgramBehindAWrapperScriptIsPinned) {
   expect_original_result(run_with_interference(rebuild_all, {"sh", "-c", "./program 20; exit $?"}));
 }
 
+TEST_F(IdentityTest, RecoveryWithDefaultOptionsRunsTheOriginalCode) {
+  recovery_options.clear();
+  expect_original_result(run_with_interference([&](pid_t program) {
+    for (const std::string& name : code_files) rebuild_file(name);
+    kill(program, SIGKILL);
+  }));
+}
+
 TEST_F(IdentityTest, LibraryThatIsOverwrittenInPlaceDoesNotChangeTheResult) {
+  recovery_options.clear();
   expect_original_result(run_with_interference([&](pid_t) {
     copy_file(get_build_directory(2) / "libplugin.so", directory / "libplugin.so",
               fs::copy_options::overwrite_existing);
