@@ -48,6 +48,7 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
   file_->write(header_bytes + offset, bytes);
   checksum_builder_.append_bytes(bytes);
   received_bytes_ += bytes.size();
+  if (received_bytes_ / max_block_bytes != offset / max_block_bytes) file_->start_sync();
   if (received_bytes_ < pack_.size) return false;
 
   if (checksum_builder_.get_checksum() != pack_.checksum) throw std::runtime_error("checksum mismatch in upload");

@@ -55,7 +55,9 @@ class SequentialBackend final : public Backend {
     pass_candidate();
   }
 
-  void route_future(FutureState& /*future*/, Action /*consumer*/, std::size_t /*ordinal*/) override {}
+  void route_future(FutureState& future, Action /*consumer*/, std::size_t /*ordinal*/) override {
+    wait_if_acknowledgement(future);
+  }
   void hold_futures(const detail::LaunchRecord& /*record*/) override {}
   void abort_run(const std::string& /*message*/) override {}
 
@@ -66,6 +68,7 @@ class SequentialBackend final : public Backend {
 
   void wait_for_future(FutureState& future, CallSite site) override {
     stream_.add_call(Call::wait, future.position);
+    wait_if_acknowledgement(future);
     if (tokens_) tokens_->record_wait();
     future.is_replicated = true;
     if (is_fast_forwarding()) {
@@ -94,6 +97,7 @@ class SequentialBackend final : public Backend {
     std::string entries;
     for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal)
       get_state(futures[ordinal]).append_entries(entries, ordinal);
+    for (detail::FutureHeader* future : futures) wait_if_acknowledgement(get_state(future));
     stream_.add_call(Call::combine, hash_combination(reduction, futures));
     DynamicFuture result =
         create_ready_result(result_type, is_fast_forwarding() ? "" : combine_entries(reduction, result_type, entries));
@@ -113,6 +117,11 @@ class SequentialBackend final : public Backend {
       save_checkpoint(CheckpointKind::requested, name);
     }
     return result;
+  }
+
+  void wait_for_checkpoint() override {
+    while (checkpoint_position_ != 0 && stream_.context.checkpoints->get_acknowledged_position() < checkpoint_position_)
+      stream_.context.clock->sleep_for(poll_interval);
   }
 
   void flush_outputs() override {
@@ -150,10 +159,12 @@ class SequentialBackend final : public Backend {
     }
     stream_.report.is_finishing = true;
     stream_.report_progress();
+    wait_for_checkpoint();
     CheckpointService* service = stream_.context.checkpoints.get();
     if (service != nullptr && service->prepare_final_checkpoint() && std::uncaught_exceptions() == 0 &&
         stream_.position > service->get_acknowledged_position()) {
       save_checkpoint(CheckpointKind::final);
+      while (service->is_checkpoint_pending()) stream_.context.clock->sleep_for(poll_interval);
     }
     stream_.add_call(Call::finish, 0);
     if (tokens_) tokens_->flush();
@@ -195,12 +206,15 @@ class SequentialBackend final : public Backend {
     if (was_fast_forwarding || !stream_.context.checkpoints || now < next_poll_time_) return;
     next_poll_time_ = now + poll_interval;
     const CheckpointService::Request request = stream_.context.checkpoints->poll_request();
-    if (request != CheckpointService::Request::none) save_checkpoint(CheckpointKind::automatic);
+    if (request != CheckpointService::Request::none) {
+      save_checkpoint(CheckpointKind::automatic);
+      wait_for_checkpoint();
+    }
     if (request == CheckpointService::Request::checkpoint_and_stop) stream_.context.supervisor->stop_run();
   }
 
-  /// Blocks until the checkpoint is acknowledged.
   void save_checkpoint(CheckpointKind kind, std::string_view name = {}) {
+    wait_for_checkpoint();
     CheckpointService& service = *stream_.context.checkpoints;
     service.begin_checkpoint({stream_.position, stream_.report.task_position, kind, std::string(name)});
     resumer_.for_each_local_tile(
@@ -210,9 +224,12 @@ class SequentialBackend final : public Backend {
       future.append_entries(metadata.future_values, future.position);
     stream_.confirm_outputs(stream_.position);
     service.finish_checkpoint(encode_metadata(metadata));
-    while (kind == CheckpointKind::final ? service.is_checkpoint_pending()
-                                         : service.get_acknowledged_position() < stream_.position)
-      stream_.context.clock->sleep_for(poll_interval);
+    checkpoint_position_ = stream_.position;
+  }
+
+  /// Blocks if `future` is the acknowledgement of the checkpoint in progress.
+  void wait_if_acknowledgement(const FutureState& future) {
+    if (future.position + 1 == checkpoint_position_) wait_for_checkpoint();
   }
 
   /// One access of the running task.
@@ -334,6 +351,7 @@ class SequentialBackend final : public Backend {
   std::string result_;
   std::vector<double> times_;
   std::uint64_t candidate_count_ = 0;
+  std::uint64_t checkpoint_position_ = 0;  ///< Of the last checkpoint that this process began.
   Duration next_poll_time_{};
 };
 
