@@ -185,17 +185,6 @@ void EventLoop::service_from_issue() {
   flush_if_due(false);
   poll_if_due();
   if (now_ >= next_tick_time_) handle_tick(Duration::zero());
-  // Issuing far ahead is no more urgent than any other work with slack.
-  const auto has_critical_task = [this] {
-    return critical_path_.has_slack() &&
-           scheduler_.get_highest_ready_priority() >= critical_path_.get_highest_send_priority();
-  };
-  if (has_priorities() && options_.worker_count == 1 && has_critical_task()) {
-    const FloatEnvironmentScope scope;
-    begin_loop();
-    while (run_batch() && has_critical_task()) {
-    }
-  }
   if (options_.worker_count == 1 && now_ - last_run_time_ > max_issue_duration) {
     const FloatEnvironmentScope scope;
     begin_loop();

@@ -8,6 +8,9 @@ namespace {
 
 using Nodes = std::vector<std::uint32_t>;
 
+/// Where a round of the tree takes longer, the further frames of an all-gather cost more than its fewer hops save.
+constexpr Duration max_fast_round_duration = std::chrono::milliseconds(1);
+
 /// The nodes that get at least a quarter as many messages as the one that gets most.
 Nodes list_frequent_peers(const std::vector<std::uint64_t>& send_counts) {
   const std::uint64_t min_count = std::ranges::max(send_counts) / 4 + 1;
@@ -81,6 +84,8 @@ void CollectiveTuner::choose_radix(StreamMark mark) {
   const std::vector<std::uint32_t> radixes = list_radixes(layout_.node_count);
   // Neither earlier tasks nor opening the connections may count.
   run_collective(mark, {.is_fence = true});
+  const bool is_slow = measure_pattern(mark, Collectives::tree_radix, 3) > max_fast_round_duration;
+  if (broadcast_value(mark, is_slow ? 1 : 0) != 0) return collectives_.set_critical_radix(Collectives::tree_radix);
   for (const std::uint32_t radix : radixes) measure_pattern(mark, radix, 1);
   std::pair best(Duration::max(), Collectives::tree_radix);
   for (const std::uint32_t radix : radixes) {
@@ -88,8 +93,12 @@ void CollectiveTuner::choose_radix(StreamMark mark) {
     // The tree sends the fewest frames, so it wins a close comparison.
     best = std::min(best, std::pair(radix == Collectives::tree_radix ? duration * 7 / 8 : duration, radix));
   }
-  const auto get_choice = [&best](const std::string&) { return std::string(view_bytes(best.second)); };
-  collectives_.set_critical_radix(parse_payload<std::uint32_t>(run_collective(mark, {.finish = get_choice})));
+  collectives_.set_critical_radix(broadcast_value(mark, best.second));
+}
+
+std::uint32_t CollectiveTuner::broadcast_value(StreamMark mark, std::uint32_t value) {
+  const auto encode_value = [value](const std::string&) { return std::string(view_bytes(value)); };
+  return parse_payload<std::uint32_t>(run_collective(mark, {.finish = encode_value}));
 }
 
 }  // namespace reprise

@@ -27,6 +27,8 @@ class CollectiveTuner {
   void choose_radix(StreamMark mark);
   /// The median over `round_count` collectives.
   Duration measure_pattern(StreamMark mark, std::uint32_t radix, std::size_t round_count);
+  /// Returns the `value` of node 0.
+  std::uint32_t broadcast_value(StreamMark mark, std::uint32_t value);
   /// Blocks for the result.
   std::string run_collective(StreamMark mark, Collectives::Request request,
                              std::uint32_t radix = Collectives::tree_radix);

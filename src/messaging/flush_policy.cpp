@@ -12,9 +12,9 @@ constexpr Duration min_idle_hold_duration = 500us;
 /// Priorities that differ by less than this belong to the same round of messages.
 constexpr std::int32_t round_tolerance = message_path_length / 2;
 
-// Limits of a hold as multiples of the flush cost, by the round of the piggyback send relative to the held frame. The
-// measured cost is only the sender's system call, which is a small part of what a frame costs the two machines.
-constexpr int earlier_round_factor = 1024, same_round_factor = 128;
+// Limits of a hold as multiples of the flush cost: for a piggyback send, and for Urgency::none. The measured cost is
+// only the sender's system call, which is a small part of what a frame costs the two machines.
+constexpr int piggyback_hold_factor = 1024, slack_hold_factor = 128;
 
 }  // namespace
 
@@ -38,24 +38,20 @@ Duration FlushPolicy::get_hold_limit(const PendingFrame& frame, const Conditions
   if (frame.urgency == Urgency::urgent) return {};
   if (frame.urgency == Urgency::none) {
     // The slack is only this node's. The peer may already be blocked on the frame, and this node on the peer.
-    return conditions.has_slack ? std::min(same_round_factor * flush_cost, max_hold_duration) : Duration::zero();
+    return conditions.has_slack ? std::min(slack_hold_factor * flush_cost, max_hold_duration) : Duration::zero();
   }
-  return std::min(get_hold_factor(frame, conditions) * flush_cost, max_hold_duration);
+  return can_piggyback(frame, conditions) ? std::min(piggyback_hold_factor * flush_cost, max_hold_duration)
+                                          : Duration::zero();
 }
 
-int FlushPolicy::get_hold_factor(const PendingFrame& frame, const Conditions& conditions) {
-  const std::optional<std::int32_t> piggyback_priority = execution_.find_highest_send_priority(frame.peer);
-  if (!piggyback_priority) return 0;
-  const std::int32_t lead = *piggyback_priority - frame.level;
-  if (lead <= -round_tolerance) return 0;
+bool FlushPolicy::can_piggyback(const PendingFrame& frame, const Conditions& conditions) {
+  const std::optional<std::int32_t> send_priority = execution_.find_highest_send_priority(frame.peer);
+  if (!send_priority || *send_priority + round_tolerance <= frame.level) return false;
   // Nothing depends on a later operation. So while an operation before `frame.position` is unfinished here, the node
   // is not waiting for a reply to the frame.
-  if (conditions.oldest_position >= frame.position &&
-      (conditions.is_idle ||
-       execution_.get_highest_ready_priority() <= std::max(*piggyback_priority - round_tolerance, 0))) {
-    return 0;
-  }
-  return lead > round_tolerance ? earlier_round_factor : same_round_factor;
+  return conditions.oldest_position < frame.position ||
+         (!conditions.is_idle &&
+          execution_.get_highest_ready_priority() > std::max(*send_priority - round_tolerance, 0));
 }
 
 Duration FlushPolicy::flush_by_priority(const Conditions& conditions) {

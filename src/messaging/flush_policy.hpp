@@ -34,8 +34,8 @@ class FlushPolicy {
  private:
   /// How long `frame` may be held in total. `flush_cost` is that of all pending frames.
   Duration get_hold_limit(const PendingFrame& frame, const Conditions& conditions, Duration flush_cost);
-  /// The same for Urgency::prioritized, as a multiple of the flush cost.
-  int get_hold_factor(const PendingFrame& frame, const Conditions& conditions);
+  /// Whether `frame` can wait for a send to its peer that is at least as critical.
+  bool can_piggyback(const PendingFrame& frame, const Conditions& conditions);
 
   Clock& clock_;
   Outbox& outbox_;

@@ -60,7 +60,7 @@ TEST(ReductionPattern, GivesEveryNodeEachValueOnce) {
 TEST(ReductionPattern, OfBlockingReductionsKeepsTheSequentialBits) {
   for (const std::uint32_t node_count : {2, 5, 8}) {
     ClusterConfig config = create_config(node_count, node_count == 5 ? 2 : 1);
-    config.max_message_delay = std::chrono::milliseconds(1);  // One hop beats the two of the tree.
+    config.max_message_delay = std::chrono::microseconds(200);  // One hop beats the two of the tree.
     check_against_sequential(config, [](Node& node) {
       const Ring ring(node, 7);
       for (int step = 0; step < 60; ++step) {
