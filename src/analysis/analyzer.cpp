@@ -289,7 +289,7 @@ bool Analyzer::add_padded_view(const TileView& view, std::size_t access_index, P
       }
     }
   }
-  if (sources != nullptr && should_fill) {
+  if (sources != nullptr && should_fill && !sources->slices.empty()) {
     LocalData::get_view_segments(*sources);
     links_.add_uses(sources->slices, false);
   }

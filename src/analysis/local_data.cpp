@@ -325,7 +325,8 @@ void LocalData::move_tiles(LocalField& field, TileMove move, IndexRange tiles, R
   for (auto index = static_cast<std::uint32_t>(tiles.begin); index < tiles.end; ++index) {
     Tile* tile = &get_tile(field, index);
     if (is_send) {
-      tile->home = move.source;  // The Tile may have been created just now.
+      // A Tile that was created just now has the new home. Workers may be reading any other.
+      if (tile->home != move.source) tile->home = move.source;
       removed.tiles.push_back(std::move(field.tiles.extract(index).mapped()));
     }
     transfers.push_back({tile, field.storage.get_memory(index), is_send ? move.destination : move.source, is_send});
