@@ -243,6 +243,10 @@ void define_future_calls(RuntimeClass& type) {
       },
       "name"_a = py::none(),
       "Starts a checkpoint. The future holds the number of tasks before it, once it is acknowledged.");
+  type.def(
+      "flush_launches",
+      [](PythonRuntime&) { call_runtime([](Runtime& runtime, CallSite) { runtime.flush_launches(); }); },
+      "Starts the tasks launched so far. Call it before a long computation of the program.");
   // `get_types(bytes)` returns the dtype and the list flag of each future in the restored bytes.
   type.def("_exchange_loop_state",
            [](PythonRuntime&, const std::string& bytes, std::size_t counter_size, Futures futures,
