@@ -78,7 +78,7 @@ std::vector<TileEntry> CheckpointReader::find_tiles(std::span<const TileKey> key
   // The node's own shard usually has all of its tiles, and then no other node is asked.
   std::vector<std::size_t> shard_order(manifest_.shards.size());
   std::iota(shard_order.begin(), shard_order.end(), 0);
-  std::ranges::stable_partition(shard_order, [this](std::size_t index) {
+  std::stable_partition(shard_order.begin(), shard_order.end(), [this](std::size_t index) {
     const Blob& blocks = manifest_.shards[index].index;
     return !blocks.empty() && is_holder(get_pack(packs_, blocks.front().pack), node_id_);
   });

@@ -167,26 +167,32 @@ void CheckpointWriter::inherit_packs(const Manifest& manifest, Report& report) {
     return !is_for_later_checkpoint && !referenced_ids.contains(entry.first);
   });
 
-  std::set<NodeId> member_ids;
-  for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
   if (scrub_cursor_ >= referenced_ids.size()) scrub_cursor_ = 0;
   std::size_t index = 0;
   for (const PackId& id : referenced_ids) {
     Pack& pack = inherited_packs_.at(id);
     const bool is_scrubbed = index >= scrub_cursor_ && index < scrub_cursor_ + scrubbed_packs_per_checkpoint;
-    const auto member_copy_count = static_cast<std::size_t>(std::count_if(
-        pack.holders.begin(), pack.holders.end(), [&](NodeId holder) { return member_ids.contains(holder); }));
-    if (is_scrubbed || member_copy_count < store_.get_required_copy_count() || !are_inherited_packs_verified_)
-      replicator_.repair_pack(pack);
+    if (is_scrubbed || may_lack_copies(pack)) replicator_.repair_pack(pack);
     report.packs.push_back(pack);
     ++index;
   }
   scrub_cursor_ += scrubbed_packs_per_checkpoint;
-  are_inherited_packs_verified_ = true;
+}
+
+bool CheckpointWriter::may_lack_copies(const Pack& pack) const {
+  const std::size_t member_copy_count = std::ranges::count_if(pack.holders, [this](NodeId holder) {
+    return std::ranges::count(options_.members, holder, &StoragePeer::id) != 0;
+  });
+  return member_copy_count < store_.get_required_copy_count() || !are_inherited_packs_verified_;
 }
 
 bool CheckpointWriter::commit_manifest(Manifest manifest) {
-  CommitRecord record{options_.epoch, id_, "", retention_.add_retained_checkpoints(id_, manifest)};
+  // The loss of an older checkpoint must not hold up this one.
+  const auto repair_pack = [this](Pack& pack) {
+    if (may_lack_copies(pack)) replicator_.repair_surviving_pack(pack);
+  };
+  CommitRecord record{options_.epoch, id_, "", retention_.add_retained_checkpoints(id_, manifest, repair_pack)};
+  are_inherited_packs_verified_ = true;
   PackWriter writer(replicator_, id_.position);
   ManifestLocation location;
   location.manifest = writer.append_blob(encode(manifest));

@@ -54,6 +54,7 @@ class CheckpointWriter {
   void send_report(const Report& report);
   void repair_output_packs(const Manifest& manifest, Report& report);
   void inherit_packs(const Manifest& manifest, Report& report);
+  [[nodiscard]] bool may_lack_copies(const Pack& pack) const;
   bool commit_manifest(Manifest manifest);
 
   const StorageClientOptions& options_;

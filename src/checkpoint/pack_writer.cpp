@@ -16,6 +16,16 @@ void PackReplicator::repair_pack(Pack& pack) {
   retry_while_waiting([&] { return store_.repair_copies(pack); }, [] { return true; });
 }
 
+void PackReplicator::repair_surviving_pack(Pack& pack) {
+  const auto attempt = [&] {
+    Reply reply = store_.repair_copies(pack);
+    Pack verified = pack;
+    if (!reply.is_success && !store_.verify_copies(verified)) reply.is_success = verified.holders.empty();
+    return reply;
+  };
+  retry_while_waiting(attempt, [] { return true; });
+}
+
 void PackReplicator::retry_while_waiting(const std::function<Reply()>& attempt,
                                          const std::function<bool()>& can_give_up) {
   store_.retry_until_success("saving data", [&] {

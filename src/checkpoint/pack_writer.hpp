@@ -21,6 +21,8 @@ class PackReplicator {
   void replicate_pack(Pack& pack, const PackContent& content, std::size_t minimum_copy_count);
   /// Blocks until the lost copies of `pack` are replaced, or until stop_waiting().
   void repair_pack(Pack& pack);
+  /// As repair_pack(), but returns at once if no holder has an intact copy.
+  void repair_surviving_pack(Pack& pack);
   /// Thread-safe. The program has finished, so its last checkpoint is not worth waiting for a full or lost disk.
   void stop_waiting() { should_wait_ = false; }
   /// Whether some pack lacks copies because of stop_waiting(). No checkpoint may be committed afterwards.

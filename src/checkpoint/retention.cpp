@@ -64,7 +64,8 @@ std::set<std::size_t> Retention::find_fallbacks(const CheckpointId& id) const {
   return indices;
 }
 
-std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId& id, Manifest& manifest) {
+std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId& id, Manifest& manifest,
+                                                              const std::function<void(Pack&)>& repair_pack) {
   // A resumed checkpoint is committed again, and replaces itself.
   if (!entries_.empty() && entries_.front().id.position == id.position) entries_.erase(entries_.begin());
   // A longer run may not match a final checkpoint, so that does not count.
@@ -93,7 +94,11 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId
   std::erase_if(packs_, [&](const auto& entry) { return !pack_ids.contains(entry.first); });
   if (!ids.empty()) append_ids(manifest.own_packs, manifest.packs);
   for (const Pack& pack : manifest.packs) pack_ids.erase(pack.id);
-  for (const PackId& pack_id : pack_ids) manifest.packs.push_back(get_pack(packs_, pack_id));
+  for (const PackId& pack_id : pack_ids) {
+    Pack& pack = packs_.at(pack_id);
+    if (repair_pack) repair_pack(pack);
+    manifest.packs.push_back(pack);
+  }
   return ids;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 #include <vector>
 
@@ -16,8 +17,10 @@ class Retention {
 
   /// Starts from the checkpoint that the epoch has resumed.
   void set_resumed_checkpoint(const CommitRecord& record, const Manifest& manifest);
-  /// Adds the checkpoints that the checkpoint `id` retains to its `manifest`, and returns their ids.
-  std::vector<CheckpointId> add_retained_checkpoints(const CheckpointId& id, Manifest& manifest);
+  /// Adds the checkpoints that the checkpoint `id` retains to its `manifest`, and returns their ids. `repair_pack`
+  /// may update the holders of each pack that only they reference.
+  std::vector<CheckpointId> add_retained_checkpoints(const CheckpointId& id, Manifest& manifest,
+                                                     const std::function<void(Pack&)>& repair_pack = {});
   /// Call with that manifest once it is committed.
   void add_checkpoint(const CommitRecord& record, const Manifest& manifest);
 

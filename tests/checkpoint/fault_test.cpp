@@ -261,6 +261,23 @@ TEST(FullDiskTest, OtherDisksTakeTheCopies) {
   }
 }
 
+TEST(FullDiskTest, RetainedCheckpointsGetTheCopiesThatARestartCouldNotRebuild) {
+  SimulatedRun run({.node_count = 3, .workload = {.output_bytes = 0}, .kept_checkpoint_count = 3});
+  run.start_epoch({0, 1, 2});
+  ASSERT_TRUE(run.run_to_step(2));
+  run.lose_all_power();
+  run.get_disk(1).restore_snapshot({});
+  run.get_disk(1).set_full(true);
+  run.start_epoch({0, 1, 2});
+  ASSERT_FALSE(run.run_to_step(3));
+  run.get_disk(1).set_full(false);
+  ASSERT_TRUE(run.run_to_step(3));
+  ASSERT_EQ(run.record->retained.size(), 2);
+  const auto files = run.list_files(1);
+  for (const std::string& name : run.list_referenced_packs())
+    EXPECT_TRUE(files.contains(Path(store_directory) / name)) << name;
+}
+
 TEST(FullDiskTest, OutputFilesAreStagedElsewhere) {
   SimulatedRun run({.fallback_staging_parent = "/shared"});
   run.get_disk(2).set_full(true);

@@ -25,6 +25,7 @@ struct RunOptions {
   std::vector<Path> extra_directories{};
   Path fallback_staging_parent = "/missing";
   OutputLocation output_location = OutputLocation::coordinator;
+  std::uint32_t kept_checkpoint_count = 1;
 };
 
 /// Every commit is checked against the durable contents of the disks before it is acknowledged.
