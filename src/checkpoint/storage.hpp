@@ -96,6 +96,12 @@ struct StorageClientOptions {
   std::shared_ptr<storage::CheckpointParticipant> outputs;  ///< Required. Set by create_cluster_output_service().
 };
 
+/// Two measures of what a program's process has spent on one checkpoint. Both include the snapshots.
+struct CheckpointCost {
+  Duration cpu_time{0};
+  Duration delay{0};  ///< Of the main thread.
+};
+
 class StorageClient : public CheckpointService {
  public:
   /// Thread-safe.
@@ -104,8 +110,8 @@ class StorageClient : public CheckpointService {
   virtual void request_stop() = 0;
   /// Thread-safe. On node 0, makes poll_request() return `request` once.
   virtual void request_checkpoint(Request request) = 0;
-  /// Thread-safe. The time spent on snapshots and replication so far.
-  virtual Duration get_cpu_time() = 0;
+  /// Thread-safe. Call once after each acknowledgement.
+  virtual CheckpointCost take_cost() = 0;
 };
 
 std::shared_ptr<StorageClient> create_storage_client(Platform& platform, StorageClientOptions options);

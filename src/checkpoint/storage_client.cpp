@@ -8,6 +8,7 @@
 #include "checkpoint/checkpoint_reader.hpp"
 #include "checkpoint/checkpoint_writer.hpp"
 #include "checkpoint/job_queue.hpp"
+#include "checkpoint/preemption_meter.hpp"
 #include "checkpoint/storage.hpp"
 #include "reprise/error.hpp"
 
@@ -64,7 +65,12 @@ class Client final : public StorageClient {
 
   void request_checkpoint(Request request) override { request_ = request; }
 
-  Duration get_cpu_time() override { return jobs_.get_cpu_time() + Duration(snapshot_nanoseconds_); }
+  CheckpointCost take_cost() override {
+    const Duration snapshot_time(snapshot_nanoseconds_.exchange(0));
+    const std::scoped_lock lock(*monitor_);
+    const Duration previous_cpu_time = std::exchange(cpu_time_, jobs_.get_cpu_time());
+    return {snapshot_time + cpu_time_ - previous_cpu_time, snapshot_time + preemption_meter_.end_save()};
+  }
 
   Request poll_request() override {
     throw_if_failed();
@@ -94,6 +100,7 @@ class Client final : public StorageClient {
 
   void finish_checkpoint(std::string metadata) override {
     options_.outputs->mark_checkpoint();
+    update_state([this] { preemption_meter_.begin_save(); });
     submit_job([this, spool = std::move(spool_), metadata = std::move(metadata), position = begun_position_] {
       if (writer_.finish_checkpoint(*spool, metadata)) committed_position_ = position;
       --unfinished_checkpoint_count_;
@@ -249,6 +256,8 @@ class Client final : public StorageClient {
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;
   std::size_t bounded_job_count_ = 0;
+  Duration cpu_time_{0};
+  PreemptionMeter preemption_meter_{platform_.get_clock()};
 
   CheckpointWriter writer_;
   JobQueue jobs_;

@@ -1,6 +1,7 @@
 #include "cluster/checkpoint_schedule.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace reprise::cluster {
@@ -16,25 +17,39 @@ constexpr Duration max_rest_time = 60s;
 /// The commit's messages and the write of the state file, which the agent's other threads handle.
 constexpr Duration unmeasured_cost = 2ms;
 constexpr Duration estimated_cost_per_byte = 3ns;
+/// The first checkpoint also saves the constant fields, so the second is assumed to cost this much less.
+constexpr int first_checkpoint_factor = 4;
 /// A thread that interrupts one worker delays the others too, so further cores do not lower the cost.
 constexpr std::uint32_t max_core_percent = 400;
 
 }  // namespace
 
-void CheckpointCostMeter::add_checkpoint(Duration cpu_time) {
-  previous_sample_ = std::exchange(last_sample_, cpu_time - std::exchange(cpu_time_, cpu_time));
+Duration CheckpointCostMeter::scale_cpu_time(Duration cpu_time) const {
+  return (cpu_time + unmeasured_cost) * 100 / std::min(core_percent_, max_core_percent);
+}
+
+void CheckpointCostMeter::add_checkpoint(const CheckpointCost& cost) {
+  const Duration sample =
+      std::max(scale_cpu_time(cost.cpu_time), cost.delay * 100 / std::clamp(core_percent_, 100U, max_core_percent));
+  previous_sample_ = std::exchange(last_sample_, sample);
 }
 
 Duration CheckpointCostMeter::get_cost(std::uint64_t field_bytes) const {
-  const Duration last_cost = last_sample_.value_or(estimated_cost_per_byte * field_bytes);
-  // One sample may include the copies of output files.
-  const Duration cost = std::min(last_cost, previous_sample_.value_or(last_cost)) + unmeasured_cost;
-  return cost * 100 / std::min(core_percent_, max_core_percent);
+  if (!last_sample_) return scale_cpu_time(estimated_cost_per_byte * field_bytes);
+  // One sample may include a repair, migrated tiles or the copies of output files.
+  return std::min(*last_sample_, previous_sample_.value_or(*last_sample_ / first_checkpoint_factor));
 }
 
 bool CheckpointSchedule::take_request(Duration time, Duration cost) {
+  Duration interval = interval_per_cost * cost;
+  if (failure_interval_) {
+    // Young's interval minimizes the sum of the cost and the repeated work.
+    const auto failure_interval = static_cast<double>(std::max(*failure_interval_, time - start_time_).count());
+    interval =
+        std::min(interval, Duration(std::llround(std::sqrt(2 * failure_interval * static_cast<double>(cost.count())))));
+  }
   if (request_time_ || snapshot_end_time_ || time < earliest_time_ ||
-      time - period_start_time_ < std::max(min_interval, interval_per_cost * cost))
+      time - period_start_time_ < std::max(min_interval, interval))
     return false;
   request_time_ = time;
   return true;

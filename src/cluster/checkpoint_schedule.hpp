@@ -4,35 +4,36 @@
 #include <cstdint>
 #include <optional>
 
-#include "platform/clock.hpp"
+#include "checkpoint/storage.hpp"
 
 namespace reprise::cluster {
 
 /// Measures the time that one checkpoint takes from a node's program.
 class CheckpointCostMeter {
  public:
-  /// See AgentConfig for `core_percent`, and add_checkpoint() for `cpu_time`.
-  CheckpointCostMeter(std::uint32_t core_percent, Duration cpu_time)
-      : core_percent_(core_percent), cpu_time_(cpu_time) {}
+  /// See AgentConfig for `core_percent`.
+  explicit CheckpointCostMeter(std::uint32_t core_percent) : core_percent_(core_percent) {}
 
-  /// `cpu_time` is the total that the node has spent on saving and storing checkpoints.
-  void add_checkpoint(Duration cpu_time);
-  /// Before the first checkpoint, this is an estimate from the node's `field_bytes`.
+  /// `cost` includes the CPU time of the node's StorageServer.
+  void add_checkpoint(const CheckpointCost& cost);
+  /// That of the next checkpoint. Before the first one, this is an estimate from the node's `field_bytes`.
   [[nodiscard]] Duration get_cost(std::uint64_t field_bytes) const;
 
  private:
+  [[nodiscard]] Duration scale_cpu_time(Duration cpu_time) const;
+
   std::uint32_t core_percent_;
-  Duration cpu_time_;
   std::optional<Duration> last_sample_;
   std::optional<Duration> previous_sample_;
 };
 
 class CheckpointSchedule {
  public:
-  /// `time` is when the programs began to run tasks.
-  explicit CheckpointSchedule(Duration time) : period_start_time_(time), earliest_time_(time) {}
+  /// `time` is when the programs began to run tasks. `failure_interval` is the time between the last two failures.
+  explicit CheckpointSchedule(Duration time, std::optional<Duration> failure_interval = std::nullopt)
+      : start_time_(time), failure_interval_(failure_interval), period_start_time_(time), earliest_time_(time) {}
 
-  /// Returns true if a checkpoint is due, and then false until its acknowledgement. `cost` is the highest of any node.
+  /// Returns true if a checkpoint is due, and then false until its acknowledgement. `cost` is the mean over the nodes.
   bool take_request(Duration time, Duration cost);
   void handle_snapshot_end(Duration time) { snapshot_end_time_ = time; }
   /// All copies of the checkpoint are durable.
@@ -40,6 +41,8 @@ class CheckpointSchedule {
   void handle_acknowledgement();
 
  private:
+  Duration start_time_;
+  std::optional<Duration> failure_interval_;
   Duration period_start_time_;
   Duration earliest_time_;
   std::optional<Duration> request_time_;

@@ -71,7 +71,8 @@ void Coordinator::handle_tick() {
   const NodeReport& report = program_.get_node_report();
   const SubtreeState total = member_.aggregate_subtree();
   node_.host.emit_event(Progress{report.task_position, report.is_fast_forwarding, total.report});
-  if (schedule_ && !handover_cause_ && schedule_->take_request(node_.get_time(), total.checkpoint_cost))
+  if (schedule_ && !handover_cause_ &&
+      schedule_->take_request(node_.get_time(), total.checkpoint_cost / member_.get_workers().size()))
     program_.request_checkpoint();
   update_lagging_spares();
   // A handover follows an acknowledgement, which a long checkpoint interval would delay.
@@ -176,7 +177,8 @@ void Coordinator::process_events() {
   if (const auto mark = output_.print_until(committer_.get_requested_position())) committer_.begin_commit(*mark);
   if (progress.is_all_running) {
     is_recovering_ = false;
-    if (!schedule_ && node_.config.is_checkpoint_interval_adaptive) schedule_.emplace(node_.get_time());
+    if (!schedule_ && node_.config.is_checkpoint_interval_adaptive)
+      schedule_.emplace(node_.get_time(), node_.failure_interval);
     recovery_timer_.handle_progress(program_.get_node_report().task_position);
   }
   if (progress.is_all_standing_by) return hand_over(total.report);

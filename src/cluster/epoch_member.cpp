@@ -28,7 +28,7 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   if (progress.storage_status.empty()) progress.storage_status = other.storage_status;
   if (progress.storage_progress.empty()) progress.storage_progress = other.storage_progress;
   progress.is_all_standing_by &= other.is_all_standing_by;
-  total.checkpoint_cost = std::max(total.checkpoint_cost, part.checkpoint_cost);
+  total.checkpoint_cost += part.checkpoint_cost;
   merge_reports(total.report, part.report);
 }
 
@@ -61,6 +61,12 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   durable.printed_line_count = printed_line_count_;
   durable.task_position = 0;
   state_ = start_.state;
+  if (const auto& recoveries = state_.history.recoveries; rank && state_.epoch != state_.history.first_epoch &&
+                                                          !recoveries.empty() &&
+                                                          recoveries.back().epoch == state_.epoch) {
+    if (node.failure_time) node.failure_interval = node.get_time() - *node.failure_time;
+    node.failure_time = node.get_time();
+  }
   update_storage_membership();
   save_state();
   node.apply_store_config(state_.store);

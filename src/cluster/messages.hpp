@@ -266,9 +266,8 @@ struct SubtreeState {
   Duration heartbeat_time{0};  ///< Of the parent's last Heartbeat.
   SubtreeProgress progress;
   RunReport report;
-  // The highest values of any node.
-  Duration heartbeat_delay{0};
-  Duration checkpoint_cost{0};
+  Duration heartbeat_delay{0};  ///< The highest of any node.
+  Duration checkpoint_cost{0};  ///< The sum over the nodes.
 };
 /// Sent up the tree once, when the programs of a subtree have started.
 struct ProcessIds {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <set>
 
+#include "cluster/checkpoint_schedule.hpp"
 #include "cluster/failure_timeout.hpp"
 #include "cluster/host.hpp"
 #include "cluster/peers.hpp"
@@ -53,6 +54,9 @@ class Node {
   StoreDriver store_driver;
   std::unique_ptr<StorageServer> storage_server;
   FailureTimeout timeout{config};
+  CheckpointCostMeter checkpoint_cost{config.core_percent};
+  std::optional<Duration> failure_time;      ///< When this agent last entered an epoch that began with a recovery.
+  std::optional<Duration> failure_interval;  ///< Between the last two values of `failure_time`.
   StandbyPool standbys{host, platform.get_clock()};
 
  private:

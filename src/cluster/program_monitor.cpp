@@ -29,7 +29,7 @@ ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_
       epoch_(start.state.epoch),
       rank_(rank),
       workers_(get_node_ids(start.workers)),
-      cost_meter_(node.config.core_percent, node.storage_server->get_cpu_time()) {
+      server_cpu_time_(node.storage_server->get_cpu_time()) {
   const ProgramConfig config = create_program_config(node, start.workers, start.state, rank);
   program_ = node.standbys.promote(config);
   is_promoted_ = program_ != nullptr;
@@ -98,7 +98,8 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
                        {},
                        *mismatch};
   } else if (const auto* cost = std::get_if<CheckpointCost>(&message)) {
-    cost_meter_.add_checkpoint(cost->cpu_time + node_.storage_server->get_cpu_time());
+    const Duration previous_time = std::exchange(server_cpu_time_, node_.storage_server->get_cpu_time());
+    node_.checkpoint_cost.add_checkpoint({cost->cpu_time + server_cpu_time_ - previous_time, cost->delay});
   } else if (const auto* ready = std::get_if<StandbyReady>(&message)) {
     if (ready->epoch == epoch_) standby_position_ = ready->position;
   } else if (std::holds_alternative<ProgramStop>(message)) {

@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 
-#include "cluster/checkpoint_schedule.hpp"
 #include "cluster/program_config.hpp"
 
 namespace reprise::cluster {
@@ -26,7 +25,7 @@ class ProgramMonitor {
   [[nodiscard]] int get_pid() const { return pid_; }
   [[nodiscard]] const NodeReport& get_node_report() const { return report_; }
   [[nodiscard]] Duration get_checkpoint_cost() const {
-    return cost_meter_.get_cost(report_.field_bytes / workers_.size());
+    return node_.checkpoint_cost.get_cost(report_.field_bytes / workers_.size());
   }
   [[nodiscard]] RunReport get_run_report() const;
   /// Sets the members of `progress` that describe programs.
@@ -48,7 +47,7 @@ class ProgramMonitor {
   std::uint64_t epoch_;
   std::uint32_t rank_;
   std::vector<NodeId> workers_;
-  CheckpointCostMeter cost_meter_;
+  Duration server_cpu_time_;  ///< At the last CheckpointCost.
   std::shared_ptr<Program> program_;
   bool is_promoted_ = false;
   std::optional<std::uint64_t> standby_position_;

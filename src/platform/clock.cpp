@@ -1,5 +1,6 @@
 #include "platform/clock.hpp"
 
+#include <fstream>
 #include <thread>
 
 #include "platform/background_threads.hpp"
@@ -10,6 +11,12 @@ namespace {
 class SystemClock final : public Clock {
  public:
   Duration get_time() override { return std::chrono::steady_clock::now().time_since_epoch(); }
+  Duration get_preempted_time() override {
+    std::int64_t running_nanoseconds = 0;
+    std::int64_t waiting_nanoseconds = 0;
+    std::ifstream("/proc/self/schedstat") >> running_nanoseconds >> waiting_nanoseconds;
+    return Duration(waiting_nanoseconds);
+  }
   void sleep_for(Duration duration) override {
     const BlockingScope scope;
     std::this_thread::sleep_for(duration);

@@ -16,6 +16,8 @@ class Clock {
   /// Monotonic time since an arbitrary origin that all processes of one machine share.
   virtual Duration get_time() = 0;
   virtual void sleep_for(Duration duration) = 0;
+  /// The time for which the process's main thread has waited for a core, or 0 if that is unknown.
+  virtual Duration get_preempted_time() { return {}; }
 };
 
 Clock& get_system_clock();

@@ -185,7 +185,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
     if (!client) return;
     if (command.acknowledged_position > position) {
       position = command.acknowledged_position;
-      link.send_message(CheckpointCost{client->get_cpu_time()});
+      link.send_message(client->take_cost());
       client->acknowledge_checkpoint(position);
     }
     if (command.is_stop_requested) client->request_stop();

@@ -110,10 +110,6 @@ struct StandbyReady {
   std::uint64_t epoch = 0;       ///< In which this process has executed up to `position`, or 0.
   bool is_at_checkpoint = true;  ///< False if the checkpoint of a follower was already deleted.
 };
-/// Follows each acknowledgement of a checkpoint.
-struct CheckpointCost {
-  Duration cpu_time{0};  ///< For all checkpoints of the epoch.
-};
 using ProgramMessage =
     std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
                  RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost>;

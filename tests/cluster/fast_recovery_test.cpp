@@ -60,12 +60,20 @@ TEST(CheckpointSchedule, KeepsTheCostWithinItsBound) {
   EXPECT_TRUE(schedule.take_request(29s, 1ms));
 }
 
+TEST(CheckpointSchedule, ShortensTheIntervalWhileFailuresAreFrequent) {
+  CheckpointSchedule schedule(0s, 20s);
+  EXPECT_FALSE(schedule.take_request(1900ms, 100ms));
+  EXPECT_TRUE(schedule.take_request(2100ms, 100ms));
+}
+
 TEST(CheckpointCostMeter, IgnoresOneOutlierAndScalesWithTheShareOfACore) {
-  CheckpointCostMeter meter(50, 1s);
+  CheckpointCostMeter meter(50);
   EXPECT_GT(meter.get_cost(128 << 20), 500ms);
-  meter.add_checkpoint(1010ms);
-  meter.add_checkpoint(3s);
+  meter.add_checkpoint({10ms, 0ms});
+  meter.add_checkpoint({3s, 0ms});
   EXPECT_EQ(meter.get_cost(128 << 20), 24ms);
+  meter.add_checkpoint({10ms, 90ms});
+  EXPECT_EQ(meter.get_cost(128 << 20), 90ms);
 }
 
 /// Nodes 0 to 3 are the workers, and 4 and 5 the spares. Returns no workers unless `leader` requests a succession.
