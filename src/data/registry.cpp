@@ -167,6 +167,7 @@ void Registry::destroy_field(Handle handle) {
 void Registry::destroy_subset(Handle handle) {
   subsets_.unpin(find_subset_key(handle));
   subset_handles_.erase(handle);
+  trim_subsets(~std::size_t{0});  // Retires the subset if it is not worth retaining.
 }
 
 std::vector<Handle> Registry::list_live_fields() const {

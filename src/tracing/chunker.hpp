@@ -23,9 +23,14 @@ class Chunker {
 
   /// Returns whether `token` is the last of its chunk. The caller then calls start_chunk.
   bool append(std::uint64_t token, std::uint64_t weight) {
+    return append(token, weight, [] { return true; });
+  }
+  /// Loops are separated only if `may_recur()` is true for the chunk, since short chunks cost more to analyze.
+  template <class Predicate>
+  bool append(std::uint64_t token, std::uint64_t weight, const Predicate& may_recur) {
     weight_ += weight;
     if (++length_ >= limits_.max_length) return true;
-    if (limits_.separates_loops && is_loop_boundary(token)) return true;
+    if (limits_.separates_loops && is_loop_boundary(token) && may_recur()) return true;
     if (weight_ < limits_.min_weight) return false;
     // A short loop may hold no token whose hash is a boundary. Cutting where the previous chunk ended keeps its chunks
     // in phase, where cuts at the maximum length would drift.

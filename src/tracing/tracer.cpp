@@ -44,12 +44,19 @@ bool has_fragment_at(const Trace* trace, std::size_t index, EntryReference<Fragm
 }
 
 /// Such a launch never matches again.
-bool has_freed_key(const Registry& registry, LaunchView launch) {
+bool has_retired_key(const Registry& registry, LaunchView launch) {
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
     const AccessWord access = launch.get_access(index);
-    if (!registry.has_field(access.get_field_key()) || !registry.has_subset(access.get_subset_key())) return true;
+    if (registry.is_field_retired(access.get_field_key()) || registry.is_subset_retired(access.get_subset_key()))
+      return true;
   }
   return false;
+}
+
+bool is_obsolete(const Registry& registry, std::span<const std::uint64_t> launches) {
+  bool result = false;
+  for_each_launch(launches, [&](LaunchView launch) { result = result || has_retired_key(registry, launch); });
+  return result;
 }
 
 }  // namespace
@@ -90,14 +97,20 @@ Tracer::Tracer(const Registry& registry, const TileMap& tile_map, const NodeLayo
   cursor_ = &no_prediction;
 }
 
+bool Tracer::may_draft_recur() {
+  is_draft_obsolete_ = is_draft_obsolete_ || (registry_.has_retired_keys() && is_obsolete(registry_, draft_.words));
+  return !is_draft_obsolete_;
+}
+
 bool Tracer::add_to_draft(LaunchView launch) {
   const std::uint64_t token = compute_token(registry_, launch);
   draft_.add_launch(launch, token);
   draft_.last_token = options_.is_hash_constant ? 1 : token;
   draft_.ends_with_output = launch.has_output();
   draft_buffer_bytes_ += (estimate_buffer_bytes(registry_, launch) + 1) * launch.get_point_count();
-  return fragment_chunker_.append(draft_.last_token, launch.get_position_count()) ||
-         draft_buffer_bytes_ >= max_fragment_buffer_bytes;
+  return fragment_chunker_.append(draft_.last_token, launch.get_position_count(), [this] {
+    return may_draft_recur();
+  }) || draft_buffer_bytes_ >= max_fragment_buffer_bytes;
 }
 
 void Tracer::abandon_prediction() {
@@ -125,7 +138,7 @@ std::uint64_t Tracer::encode_owner(LaunchView launch) const {
 void Tracer::update_owners(Fragment& fragment) const {
   fragment.owner_version = owner_version_;
   for_each_launch(fragment.get_launches(), [&](LaunchView launch) {
-    if (has_freed_key(registry_, launch)) return;
+    if (has_retired_key(registry_, launch)) return;
     std::uint64_t& action = fragment.words[launch.get_next() - 1 - fragment.words.data()];
     action = (action & ~owner_mask) | encode_owner(launch);
   });
@@ -142,8 +155,9 @@ Action Tracer::append_launch(LaunchView launch, bool is_last) {
 
 Fragment& Tracer::store_draft() {
   abandon_prediction();
+  const bool may_store = options_.is_enabled && may_draft_recur();
   draft_.words.push_back(0);
-  if (!options_.is_enabled) return draft_;
+  if (!may_store) return draft_;
   draft_.hash = options_.is_hash_constant ? 1 : detail::mix_hash(draft_.digest, draft_.words.size());
   draft_.bytes = sizeof(Fragment) + draft_.words.size() * sizeof(std::uint64_t);
   draft_.owner_version = owner_version_;
@@ -251,6 +265,7 @@ void Tracer::end_trace(Occurrence& occurrence) {
 
 void Tracer::reset_draft() {
   draft_buffer_bytes_ = 0;
+  is_draft_obsolete_ = false;
   auto words = std::move(draft_.words);
   words.clear();
   draft_ = Fragment();
@@ -283,12 +298,7 @@ void Tracer::clear() {
 }
 
 void Tracer::remove_obsolete_fragments() {
-  fragments_.evict_if([this](const Fragment& fragment) {
-    bool is_obsolete = false;
-    for_each_launch(fragment.get_launches(),
-                    [&](LaunchView launch) { is_obsolete = is_obsolete || has_freed_key(registry_, launch); });
-    return is_obsolete;
-  });
+  fragments_.evict_if([this](const Fragment& fragment) { return is_obsolete(registry_, fragment.get_launches()); });
 }
 
 }  // namespace reprise

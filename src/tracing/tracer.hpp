@@ -76,6 +76,7 @@ class Tracer {
 
  private:
   void abandon_prediction();
+  bool may_draft_recur();
   /// The owner and the local bit of an action.
   [[nodiscard]] std::uint64_t encode_owner(LaunchView launch) const;
   [[gnu::noinline]] void update_owners(Fragment& fragment) const;
@@ -103,7 +104,8 @@ class Tracer {
   Chunker fragment_chunker_;
   Fragment* predicted_ = nullptr;  ///< While set, the unreleased launches are its words up to the cursor.
   bool is_mispredicted_ = false;
-  Fragment draft_;  ///< Otherwise they are here.
+  Fragment draft_;                  ///< Otherwise they are here.
+  bool is_draft_obsolete_ = false;  ///< It is known to hold a retired key.
   std::size_t draft_buffer_bytes_ = 0;
   EntryReference<Fragment> previous_;
   bool is_call_anticipated_ = false;
