@@ -84,6 +84,7 @@ class Messenger {
   bool poll_quickly();
   [[nodiscard]] bool needs_socket_polls() const { return needs_socket_polls_; }
 
+  [[nodiscard]] bool has_deferred_messages() const { return deferred_bytes_ != 0; }
   /// Bytes that wait for credit or for the transport.
   [[nodiscard]] std::size_t get_backlog_bytes() const {
     return deferred_bytes_ + outbox_.get_queued_bytes() + transport_.get_queued_bytes();

@@ -292,6 +292,11 @@ class ParallelBackend final : public Backend {
     if (load_monitor_) load_monitor_->close();
     if (const auto controller = std::move(placement_controller_)) controller->close();
     checkpointer_->finish_run(std::move(final_metadata));
+    // The last result may still wait for a child's credit, and the child waits for that result.
+    const Duration deadline = stream_.context.clock->get_time() + drain_timeout;
+    block_until([&] {
+      return !engine_->get_messenger().has_deferred_messages() || stream_.context.clock->get_time() >= deadline;
+    });
     drain_messages(drain_timeout);
     engine_->get_executor().stop();
     stream_.finish();
