@@ -37,6 +37,7 @@ int main(int /*argument_count*/, char** arguments) {
     if (scenario == "unused_future") runtime.launch<copy_tile>(first);
     if (scenario == "gather") runtime.launch<add_last_value>(last, gather_tiles());
     if (scenario == "reduction") runtime.launch_at<increment_tile>(Placement{3, 4}, first);
+    if (scenario == "index_reduction") runtime.launch_index<increment_tile>(tile_count, whole);
     if (scenario == "temporary") {
       const Partition partition = runtime.create_partition(250'000 + 8 * step, 1);
       const auto temporary = runtime.create_field<double>("temporary", partition);

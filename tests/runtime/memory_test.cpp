@@ -27,8 +27,8 @@ INSTANTIATE_TEST_SUITE_P(, PeakMemory,
                          ::testing::Values(Scenario{"read", "1", 140}, Scenario{"write", "8", 200},
                                            Scenario{"write_one_tile", "4", 180}, Scenario{"argument", "150", 200},
                                            Scenario{"future", "150", 200}, Scenario{"unused_future", "150", 200},
-                                           Scenario{"reduction", "150", 250}, Scenario{"gather", "8", 600},
-                                           Scenario{"temporary", "400", 300}),
+                                           Scenario{"reduction", "150", 250}, Scenario{"index_reduction", "1", 450},
+                                           Scenario{"gather", "8", 600}, Scenario{"temporary", "400", 300}),
                          [](const auto& information) { return information.param.name; });
 
 }  // namespace
