@@ -31,7 +31,7 @@ interface
     type(*), intent(inout) :: values(..)
   end subroutine
 
-  ! Assigns values that the program holds. Does not block.
+  ! Assigns values that the program holds. Blocks only for 8 MiB or more in one tile.
   subroutine reprise_write_field(field, subset, values) bind(c, name='reprise_fortran_write_field')
     import
     type(reprise_field), value :: field

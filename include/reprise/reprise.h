@@ -181,7 +181,7 @@ void reprise_destroy_field(reprise_field field);
 
 /// Blocks, and stores the current values on every node.
 void reprise_read_field(reprise_field field, reprise_subset subset, reprise_value values);
-/// Assigns values that the program holds. Does not block.
+/// Assigns values that the program holds. Blocks only for 8 MiB or more in one tile.
 void reprise_write_field(reprise_field field, reprise_subset subset, reprise_value values);
 /// Blocks, and returns a hash of the bytes of all live fields in creation order.
 uint64_t reprise_compute_checksum(void);

@@ -97,7 +97,7 @@ class Runtime {
     read_dynamic(access.field, access.subset, std::as_writable_bytes(std::span(values)), site);
     return values;
   }
-  /// Assigns values that the program holds. Does not block.
+  /// Assigns values that the program holds. Blocks only for 8 MiB or more in one tile.
   template <class T>
   void write(Access<T> access, std::type_identity_t<std::span<const T>> values,
              CallSite site = CallSite::get_current()) {
