@@ -43,6 +43,7 @@ void CriticalPath::assign_priorities(std::optional<std::uint64_t> awaited_positi
   future_priorities_.clear();
   sends_.clear();
   if (awaited_position) future_priorities_[*awaited_position] = awaited_priority;
+  std::int32_t highest_priority = 0;
   for (std::size_t offset = scratch_.size(); offset-- != 0;) {
     Operation& operation = scheduler_.get_operation(first + offset);
     if (operation.is_finished()) continue;
@@ -59,11 +60,17 @@ void CriticalPath::assign_priorities(std::optional<std::uint64_t> awaited_positi
     } else if (operation.plan->kind != OperationKind::snapshot) {
       raise_priority(receive_priorities_[operation.plan->slice->tile->field], priority);
     }
+    // Nothing else would bound the delay of an operation that no message follows. A busy node would postpone it, and
+    // with it every time mark and checkpoint, until it had run all later operations.
+    const bool precedes_send = scratch_[offset].precedes_send || sent_field != nullptr;
+    if (!precedes_send) raise_priority(priority, highest_priority - message_path_length);
+    raise_priority(highest_priority, priority);
     operation.priority.store(priority, std::memory_order_relaxed);
     for (const std::uint32_t distance : operation.get_distances()) {
       if (distance > offset) continue;
       Scratch& predecessor = scratch_[offset - distance];
       raise_priority(predecessor.priority, priority);
+      predecessor.precedes_send |= precedes_send;
       if (sent_field != nullptr) predecessor.sent_field = sent_field;
     }
   }

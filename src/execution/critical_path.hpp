@@ -45,6 +45,7 @@ class CriticalPath {
     std::int32_t priority = 0;
     const LocalField* sent_field = nullptr;  ///< Set if a send of this field waits for the operation.
     std::int32_t send_priority = 0;          ///< The priority of that send.
+    bool precedes_send = false;              ///< Directly or not.
   };
 
   std::int32_t prioritize_task(const Operation& operation, Scratch& scratch);
