@@ -173,3 +173,12 @@ factor of 3 from the kernel. In the model a substep takes about 9 ns, since a ti
 The lagged wait first made 8 nodes slower than the release: 74 against 175 steps/s. A node with 20 steps in flight held
 the reduction's frame for 100 ms, while its peer's program was blocked on it. Bounding that hold by the cost of a send
 gave 240.
+
+On 64 separate machines, `--refine 5 --tiles 1024 --steps 700` ran at 36, 43 and 36 steps/s, migrations included, against
+the release's 25. Its tasks take 9.5 ms of each node's step. The implicit solver at `--refine 3` ran at 9.7 against 2.7.
+
+Steps ended in bursts there, with a median of 0 ms. An operation that no message follows had the lowest priority, and
+retirement is in order; with a floor under its priority the median was 13 ms. A log of the steps then showed every tenth
+one at about 120 ms: the time series waited for its sum, which was held at each level of the tree. The sum is now stored
+40 steps later, and a hold with no transfer to join is shorter. Wrong guess: that holds on idle nodes were the cause.
+Limiting them to 8 flush costs gave 34 steps/s against 36.

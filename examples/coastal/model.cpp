@@ -50,7 +50,7 @@ double Model::initialize_state() {
     const std::optional<state::LoadedRun> run = state::load_run(runtime_, mesh_.fields, fields, options_.initial_state);
     progress = run ? run->progress : state::load_store(runtime_, mesh_.fields, fields, options_.initial_state);
     if (run && run->needs_tracer_step) tracers_.advance_step(get_flow());
-    step_ = progress.step;
+    step_ = first_step_ = progress.step;
     solver_.set_time(progress.time);
     solver_.get_step_control().restore_state(progress.step_control);
   }
@@ -91,12 +91,10 @@ void Model::advance_step() {
 }
 
 void Model::write_final_outputs() {
-  if (step_ == 0 || step_ % options_.snapshot_interval != 0) write_snapshot();
-  if (step_ == 0 || step_ % diagnostics::dump_interval != 0) {
-    diagnostics_.write_series(step_);
-  } else {
-    diagnostics_.dump_transect(step_, get_flow());
-  }
+  if (step_ == first_step_ || step_ % options_.snapshot_interval != 0) write_snapshot();
+  diagnostics_.complete_samples(0);
+  diagnostics_.write_series(step_);
+  if (step_ > 0 && step_ % diagnostics::dump_interval == 0) diagnostics_.dump_transect(step_, get_flow());
 }
 
 void Model::write_snapshot() {

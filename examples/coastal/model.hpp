@@ -56,6 +56,7 @@ class Model {
   solver::Solver solver_;
   tracers::Tracers tracers_;
   std::uint64_t step_ = 0;
+  std::uint64_t first_step_ = 0;
   reprise::Handle first_flow_level_ = get_flow().flow.handle;
   reprise::Handle first_mass_level_ = get_masses().handle;
   double start_date_;

@@ -54,10 +54,10 @@ TEST(Forcing, EquivalentFormsGiveTheSameRecords) {
         "# the time and the tide\nelevation,time\n0,0\n0.762,7200\n", "time_h,water_level_cm\n0,0\n2,76.2\n",
         "minutes,Level [ft]\n0,0\n120,2.5\n",
         "time,sea_level\nUTC,mm\n2024-02-29T23:00:00Z,0\n2024-03-01T02:00:00+01:00,762\n",
-        "Date Time, Water Level, Sigma, O or I (for verified), F, R, L, Quality \n"
-        "2024-03-01 00:00,0.000,0.030,0,0,0,0,v\n2024-03-01 02:00,0.762,,0,0,0,0,v\n",
-        "Date,Time (GMT),Predicted (ft),Preliminary (ft),Verified (ft)\n"
-        "2024/03/01,23:00,1,-,0\n2024/03/02,01:00,1,-,2.5\n",
+        ("Date Time, Water Level, Sigma, O or I (for verified), F, R, L, Quality \n"
+         "2024-03-01 00:00,0.000,0.030,0,0,0,0,v\n2024-03-01 02:00,0.762,,0,0,0,0,v\n"),
+        ("Date,Time (GMT),Predicted (ft),Preliminary (ft),Verified (ft)\n"
+         "2024/03/01,23:00,1,-,0\n2024/03/02,01:00,1,-,2.5\n"),
         "date,tide\n3/13/2024 0:00,0\n3/13/2024 2:00,0.762\n"}) {
     expect_records(text, {{0, 0}, {7200, 0.762}});
   }

@@ -17,6 +17,8 @@ using reprise::Read;
 constexpr double water_density = 1025;
 /// Bounds the memory of the time series. A multiple of `dump_interval`, so that a file is written when it is full.
 constexpr std::uint64_t steps_per_series_file = 10'000;
+/// The totals of a sample are stored this many samples later, so that no task waits for their reduction.
+constexpr std::size_t maximum_pending_sample_count = 4;
 
 /// A row holds the step, the time, the totals, and the flow at each station.
 std::size_t get_column_count(std::size_t station_count) { return 2 + Totals().size() + 3 * station_count; }
@@ -45,15 +47,19 @@ Totals sum_tile(Read<Flow> flow, Read<TracerMasses> masses, Read<Cell> cells) {
   return totals;
 }
 
-void append_row(reprise::ReadWrite<double> series, Read<Flow> stations, double time, const Totals& totals,
-                std::uint64_t step) {
+void append_row(reprise::ReadWrite<double> series, Read<Flow> stations, double time, std::uint64_t step) {
   auto column = series.subspan(get_row_index(step) * get_column_count(stations.size())).begin();
   *column++ = static_cast<double>(step);
   *column++ = time;
-  column = std::ranges::copy(totals, column).out;
+  column += Totals().size();
   for (const Flow& flow : stations) {
     column = std::ranges::copy(std::array{flow.elevation, flow.velocity_x, flow.velocity_y}, column).out;
   }
+}
+
+void store_totals(reprise::ReadWrite<double> series, const Totals& totals, std::uint64_t step,
+                  std::uint64_t station_count) {
+  std::ranges::copy(totals, &series[get_row_index(step) * get_column_count(station_count) + 2]);
 }
 
 void write_rows(Read<double> series, reprise::OutputFile output, std::uint64_t station_count, std::uint64_t first_row,
@@ -118,11 +124,20 @@ reprise::Future<Totals> Diagnostics::compute_totals(const FlowFields& flow, repr
 
 void Diagnostics::record_sample(std::uint64_t step, const FlowFields& flow, reprise::Field<TracerMasses> masses) {
   first_sample_step_ = std::min(first_sample_step_, step);
-  runtime_.launch<append_row>(series_[series_tiles_[0]], flow.flow[station_cells_], flow.time,
-                              compute_totals(flow, masses), step);
+  runtime_.launch<append_row>(series_[series_tiles_[0]], flow.flow[station_cells_], flow.time, step);
+  pending_totals_.emplace_back(step, compute_totals(flow, masses));
+  complete_samples(step % steps_per_series_file == 0 ? 0 : maximum_pending_sample_count);
+}
+
+void Diagnostics::complete_samples(std::size_t remaining_count) {
+  for (; pending_totals_.size() > remaining_count; pending_totals_.pop_front()) {
+    const auto& [step, totals] = pending_totals_.front();
+    runtime_.launch<store_totals>(series_[series_tiles_[0]], totals, step, station_count_);
+  }
 }
 
 void Diagnostics::write_series(std::uint64_t step) {
+  if (!pending_totals_.empty()) step = pending_totals_.front().first - 1;
   if (output_directory_.empty() || step < first_sample_step_) return;
   step -= step % sample_interval;
   const std::uint64_t first_step = std::max(first_sample_step_, get_first_step(step));

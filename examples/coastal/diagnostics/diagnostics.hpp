@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <deque>
 #include <filesystem>
 #include <vector>
 
@@ -30,7 +31,9 @@ class Diagnostics {
   reprise::Future<Totals> compute_totals(const FlowFields& flow, reprise::Field<TracerMasses> masses);
   /// Appends the totals and the stations to the time series. `step` is a multiple of `sample_interval`.
   void record_sample(std::uint64_t step, const FlowFields& flow, reprise::Field<TracerMasses> masses);
-  /// Writes the samples up to `step` that belong to the current file, series_FIRSTSTEP.csv.
+  /// Stores the totals of all samples but the last `remaining_count`.
+  void complete_samples(std::size_t remaining_count);
+  /// Writes the complete samples up to `step` that belong to the current file, series_FIRSTSTEP.csv.
   void write_series(std::uint64_t step);
   /// Reads the transect, which crosses many tiles, and writes dump_STEP.csv.
   void dump_transect(std::uint64_t step, const FlowFields& flow);
@@ -46,6 +49,7 @@ class Diagnostics {
   std::uint64_t first_sample_step_ = UINT64_MAX;
   reprise::Partition series_tiles_;
   reprise::Field<double> series_;
+  std::deque<std::pair<std::uint64_t, reprise::Future<Totals>>> pending_totals_;  ///< With their steps.
 };
 
 }  // namespace coastal::diagnostics
