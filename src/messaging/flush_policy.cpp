@@ -38,7 +38,10 @@ Duration FlushPolicy::get_hold_limit(const PendingFrame& frame, const Conditions
   if (frame.urgency == Urgency::urgent) return {};
   if (frame.urgency == Urgency::none) {
     // The slack is only this node's. The peer may already be blocked on the frame, and this node on the peer.
-    return conditions.has_slack ? std::min(slack_hold_factor * flush_cost, max_hold_duration) : Duration::zero();
+    if (!conditions.has_slack) return {};
+    // With no transfer to join, a hold only merges reductions, and each level of their tree adds one.
+    const Duration cost = execution_.find_highest_send_priority(frame.peer) ? flush_cost : frame_flush_.cost;
+    return std::min(slack_hold_factor * cost, max_hold_duration);
   }
   return can_piggyback(frame, conditions) ? std::min(piggyback_hold_factor * flush_cost, max_hold_duration)
                                           : Duration::zero();
