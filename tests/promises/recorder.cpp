@@ -92,7 +92,6 @@ class Recorder {
         table_(create_launch_table(options.tile_count, options.seed)),
         environment_{EventLog(options.record_directory), std::chrono::microseconds(options.task_microseconds)} {
     const std::size_t element_count = options.tile_count * tile_size;
-    environment_.log.append_event({"start", get_unix_time()});
     environment_.log.append_event({"program", options.step_count, element_count, describe_launches(table_)});
     tiles_ = runtime_.create_partition(element_count, options.tile_count);
     const reprise::Partition unaligned_tiles = runtime_.create_partition(element_count, options.tile_count - 1);
