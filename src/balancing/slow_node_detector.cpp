@@ -50,8 +50,9 @@ void SlowNodeDetector::end_period(const std::vector<double>& slowness) {
   slow_nodes_.clear();
   for (std::uint32_t index = 0; index < nodes_.size(); ++index) {
     const double busy_ratio = busy_shares[index] / median_share / std::max(1.0, task_counts[index] / median_task_count);
-    const double task_time_ratio =
-        busy_shares[index] / median_share * median_task_count / std::max(task_counts[index], 1e-9);
+    const double task_time_ratio = task_counts[index] == 0
+                                       ? max_slowdown
+                                       : busy_shares[index] / median_share * median_task_count / task_counts[index];
     const double slowdown = std::max(busy_ratio, std::min(get_slowness(index), task_time_ratio));
     const double lasting_slowdown = std::min(slowdown, std::exchange(nodes_[index], {.slowdown = slowdown}).slowdown);
     if (index != 0 && lasting_slowdown >= min_slowdown) slow_nodes_.push_back({index, to_percent(lasting_slowdown)});
@@ -63,6 +64,8 @@ void SlowNodeDetector::end_period(const std::vector<double>& slowness) {
   const double highest_share = std::ranges::max(busy_shares);
   double added_capacity = 0;
   for (SlowNode& node : slow_nodes_) {
+    // An emptied node's replacement takes its tiles from the busiest node.
+    if (task_counts[node.node_index] == 0) *std::ranges::max_element(busy_shares) = median_share;
     busy_shares[node.node_index] = median_share;
     added_capacity += (1 - 1 / get_slowness(node.node_index)) / static_cast<double>(nodes_.size());
     node.gain_percent = to_percent(highest_share - std::ranges::max(busy_shares) + added_capacity * median_share);
