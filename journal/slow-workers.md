@@ -1,5 +1,7 @@
 # Slow workers
 
+This is the restart-based policy of 0.2.0. fast-recovery.md describes its replacement.
+
 ## Problem
 
 Every step of the main job has halo rounds and a global reduction, so the slowest machine sets the rate. On 805 one-core
