@@ -34,7 +34,7 @@ inline std::vector<Member> list_available_spares(const EpochState& state) {
                std::ranges::count(state.lagging_spares, spare.node) !=
            0;
   });
-  std::ranges::stable_partition(spares, [&](const Member& spare) { return !state.history.is_slow(spare.node); });
+  std::ranges::stable_sort(spares, {}, [&](const Member& spare) { return state.history.is_slow(spare.node); });
   return spares;
 }
 
