@@ -93,7 +93,7 @@ bool Balancer::merge_window(const LoadWindow& window) {
          (balance_seconds > 0 || total_sample_count > 2 * min_sample_count * tile_count);
 }
 
-std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileMap& tile_map) {
+std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileMap& tile_map, double field_bytes) {
   if (!merge_window(window)) return {};
   const LoadWindow merged = std::exchange(merged_window_, {});
   if (++window_count_ == 1) return {};
@@ -108,6 +108,7 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   const double noise = model_.get_noise_seconds() * std::sqrt(2 * std::log(static_cast<double>(merged.nodes.size())));
   if (!trigger_.should_migrate({model_.get_elapsed_seconds(), current.get_run_seconds(), planned.get_run_seconds(),
                                 noise, static_cast<double>(merged.position_count), get_migration_size(current, planned),
+                                field_bytes / std::max(1.0, static_cast<double>(cost_model.work.size())),
                                 model_.has_stream_changed()})) {
     return {};
   }
@@ -124,10 +125,10 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
 Assignment Balancer::plan_assignment(const Assignment& current) {
   if (method_ == BalancingMethod::partition) return partition_graph(current);
   Assignment diffused = current;
-  diffuse_load(diffused, model_.get_noise_seconds() / 2);
+  diffuse_load(diffused, model_.get_noise_seconds());
   if (method_ == BalancingMethod::diffusion || window_count_ < next_partition_window_) return diffused;
   Assignment partitioned = partition_graph(current);
-  diffuse_load(partitioned, model_.get_noise_seconds() / 2);
+  diffuse_load(partitioned, model_.get_noise_seconds());
   if (diffused.get_run_seconds() - partitioned.get_run_seconds() > min_partition_gain * diffused.get_run_seconds()) {
     return partitioned;
   }

@@ -13,8 +13,9 @@ class Balancer {
  public:
   explicit Balancer(BalancingMethod method = BalancingMethod::combined) : method_(method) {}
 
-  /// Returns the moves to make now. `tile_map` was in effect during the window.
-  std::vector<TileMove> add_window(const LoadWindow& window, const TileMap& tile_map);
+  /// Returns the moves to make now. `tile_map` was in effect during the window, and the live fields have `field_bytes`
+  /// in total.
+  std::vector<TileMove> add_window(const LoadWindow& window, const TileMap& tile_map, double field_bytes);
   /// The last moves have delayed the run by `seconds`.
   void record_migration(double seconds);
 

@@ -12,6 +12,9 @@ constexpr double work_weight = 0.4;
 constexpr double node_weight = 0.5;
 /// A node's slowness returns to 1 with this time constant unless moves confirm it, so an emptied node is tried again.
 constexpr double slowness_decay_seconds = 120;
+/// A node that seems faster is taken to have light tiles, so that it receives work in steps instead of too much at
+/// once.
+constexpr double min_slowness = 0.8;
 /// A phase with a smaller share of the work is balanced together with the largest one.
 constexpr double min_phase_share = 0.1;
 /// The edges of a tile with more neighbours, such as one that all tasks read, are cut under any assignment.
@@ -190,6 +193,8 @@ void LoadModel::update_noise() {
 }
 
 void LoadModel::update_speeds() {
+  // The noisier the speeds, the less one window says about the next.
+  const double weight = node_weight / std::clamp(20 * noise_seconds_ / elapsed_seconds_, 1.0, 4.0);
   WeightedValues ratios;
   for (Node& node : nodes_) {
     ratios.clear();
@@ -202,7 +207,7 @@ void LoadModel::update_speeds() {
     const double slowness = node.slowness.get_value();
     node.latest_slowness =
         ratios.empty() ? slowness : std::clamp(get_weighted_median(ratios), slowness / 8, slowness * 8);
-    node.slowness.add_sample(node.latest_slowness, node_weight);
+    node.slowness.add_sample(node.latest_slowness, weight);
   }
 }
 
@@ -240,7 +245,7 @@ void LoadModel::correct_speeds_by_moves() {
     corrections[tile.previous_node] -= weight * error;
   }
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
-    corrections[index] = std::exp(corrections[index]);
+    corrections[index] = std::max(std::exp(corrections[index]), min_slowness / nodes_[index].slowness.get_value());
     nodes_[index].slowness.scale(corrections[index]);
     nodes_[index].latest_slowness *= corrections[index];
   }

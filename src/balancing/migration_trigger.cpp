@@ -11,6 +11,8 @@ constexpr double min_gain_share = 0.015;
 /// The filtered speeds of the nodes follow a change within this many windows.
 constexpr std::uint32_t evaluation_window_count = 3;
 constexpr double unrealized_share_decay = 0.98;
+/// The next checkpoint saves a moved tile again, its constant fields too. A migration's duration leaves that out.
+constexpr double saved_bytes_per_second = 50e6;
 
 }  // namespace
 
@@ -28,7 +30,9 @@ bool MigrationTrigger::should_migrate(const Plan& plan) {
   total_excess_gain_ += excess_gain;
   // Task counts are not subject to the noise of the timings.
   const bool is_certain = plan.has_stream_changed || total_excess_gain_ >= 2 * plan.noise_seconds;
-  if (lost_seconds_ < plan.migration_size * unit_migration_seconds_ || !is_certain) return false;
+  if (lost_seconds_ < plan.migration_size * (unit_migration_seconds_ + plan.tile_bytes / saved_bytes_per_second) ||
+      !is_certain)
+    return false;
   lost_seconds_ = total_excess_gain_ = 0;
   last_plan_ = plan;
   remaining_evaluation_windows_ = evaluation_window_count;

@@ -15,6 +15,7 @@ class MigrationTrigger {
     double noise_seconds = 0;   ///< The gain that measurement errors alone would suggest.
     double position_count = 0;  ///< Of the window.
     double migration_size = 1;  ///< Proportional to the cost.
+    double tile_bytes = 0;      ///< The mean over the tiles, for all their fields.
     bool has_stream_changed = false;
   };
 

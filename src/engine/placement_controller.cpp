@@ -15,6 +15,15 @@ constexpr int planning_factor = 50;
 
 double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
+double count_field_bytes(const Registry& registry) {
+  std::size_t bytes = 0;
+  for (const Handle handle : registry.list_live_fields()) {
+    const FieldEntry& field = registry.get_field(registry.find_field_key(handle));
+    bytes += field.offsets.back() * field.type.size;
+  }
+  return static_cast<double>(bytes);
+}
+
 }  // namespace
 
 PlacementController::PlacementController(Stream& stream, LoadMonitor& monitor, Migrator& migrator)
@@ -63,7 +72,8 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   }
   if (stream_.context.options.is_placement_static) return;
   if (stream_.tile_map.get_version() != requested_map_version_) return;
-  const std::vector<TileMove> moves = balancer_.add_window(window, stream_.tile_map);
+  const std::vector<TileMove> moves =
+      balancer_.add_window(window, stream_.tile_map, count_field_bytes(stream_.registry));
   if (!moves.empty()) {
     TileMap target = stream_.tile_map;
     target.apply_moves(moves);

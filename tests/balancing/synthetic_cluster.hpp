@@ -34,7 +34,7 @@ class SyntheticCluster {
 
   void run_windows(int window_count) {
     for (int index = 0; index < window_count; ++index) {
-      const std::vector<TileMove> moves = balancer_.add_window(measure_window(), tile_map_);
+      const std::vector<TileMove> moves = balancer_.add_window(measure_window(), tile_map_, 0);
       tile_map_.apply_moves(moves);
       if (!moves.empty()) balancer_.record_migration(step_seconds_);
       moved_tile_count += moves.size();
