@@ -117,6 +117,9 @@ void ProgramIdentity::add_components_of_checkpoint(ComponentHashes components, s
     return is_resume && (options_.is_changed_program_accepted ? kind != ComponentKind::input_file
                                                               : kind == ComponentKind::support_code);
   });
+  // No option accepts a changed input file.
+  merge_components({components.lower_bound({ComponentKind::input_file, ""}), components.end()},
+                   "the checkpoint and this process");
   try {
     merge_components(components, "the checkpoint and this process");
   } catch (const Error& error) {

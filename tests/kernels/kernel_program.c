@@ -35,6 +35,7 @@ static void measure_tile(const reprise_task* task) {
 
 int main(void) {
   reprise_initialize();
+  if (getenv("INPUT_FILE") != NULL) reprise_declare_input_file(getenv("INPUT_FILE"));
   const reprise_partition* tiles = reprise_create_partition(32, 8);
   const reprise_field values = reprise_create_field("values", tiles, REPRISE_DOUBLE, 1);
   const reprise_task_type* task = reprise_define_task_with_result("measure_tile", measure_tile, REPRISE_DOUBLE, 1);
@@ -49,5 +50,6 @@ int main(void) {
     reprise_wait(sum, REPRISE_VALUE(value));
     total += value;
   }
+  reprise_request_named_checkpoint("end", NULL);
   printf("%g %d\n", total, (int)build_count);
 }

@@ -69,8 +69,11 @@ program kernel_program
   type(reprise_future) :: results, combined
   real(c_double) :: total, value
   integer :: step, thread_count
+  character(1024) :: input_path
 
   call reprise_initialize()
+  call get_environment_variable('INPUT_FILE', input_path)
+  if (input_path /= '') call reprise_declare_input_file(input_path)
   tiles = reprise_create_partition(32, 8)
   accesses(1) = reprise_access(reprise_create_field('values', tiles, reprise_real64), tiles%tile_list, reprise_write)
   if (command_argument_count() > 0) then
@@ -89,6 +92,7 @@ program kernel_program
       call reprise_wait(combined, value)
       total = total + value
     end do
+    call reprise_request_named_checkpoint('end  ')
     print '(i0, 1x, i0)', nint(total), build_count
   end if
   call reprise_finish()

@@ -25,6 +25,23 @@ TEST(Kernel, BuildsEachTilesCacheOnlyWhenItsInputsChangeAndExcludesOtherTasks) {
   }
 }
 
+TEST(Kernel, CAndFortranDeclareInputFilesAndNameCheckpoints) {
+  for (const char* extension : {"c", "f90"}) {
+    const TemporaryDirectory directory;
+    const Arguments options{"--nodes", "2", "--workers", "1", "--run-directory", directory / "run"};
+    const Arguments program{"env", "INPUT_FILE=" + (directory / "tide.txt").string(), get_kernel_program(extension)};
+    write_file(directory / "tide.txt", "1");
+    ASSERT_EQ(run_reprise(options, program).exit_status, 0);
+    const Arguments resume_options = concatenate(options, {"--resume-from", "end"});
+    EXPECT_EQ(run_reprise(resume_options, program).standard_output, "1280 0\n");
+    write_file(directory / "tide.txt", "2");
+    const RunResult result = run_reprise(resume_options, program);
+    EXPECT_EQ(result.exit_status, 1);
+    EXPECT_THAT(result.standard_error, HasSubstr("tide.txt"));
+    EXPECT_THAT(result.standard_error, ::testing::Not(HasSubstr("--accept-changed-program")));
+  }
+}
+
 TEST(Kernel, CheckedModeFillsScratchMemoryWithNan) {
   EXPECT_THAT(
       run_reprise({"--checked", "--workers", "1"}, {get_kernel_program("cpp"), "uninitialized"}).standard_output,
