@@ -100,3 +100,10 @@ checkpoint, and it matters only if a step is shorter than one pass over the node
 
 A tile of several blocks was assembled in a string, which doubled the memory of a node with one large tile. Blocks now go
 straight into the field. An agent verifies a pack in chunks instead of reading all 8 MiB.
+
+## The first checkpoint
+
+It holds all constant fields, and the run has no protection before it, so it is no longer paced. With 384 MB on 3 busy one-core
+nodes at load average 35, it was acknowledged after 2.7 and 3.4 s, against 5.0 s in 0.2.0, and 0.7 to 0.9 s for `dd` with fsync of
+the three copies. The figure includes the start of etcd. Holders have since begun their writeback after each MiB, which was not
+measured by itself. After a restart, restored blocks count as unchanged, so constant fields are not written again.
