@@ -18,7 +18,8 @@ kind of value on a field of 64 MiB in 16 tiles, on 4 nodes. Peak MiB of the larg
 | `growing_temporaries 500`; `4000` (one node) | 464; 4,100 | 82; 97 | Freed tiles return their pages |
 
 The direct read takes the same two positions, digest terms and log entry as the launch and the wait that it replaces. The
-sequential mode still issues those, and a test resumes each mode from the other's checkpoint. If a checkpoint lies
+sequential mode still issues those, and a test resumes each mode from the other's checkpoint. A run directory of 3b7f069
+with a write and a read of 24 MiB also resumed with the right checksum. If a checkpoint lies
 between the two positions, the resume issues them too.
 
 ## Audited and left

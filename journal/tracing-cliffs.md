@@ -78,7 +78,8 @@ table, which is before that change. The rest is cache misses on 2 MB of data and
 The profile is flat: interning is 8%, and an analyzed launch alone takes 0.7 us on this machine.
 
 In `time_series` the new loop rule made fragments of three launches that could never recur, and stored them. A fragment
-with a retired key is now neither split nor stored: 0.72 s more than `time_series 1` became 0.40 s.
+with a retired key is now neither split nor stored: 0.72 s more than `time_series 1` became 0.40 s. Three later
+pairs had ratios of 3.6, 2.0 and 1.8, but load inflated their denominators, so the target is not shown.
 
 ## New copies and index launches
 
@@ -101,5 +102,6 @@ points, once for each list.
 | Blocks of a tile that every task also reads whole | 186; 8,360 | 184; 739 |
 | Idle fields, with transient subsets | 4,100; 31,427 | 1,483; 2,608 |
 
-No cost of the 22 dimensions rises more than 3.2 times, with or without tracing. Runs on 3 nodes were too noisy to judge.
+No cost of the 22 dimensions rises more than 3.2 times, with or without tracing; the third row counts for each
+dependence. Runs on 3 nodes were too noisy to judge.
 Known and left: a task that reads what n others wrote has n edges, and one unstored fragment unlinks the rest of its trace.
