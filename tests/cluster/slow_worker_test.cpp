@@ -41,6 +41,14 @@ TEST(SlowNodeDetector, ListsANodeThatHasGivenTilesAwayButNeverNodeZero) {
   EXPECT_EQ(detector.get_slow_nodes()[0].gain_percent, 10);
 }
 
+TEST(SlowNodeDetector, ListsAnEmptiedNodeWhoseBusyTimeIsNoise) {
+  SlowNodeDetector detector;
+  for (int count = 0; count < 2; ++count)
+    add_period(detector, {{0.4, 10}, {-0.01, 0}, {0.8, 20}, {0.4, 10}, {0.4, 10}}, {1, 3, 1, 1, 1});
+  ASSERT_EQ(detector.get_slow_nodes().size(), 1);
+  EXPECT_GE(detector.get_slow_nodes()[0].gain_percent, 40);
+}
+
 TEST(SlowWorkerPolicyTest, ReplacesOnceTheHandoverIsRepaidAsFarAsSparesAllow) {
   EpochState state;
   state.spares = {{8, 0}};

@@ -11,6 +11,7 @@ contains
   subroutine fault_at_third_point(task)
     type(reprise_task), intent(in) :: task
     if (reprise_get_point(task) /= 3) return
+    print '(a)', 'the depth is -1'
     if (fault == 'crash') call abort_process()
     if (fault == 'stop') stop
     if (fault == 'fail') call reprise_fail_task(task, 'negative depth')

@@ -21,6 +21,13 @@ CommandResult run_with_stack_limit(const std::string& stack_limit, const std::st
                       directory / "run", "--", program, scenario});
 }
 
+TEST(TaskOutput, WhatAFortranTaskPrintsOnAnotherNodeBeforeItFailsReachesTheUser) {
+  for (const char* scenario : {"stop", "fail", "crash"}) {
+    const RunResult result = run_reprise({"--nodes", "2", "--workers", "1"}, {fortran_program, scenario});
+    EXPECT_THAT(result.standard_error, HasSubstr("the depth is -1")) << scenario;
+  }
+}
+
 TEST(WorkerStack, FollowsTheLimitOfTheMainThread) {
   for (const char* stack_limit : {"unlimited", "65536", "4000000000"}) {
     const CommandResult result = run_with_stack_limit(stack_limit, "3", "worker-stack");
