@@ -6,7 +6,6 @@
 #include "network/transport_factory.hpp"
 #include "output/cluster_outputs.hpp"
 #include "supervision/follower_service.hpp"
-#include "supervision/logging_transport.hpp"
 
 namespace reprise {
 namespace {
@@ -138,10 +137,7 @@ std::shared_ptr<Transport> connect_nodes(Platform& platform, const ProgramConfig
   options.on_connection_lost = [link](std::uint32_t peer, std::string_view reason) {
     link->send_message(UnreachablePeer{peer, reason == unreachable_timeout_reason, std::string(reason)});
   };
-  std::shared_ptr<Transport> transport =
-      create_transport(platform, platform.get_network().listen(config.listen_address), std::move(options));
-  const char* mode = std::getenv("REPRISE_MESSAGE_LOG");
-  return mode == nullptr ? transport : std::make_shared<LoggingTransport>(transport, mode, config.options.node_index);
+  return create_transport(platform, platform.get_network().listen(config.listen_address), std::move(options));
 }
 
 NodeContext create_worker_context(Platform& platform, const ProgramConfig& config,
