@@ -11,11 +11,25 @@ add_test(NAME Promises.CheckerRejectsCorruptedRecords
          COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py ${PROJECT_BINARY_DIR})
 add_test(NAME Promises.HoldUnderTheLauncher COMMAND ${drive_faults} --mode launcher --workers 2 --loop-state)
 add_test(NAME Promises.HoldOnSeparateNetworks COMMAND ${drive_faults} --mode machines)
-set_tests_properties(Promises.CheckerRejectsCorruptedRecords Promises.HoldUnderTheLauncher
-                     Promises.HoldOnSeparateNetworks PROPERTIES LABELS default TIMEOUT 600 SKIP_RETURN_CODE 77)
+set(drive_grid_faults ${drive_faults} --mode machines --grid --output-location)
+add_test(NAME Promises.HoldWithMigrationAndSharedOutput COMMAND ${drive_grid_faults} shared --nodes 3 --seed 5)
+add_test(NAME Promises.HoldWithMigrationAndCoordinatorOutput
+         COMMAND ${drive_grid_faults} coordinator --nodes 4 --seed 6 --standby follower --loop-state)
+add_test(NAME Promises.HoldWithMigrationAndLocalOutput COMMAND ${drive_grid_faults} local --seed 7 --loop-state)
+
+set(compare_runs ${python} ${CMAKE_CURRENT_SOURCE_DIR}/comparison_test.py ${PROJECT_BINARY_DIR})
+add_test(NAME Promises.HoldForHotStarts COMMAND ${compare_runs} -k hot_start)
+if(TARGET reprise_python)
+  add_test(NAME Promises.HoldForPython COMMAND ${compare_runs} -k python)
+  set_property(TEST Promises.HoldForPython PROPERTY ENVIRONMENT REPRISE_PYTHON=${Python_EXECUTABLE}
+               PYTHONPATH=$<TARGET_FILE_DIR:reprise_python_module>/..)
+endif()
+get_property(promise_tests DIRECTORY PROPERTY TESTS)
+set_tests_properties(${promise_tests} PROPERTIES LABELS default TIMEOUT 600 SKIP_RETURN_CODE 77)
 
 add_custom_target(promise_campaign
                   COMMAND ${drive_faults} --mode machines --nodes 8 --spares 1 --rounds 5 --seed 2 --loop-state
                   COMMAND ${drive_faults} --mode machines --nodes 5 --rounds 5 --seed 3 --workers 3
                   COMMAND ${drive_faults} --mode launcher --nodes 8 --rounds 5 --seed 4
+                  COMMAND ${drive_grid_faults} local --nodes 8 --rounds 5 --seed 8 --loop-state
                   DEPENDS promise_recorder reprise_cli USES_TERMINAL)

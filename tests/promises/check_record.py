@@ -2,13 +2,15 @@
 """Checks the record of one finished run against each promise. Exits with status 1 if any is violated."""
 
 import argparse
+import bisect
 import itertools
 import sys
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from feature_counts import FEATURES, count_features
 from model import SequentialModel
 from record import Log, Record, get_events, hash_content, read_record
 
@@ -38,7 +40,7 @@ class Checker:
                 yield f"{log.path}: the calls of step {step} differ from those of another process"
 
     def check_task_inputs(self) -> Iterator[str]:
-        for log, (position, digest) in get_events(self.record.programs, "task"):
+        for log, (position, digest, _) in get_events(self.record.programs, "task"):
             expected = self.model.task_digests[position:position + 1]
             if [digest] != expected:
                 yield f"{log.path}: the inputs of task {position} have digest {digest}, expected {expected}"
@@ -52,29 +54,44 @@ class Checker:
     def check_task_counts(self) -> Iterator[str]:
         positions: set[int] = set()
         for log in self.record.programs:
-            counts = Counter(position for position, _ in log.events["task"])
+            counts = Counter(position for position, _, _ in log.events["task"])
             positions.update(counts)
             yield from (f"{log.path}: task {position} ran {count} times"
                         for position, count in counts.items() if count > 1)
         if self.record.is_complete:
-            yield from (f"task {position} never ran"
-                        for position in range(len(self.model.task_digests)) if position not in positions)
+            yield from (f"task {position} never ran" for position, digest in enumerate(self.model.task_digests)
+                        if digest is not None and position not in positions)
+
+    def list_acknowledgements(self) -> list[tuple[Log, float, int]]:
+        """Returns the witness, the time and the position of each observed acknowledgement."""
+        return ([(log, event[0], event[1]) for log, event in get_events(self.record.programs, "acknowledgement")]
+                + [(log, event[0], event[2]) for log, event in get_events(self.record.commands, "status")])
 
     def check_acknowledgements(self) -> Iterator[str]:
         """No process that starts after an acknowledgement, on any node, runs a task that precedes the checkpoint."""
-        acknowledgements = [(log, event[0], event[1])
-                            for log, event in get_events(self.record.programs, "acknowledgement")]
-        acknowledgements += [(log, event[0], event[2]) for log, event in get_events(self.record.commands, "status")]
+        acknowledgements = self.list_acknowledgements()
         for log, (start_time,) in get_events(self.record.programs, "start"):
             if not log.has_progressed:
                 continue
-            first_position = min(position for position, _ in log.events["task"])
+            first_position = min(position for position, _, _ in log.events["task"])
             for witness, time, position in acknowledgements:
                 skew = 0 if witness.path.parent == log.path.parent else self.clock_skew_seconds
                 if position > first_position and time + skew < start_time:
                     yield (f"{log.path}: task {first_position} ran again, although {witness.path} saw the "
                            f"acknowledgement of position {position} {start_time - time:.3f} s before the start")
                     break
+
+    def check_task_times(self) -> Iterator[str]:
+        """The same promise for standbys and handovers, whose processes start before the acknowledgement."""
+        acknowledgements = sorted((time, position) for _, time, position in self.list_acknowledgements())
+        times = [time + self.clock_skew_seconds for time, _ in acknowledgements]
+        positions = list(itertools.accumulate((position for _, position in acknowledgements), max, initial=0))
+        for log in self.record.programs:
+            # A process of an obsolete epoch may run tasks, but receives no newer acknowledgement.
+            last_position = max((position for _, position in log.events["acknowledgement"]), default=0)
+            for position, _, time in log.events["task"]:
+                if position < (acknowledged := positions[bisect.bisect_left(times, time)]) < last_position:
+                    yield f"{log.path}: task {position} ran after position {acknowledged} was acknowledged"
 
     def check_resumed_positions(self) -> Iterator[str]:
         """The same promise by epoch numbers instead of clocks, with the positions that the runtime reports."""
@@ -143,7 +160,7 @@ class Checker:
         """Returns the first violations of each check."""
         checks: list[Callable[[], Iterator[str]]] = [
             self.check_stream, self.check_task_inputs, self.check_program_values, self.check_task_counts,
-            self.check_acknowledgements, self.check_resumed_positions, self.check_output_files,
+            self.check_acknowledgements, self.check_task_times, self.check_resumed_positions, self.check_output_files,
             self.check_standard_output, self.check_exit_statuses, self.check_replay]
         return {check.__name__: list(itertools.islice(check(), 5)) for check in checks}
 
@@ -164,12 +181,17 @@ class Checker:
         return ", ".join(f"{count} {name}" for name, count in counts.items())
 
 
-def check_directories(directories: list[Path], has_lost_records: bool = False, clock_skew_seconds: float = 0) -> bool:
+def check_directories(directories: list[Path], has_lost_records: bool = False, clock_skew_seconds: float = 0,
+                      required_features: Sequence[str] = ()) -> bool:
     checker = Checker(read_record(directories, has_lost_records), clock_skew_seconds)
     violations = checker.find_violations()
+    feature_counts = count_features(checker.record, checker.model)
+    violations["required features"] = [f"the record has no {name}" for name in required_features
+                                       if feature_counts[name] == 0]
     for name, messages in violations.items():
         print(f"{'FAILED' if messages else 'ok':6} {name}", *messages, sep="\n         ")
     print(checker.format_summary() + ("" if checker.record.is_complete else "; some records are lost"))
+    print(", ".join(f"{count} {name}" for name, count in feature_counts.items()))
     return not any(violations.values())
 
 
@@ -180,8 +202,10 @@ def main() -> int:
                         help="a machine was destroyed or lost power; implied if a directory does not exist")
     parser.add_argument("--clock-skew", type=float, default=0.25,
                         help="the largest difference between two machines' clocks, in seconds (default: 0.25)")
+    parser.add_argument("--require", action="append", choices=FEATURES, default=[],
+                        help="fail if the record has none of these; may be repeated")
     options = parser.parse_args()
-    return 0 if check_directories(options.directories, options.lost_records, options.clock_skew) else 1
+    return 0 if check_directories(options.directories, options.lost_records, options.clock_skew, options.require) else 1
 
 
 if __name__ == "__main__":

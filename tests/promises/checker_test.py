@@ -12,6 +12,7 @@ from typing import Any
 
 from check_record import Checker
 from deployment import STALL_TIMEOUT_SECONDS, Deployment, send_signal
+from feature_counts import count_features
 from record import read_record
 
 Event = list[Any]
@@ -24,8 +25,8 @@ class CheckerTest(unittest.TestCase):
     @classmethod
     def setUpClass(cls) -> None:
         directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        deployment = Deployment(directory, cls.build_directory, 2, None, ["--workers", "1"],
-                                ["--tiles", "8", "--steps", "200", "--task-us", "500"])
+        deployment = Deployment(directory, cls.build_directory, 2, None, ["--workers", "1", "--placement", "static"],
+                                ["--tiles", "8", "--steps", "200", "--task-us", "500", "--grid"])
         deployment.start_all_commands()
         cls.addClassCleanup(deployment.kill_commands, [0])
         deployment.wait_for_step(70)
@@ -69,7 +70,7 @@ class CheckerTest(unittest.TestCase):
         self.assertLessEqual({"check_stream", "check_exit_statuses"}, self.list_failed_checks())
 
     def test_rejects_a_stale_read_in_a_task(self) -> None:
-        self.replace_last_event(self.last_program, "task", lambda event: [[*event[:2], event[2] ^ 1]])
+        self.replace_last_event(self.last_program, "task", lambda event: [[*event[:2], event[2] ^ 1, event[3]]])
         self.assertEqual(self.list_failed_checks(), {"check_task_inputs"})
 
     def test_rejects_a_wrong_last_bit_in_the_program(self) -> None:
@@ -104,6 +105,31 @@ class CheckerTest(unittest.TestCase):
                        for event in map(json.loads, path.read_text().splitlines()) if event[:2] == ["task", 0]]
         self.append_events(self.last_program, first_tasks[0])
         self.assertEqual(self.list_failed_checks(), {"check_acknowledgements"})
+
+    def test_rejects_a_task_that_runs_after_its_checkpoint_is_acknowledged(self) -> None:
+        record = read_record([self.record], False)
+        time = min(event[0] for log in record.programs for event in log.events["acknowledgement"]) + 1e-6
+        for log in record.programs:
+            self.append_events(log.path, ["acknowledgement", 3e9, 10**9])
+        self.replace_events("program-*.jsonl",
+                            lambda event: [[*event[:3], time] if event[:2] == ["task", 0] else event])
+        self.assertEqual(self.list_failed_checks(), {"check_task_times"})
+
+    def test_rejects_a_task_that_runs_despite_its_predicate(self) -> None:
+        position = Checker(read_record([self.record], False), 0).model.task_digests.index(None)
+        self.append_events(min(self.record.glob("program-*.jsonl")), ["task", position, 0, 0])
+        self.assertEqual(self.list_failed_checks(), {"check_task_inputs"})
+
+    def test_rejects_a_store_with_a_wrong_or_missing_chunk(self) -> None:
+        chunk = self.record / "outputs/latest.zarr/grid/0.0"
+        chunk.write_bytes(chunk.read_bytes()[::-1])
+        self.assertEqual(self.list_failed_checks(), {"check_output_files"})
+        chunk.unlink()
+        self.assertEqual(self.list_failed_checks(), {"check_output_files"})
+
+    def test_counts_no_migration_for_a_recovery_with_static_placement(self) -> None:
+        checker = Checker(read_record([self.record], False), 0)
+        self.assertEqual(count_features(checker.record, checker.model)["migrations"], 0)
 
     def test_rejects_a_reported_position_before_the_acknowledgement(self) -> None:
         self.append_events(self.command, ["status", 2e9, 100, 5000], ["recovery", 101, 4999])

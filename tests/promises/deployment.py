@@ -10,6 +10,7 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 STALL_TIMEOUT_SECONDS = 180
 
@@ -89,12 +90,17 @@ class Deployment:
         self.secret_path.touch(0o600)
         self.secret_path.write_text(secrets.token_hex())
 
+    def get_wrapper(self, index: int) -> list[str]:
+        return self.network.get_wrapper(index) if self.network else []
+
+    def get_host_options(self, index: int) -> list[str]:
+        if not self.network:
+            return []
+        return ["--hosts", ",".join(self.network.hosts), "--index", str(index), "--secret-file", str(self.secret_path)]
+
     def start_command(self, index: int, *options: str) -> None:
-        wrapper, command = [], ["run", "--nodes", str(self.node_count)]
-        if self.network:
-            wrapper = self.network.get_wrapper(index)
-            command = ["node", "--hosts", ",".join(self.network.hosts), "--index", str(index),
-                       "--secret-file", str(self.secret_path)]
+        wrapper = self.get_wrapper(index)
+        command = ["node", *self.get_host_options(index)] if self.network else ["run", "--nodes", str(self.node_count)]
         record_directory = str(self.record_directories[index])
         self.observers[index] = subprocess.Popen(
             [*wrapper, sys.executable, "-B", str(Path(__file__).with_name("observe_command.py")), record_directory,
@@ -104,6 +110,14 @@ class Deployment:
     def start_all_commands(self, *options: str) -> None:
         for index in range(len(self.record_directories)):
             self.start_command(index, *options)
+
+    def collect_outputs(self) -> None:
+        collectors = [subprocess.Popen([*self.get_wrapper(index), self.reprise, "collect", "--run-directory",
+                                        self.get_run_directory(index), *self.get_host_options(index)], cwd=directory)
+                      for index, directory in enumerate(self.record_directories)]
+        exit_statuses = [collector.wait(STALL_TIMEOUT_SECONDS) for collector in collectors]
+        if any(exit_statuses):
+            raise RuntimeError(f"reprise collect exited with the statuses {exit_statuses}")
 
     def list_processes(self, index: int) -> dict[int, str]:
         """The processes of command `index`, without the observer's own."""
@@ -139,20 +153,28 @@ class Deployment:
     def get_node_directory(self, node: int) -> Path:
         return self.get_run_directory(node) / f"node-{node}"
 
-    def find_coordinator(self) -> int:
+    def list_statuses(self) -> list[Any]:
         results = [subprocess.run([self.reprise, "status", "--json", "--run-directory", self.get_run_directory(index)],
                                   capture_output=True, check=False) for index in self.observers]
-        statuses = [json.loads(result.stdout) for result in results if result.returncode == 0]
+        return [json.loads(result.stdout) for result in results if result.returncode == 0]
+
+    def list_active_programs(self) -> set[int]:
+        """The program processes of all nodes, without standbys."""
+        return {node["pid"] for status in self.list_statuses() for node in status["nodes"] if node["pid"]}
+
+    def find_coordinator(self) -> int:
+        statuses = self.list_statuses()
         return int(max(((status["epoch"], node["index"]) for status in statuses for node in status["nodes"]
                         if node["rank"] == 0), default=(0, 0))[1])
 
     def get_step(self) -> int:
-        """The highest step that the newest program of any directory has recorded."""
+        """The highest step that the latest program with tasks in any directory has recorded. Followers have none."""
         steps = [0]
         for directory in self.record_directories:
-            for path in sorted(directory.glob("program-*.jsonl"))[-1:]:
-                tail = path.read_bytes().rpartition(b'["step",')[2]
-                steps += [int(number) for number in tail[:20].split(b",")[:1] if number.isdigit() and b"\n" in tail]
+            paths = sorted(directory.glob("program-*.jsonl"), key=lambda path: path.stat().st_mtime, reverse=True)
+            content = next((content for content in map(Path.read_bytes, paths) if b'["task",' in content), b"")
+            tail = content.rpartition(b'["step",')[2]
+            steps += [int(number) for number in tail[:20].split(b",")[:1] if number.isdigit() and b"\n" in tail]
         return max(steps)
 
     def has_finished(self) -> bool:

@@ -14,6 +14,8 @@ from pathlib import Path
 
 from check_record import check_directories
 from deployment import STALL_TIMEOUT_SECONDS, BridgedNetwork, Deployment, send_signal, wait_until
+from feature_counts import FEATURES
+from observe_command import list_handovers
 
 EXIT_STATUS_SKIPPED = 77
 FAILURE_TIMEOUT_SECONDS = 1
@@ -56,6 +58,21 @@ class FaultInjector:
 
     def kill_program(self) -> None:
         send_signal(self.deployment.list_programs(self.choose_node()), signal.SIGKILL)
+
+    def kill_program_without_standby(self) -> None:
+        programs = self.deployment.list_programs(self.choose_node())
+        send_signal(list(self.deployment.list_active_programs().intersection(programs)), signal.SIGKILL)
+
+    def cause_handover(self) -> None:
+        """Pauses a worker until the others have moved on, and waits until it has a rank again."""
+        deployment = self.deployment
+        pids = list(deployment.list_node_processes(1))
+        send_signal(pids, signal.SIGSTOP)
+        deployment.wait_for_step(deployment.get_step() + STEPS_BETWEEN_FAULTS // 2)
+        send_signal(pids, signal.SIGCONT)
+        if not wait_until(lambda: any(map(list_handovers, deployment.directory.glob("record-*/*.stderr"))),
+                          STALL_TIMEOUT_SECONDS):
+            raise TimeoutError(f"node 1 did not rejoin within {STALL_TIMEOUT_SECONDS} s")
 
     def pause_program(self) -> None:
         self.pause_processes(self.deployment.list_programs(self.choose_node()))
@@ -138,13 +155,22 @@ class FaultInjector:
         self.deployment.start_all_commands("--resume")
 
 
+def list_required_features(options: argparse.Namespace) -> list[str]:
+    # With spares, a node that returns stays a spare.
+    return [name for name in FEATURES if options.grid and not (name == "handovers" and options.spares)]
+
+
 def run_with_faults(deployment: Deployment, options: argparse.Namespace) -> None:
     injector = FaultInjector(deployment, options.seed)
     # The run also advances while a fault lasts.
     step_count = (options.rounds * len(injector.list_faults()) + 2) * 2 * STEPS_BETWEEN_FAULTS
+    first_faults = [injector.kill_program_without_standby] if options.grid else []
+    if "handovers" in list_required_features(options):
+        first_faults.append(injector.cause_handover)
+    step_count += len(first_faults) * STEPS_BETWEEN_FAULTS
     deployment.recorder_options += ["--steps", str(step_count)]
     deployment.start_all_commands()
-    for fault in (fault for _ in itertools.count() for fault in injector.list_faults()):
+    for fault in itertools.chain(first_faults, (fault for _ in itertools.count() for fault in injector.list_faults())):
         if deployment.get_step() > step_count - 5 * STEPS_BETWEEN_FAULTS:
             break
         deployment.wait_for_step(deployment.get_step() + STEPS_BETWEEN_FAULTS + injector.random.randrange(10))
@@ -155,6 +181,16 @@ def run_with_faults(deployment: Deployment, options: argparse.Namespace) -> None
         raise TimeoutError(f"no command exited with status 0 within {STALL_TIMEOUT_SECONDS} s of the last steps")
     for observer in deployment.observers.values():
         observer.wait(STALL_TIMEOUT_SECONDS)
+    if options.output_location == "local":
+        deployment.collect_outputs()
+
+
+def share_output_directory(deployment: Deployment) -> None:
+    output_directory = deployment.directory / "outputs"
+    output_directory.mkdir()
+    for directory in deployment.record_directories:
+        directory.mkdir()
+        (directory / "outputs").symlink_to(output_directory)
 
 
 def parse_options() -> argparse.Namespace:
@@ -165,9 +201,13 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=5, help="at least 3; with --mode machines, spares included")
     parser.add_argument("--spares", type=int, default=0, help="as for reprise")
     parser.add_argument("--workers", type=int, default=1, help="as for reprise")
+    parser.add_argument("--standby", default="fork", help="as for reprise")
+    parser.add_argument("--output-location", default="auto", help="as for reprise")
     parser.add_argument("--rounds", type=int, default=1, help="the length of the run, in rounds of all fault kinds")
     parser.add_argument("--seed", type=int, default=1, help="selects the stream and the faults")
     parser.add_argument("--loop-state", action="store_true", help="the recorder registers its loop state")
+    parser.add_argument("--grid", action="store_true",
+                        help=f"as for the recorder; the record must have {', '.join(FEATURES)}")
     return parser.parse_args()
 
 
@@ -181,15 +221,19 @@ def main() -> int:
     directory = Path(tempfile.mkdtemp(prefix="reprise-promises-"))
     print(f"{directory} is kept if the check fails", flush=True)
     run_options = ["--workers", str(options.workers), "--spares", str(options.spares), "--option", "may_spin=false",
-                   "--failure-timeout", str(FAILURE_TIMEOUT_SECONDS), "--checkpoint-interval", "0.3"]
+                   "--failure-timeout", str(FAILURE_TIMEOUT_SECONDS), "--checkpoint-interval", "0.3",
+                   "--standby", options.standby, "--output-location", options.output_location]
     recorder_options = ["--tiles", str(4 * options.nodes), "--seed", str(options.seed), "--task-us", "400"]
+    recorder_options += ["--grid"] if options.grid else []
     deployment = Deployment(directory, options.build_directory.resolve(), options.nodes, network, run_options,
                             recorder_options + (["--loop-state"] if options.loop_state else []))
+    if options.output_location == "shared":
+        share_output_directory(deployment)
     try:
         run_with_faults(deployment, options)
     finally:
         deployment.kill_commands(list(deployment.observers))
-    if not check_directories(deployment.record_directories):
+    if not check_directories(deployment.record_directories, required_features=list_required_features(options)):
         return 1
     shutil.rmtree(directory)
     return 0

@@ -8,6 +8,8 @@ from collections.abc import Callable
 from typing import Any
 
 WORD_MASK = 2**64 - 1
+TILE_SIZE = 6
+GRID_WIDTH = 6
 FOLDS: dict[str, Callable[[float, float], float]] = {"sum": operator.add, "min": min, "max": max}
 
 
@@ -24,9 +26,14 @@ def derive_value(digest: int) -> float:
     return math.ldexp((digest >> 32) - 2147483648.5, digest % 64 - 32)
 
 
+def format_store(step: int, arrays: dict[str, list[float]]) -> str:
+    return f"{step} {sorted((name, get_bits(values)) for name, values in arrays.items())}"
+
+
 class SequentialModel:
     def __init__(self, element_count: int, launches: list[dict[str, Any]]) -> None:
-        self.task_digests: list[int] = []  # The inputs of each task, by position.
+        self.task_digests: list[int | None] = []  # The inputs of each task, by position; None if it is skipped.
+        self.grid_points: dict[int, tuple[int, int]] = {}  # The step and the tile of each grid task, by position.
         self.step_values: list[list[int]] = []  # What the waits and reads of each step return.
         self.output_versions: dict[str, list[str]] = {}  # The contents of each path, in program order.
         self.printed_lines: list[str] = []
@@ -34,6 +41,7 @@ class SequentialModel:
         self._launches = launches
         self._element_count = element_count
         self._fields = {field: [0.0] * element_count for field in range(4)}
+        self._grids = [[0.0] * element_count for _ in range(2)]  # In row-major order.
         self._results: list[float] = []
         self._total = 0.0
 
@@ -45,6 +53,15 @@ class SequentialModel:
                     for launch in self._launches[first:first + count]:
                         for point in range(len(launch["accesses"][0][2])):
                             self._run_task(launch, point, output_path)
+                case ["launch_on_grid", source, threshold]:
+                    for tile in range(self._element_count // TILE_SIZE):
+                        if abs(self._total) <= threshold:
+                            self.task_digests.append(None)
+                        else:
+                            self._run_grid_task(self._grids[source], self._grids[1 - source], tile)
+                case ["save_fields", path]:
+                    arrays = {"grid": self._grids[0], "unaligned": self._fields[2]}
+                    self.output_versions.setdefault(path, []).append(format_store(len(self.step_values), arrays))
                 case ["reduce", reduction, count]:
                     self._total = functools.reduce(FOLDS[reduction], self._results[-count:])
                     self._results.clear()
@@ -65,6 +82,21 @@ class SequentialModel:
                 case _:
                     raise ValueError(f"unknown call {call}")
         self.step_values.append(values)
+
+    def _run_grid_task(self, source: list[float], target: list[float], tile: int) -> None:
+        position = len(self.task_digests)
+        first_x, first_y = tile % 2 * 3, tile // 2 * 2
+        inputs = [source[y * GRID_WIDTH + x % GRID_WIDTH] if 0 <= y < len(source) // GRID_WIDTH else 0.0
+                  for y in range(first_y - 1, first_y + 3) for x in range(first_x - 1, first_x + 4)]
+        inputs += self._fields[3][tile * TILE_SIZE:(tile + 1) * TILE_SIZE]
+        digest = functools.reduce(mix_word, get_bits(inputs), mix_word(2, position))
+        self.task_digests.append(digest)
+        self.grid_points[position] = (len(self.step_values), tile)
+        for y in range(first_y, first_y + 2):
+            for x in range(first_x, first_x + 3):
+                digest = mix_word(digest, 0)
+                if (digest >> 8) % 4 != 0:
+                    target[y * GRID_WIDTH + x] = derive_value(digest)
 
     def _run_task(self, launch: dict[str, Any], point: int, output_path: str) -> None:
         position = len(self.task_digests)

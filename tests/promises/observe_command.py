@@ -8,6 +8,7 @@ That is standard output, `reprise status`, output files, the report and the exit
 import argparse
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -19,6 +20,12 @@ from typing import IO
 from record import hash_outputs
 
 POLL_INTERVAL_SECONDS = 0.25
+
+
+def list_handovers(log_path: Path) -> list[int]:
+    """Returns the position of each handover in the standard error of a command."""
+    text = log_path.read_text(errors="replace")
+    return [int(position) for position in re.findall(r"at the checkpoint at task (\d+), ", text)]
 
 
 class Observer:
@@ -66,6 +73,8 @@ class Observer:
         if process.returncode >= 0 and report_path.exists():
             for recovery in json.loads(report_path.read_text())["recoveries"]:
                 self.append_event("recovery", recovery["epoch"], recovery["resumed_position"])
+        for position in list_handovers(self.name.with_suffix(".stderr")):
+            self.append_event("handover", position)
         self.append_event("exit", time.time(), process.returncode)
         return process.returncode if process.returncode >= 0 else 128 - process.returncode
 

@@ -2,11 +2,16 @@
 
 import hashlib
 import json
+import math
+import os
+import struct
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
+
+from model import format_store
 
 
 @dataclass
@@ -31,9 +36,32 @@ def hash_content(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()[:16]
 
 
+def read_array(path: Path) -> list[float]:
+    """Reads an uncompressed Zarr array of doubles that is chunked along its first dimension only."""
+    element_count = math.prod(json.loads((path / ".zarray").read_bytes())["shape"])
+    chunks = sorted(path.glob("[0-9]*"), key=lambda chunk: int(chunk.name.partition(".")[0]))
+    return list(struct.unpack_from(f"<{element_count}d", b"".join(chunk.read_bytes() for chunk in chunks)))
+
+
+def read_store(path: Path) -> bytes:
+    """Reads one version of a store. A store that is replaced meanwhile is read again."""
+    while True:
+        descriptor = os.open(path, os.O_RDONLY)  # Prevents the reuse of the inode number.
+        try:
+            content = format_store(json.loads((path / ".zattrs").read_bytes())["step"],
+                                   {array.name: read_array(array) for array in path.glob("[!.]*")})
+        except (OSError, ValueError, struct.error) as error:
+            content = f"incomplete: {error}"
+        is_current = os.path.samestat(os.fstat(descriptor), path.stat())
+        os.close(descriptor)
+        if is_current:
+            return content.encode()
+
+
 def hash_outputs(directory: Path) -> dict[str, str]:
-    """Hidden files are temporary files, not final paths."""
-    return {f"outputs/{path.name}": hash_content(path.read_bytes()) for path in directory.glob("outputs/[!.]*")}
+    """Hidden files and the parts of an uncollected store are not final paths."""
+    return {f"outputs/{path.name}": hash_content(read_store(path) if path.is_dir() else path.read_bytes())
+            for path in directory.glob("outputs/[!.]*") if ".part-" not in path.name}
 
 
 def get_events(logs: list[Log], name: str) -> Iterator[tuple[Log, list[Any]]]:

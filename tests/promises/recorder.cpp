@@ -23,6 +23,7 @@ struct Options {
   std::uint64_t seed = 1;
   std::uint64_t task_microseconds = 500;
   bool has_loop_state = false;
+  bool has_grid = false;
 };
 
 struct TaskEnvironment {
@@ -64,7 +65,7 @@ void run_task(const reprise::TaskContext& task) {
     for (const double value : get_elements(task, access))
       digest = mix_word(digest, std::bit_cast<std::uint64_t>(value));
   }
-  environment.log.append_event({"task", position, digest});
+  environment.log.append_event({"task", position, digest, get_unix_time()});
   // Uneven durations vary the completion order.
   std::this_thread::sleep_for(environment.duration * (digest % 3));
   if (task.staging_path != nullptr) {
@@ -85,6 +86,34 @@ void run_task(const reprise::TaskContext& task) {
   task.set_result(std::as_bytes(std::span(&result, 1)));
 }
 
+struct GridArguments {
+  std::uint64_t position = 0;  ///< Of the first point.
+  std::uint64_t first_costly_point = 0;
+  std::uint64_t costly_point_count = 0;
+};
+
+/// Records a digest of a padded tile and a plain tile, and derives an interior from it.
+void run_grid_task(const reprise::TaskContext& task) {
+  const auto& environment = *static_cast<const TaskEnvironment*>(task.user_data);
+  const auto arguments = load_value<GridArguments>(task.get_arguments());
+  const std::uint64_t position = arguments.position + task.point;
+  std::uint64_t digest = mix_word(2, position);
+  for (const std::size_t access : {0, 1}) {
+    for (const double value : get_elements(task, access))
+      digest = mix_word(digest, std::bit_cast<std::uint64_t>(value));
+  }
+  environment.log.append_event({"task", position, digest, get_unix_time()});
+  if (task.point - arguments.first_costly_point < arguments.costly_point_count)
+    std::this_thread::sleep_for(10 * environment.duration);
+  const reprise::WriteGrid<double> output(get_elements(task, 2).data(), *task.access_types[2].shape);
+  for (std::int64_t y = output.get_begin(1); y < output.get_end(1); ++y) {
+    for (std::int64_t x = output.get_begin(0); x < output.get_end(0); ++x) {
+      digest = mix_word(digest, 0);
+      if ((digest >> 8) % 4 != 0) output(x, y) = derive_value(digest);
+    }
+  }
+}
+
 class Recorder {
  public:
   explicit Recorder(const Options& options)
@@ -101,6 +130,7 @@ class Recorder {
     functions_ = {&runtime_.define_task("first", run_task<0>, &environment_, reprise::element_type_of<double>),
                   &runtime_.define_task("second", run_task<1>, &environment_, reprise::element_type_of<double>)};
     for (const LaunchDescription& launch : table_.launches) subsets_.push_back(create_subsets(launch));
+    if (options.has_grid) create_grid();
   }
 
   void run_steps() {
@@ -129,6 +159,39 @@ class Recorder {
     return handles;
   }
 
+  /// Two columns of tiles with 3 by 2 cells. Only the first axis is periodic.
+  void create_grid() {
+    if (options_.tile_count % 2 != 0) throw std::invalid_argument("--grid needs an even value of --tiles");
+    grid_ = runtime_.create_grid({{6, 2, 1, true}, {options_.tile_count, options_.tile_count / 2, 1, false}});
+    for (auto& field : grid_fields_) field = runtime_.create_field<double>("grid", grid_);
+    grid_function_ = &runtime_.define_task("grid", run_grid_task, &environment_);
+  }
+
+  /// Another quarter of the tiles is costly every 150 steps.
+  void launch_on_grid(std::uint64_t step) {
+    constexpr double threshold = 0x1p55;
+    const std::size_t source = step % 2;
+    const std::uint64_t quarter_size = options_.tile_count / 4;
+    const GridArguments arguments{position_, step / 150 % 4 * quarter_size, quarter_size};
+    const std::vector<reprise::DynamicAccess> accesses{
+        {grid_fields_.at(source).handle, grid_.get_padded_tiles().handle, Privilege::read},
+        {fields_[3].handle, tiles_.get_tiles().handle, Privilege::read},
+        {grid_fields_.at(1 - source).handle, grid_.get_interiors().handle, Privilege::write}};
+    calls_.push_back({"launch_on_grid", source, threshold});
+    runtime_.launch_dynamic(*grid_function_, {.accesses = accesses,
+                                              .arguments = std::as_bytes(std::span(&arguments, 1)),
+                                              .point_count = options_.tile_count,
+                                              .predicate = reprise::Predicate(total_, threshold)});
+    position_ += options_.tile_count;
+  }
+
+  void save_store(std::uint64_t step) {
+    const std::string path = "outputs/" + (step % 3 == 0 ? std::to_string(step) : "latest") + ".zarr";
+    calls_.push_back({"save_fields", path});
+    runtime_.save_fields(path, {{"grid", grid_fields_[0]}, {"unaligned", fields_[2]}},
+                         {{"step", static_cast<std::int64_t>(step)}});
+  }
+
   void issue_step(std::uint64_t step) {
     const std::uint64_t choice = mix_word(mix_word(options_.seed, step), 0);
     if (step == 0) launch_and_reduce(table_.update, reprise::Reduction::sum);
@@ -139,6 +202,8 @@ class Recorder {
     if (step % 5 == 0) launch_with_temporary();
     launch_with_mutation(table_.update, choice);
     reduce_results(step % 3 == 0 ? reprise::Reduction::max : reprise::Reduction::sum);
+    if (options_.has_grid) launch_on_grid(step);
+    if (options_.has_grid && step % 29 == 28) save_store(step);
     if (step % 10 == 9) run_data_dependent_loop(step);
     if (step % 23 == 22) exchange_tile(choice % temporary_field, (choice >> 8) % options_.tile_count);
     if (step % 19 == 18) {
@@ -257,6 +322,9 @@ class Recorder {
   reprise::Partition tiles_;
   std::array<reprise::Field<double>, temporary_field + 1> fields_;
   std::array<const reprise::TaskType*, 2> functions_{};
+  reprise::Partition grid_;
+  std::array<reprise::Field<double>, 2> grid_fields_;
+  const reprise::TaskType* grid_function_ = nullptr;
   std::vector<std::vector<reprise::Handle>> subsets_;  ///< By launch and access.
   std::uint64_t position_ = 0;                         ///< Tasks launched so far.
   std::vector<reprise::Future<double>> results_;
@@ -276,6 +344,7 @@ int run_recorder(int argument_count, char** arguments) {
   app.add_option("--seed", options.seed)->capture_default_str();
   app.add_option("--task-us", options.task_microseconds, "Mean sleep of a task")->capture_default_str();
   app.add_flag("--loop-state", options.has_loop_state, "Resume without fast-forward");
+  app.add_flag("--grid", options.has_grid, "Add stores, and predicated tasks with ghost cells and uneven durations");
   CLI11_PARSE(app, argument_count, arguments);
   Recorder(options).run_steps();
   return 0;
