@@ -126,6 +126,22 @@ TEST(OutputTest, FilesThatARolledBackOrEmptyDiskLacksAreRestored) {
   }
 }
 
+TEST(OutputTest, FilesAreRestoredAfterLosingTheirDiskAndOneOther) {
+  const Workload workload{.has_store = true};
+  for (const NodeId other : {1, 2, 3}) {
+    SimulatedRun run({.workload = workload});
+    run.start_epoch({0, 1, 2, 3});
+    for (const std::uint64_t step : {1, 2, 3}) ASSERT_TRUE(run.run_to_step(step));
+    run.lose_all_power();
+    for (const NodeId id : {NodeId{0}, other}) run.get_disk(id).restore_snapshot({});
+    run.start_epoch({0, 1, 2, 3});
+    ASSERT_TRUE(run.run_to_step(3));
+    ASSERT_TRUE(run.finish_run());
+    EXPECT_EQ(run.list_files(0, "/output"), get_expected_outputs(workload, 3));
+    EXPECT_EQ(read_store(run, 0, workload), get_expected_store(workload, 3));
+  }
+}
+
 TEST(OutputTest, CheckpointsDoNotWaitForDelivery) {
   const Workload workload{.output_directory = "/shared/output", .has_store = true};
   SimulatedRun run({.workload = workload});
@@ -298,6 +314,8 @@ TEST_P(OutputLocationTest, UnwritableFinalPathIsAnError) {
   run.start_epoch({0, 1, 2});
   ASSERT_FALSE(run.run_to_step(1));
   EXPECT_THAT(run.errors, Contains(HasSubstr("cannot publish output file '/shared/output/")));
+  // Only with OutputLocation::coordinator may the checkpoint precede the publication.
+  EXPECT_TRUE(GetParam() == OutputLocation::coordinator || run.get_acknowledged_step() == 0);
 }
 
 TEST(OutputTest, SharedLocationWithoutASharedFileSystemIsAnErrorAndPreventsTheCommit) {

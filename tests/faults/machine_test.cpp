@@ -113,8 +113,10 @@ TEST(MachineRun, ASpareReplacesASlowWorkerWhichRemainsASpare) {
   EXPECT_EQ(status["nodes"][3]["rank"], 2);
   const Json recoveries = run.finish();
   EXPECT_EQ(count_causes(recoveries, "slow worker"), 0) << "a replacement is no restart";
-  EXPECT_THAT(read_file(run.get_node_directory(0) / "reprise.log"),
-              ::testing::HasSubstr("a spare replaces a slow worker: node 2 "));
+  const std::string log = read_file(run.get_node_directory(0) / "reprise.log");
+  const std::string message = "a spare replaces a slow worker: node 2 ";
+  EXPECT_THAT(log, ::testing::ContainsRegex("at task [1-9][0-9]*, " + message));
+  EXPECT_EQ(log.find(message), log.rfind(message)) << log;
 }
 
 TEST(MachineRun, AMinorityWaitsUntilAMajorityReturns) {

@@ -60,7 +60,7 @@ TEST_P(ClusterSimulationMigrationTest, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationMigrationTest,
                          ::testing::Values("mixed", "permanent", "rollback", "outage", "publisher", "output",
-                                           "corruption"),
+                                           "corruption", "standby"),
                          [](const auto& information) { return information.param; });
 
 TEST(ClusterSimulationDeterminismTest, DependsOnlyOnSeeds) { EXPECT_EQ(simulate_seeds(0, 15), simulate_seeds(0, 15)); }
