@@ -10,6 +10,7 @@
 
 #include <cstdio>
 #include <filesystem>
+#include <fstream>
 #include <iostream>
 #include <vector>
 
@@ -41,7 +42,9 @@ bool is_same_file(const struct stat& status, const std::string& path) {
 
 /// Returns nothing if the copy can share `descriptor`.
 std::optional<Replacement> plan_replacement(int descriptor, const struct stat& status) {
-  if (S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))
+  // From a file that is open for both reading and writing, the copy would read what this process writes later.
+  const bool is_read_write = (fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDWR;
+  if ((S_ISREG(status.st_mode) && !is_read_write) || S_ISDIR(status.st_mode))
     return Replacement{descriptor, std::nullopt, lseek(descriptor, 0, SEEK_CUR)};
   if (S_ISCHR(status.st_mode) && major(status.st_rdev) == MEM_MAJOR) return std::nullopt;
   for (std::size_t index = 0; index < stream_count; ++index) {
@@ -50,6 +53,15 @@ std::optional<Replacement> plan_replacement(int descriptor, const struct stat& s
   // A new process would inherit this one too.
   if (is_same_file(status, fmt::format("/proc/{}/fd/{}", getppid(), descriptor))) return std::nullopt;
   throw std::runtime_error("the program has opened " + fs::read_symlink(get_descriptor_path(descriptor)).string());
+}
+
+/// Throws if the copy would see this process's later writes to memory.
+void check_shared_mappings() {
+  std::ifstream file("/proc/self/maps");
+  for (std::string range, permissions, rest; std::getline(file >> range >> permissions, rest);) {
+    if (permissions[1] == 'w' && permissions[3] == 's' && rest.find("/memfd:reprise") == std::string::npos)
+      throw std::runtime_error("the program has a writable shared mapping");
+  }
 }
 
 std::vector<int> list_numbered_entries(const char* directory) {
@@ -116,6 +128,7 @@ bool fork_paused_process(std::uint64_t position) {
 
 bool fork_standby_process(std::uint64_t position) {
   if (getpgrp() != getpid()) throw std::runtime_error("a wrapper has started the program without exec");
+  check_shared_mappings();
   std::cout.flush();
   std::fflush(nullptr);
   for (int count = 1; !pause_background_threads(pause_timeout * (1 << count)); ++count) {

@@ -1,7 +1,9 @@
 // standby_program DIRECTORY STEP_COUNT [MODE]: a program that shows how it was recovered. Each start appends a byte to
 // DIRECTORY/starts. Each step reads its argument from the open file DIRECTORY/input, and uses a temporary subset and
-// field. MODE is "loop-state", "thread", or "scratch", whose arguments change if DIRECTORY/scratch appears.
+// field. MODE is "loop-state", "thread", "shared-mapping", "temporary-file", or "scratch", whose arguments change if
+// DIRECTORY/scratch appears.
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -31,6 +33,9 @@ int main(int argument_count, char** arguments) {
   std::ofstream(directory / "starts", std::ios::app) << '.';
   const bool had_scratch_file = exists(directory / "scratch");
   const int input = open((directory / "input").c_str(), O_RDONLY);
+  if (mode == "shared-mapping" && mmap(nullptr, 1, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0) == MAP_FAILED)
+    return 1;
+  if (mode == "temporary-file" && std::tmpfile() == nullptr) return 1;
   if (mode == "thread") std::thread([] { pause(); }).detach();
 
   reprise::Runtime runtime;

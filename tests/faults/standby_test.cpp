@@ -109,10 +109,12 @@ INSTANTIATE_TEST_SUITE_P(Fork, Standby,
                          [](const auto& information) { return information.param.name; });
 
 TEST(UnforkableProgram, StartsAgain) {
-  StandbyRun run("thread", frequent_checkpoints);
-  run.kill_program(1);
-  EXPECT_EQ(run.get_start_count(), 2 * node_count);
-  EXPECT_EQ(run.stop().size(), 1);
+  for (const char* mode : {"thread", "shared-mapping", "temporary-file"}) {
+    StandbyRun run(mode, frequent_checkpoints);
+    run.kill_program(1);
+    EXPECT_EQ(run.get_start_count(), 2 * node_count) << mode;
+    EXPECT_EQ(run.stop().size(), 1) << mode;
+  }
 }
 
 TEST(UnforkableProgram, RecoversFromFollowers) {

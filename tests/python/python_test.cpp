@@ -22,7 +22,7 @@ TEST_F(Python, LibraryInAFortranModelSurvivesACrash) {
     gfortran $source/tests/python/embedding_model.f90 -o model $(pkg-config --cflags --libs reprise-fortran) -lreprise_python
     cp $source/tests/python/diagnostics.py .
     PYTHONPATH=. CRASH_MARKER=crashed reprise run --nodes 3 --workers 2 --report report.json -- ./model
-    jq '.recoveries[0].resumed_position > 0' report.json)");
+    jq -c '.recoveries | if .[0].resumed_position > 0 then true else . end' report.json)");
   std::string expected;
   for (int step = 1; step <= 20; ++step) {
     expected += "step " + std::to_string(step) + "\nenergy " + std::to_string(100 * step * step) + ".0\n";
