@@ -15,9 +15,12 @@ only the main thread had a signal stack, so the crash named nothing.
 | Put the modes into the token | Changes the digest, and every node would pay for every launch |
 | Store them in the launch record, which only the task's node builds | Chosen |
 
-`stmxcsr` takes 7.6 ns in a loop of its own on a Zen 5 core, and `fnstcw` 1.2 ns. A local launch reads both once, and so
-does the start of a task, which writes them only if they differ. That one comparison also undoes whatever the previous task
-left. The program's modes are restored when the event loop returns, not after each task.
+`stmxcsr` takes 7.6 ns in a loop of its own on a Zen 5 core, and `fnstcw` 1.2 ns. A local launch reads both once. A task
+first read them too, to skip the write; but `ldmxcsr` takes 0.7 ns, so it now always loads them, which also undoes whatever the
+previous task left. The program's modes are restored when the event loop returns, not after each task.
+
+A replayed empty task takes about 1.3 times as long as in 0.2.0, of which these instructions and the watchdog's stores are
+the largest identified part. No cheaper way to read the trap masks was found.
 
 The home of a reduced element has no record of a remote launch, so the 4 bytes follow the operands in the message. The fold
 of futures uses the modes of the `reduce` call.
