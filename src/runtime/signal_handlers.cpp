@@ -72,6 +72,12 @@ void report_crash(int signal_number, siginfo_t* information, void* context) {
   if (information->si_code <= 0) std::raise(signal_number);
 }
 
+void report_exit_in_task() {
+  if (const RunningTask task = get_running_task(); task.type != nullptr) {
+    write_all(STDERR_FILENO, "reprise: " + describe_running_task(task) + " ended the process with exit()\n");
+  }
+}
+
 void terminate_if_forked(int signal_number) {
   if (getpid() == program_pid) return;
   std::signal(signal_number, SIG_DFL);
@@ -93,6 +99,7 @@ void terminate_if_forked(int signal_number) {
 }  // namespace
 
 void install_crash_handlers() {
+  std::atexit(report_exit_in_task);
   prepare_crash_report();
   struct sigaction action {};
   action.sa_sigaction = report_crash;

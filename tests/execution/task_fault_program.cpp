@@ -49,6 +49,10 @@ void block_forever(Tile /*tile*/, reprise::PointIndex point) {
   for (;;) pause();
 }
 
+void exit_at_point(Tile /*tile*/, reprise::PointIndex point) {
+  if (point.value == 6) std::exit(3);
+}
+
 void print_child_signals() {
   if (std::system("exec grep -E '^Sig(Blk|Ign)' /proc/self/status") != 0) std::abort();
   const pid_t child = fork();
@@ -81,5 +85,6 @@ int main(int /*argument_count*/, char** arguments) {
     runtime.launch_index<divide_on_worker>(tile_count, field[tiles]);
     fedisableexcept(FE_DIVBYZERO);
   }
+  if (scenario == "exit") runtime.launch_index<exit_at_point>(tile_count, field[tiles], reprise::point_index);
   if (scenario == "hang") runtime.launch_index<block_forever>(tile_count, field[tiles], reprise::point_index);
 }

@@ -58,6 +58,12 @@ TEST(TaskCrash, FloatingPointTrapOfTheLaunchAppliesOnAWorker) {
   EXPECT_THAT(result.standard_error, HasSubstr("signal 8"));
 }
 
+TEST(TaskCrash, ExitInATaskIsNamedAndKeepsItsStatus) {
+  const RunResult result = run_reprise({"--nodes", "2", "--workers", "2"}, {program, "exit"});
+  EXPECT_EQ(result.exit_status, 3) << result;
+  EXPECT_THAT(result.standard_error, ContainsRegex("exit_at_point at [^ ]*, point 6 ended the process"));
+}
+
 TEST(TaskCrash, FortranPointsCountFromOne) {
   EXPECT_THAT(run_command({fortran_program, "crash"}).standard_error, HasSubstr("point 3, crashed"));
   EXPECT_THAT(run_command({fortran_program, "fail"}).standard_error, HasSubstr("point 3 failed: negative depth\n"));
