@@ -1,5 +1,5 @@
 if(NOT TARGET reprise_python)
-  if(DEFINED ENV{CI} AND NOT DEFINED ENV{CONDA_PREFIX})
+  if(DEFINED ENV{CI} AND "bindings/python" IN_LIST reprise_subdirectories AND NOT DEFINED ENV{CONDA_PREFIX})
     message(FATAL_ERROR "The Python tests need the module; run scripts/install-packages.sh")
   endif()
   return()
