@@ -42,6 +42,7 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
                         {"bytes", to_binary(loop->bytes)},
                         {"futures", loop->futures},
                         {"replicated_positions", loop->replicated_positions}};
+    if (loop->float_environment) document["loop"]["float_environment"] = *loop->float_environment;
   }
   if (const auto& map = metadata.tile_map) {
     nlohmann::json homes = nlohmann::json::array();
@@ -62,6 +63,8 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
   if (const auto loop = document.find("loop"); loop != document.end()) {
     metadata.loop = {loop->at("first_call"), loop->at("stream"), from_binary(loop->at("bytes")), loop->at("futures"),
                      loop->at("replicated_positions")};
+    if (loop->contains("float_environment"))
+      metadata.loop->float_environment = loop->at("float_environment").get<FloatEnvironment>();
   }
   if (const auto map = document.find("tile_map"); map != document.end()) {
     TileMap& tile_map =

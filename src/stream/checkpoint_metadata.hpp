@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "data/float_environment.hpp"
 #include "identity/program_identity.hpp"
 #include "placement/tile_map.hpp"
 #include "reprise/data.hpp"
@@ -44,6 +45,7 @@ struct LoopMark {
   std::string bytes;
   std::vector<LoopFuture> futures;
   std::vector<std::uint64_t> replicated_positions;  ///< Of the live futures that were sent to every node, ascending.
+  std::optional<FloatEnvironment> float_environment{};  ///< The program's. Version 1 lacks it.
 };
 
 /// See LaunchSampler.

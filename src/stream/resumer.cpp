@@ -257,6 +257,8 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
       if (!is_recovery_) check_initial_values(state);
       previous_loop_mark_ = loop_mark_ = target_->loop;
       jump_to(*loop_mark_, state);
+      // The skipped iterations may have changed it.
+      if (loop_mark_->float_environment) apply_float_environment(*loop_mark_->float_environment);
       return true;
     }
   }
@@ -270,7 +272,7 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
     const std::uint64_t begin = loop_->first_call.log_size;
     stream_.context.checkpoints->discard_log(begin, previous_loop_mark_ ? previous_loop_mark_->stream.log_size : begin);
   }
-  loop_mark_ = {loop_->first_call, get_stream_state(), state.bytes, {}, {}};
+  loop_mark_ = {loop_->first_call, get_stream_state(), state.bytes, {}, {}, get_float_environment()};
   for (const FutureState& future : stream_.live_futures) {
     if (future.is_replicated) loop_mark_->replicated_positions.push_back(future.position);
   }

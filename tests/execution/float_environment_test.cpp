@@ -69,6 +69,23 @@ TEST_P(FloatingPointEnvironment, OfTheLaunchAppliesAfterAResume) {
   EXPECT_EQ(result.count_analyzed() + result.count_replayed(), tile_count * 2 * 99);
 }
 
+TEST_P(FloatingPointEnvironment, OfASkippedIterationIsRestoredWithTheLoopState) {
+  const Program program = [](Node& node) {
+    const FloatEnvironmentScope scope;
+    for (int step = 0; step < 10; ++step) {
+      node.runtime.register_loop_state(step);
+      node.observe(step);
+      if (step == 2) std::fesetround(FE_UPWARD);
+      if (step == 7) node.runtime.wait(node.runtime.request_checkpoint());
+    }
+    EXPECT_EQ(std::fegetround(), FE_UPWARD);
+  };
+  MemoryCheckpointStore store;
+  store.run(create_config(2), program);
+  const ClusterResult result = MemoryCheckpointStore(&store.get_checkpoint(0)).run(GetParam().config, program);
+  EXPECT_EQ(result.nodes[0].observations.size(), 4U);  // A checkpoint holds the previous loop mark.
+}
+
 void add_operand(Sum<double> sum, double operand) { sum.accumulate(0, operand); }
 double create_operand(Read<double> /*tile*/, PointIndex point) { return point.value == 0 ? 1 : 0x1p-80; }
 
