@@ -31,8 +31,9 @@ struct Task {
   bool is_long = false;  ///< At its last call. Such a task may gain from releasing the GIL.
 };
 
-/// Never destroyed, since the interpreter has ended by then.
+// Never destroyed, since the interpreter has ended by then.
 auto& tasks = *new std::map<PyObject*, Task>;
+auto& tasks_by_code = *new std::map<PyObject*, Task*>;  ///< The latest task of each code object.
 
 py::object call_package(const char* module, const char* function, py::handle argument) {
   return py::module_::import(module).attr(function)(argument);
@@ -43,8 +44,24 @@ py::object steal_result(PyObject* object) {
   return py::reinterpret_steal<py::object>(object);
 }
 
+/// Returns null if `function` has state that its code object, globals and annotations do not determine.
+PyObject* get_stateless_code(py::handle function) {
+  const bool is_stateless = PyFunction_Check(function.ptr()) && function.attr("__closure__").is_none() &&
+                            function.attr("__kwdefaults__").is_none() && py::len(function.attr("__dict__")) == 0;
+  return is_stateless ? PyFunction_GetCode(function.ptr()) : nullptr;
+}
+
 Task& get_task(py::handle function) {
   if (const auto task = tasks.find(function.ptr()); task != tasks.end()) return task->second;
+  // A `def` inside a loop or a function creates another object each time, which must not become another task.
+  PyObject* code = get_stateless_code(function);
+  if (const auto entry = tasks_by_code.find(code); entry != tasks_by_code.end()) {
+    Task& task = *entry->second;
+    if (task.function.attr("__globals__").is(function.attr("__globals__")) &&
+        task.function.attr("__annotations__").equal(function.attr("__annotations__"))) {
+      return task;
+    }
+  }
   const py::object signature = call_package("reprise._signature", "parse_signature", function);
   Task task{py::reinterpret_borrow<py::object>(function),
             {},
@@ -55,7 +72,9 @@ Task& get_task(py::handle function) {
     task.parameters.push_back(Parameter{kind.cast<std::uint8_t>()});
   if (const py::object dtype = signature.attr("result_dtype"); !dtype.is_none())
     task.result_type = &ValueType::get(dtype);
-  return tasks[function.ptr()] = std::move(task);
+  Task& stored_task = tasks[function.ptr()] = std::move(task);
+  if (code != nullptr) tasks_by_code[code] = &stored_task;
+  return stored_task;
 }
 
 py::tuple decode_arguments(const Task& task, const TaskContext& context) {

@@ -3,6 +3,7 @@
 import tempfile
 import threading
 import unittest
+import weakref
 from pathlib import Path
 
 import numpy as np
@@ -71,6 +72,25 @@ class ModuleTest(unittest.TestCase):
         array[:] = 0
         self.runtime.finish()
         self.assertEqual(repr(observations[0]), expected)
+
+    def test_a_repeated_definition_is_one_task_unless_its_state_differs(self):
+        references = []
+        for step in range(3):
+            def increment(tile: reprise.ReadWrite):
+                tile += 1
+
+            def get_step(*, value=step) -> int:
+                return value
+
+            def get_zeros(count) -> np.dtype((float, step + 2)):
+                return np.zeros(count)
+
+            references.append(weakref.ref(increment))
+            self.runtime.launch(increment, self.field[self.tiles[0]])
+            self.assertEqual(self.runtime.wait(self.runtime.launch(get_step)), step)
+            self.assertEqual(len(self.runtime.wait(self.runtime.launch(get_zeros, step + 2))), step + 2)
+        self.assertEqual(self.runtime.read(self.field[self.tiles[0]]).tolist(), [3, 3])
+        self.assertIsNone(references[1]())
 
     def test_results_are_reduced_and_gathered_in_order(self):
         results = self.runtime.launch_index(number, 3, self.field[self.tiles])
