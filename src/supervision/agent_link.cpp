@@ -159,9 +159,8 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   options.checkpoint_interval = config.is_checkpoint_interval_adaptive ? Duration::zero() : config.checkpoint_interval;
   options.kept_checkpoint_count = config.kept_checkpoint_count;
   // `reprise collect` finds local output files through the checkpoint.
-  options.has_final_checkpoint = config.output_location == OutputLocation::local ||
-                                 config.checkpoint_interval > Duration::zero() ||
-                                 config.output_location == OutputLocation::local;
+  options.has_final_checkpoint =
+      config.checkpoint_interval > Duration::zero() || config.output_location == OutputLocation::local;
   options.observer = supervisor;
   options.wake_runtime = [transport] { transport->wake(); };
   const std::uint64_t resume_position = options.resume_record ? options.resume_record->id.position : 0;
