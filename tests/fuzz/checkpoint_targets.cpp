@@ -133,8 +133,10 @@ std::vector<std::string> create_structures() {
   append_entry(metadata.future_values, 7, "value");
   metadata.components = create_components();
   metadata.launch_samples.push_back({1, 2, 3});
-  metadata.fields.push_back({1, "depth", element_type_of<double>});
+  metadata.fields.push_back({1, "depth", element_type_of<double>, {GridAxis{8, 2, 1, true}}});
+  metadata.tile_map.emplace(2).set_homes(3, {1, 0, 1});
   Manifest manifest{{create_pack()}, {{{{0, 5}}, blob}}, blob, blob, blob};
+  manifest.output_segments.push_back({blob, blob});
   manifest.retained.push_back({create_record().manifest_location, {create_pack().id}});
   return {encode(manifest),
           encode_components(create_components()),

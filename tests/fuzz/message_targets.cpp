@@ -4,6 +4,7 @@
 #include "encoding/serialization.hpp"
 #include "fuzz/targets.hpp"
 #include "messaging/messenger.hpp"
+#include "messaging/relay.hpp"
 
 namespace reprise::fuzzing {
 namespace {
@@ -69,6 +70,16 @@ std::string create_messenger_stream() {
   return transport.outgoing;
 }
 
+std::string create_relayed_stream() {
+  ScriptedTransport transport;
+  Messenger messenger(transport, {1, 2}, 200);
+  const std::string message = std::string(view_bytes(MessageHeader{{2, 0}, 3})) + "abc";
+  for (const std::uint32_t destination : {0, 1})
+    messenger.send_control(0, Control::relay, std::string(view_bytes(RelayHeader{1, destination})) + message);
+  messenger.flush();
+  return transport.outgoing;
+}
+
 void parse_agent_message(std::string_view input) {
   using cluster::decode;
   using cluster::encode;
@@ -98,7 +109,7 @@ std::vector<std::string> create_agent_messages(std::index_sequence<Indices...> /
 }  // namespace
 
 std::vector<Target> list_message_targets() {
-  return {{"messenger", parse_messenger_stream, {create_messenger_stream()}},
+  return {{"messenger", parse_messenger_stream, {create_messenger_stream(), create_relayed_stream()}},
           {"agent_message", parse_agent_message,
            create_agent_messages(std::make_index_sequence<std::variant_size_v<cluster::Message>>())}};
 }
