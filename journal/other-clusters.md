@@ -19,7 +19,7 @@ the headers. Tests and the command link the library's object files, which are co
 
 ## Serialization
 
-The review suggested msgpack-cxx, partly for compile time. In the release's build log, the files that define JSON
+msgpack-cxx was considered, partly for compile time. In the release's build log, the files that define JSON
 conversions are slow (codec.cpp is the slowest, with 2% of the total), but so are those with `std::regex`, CLI11 or fmt,
 and no group dominates. State files are MessagePack maps that must stay readable. Only the subclass of
 `nlohmann::detail` was replaced, by a builder on the public SAX interface.

@@ -86,7 +86,7 @@ table rejects had to be built after all.
 
 | Option | Assessment |
 | --- | --- |
-| The coordinator grants each rename to its writer (design.md section 10) | Not built. A grant, a rename and an acknowledgement for each file, and the next version of a path waits for all three |
+| The coordinator grants each rename to its writer | Not built. A grant, a rename and an acknowledgement for each file, and the next version of a path waits for all three |
 | The writer stages and syncs beside the final path, and node 0 renames | Chosen for shared file systems. No byte moves, the order of versions is still one map, and the fence is unchanged. Renames into one directory take turns in the file server anyway, and a store is one rename |
 | The writer of a later version renames the staged older ones away | Chosen for `local`, where node 0 cannot rename. A version is confirmed only after all earlier tasks have finished, so the older files are already there. It needs no message |
 

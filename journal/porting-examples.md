@@ -1,6 +1,16 @@
 # The porting examples against MPI (M8)
 
-The target is 1.0 times MPI's time. It is missed; docs/porting-mpi.md has the figures of 859fdee.
+The target is 1.0 times MPI's time. It is missed at 859fdee.
+
+`benchmarks/compare_ports.py` times their loops with default options and one tile for each core. These are single runs on 8
+cores of a 32-core AMD EPYC virtual machine that was loaded by other work, against Open MPI over shared memory:
+
+| Program and arguments | MPI | 8 nodes, over MPI's time | 1 node of 8 workers |
+| --- | --- | --- | --- |
+| `advection 128 1400000` | 15.6 s | 1.90 | 1.06 |
+| `advection 4096 2000` | 13.8 s | 1.15 | 1.16 |
+| `poisson 64 1200` | 4.4 s | 3.73 | 2.24 |
+| `poisson 1024 15` | 14.9 s | 1.34 | 2.08 |
 
 ## A kernel three times slower on several nodes
 

@@ -1,0 +1,38 @@
+# Where the features of 0.3.0 meet
+
+Standbys, migration, ghost cells, output files and Python were built separately. Their combinations were checked by reading,
+and three suspicions by a run.
+
+## Open: repeated start-up code deletes output files
+
+A program calls `remove_all` on its output directory, opens a log with `std::ofstream`, registers its loop state, and
+publishes 30 files in about 3 s. One run of each version, with `--nodes 2 --spares 1` and no fault:
+
+| Version | Status | Files at the end | NUL bytes in the log |
+| --- | --- | --- | --- |
+| 0.2.0 | 0 | 30 | 0 |
+| e0bcd37 | 0 | 17 | 1,012 |
+
+Two decisions combine. A spare's follower starts `main` at the first checkpoint, and a published file that disappears counts
+as archived by the user. A restarted node and `--resume` run the same code, so by reading they lose files too.
+
+| Option | Why it was not built |
+| --- | --- |
+| Keep copies and restore removed files | It recreates archived files, and 3.8 GB of output left 11.5 GB of copies |
+| Start followers with the workers, or run none by default | It covers only runs without a failure, and without followers a spare needs a fast-forward |
+| Ignore `unlink` during a fast-forward | It misses `system("rm -r ...")`, and breaks code that removes a file and then creates it exclusively |
+| Keep a hard link to each published file outside its directory, and relink after a fast-forward | The most promising. It needs a directory on the same file system, and cannot tell the program's removals from the user's while a follower runs |
+
+The changelog, api.md and the limits in fault-tolerance.md state the rule for programs. That does not prevent the loss.
+
+## Fixed: a Python task defined inside the loop
+
+Tasks were keyed by function object, and each execution of a `def` creates one. Three blocks of 8,000 launches took 1.8, 3.9
+and 6.4 s, and memory grew from 52 to 62 MB. Functions with one code object, the same globals, equal annotations and no other
+state are now one task: 0.14, 0.10 and 0.08 s, at a constant 41 MB. A repeated `def` with a decorator or a keyword-only
+default is still a new task each time.
+
+## No fault found
+
+`dunmere --storm` ran on 3 nodes of 2 workers, with migrations and `--profile`, under traps for invalid operations, division
+by zero, overflow and underflow.
