@@ -1,7 +1,7 @@
 # Where the features of 0.3.0 meet
 
 Standbys, migration, ghost cells, output files and Python were built separately. Their combinations were checked by reading,
-and three suspicions by a run.
+and four suspicions by a run.
 
 ## Open: repeated start-up code deletes output files
 
@@ -36,3 +36,7 @@ default is still a new task each time.
 
 `dunmere --storm` ran on 3 nodes of 2 workers, with migrations and `--profile`, under traps for invalid operations, division
 by zero, overflow and underflow.
+
+A Python program with a periodic grid, predicated launches, a moving load and an input file that stays open ran on 3 nodes of 2
+workers. Two programs and the coordinator's agent were killed, which caused one handover, and tiles moved 5 times after the
+last recovery. Its output equalled that of `--sequential`. This is one run, and no test in the suite.
