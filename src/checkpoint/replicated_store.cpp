@@ -61,7 +61,7 @@ std::vector<StoragePeer> ReplicatedStore::list_agents() {
   const auto entries = decode<std::vector<PeerEntry>>(retry_until_success(
       "the list of nodes", [this] { return channel_.call(get_self(), {.operation = Operation::list_peers}); }));
   std::vector<StoragePeer> agents(entries.begin(), entries.end());
-  std::ranges::rotate(agents, std::ranges::find(agents, get_self().id, &StoragePeer::id));
+  std::rotate(agents.begin(), std::ranges::find(agents, get_self().id, &StoragePeer::id), agents.end());
   return agents;
 }
 
