@@ -17,6 +17,32 @@ TEST_F(Python, ProgramSurvivesACrashWithTheSequentialResult) {
   EXPECT_EQ(output, "5\n41\ntrue\n");
 }
 
+TEST_F(Python, RecoveryRefusesAModuleThatWasEditedDuringTheRun) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > model.py <<'END'
+import os, pathlib, signal, sys, reprise, early
+def add(tile: reprise.ReadWrite):
+    import late
+    tile[0] += early.VALUE + late.VALUE
+runtime = reprise.Runtime()
+tiles = runtime.create_partition(1, 1)
+field = runtime.create_field("field", tiles)
+runtime.launch(add, field[tiles[0]])
+runtime.wait(runtime.request_checkpoint())
+if (module := pathlib.Path(sys.argv[1])).read_text() != "VALUE = 20":
+    module.write_text("VALUE = 20")
+    os.kill(os.getpid(), signal.SIGKILL)
+runtime.launch(add, field[tiles[0]])
+print(runtime.read(field[tiles[0]]))
+END
+for module in early.py late.py; do
+  echo 'VALUE = 1' | tee early.py > late.py
+  reprise run --workers 1 --standby off -- $python -B model.py $module 2> errors || echo refused
+  grep -q "input file .*/$module" errors && echo named
+done)script");
+  EXPECT_EQ(output, "refused\nnamed\nrefused\nnamed\n");
+}
+
 TEST_F(Python, LibraryInAFortranModelSurvivesACrash) {
   const std::string output = run_script(R"(
     gfortran $source/tests/python/embedding_model.f90 -o model $(pkg-config --cflags --libs reprise-fortran) -lreprise_python

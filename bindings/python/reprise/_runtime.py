@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from . import _reprise
+from ._modules import declare_modules
 from ._reprise import Field, Future, GridAxis, Partition, Subset
 from ._values import convert_values, decode_dtype, decode_value, encode_dtype, encode_value
 
@@ -74,6 +75,7 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         if isinstance(sys.stdout, io.TextIOWrapper):
             sys.stdout.reconfigure(line_buffering=True)
         self._is_owner = _reprise.start_runtime()
+        declare_modules()
 
     def __enter__(self) -> "Runtime":
         return self
