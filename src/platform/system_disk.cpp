@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <fstream>
 
+#include "platform/base_directory.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/disk.hpp"
 
@@ -79,7 +80,7 @@ class SystemDisk final : public Disk {
   bool exists(const Path& path) override { return std::filesystem::exists(path); }
   std::uint64_t get_free_bytes(const Path& path) override { return std::filesystem::space(path).available; }
   Path resolve_path(const Path& path) override {
-    Path target = std::filesystem::weakly_canonical(std::filesystem::absolute(path));
+    Path target = std::filesystem::weakly_canonical(std::filesystem::absolute(get_base_directory() / path));
     // weakly_canonical() stops at a link whose target does not exist, and rename() would replace that link.
     for (int link_count = 0; is_symlink(target); ++link_count) {
       if (link_count == max_link_count) throw std::system_error(ELOOP, std::generic_category(), path.string());

@@ -10,6 +10,7 @@
 #include <locale>
 
 #include "data/names.hpp"
+#include "platform/base_directory.hpp"
 #include "runtime/frontend.hpp"
 
 namespace reprise {
@@ -44,7 +45,12 @@ void check_predicate(const TaskType& task, const DynamicLaunch& launch, CallSite
 
 }  // namespace
 
-Runtime::Runtime() : Runtime(create_process_context()) {}
+std::string_view detail::IssueState::rebase_output_path(std::string_view path) {
+  thread_local std::string result;
+  return result = rebase_path(path);
+}
+
+Runtime::Runtime() : Runtime((pin_base_directory(), create_process_context())) {}
 
 Runtime::Runtime(NodeContext context) : frontend_(std::make_unique<detail::Frontend>(state_, std::move(context))) {}
 

@@ -71,6 +71,20 @@ TEST_F(LocalRunOutputTest, FilesKeepTheModeOfTheirTaskOrOfTheFileThatTheyReplace
   }
 }
 
+TEST_F(LocalRunOutputTest, ARelativePathStartsAtTheWorkingDirectoryOfItsLaunch) {
+  for (const std::string location : {"auto", "coordinator"}) {
+    create_directory(directory / location);
+    const CommandResult result =
+        run_command({"env", "-C", directory / location, "CHANGE_DIRECTORY=1", get_program_path("reprise"), "run",
+                     "--nodes=3", "--workers=1", "--output-location", location, "--", output_program, "files", "3"});
+    ASSERT_EQ(result.exit_status, 0) << result;
+    for (const std::string step : {"0", "1", "2"}) {
+      const fs::path files = directory / location / step / "files";
+      EXPECT_TRUE(exists(files / ("step-" + step + "-6")) && exists(files / "latest.zarr")) << files;
+    }
+  }
+}
+
 TEST_F(LocalRunOutputTest, StagingIsPrivateAndDoesNotSurviveAnInterruptOrACrash) {
   for (const int signal_number : {SIGINT, SIGKILL}) {
     fs::remove(directory / "gate.waiting");

@@ -1,7 +1,8 @@
 // Usage: output_program DIRECTORY STEP_COUNT [GATE_STEP GATE_PATH]
 //
 // Writes files and stores from every node in every step. A task of step GATE_STEP does not finish its file until
-// GATE_PATH exists. If LOAD_STORE is set, the program ends by loading its last store.
+// GATE_PATH exists. If LOAD_STORE is set, the program ends by loading its last store. If CHANGE_DIRECTORY is set, each
+// step launches from a new working directory, whose name is the step.
 #include <sys/stat.h>
 
 #include <chrono>
@@ -40,6 +41,11 @@ int main(int argument_count, char** arguments) {
   const reprise::Partition tiles = runtime.create_partition(element_count, tile_count);
   const auto state = runtime.create_field<std::uint32_t>("state", tiles);
   for (std::size_t step = 0; step < step_count; ++step) {
+    if (std::getenv("CHANGE_DIRECTORY") != nullptr) {
+      const std::string working_directory = (step == 0 ? "" : "../") + std::to_string(step);
+      std::filesystem::create_directory(working_directory);
+      std::filesystem::current_path(working_directory);
+    }
     const std::string prefix = directory + "/step-" + std::to_string(step);
     const std::string_view no_gate;
     runtime.launch_index<advance_tile>(tile_count, state[tiles], reprise::point_index);

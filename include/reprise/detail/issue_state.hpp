@@ -123,6 +123,9 @@ struct LaunchRecord {
 };
 
 struct IssueState {
+  /// Returns `path` relative to the working directory at the runtime's start. The result is valid until the next call.
+  static std::string_view rebase_output_path(std::string_view path);
+
   const std::uint64_t* cursor = nullptr;  ///< The predicted launch, or a zero word if there is none.
   /// For each field key, its live handle, or a value that is no handle. Several subset handles may share one key.
   const std::uint64_t* field_handles = nullptr;
@@ -261,7 +264,8 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
   }
   if ((action & state.local_action_mask) != 0) {
     const std::size_t argument_size = arguments.get_size();
-    const std::size_t path_size = options.has_output ? round_up_to_words(options.output_path.size() + 1) : 0;
+    const std::string_view output_path = options.has_output ? IssueState::rebase_output_path(options.output_path) : "";
+    const std::size_t path_size = options.has_output ? round_up_to_words(output_path.size() + 1) : 0;
     const std::size_t predicate_size = options.predicate != nullptr ? options.predicate->get_size() : 0;
     std::byte* memory = state.allocate(predicate_size + sizeof(LaunchRecord) + futures.size_bytes() +
                                        round_up_to_words(argument_size) + path_size);
@@ -282,7 +286,7 @@ REPRISE_INLINE DynamicFuture issue_launch(IssueState& state, const TaskType& tas
     arguments.copy_to(memory);
     if (options.has_output) {
       char* path = reinterpret_cast<char*>(memory + round_up_to_words(argument_size));
-      path[options.output_path.copy(path, options.output_path.size())] = '\0';
+      path[output_path.copy(path, output_path.size())] = '\0';
     }
     if (task.has_result || !futures.empty()) state.hold_futures(*record);
   }
