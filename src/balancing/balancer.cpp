@@ -124,11 +124,13 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
 
 Assignment Balancer::plan_assignment(const Assignment& current) {
   if (method_ == BalancingMethod::partition) return partition_graph(current);
+  const double hidden_share = 1 - get_exposed_share(current.get_run_seconds(), model_.get_elapsed_seconds());
+  const double tolerance_seconds = model_.get_noise_seconds() + hidden_share * current.get_run_seconds() / 3;
   Assignment diffused = current;
-  diffuse_load(diffused, model_.get_noise_seconds());
+  diffuse_load(diffused, tolerance_seconds);
   if (method_ == BalancingMethod::diffusion || window_count_ < next_partition_window_) return diffused;
   Assignment partitioned = partition_graph(current);
-  diffuse_load(partitioned, model_.get_noise_seconds());
+  diffuse_load(partitioned, tolerance_seconds);
   if (diffused.get_run_seconds() - partitioned.get_run_seconds() > min_partition_gain * diffused.get_run_seconds()) {
     return partitioned;
   }

@@ -363,11 +363,11 @@ void LoadModel::calibrate_overheads(const std::vector<std::uint32_t>& homes) {
 
   for (CostModel::Edge& edge : cost_model_.edges) edge.seconds *= volume_seconds;
   for (Node& node : nodes_) {
-    const double fixed_seconds = get_remainder(node) - task_seconds * node.task_rate;
-    if (window_count_ == 1) node.fixed_seconds.reset(fixed_seconds);
-    node.fixed_seconds.add_sample(fixed_seconds, node_weight);
+    const double fixed_share = divide(get_remainder(node) - task_seconds * node.task_rate, elapsed_seconds_);
+    if (window_count_ == 1) node.fixed_share.reset(fixed_share);
+    node.fixed_share.add_sample(fixed_share, node_weight);
     cost_model_.nodes[node.totals.node] = {node.slowness.get_value(), static_cast<double>(node.totals.worker_count),
-                                           node.fixed_seconds.get_value()};
+                                           node.fixed_share.get_value() * elapsed_seconds_};
   }
   double total_work = 0;
   for (std::size_t vertex = 0; vertex < tiles_.size(); ++vertex) {

@@ -84,7 +84,7 @@ class LoadModel {
   struct Node {
     NodeTotals totals;
     FilteredValue slowness;
-    FilteredValue fixed_seconds;
+    FilteredValue fixed_share;  ///< Of the elapsed time, which for each position is far longer in a set-up phase.
     double latest_slowness = 1;
     double task_rate = 0;
     std::vector<std::uint32_t> vertices;  ///< The tiles that were last measured here.

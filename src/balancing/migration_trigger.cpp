@@ -16,17 +16,21 @@ constexpr double saved_bytes_per_second = 50e6;
 
 }  // namespace
 
+double get_exposed_share(double busiest_seconds, double elapsed_seconds) {
+  const double utilization = std::min(busiest_seconds / elapsed_seconds / 0.85, 1.0);
+  return utilization * utilization;
+}
+
 bool MigrationTrigger::should_migrate(const Plan& plan) {
   evaluate_last_migration(plan);
-  // If even the busiest node waits for messages most of the time, those waits hide its load.
-  const double utilization = std::min(plan.current_seconds / plan.elapsed_seconds / 0.8, 1.0);
+  const double exposed_share = get_exposed_share(plan.current_seconds, plan.elapsed_seconds);
   const double gain = (1 - unrealized_share_) * plan.current_seconds - plan.planned_seconds - plan.noise_seconds;
-  const double excess_gain = gain * utilization * utilization - min_gain_share * plan.elapsed_seconds;
+  const double excess_gain = gain * exposed_share - min_gain_share * plan.elapsed_seconds;
   if (excess_gain <= 0) {
     lost_seconds_ = total_excess_gain_ = 0;
     return false;
   }
-  lost_seconds_ += (gain + plan.noise_seconds) * utilization * utilization * plan.position_count;
+  lost_seconds_ += (gain + plan.noise_seconds) * exposed_share * plan.position_count;
   total_excess_gain_ += excess_gain;
   // Task counts are not subject to the noise of the timings.
   const bool is_certain = plan.has_stream_changed || total_excess_gain_ >= 2 * plan.noise_seconds;

@@ -4,6 +4,10 @@
 
 namespace reprise {
 
+/// The share of a relief of the busiest node that shortens the run. If even that node waits for messages most of the
+/// time, those waits hide its load.
+double get_exposed_share(double busiest_seconds, double elapsed_seconds);
+
 /// Decides when a planned assignment is worth its migration: once the time that it would have saved equals the cost.
 class MigrationTrigger {
  public:

@@ -6,6 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration max_hold_duration = 100ms;
+constexpr Duration max_slack_hold_duration = 10ms;
 /// A sleep cannot be shorter than about this.
 constexpr Duration min_idle_hold_duration = 500us;
 
@@ -38,10 +39,9 @@ Duration FlushPolicy::get_hold_limit(const PendingFrame& frame, const Conditions
   if (frame.urgency == Urgency::urgent) return {};
   if (frame.urgency == Urgency::none) {
     // The slack is only this node's. The peer may already be blocked on the frame, and this node on the peer.
-    if (!conditions.has_slack) return {};
-    // With no transfer to join, a hold only merges reductions, and each level of their tree adds one.
-    const Duration cost = execution_.find_highest_send_priority(frame.peer) ? flush_cost : frame_flush_.cost;
-    return std::min(slack_hold_factor * cost, max_hold_duration);
+    // Each level of a reduction's tree adds its hold, so the frame waits only for a transfer that it can join.
+    if (!conditions.has_slack || !execution_.find_highest_send_priority(frame.peer)) return {};
+    return std::min(slack_hold_factor * flush_cost, max_slack_hold_duration);
   }
   return can_piggyback(frame, conditions) ? std::min(piggyback_hold_factor * flush_cost, max_hold_duration)
                                           : Duration::zero();

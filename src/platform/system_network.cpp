@@ -38,6 +38,9 @@ Descriptor create_socket(int family) {
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // BBR paces the frames of a mostly idle connection. Reno does not, and Linux always allows it.
+  constexpr std::string_view congestion_control = "reno";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, congestion_control.data(), congestion_control.size());
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, keepalive_idle_seconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, keepalive_interval_seconds);
   set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, keepalive_probe_count);
