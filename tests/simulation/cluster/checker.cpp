@@ -175,6 +175,8 @@ void Checker::observe_publication(std::uint64_t epoch, const Path& path) {
       fmt::format("fencing: epoch {} replaced {}, which epoch {} had published", epoch, path.string(), previous_epoch));
 }
 
+void Checker::observe_resume_of_finished_run() { expected_.lines.push_back(expected_.lines.back()); }
+
 void Checker::observe_lines(const cluster::OutputLines& lines) {
   if (lines.first_index > printed_line_count_) {
     simulation_.report_failure(

@@ -26,6 +26,8 @@ class Checker {
   void check_outputs(std::uint64_t epoch);
   /// The user starts the run from its beginning in empty directories, because it has no checkpoint.
   void observe_fresh_start();
+  /// Such a resume must print the line that follows the program's last call again.
+  void observe_resume_of_finished_run();
 
   /// Whether the fault model allows the loss of this disk now: one copy and a majority of intact nodes must remain.
   [[nodiscard]] bool may_damage_disk(NodeId node) const;

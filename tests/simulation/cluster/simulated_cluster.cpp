@@ -281,6 +281,7 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
       cluster_.nodes_[node_].status_time = cluster_.simulation_.get_scheduler().get_time();
     }
     const auto* outcome = std::get_if<cluster::Outcome>(&event);
+    cluster_.has_finished_ |= outcome != nullptr && outcome->exit_status == 0;
     if (outcome == nullptr || cluster_.outcome_) return;
     cluster_.log(fmt::format("node {} ends the run with status {}: {}", node_, outcome->exit_status, outcome->message));
     cluster_.outcome_ = *outcome;
@@ -326,6 +327,9 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig 
 void SimulatedCluster::start_agent(NodeId node, bool is_restart) {
   if (outcome_ && outcome_->exit_status == 0) return;
   if (nodes_[node].is_destroyed || (nodes_[node].agent != nullptr && nodes_[node].agent->is_running())) return;
+  // Restarted agents may have finished a stopped run before the user resumes it.
+  if (!is_restart && config_.is_resume && std::exchange(has_finished_, false))
+    checker_.observe_resume_of_finished_run();
   cluster::AgentConfig config = config_;
   config.id = node;
   config.listen_host = config.nodes[node].host;

@@ -74,6 +74,7 @@ class SimulatedCluster {
   SimulatedEtcd etcd_;
   Checker checker_;
   std::optional<cluster::Outcome> outcome_;
+  bool has_finished_ = false;  ///< Also if `outcome_` holds an earlier outcome.
   std::vector<std::string> replacement_messages_;
   std::map<Stage, std::uint64_t> stage_counts_;
   std::map<const Platform*, std::uint64_t> program_epochs_;
