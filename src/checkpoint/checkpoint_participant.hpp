@@ -32,8 +32,9 @@ class CheckpointParticipant {
   virtual bool save_outputs(ReplicatedStore& store) = 0;
   /// Node 0 only. Takes over the files of the checkpoint that the epoch resumes from.
   virtual void resume_catalog(ReplicatedStore& store, const Manifest& manifest) = 0;
-  /// Node 0 only. `packs` are those of the resumed files that have the required copies again.
-  virtual void update_packs(std::span<const Pack> packs) = 0;
+  /// Node 0 only. `packs` are those of the resumed files that have the required copies on changed holders.
+  /// `are_others_intact` is true if all remaining packs were verified on their recorded holders.
+  virtual void update_packs(std::span<const Pack> packs, bool are_others_intact) = 0;
   /// Node 0 only. Returns Manifest::output_segments for the checkpoint at `position`. `writer` stores the new segments.
   virtual std::vector<OutputSegment> write_catalog(std::uint64_t position, ReplicatedStore& store,
                                                    PackReplicator& replicator, PackWriter& writer) = 0;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "checkpoint/replica_placement.hpp"
 #include "checkpoint/report_tree.hpp"
 #include "reprise/error.hpp"
 
@@ -12,6 +13,7 @@ namespace reprise::storage {
 namespace {
 
 constexpr std::size_t scrubbed_packs_per_checkpoint = 16;
+constexpr std::size_t max_reported_output_pack_count = 32768;  ///< A report must fit into one frame.
 
 std::string get_report_topic(std::uint32_t node_index) { return fmt::format("report-{}", node_index); }
 
@@ -44,6 +46,8 @@ CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position
     merged.is_complete &= report.is_complete;
     append_all(merged.packs, report.packs);
     append_all(merged.shards, report.shards);
+    append_all(merged.output_packs, report.output_packs);
+    merged.is_truncated |= report.is_truncated;
   }
   return merged;
 }
@@ -77,9 +81,13 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest, ShardContents loaded
   report.is_complete &= own_report.is_complete;
   append_all(report.packs, own_report.packs);
   append_all(report.output_packs, own_report.output_packs);
-  if (!is_root()) return send_report(report);
+  if (!is_root()) {
+    report.is_truncated |= report.output_packs.size() > max_reported_output_pack_count;
+    report.output_packs.resize(std::min(report.output_packs.size(), max_reported_output_pack_count));
+    return send_report(report);
+  }
 
-  outputs_.update_packs(report.output_packs);
+  outputs_.update_packs(report.output_packs, report.is_complete && !report.is_truncated);
   log_.resume_log(manifest);
   insert_packs(inherited_packs_, report.packs);
   are_inherited_packs_verified_ = report.is_complete;
@@ -92,11 +100,20 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest, ShardContents loaded
 void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& report) {
   PackTable packs;
   insert_packs(packs, manifest.packs);
+  std::set<NodeId> member_ids;
+  for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
+  const auto is_member = [&](NodeId id) { return member_ids.contains(id); };
+  const bool are_members_sufficient = count_required_copies(options_.members) == replication_factor;
   for (const OutputSegment& segment : manifest.output_segments) {
     for (Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, segment.packs))) {
       if (!is_repaired_here(pack) || store_.is_released(pack)) continue;
+      const std::vector<NodeId> previous_holders = pack.holders;
+      // Members replace the copies on spares, which node 0 would have to verify at every checkpoint.
+      if (are_members_sufficient && std::ranges::any_of(pack.holders, is_member))
+        std::erase_if(pack.holders, std::not_fn(is_member));
       const bool is_repaired = store_.repair_copies(pack).is_success;
-      if (is_repaired) report.output_packs.push_back(std::move(pack));
+      if (is_repaired && !std::ranges::is_permutation(pack.holders, previous_holders))
+        report.output_packs.push_back(std::move(pack));
       report.is_complete &= is_repaired;
     }
   }

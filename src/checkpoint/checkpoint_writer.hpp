@@ -42,9 +42,10 @@ class CheckpointWriter {
     bool is_complete = true;  ///< Every pack has the required copies.
     std::vector<Pack> packs;
     std::vector<Shard> shards;
-    std::vector<Pack> output_packs;  ///< Those that repair_checkpoint() has given the required copies.
+    std::vector<Pack> output_packs;  ///< Those whose holders repair_checkpoint() has changed.
+    bool is_truncated = false;       ///< `output_packs` omits some of them.
     static auto get_fields(auto& self) {
-      return std::tie(self.position, self.is_complete, self.packs, self.shards, self.output_packs);
+      return std::tie(self.position, self.is_complete, self.packs, self.shards, self.output_packs, self.is_truncated);
     }
   };
 

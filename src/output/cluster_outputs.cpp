@@ -137,7 +137,9 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     relay_.start_forwarding();
   }
 
-  void update_packs(std::span<const Pack> packs) override { publisher_->get_catalog().update_packs(packs); }
+  void update_packs(std::span<const Pack> packs, bool are_others_intact) override {
+    publisher_->get_catalog().update_packs(packs, are_others_intact);
+  }
 
   std::vector<OutputSegment> write_catalog(std::uint64_t position, ReplicatedStore& store, PackReplicator& replicator,
                                            PackWriter& writer) override {

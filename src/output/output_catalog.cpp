@@ -114,31 +114,35 @@ void OutputCatalog::add_segment(const OutputSegment& segment, std::vector<Versio
   segments_.push_back({segment, std::move(versions)});
 }
 
-void OutputCatalog::update_packs(std::span<const Pack> packs) {
+void OutputCatalog::update_packs(std::span<const Pack> packs, bool are_others_intact) {
   PackTable table;
   insert_packs(table, packs);
   const std::scoped_lock lock(*monitor_);
+  const auto mark_unverified = [this](const std::vector<VersionPointer>& versions) {
+    for (const VersionPointer& version : versions) {
+      for (const Pack& pack : version->record.packs) {
+        if (pack.id.epoch != options_.epoch) unverified_packs_.insert(pack.id);
+      }
+    }
+  };
+  if (!are_others_intact) {
+    for (const Segment& segment : segments_) mark_unverified(segment.versions);
+    for (const Pack& pack : packs) unverified_packs_.erase(pack.id);
+  }
+  mark_unverified(new_versions_);  // replace_packs() updates only the versions in segments.
   replace_packs(table);
 }
 
 void OutputCatalog::replace_packs(const PackTable& packs) {
   if (packs.empty()) return;
-  std::set<NodeId> member_ids;
-  for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
   for (const Segment& segment : segments_) {
     for (const VersionPointer& version : segment.versions) {
-      bool is_verified = true;
       for (Pack& pack : version->record.packs) {
         const auto replacement = packs.find(pack.id);
-        if (replacement == packs.end()) {
-          is_verified &= version->is_verified;
-          continue;
-        }
+        if (replacement == packs.end()) continue;
         version->is_changed |= !std::ranges::is_permutation(pack.holders, replacement->second.holders);
         pack = replacement->second;
-        is_verified &= std::ranges::all_of(pack.holders, [&](NodeId id) { return member_ids.contains(id); });
       }
-      version->is_verified = is_verified;
     }
   }
 }
@@ -170,12 +174,10 @@ std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_new_versions(std:
 // on other nodes, which may leave unnoticed, and a few more in rotation against silent corruption.
 PackTable OutputCatalog::select_packs_to_verify(std::size_t required_copy_count) {
   std::set<NodeId> member_ids;
-  const auto is_new_on_members = [&](const Pack& pack) {
-    if (member_ids.empty()) {
-      for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
-    }
-    const auto copy_count = std::ranges::count_if(pack.holders, [&](NodeId id) { return member_ids.contains(id); });
-    return pack.id.epoch == options_.epoch && static_cast<std::size_t>(copy_count) >= required_copy_count;
+  for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
+  const auto is_verified = [&](const Pack& pack) {
+    return pack.holders.size() >= required_copy_count && !unverified_packs_.contains(pack.id) &&
+           std::ranges::all_of(pack.holders, [&](NodeId id) { return member_ids.contains(id); });
   };
   const Duration scrub_period =
       scrub_time_per_pack * std::max<std::int64_t>(1, options_.members.size() / max_full_rate_node_count);
@@ -187,16 +189,16 @@ PackTable OutputCatalog::select_packs_to_verify(std::size_t required_copy_count)
   std::vector<const Pack*> verified_packs;
   for (const Segment& segment : segments_) {
     for (const VersionPointer& version : segment.versions) {
-      if (!version->is_verified) {
-        version->is_verified = std::ranges::all_of(version->record.packs, is_new_on_members);
-        if (!version->is_verified) insert_packs(packs, version->record.packs);
-        continue;
-      }
       for (const Pack& pack : version->record.packs) {
-        if (verified_packs.empty() || verified_packs.back()->id != pack.id) verified_packs.push_back(&pack);
+        if (!is_verified(pack)) {
+          insert_packs(packs, {&pack, 1});
+        } else if (verified_packs.empty() || verified_packs.back()->id != pack.id) {
+          verified_packs.push_back(&pack);
+        }
       }
     }
   }
+  unverified_packs_.clear();
   for (std::size_t count = std::min(scrubbed_count, verified_packs.size()); count != 0; --count) {
     insert_packs(packs, {verified_packs[scrub_cursor_++ % verified_packs.size()], 1});
   }

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "checkpoint/pack_writer.hpp"
@@ -25,8 +26,7 @@ class OutputCatalog {
     const std::uint64_t position;
     storage::OutputRecord record;
     bool has_copies = true;
-    bool is_changed = false;   ///< Since its segment was written.
-    bool is_verified = false;  ///< Members of the epoch hold all required copies.
+    bool is_changed = false;  ///< Since its segment was written.
   };
   using VersionPointer = std::shared_ptr<Version>;
 
@@ -49,8 +49,8 @@ class OutputCatalog {
 
   /// `versions` are the content of `segment` in the checkpoint that the epoch resumes from.
   void add_segment(const storage::OutputSegment& segment, std::vector<VersionPointer> versions);
-  /// `packs` have the required copies. The other packs of the resumed checkpoint are repaired at the next one.
-  void update_packs(std::span<const storage::Pack> packs);
+  /// `packs` have the required copies. Unless `are_others_intact`, the next checkpoint repairs the other resumed packs.
+  void update_packs(std::span<const storage::Pack> packs, bool are_others_intact);
   std::vector<storage::OutputSegment> write_segments(std::uint64_t position, storage::ReplicatedStore& store,
                                                      storage::PackReplicator& replicator, storage::PackWriter& writer);
 
@@ -80,6 +80,7 @@ class OutputCatalog {
   std::map<Path, PathHistory> histories_;
   std::vector<VersionPointer> new_versions_;
   std::vector<Segment> segments_;
+  std::set<storage::PackId> unverified_packs_;  ///< Resumed packs whose holders may be outdated.
   std::size_t scrub_cursor_ = 0;
   Duration scrub_time_;
   Path sample_cursor_;

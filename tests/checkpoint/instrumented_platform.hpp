@@ -12,6 +12,7 @@ struct DiskCounters {
   std::uint64_t read_bytes = 0;
   std::uint64_t written_bytes = 0;
   std::uint64_t sync_count = 0;
+  std::uint64_t open_count = 0;
 };
 
 /// A Platform whose disk counts traffic, calls a hook before every change, and has a shared file system at /shared.
@@ -66,6 +67,7 @@ class InstrumentedPlatform final : public Platform, private Disk {
 
   std::unique_ptr<File> open_file(const Path& path, OpenMode mode) override {
     Disk& disk = mode == OpenMode::read ? select_disk(path) : begin_change(path);
+    ++counters_.open_count;
     return std::make_unique<InstrumentedFile>(*this, disk.open_file(path, mode));
   }
   bool exists(const Path& path) override { return select_disk(path).exists(path); }

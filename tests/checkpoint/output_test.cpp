@@ -100,6 +100,29 @@ TEST(OutputTest, DamagedStoreIsRestoredAndKept) {
   EXPECT_EQ(run.get_disk(0).get_visible_snapshot().at("/replaced-outputs/2/output/store/array/3"), "edited");
 }
 
+TEST(OutputTest, CheckpointsAfterAHandoverDoNotVerifyAllEarlierOutputs) {
+  constexpr std::uint32_t node_count = 7;
+  constexpr std::uint64_t file_count = 60;
+  SimulatedRun run({.node_count = node_count, .output_location = OutputLocation::local});
+  const auto count_opened_files = [&](std::uint64_t step) {
+    for (NodeId id = 0; id < node_count; ++id) run.get_counters(id) = {};
+    EXPECT_TRUE(run.run_to_step(step));
+    std::uint64_t open_count = 0;
+    for (NodeId id = 0; id < node_count; ++id) open_count += run.get_counters(id).open_count;
+    return open_count;
+  };
+  run.start_epoch({0, 1, 2, 3, 4, 5}, {6});
+  ASSERT_TRUE(run.run_to_step(file_count));
+  const std::uint64_t usual_open_count = count_opened_files(file_count + 1);
+
+  run.start_epoch({0, 1, 2, 6, 4, 5}, {3});
+  ASSERT_TRUE(run.run_to_step(file_count + 1));
+  EXPECT_LT(count_opened_files(file_count + 2), usual_open_count + file_count);
+  EXPECT_LT(count_opened_files(file_count + 3), usual_open_count + file_count);
+  run.lose_power(3);
+  EXPECT_TRUE(run.run_to_step(file_count + 4));  // The commit checks that every pack has three copies.
+}
+
 TEST(OutputTest, UnreachableSpareDoesNotHideASharedFileSystem) {
   SimulatedRun run({.workload = {.output_directory = "/shared/output"}, .output_location = OutputLocation::automatic});
   run.start_epoch({0, 1, 2}, {3});
