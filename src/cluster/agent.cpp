@@ -342,6 +342,10 @@ class Agent {
     election_time_ = std::max(node_.get_time(), promise_expiry_time_) +
                      get_election_delay(node_.state.rank.value_or(config_.nodes.size()));
     if (request) postpone_election(config_.get_heartbeat_interval());
+    if (!request || succession_) return;
+    // With this agent's answer, a restarted node would claim the requested epoch in etcd, which ends that epoch.
+    promised_peer_ = request->workers[0].node;
+    promise_expiry_time_ = std::max(promise_expiry_time_, node_.get_time() + config_.get_heartbeat_interval());
   }
 
   /// An agent that is terminated alone leaves as a failed node. Without an epoch there is nothing to checkpoint.

@@ -9,6 +9,11 @@ namespace {
 constexpr const char* standby_program = REPRISE_BINARY_DIRECTORY "/test-bin/standby_program";
 constexpr int node_count = 3;
 
+MATCHER_P(HasRecoveryCount, count, "") {
+  *result_listener << arg.dump(2);
+  return arg.size() == count;
+}
+
 /// The run has more steps than a test needs, and is stopped.
 class StandbyRun {
  public:
@@ -85,7 +90,7 @@ TEST_P(Standby, TakesOverAtEachFailure) {
   StandbyRun run(GetParam().mode, GetParam().options);
   for (const int node : {1, 0}) run.kill_program(node);
   EXPECT_EQ(run.get_start_count(), node_count);
-  EXPECT_EQ(run.stop().size(), 2);
+  EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
 }
 
 TEST_P(Standby, OfAReturningNodeJoinsWhileTheWorkersKeepTheirProcesses) {
@@ -98,7 +103,7 @@ TEST_P(Standby, OfAReturningNodeJoinsWhileTheWorkersKeepTheirProcesses) {
   EXPECT_EQ(run.get_pid(1), pid);
   run.kill_program(0);
   EXPECT_EQ(run.get_start_count(), node_count + 1);
-  EXPECT_EQ(run.stop().size(), 2);
+  EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
 }
 
 INSTANTIATE_TEST_SUITE_P(Fork, Standby,
@@ -113,7 +118,7 @@ TEST(UnforkableProgram, StartsAgain) {
     StandbyRun run(mode, frequent_checkpoints);
     run.kill_program(1);
     EXPECT_EQ(run.get_start_count(), 2 * node_count) << mode;
-    EXPECT_EQ(run.stop().size(), 1) << mode;
+    EXPECT_THAT(run.stop(), HasRecoveryCount(1U)) << mode;
   }
 }
 
@@ -122,7 +127,7 @@ TEST(UnforkableProgram, RecoversFromFollowers) {
   const std::vector<pid_t> pids = list_children(read_process_state(run.get_pid(1)).parent);
   run.kill_program(1);
   EXPECT_THAT(pids, ::testing::Contains(run.get_pid(1)));
-  EXPECT_EQ(run.stop().size(), 1);
+  EXPECT_THAT(run.stop(), HasRecoveryCount(1U));
 }
 
 TEST(DivergingStandby, IsReplacedByANewProcess) {
