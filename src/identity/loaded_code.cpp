@@ -25,6 +25,7 @@ constexpr const char* executable_link = "/proc/self/exe";
 constexpr std::size_t page_bytes = 4096;
 
 std::function<void()> restart_watch;
+std::weak_ptr<ProgramIdentity> watched_identity;
 
 struct Mapping {
   std::uintptr_t address = 0;
@@ -182,11 +183,16 @@ std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options
     }
   };
   start_detached_thread(watch_code);
+  watched_identity = identity;
   restart_watch = [=] {
     code->mark_all_unpinned();
     start_detached_thread(watch_code);
   };
   return identity;
+}
+
+void update_process_identity() {
+  if (const auto identity = watched_identity.lock()) identity->add_loaded_code();
 }
 
 void restart_identity_watch() { restart_watch(); }

@@ -47,4 +47,8 @@ std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options
 /// Call in the child of a fork, which has neither the thread nor the leases.
 void restart_identity_watch();
 
+/// Scans the loaded code now. Call it before a fork: by the time the copy scans, a plugin's file may have been
+/// replaced.
+void update_process_identity();
+
 }  // namespace reprise

@@ -101,6 +101,7 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
   bool fork_standby(std::uint64_t position) override {
     // The obstacle may be temporary, so attempts continue at intervals that double.
     if (generation_count_ == max_generation_count || !std::has_single_bit(++fork_request_count_)) return false;
+    update_process_identity();
     try {
       is_new_copy_ = fork_standby_process(position);
     } catch (const std::runtime_error& error) {
