@@ -33,6 +33,15 @@ void print_error(std::string_view message) {
   fmt::print(stderr, "reprise: {}\n", message);
 }
 
+/// Fails the run with `message`. Otherwise finish() would report only that the program ends before the checkpoint.
+void fail_fast_forward(const std::string& message) {
+  if (binding_state == nullptr || !binding_state->frontend.is_following()) return;
+  try {
+    binding_state->frontend.call_backend([&](const auto&) { throw Error(message); });
+  } catch (const std::exception&) {  // The caller exits.
+  }
+}
+
 [[noreturn]] void fail_during_exit(std::string_view message) {
   print_error(message);
   std::fflush(nullptr);
@@ -89,6 +98,7 @@ void report_current_error(std::string_view operation) {
     if (active_task.type == nullptr && !has_task_failed() && mentions_index(message)) message += " (counting from 0)";
   }
   if (active_task.type != nullptr) throw Error(message);
+  fail_fast_forward(message);
   print_error(message);
   std::exit(1);
 }
