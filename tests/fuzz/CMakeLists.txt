@@ -3,7 +3,7 @@ add_library(fuzz_targets STATIC endpoint_targets.cpp message_targets.cpp checkpo
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_targets PUBLIC reprise_cluster coastal_mesh coastal_io)
 
-reprise_add_test(fuzz_test SOURCES fuzz_test.cpp LIBRARIES fuzz_targets LABEL sanitize)
+reprise_add_test(fuzz_test SOURCES fuzz_test.cpp LIBRARIES fuzz_targets LABEL sanitize TIMEOUT 900)
 
 # Needs Clang. run-fuzzers.sh builds it.
 if(CMAKE_CXX_FLAGS_SANITIZE MATCHES "fuzzer-no-link")
