@@ -104,7 +104,10 @@ void RunRecorder::handle(const Diagnostics& diagnostics) {
 }
 
 void RunRecorder::handle(const cluster::Outcome& outcome) {
-  if (!outcome_) outcome_ = outcome;
+  // An agent that finds a lost output file turns the announced outcome into an error.
+  const bool is_late_error = outcome_ && outcome_->exit_status != 1 && outcome.exit_status == 1 && outcome.epoch != 0 &&
+                             outcome.epoch == outcome_->epoch;
+  if (!outcome_ || is_late_error) outcome_ = outcome;
 }
 
 int RunRecorder::finish() {

@@ -9,6 +9,7 @@
 #include "checkpoint/temporary_files.hpp"
 #include "output/output_copies.hpp"
 #include "output/output_files.hpp"
+#include "output/setup_guard.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::output {
@@ -214,16 +215,20 @@ void OutputPublisher::rename_version(ReplicatedStore& store, const VersionPointe
   Disk& disk = context_.disk;
   const Path staging_path = get_staging_path(version);
   const Path directory = version->target.parent_path();
+  const auto check_complete = [&](const Path& path) {
+    if (disk.exists(path) && (member_count == 0 || count_members(disk, path) == member_count)) return;
+    throw std::system_error(std::make_error_code(std::errc::no_such_file_or_directory),
+                            "it was removed before its publication, or --output-location is shared although the "
+                            "nodes do not share its directory");
+  };
   retry_while_full(store, version->target, [&] {
     const std::scoped_lock lock(*rename_monitor_);
     if (!catalog_.begin_publication(*version)) return;
     fence_.confirm_directory(store, directory);
-    if (!disk.exists(staging_path) || (member_count != 0 && count_members(disk, staging_path) != member_count)) {
-      throw std::system_error(std::make_error_code(std::errc::no_such_file_or_directory),
-                              "it was removed before its publication, or --output-location is shared although the "
-                              "nodes do not share its directory");
-    }
-    rename_output(disk, staging_path, version->target);
+    check_complete(staging_path);
+    const Path& target = version->target;
+    if (publish_guarded(target, version->position, [&] { rename_output(disk, staging_path, target); }))
+      check_complete(target);
     const std::scoped_lock state_lock(*monitor_);
     unsynced_directories_.insert(directory);
   });
@@ -245,6 +250,7 @@ void OutputPublisher::sync_outputs() {
   const auto directories = std::exchange(unsynced_directories_, {});
   const auto versions = std::exchange(unsynced_versions_, {});
   lock.unlock();
+  sync_published_paths();
   for (const Path& directory : directories) {
     if (context_.disk.exists(directory)) context_.disk.sync_directory(directory);
   }
@@ -258,6 +264,7 @@ void OutputPublisher::sync_outputs() {
 }
 
 void OutputPublisher::release_removed_files() {
+  if (const auto guard = SetupGuard::read_environment(); guard && guard->is_any_open()) return;
   for (const VersionPointer& version : catalog_.sample_delivered_versions(removal_checks_per_checkpoint)) {
     try {
       if (!context_.disk.exists(version->target) && !catalog_.has_later_version(*version)) {
@@ -295,7 +302,7 @@ void OutputPublisher::retry_while_full(ReplicatedStore& store, const std::string
     }
     if (is_out_of_space(*failure)) return Reply{false, failure->what()};
     store.check_epoch();  // A fenced publisher must not fail the run.
-    throw Error(fmt::format("cannot publish output file '{}': {}", path, failure->what()));
+    throw_publication_error(path, *failure);
   });
 }
 

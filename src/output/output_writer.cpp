@@ -7,7 +7,7 @@
 
 #include "output/output_fence.hpp"
 #include "output/output_files.hpp"
-#include "reprise/error.hpp"
+#include "output/setup_guard.hpp"
 
 namespace reprise::output {
 namespace {
@@ -139,6 +139,7 @@ void OutputWriter::publish_locally(std::span<const StagedOutput> outputs) {
     call_unless_fenced(output, [&] { publish_output(output); });
     directories.insert(output.target.parent_path());
   }
+  sync_published_paths();
   for (const Path& directory : directories) context_.disk.sync_directory(directory);
   for (const StagedOutput& output : outputs) {
     if (output.location == Location::local_target) context_.directories.remove_entry(output.staging_path.parent_path());
@@ -149,12 +150,15 @@ void OutputWriter::publish_output(const StagedOutput& output) {
   const Path directory = output.target.parent_path();
   if (directory != exclusive_directory_) remove_older_directories(context_, store_, directory);
   exclusive_directory_ = directory;
+  const auto rename_to = [&](const Path& target) {
+    publish_guarded(target, output.position, [&] { rename_output(context_.disk, output.staging_path, target); });
+  };
   if (output.point_count != 0) {
     const NodeId id = context_.options.members[context_.options.node_index].id;
-    return rename_output(context_.disk, output.staging_path, output.target.string() + part_suffix + std::to_string(id));
+    return rename_to(output.target.string() + part_suffix + std::to_string(id));
   }
   supersede_older_versions(output);
-  if (call_if_present([&] { rename_output(context_.disk, output.staging_path, output.target); })) return;
+  if (call_if_present([&] { rename_to(output.target); })) return;
   open_staged_file(output);  // Throws unless the file was superseded.
 }
 
@@ -173,14 +177,14 @@ void OutputWriter::supersede_older_versions(const StagedOutput& output) {
 }
 
 void OutputWriter::call_unless_fenced(const StagedOutput& output, const std::function<void()>& operation) {
-  std::string cause;
+  std::optional<std::system_error> failure;
   try {
     return operation();
   } catch (const std::system_error& error) {
-    cause = error.what();
+    failure = error;
   }
   store_.check_epoch();  // A node whose files a newer epoch has removed must not fail the run.
-  throw Error(fmt::format("cannot publish output file '{}': {}", output.final_path, cause));
+  throw_publication_error(output.final_path, *failure);
 }
 
 }  // namespace reprise::output

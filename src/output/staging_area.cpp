@@ -9,6 +9,7 @@
 #include "checkpoint/replicated_store.hpp"
 #include "checkpoint/temporary_files.hpp"
 #include "output/output_files.hpp"
+#include "output/setup_guard.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::output {
@@ -141,6 +142,7 @@ void StagingArea::block_if_fenced(const StagedOutput& output) {
   // Another task may have created the entry of a directory again.
   if (output.point_count == 0 && context_.disk.exists(output.staging_path.parent_path())) return;
   storage::ReplicatedStore(context_.platform, context_.options).check_epoch();
+  if (output.point_count == 0) abort_if_setup_was_repeated(fmt::format("{} is missing", output.staging_path.string()));
 }
 
 void StagingArea::stage_directory_part(std::uint64_t position, const std::string& final_path,
@@ -160,7 +162,9 @@ void StagingArea::stage_directory_part(std::uint64_t position, const std::string
     }
     if (failure->code() != std::errc::no_space_on_device) {
       block_if_fenced(output);
-      throw Error(fmt::format("cannot write '{}': {}", final_path, failure->what()));
+      const std::string message = fmt::format("cannot write '{}': {}", final_path, failure->what());
+      if (failure->code() == std::errc::no_such_file_or_directory) abort_if_setup_was_repeated(message);
+      throw Error(message);
     }
     for (const DirectoryPart::File& file : part.files)
       storage::try_remove(context_.disk, output.staging_path / file.name);

@@ -1,5 +1,6 @@
 // Runs the stream on one node of a cluster. While the process only follows the stream, it has no engine.
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
@@ -8,6 +9,7 @@
 #include "engine/checkpointer.hpp"
 #include "engine/direct_read.hpp"
 #include "engine/placement_controller.hpp"
+#include "output/setup_guard.hpp"
 #include "runtime/backend.hpp"
 
 namespace reprise {
@@ -347,6 +349,7 @@ class ParallelBackend final : public Backend {
   }
 
   [[gnu::noinline]] void restore_checkpoint() {
+    close_setup_guard();
     // The processes of an epoch have come here in different ways, and must find the same boundaries from now on.
     const TracerOptions options = tracer_.get_options();
     tracer_.clear();
@@ -381,14 +384,27 @@ class ParallelBackend final : public Backend {
     stand_by();
   }
 
+  void close_setup_guard() {
+    if (!setup_guard_) return;
+    setup_guard_->close();
+    setup_guard_->process_name.clear();
+  }
+
   [[gnu::noinline]] void stand_by() {
+    close_setup_guard();
     stream_.replace_context(!resumer_.has_loop());
+    // The set-up code ends at the loop or at the first output.
+    if (setup_guard_ && !resumer_.has_loop() && !setup_guard_->has_output_before(stream_.position)) {
+      setup_guard_ = setup_guard_->get_standby_guard(getpid());
+      setup_guard_->open();
+    }
     resumer_.start_fast_forward();
     stream_.report_progress();
   }
 
   /// From the first register_loop_state(), a standby can jump to any later checkpoint.
   void keep_standby_at_loop_start() {
+    close_setup_guard();
     if (stream_.context.should_fork && engine_) {
       take_role(checkpointer_->fork_standby());
     } else if (stream_.context.should_fork && stream_.context.supervisor->fork_standby(stream_.position)) {
@@ -536,6 +552,7 @@ class ParallelBackend final : public Backend {
   Stream& stream_;
   Tracer tracer_;
   Resumer resumer_;
+  std::optional<output::SetupGuard> setup_guard_ = output::SetupGuard::read_environment();
   // Null while the process follows the stream.
   std::unique_ptr<Engine> engine_;
   std::unique_ptr<IdentityExchange> identity_exchange_;

@@ -38,12 +38,18 @@ struct ProgramSettings {
   std::function<void()> wake;
   Path log_path;
   std::string mark_prefix;
+  output::SetupGuard guard;
 };
 
 class SystemProgram final : public Program {
  public:
-  SystemProgram(std::unique_ptr<ChildProcess> process, StreamEnds streams, ProgramSettings settings)
-      : settings_(std::move(settings)), streams_(std::move(streams)), process_(std::move(process)) {
+  /// `start_notifier` is signalled once the guard is open. It is set only for a new process that repeats its set-up.
+  SystemProgram(std::unique_ptr<ChildProcess> process, StreamEnds streams, ProgramSettings settings,
+                std::optional<Descriptor> start_notifier = {})
+      : settings_(std::move(settings)),
+        streams_(std::move(streams)),
+        process_(std::move(process)),
+        start_notifier_(std::move(start_notifier)) {
     auto [exit_notifier, exit_signaller] = create_pipe();
     exit_notifier_ = std::move(exit_notifier);
     waiter_ = std::thread([pid = process_->get_pid(), signaller = std::move(exit_signaller)] {
@@ -187,6 +193,10 @@ class SystemProgram final : public Program {
   }
 
   void read_streams() {
+    if (start_notifier_) {
+      settings_.guard.open();
+      eventfd_write(start_notifier_->get(), 1);
+    }
     std::array<int, stream_count> descriptors{};
     std::ranges::transform(streams_, descriptors.begin(), &Descriptor::get);
     StreamReaders readers{LineReader(descriptors[link_stream]), LineReader(descriptors[output_stream]),
@@ -212,6 +222,8 @@ class SystemProgram final : public Program {
       has_exited = sources.back().revents != 0;
     }
     kill(-process_->get_pid(), SIGKILL);  // A surviving descendant could write to the pipes forever.
+    if (start_notifier_) settings_.guard.close();
+    settings_.guard.get_standby_guard(process_->get_pid()).close();
     for (std::size_t index = 0; index < stream_count; ++index) {
       while (read_stream(index, readers)) continue;
     }
@@ -222,6 +234,7 @@ class SystemProgram final : public Program {
   ProgramSettings settings_;
   StreamEnds streams_;
   std::unique_ptr<ChildProcess> process_;
+  std::optional<Descriptor> start_notifier_;
   std::atomic<bool> is_output_printed_ = false;
   std::atomic<bool> is_output_logged_ = true;
   Duration output_delay_{0};
@@ -241,7 +254,7 @@ class SystemProgram final : public Program {
 }  // namespace
 
 std::unique_ptr<Program> start_system_program(ChildProcess::Options options, const ProgramConfig& config, Path log_path,
-                                              std::function<void()> wake) {
+                                              output::SetupGuard guard, std::function<void()> wake) {
   reap_orphans();
   ProgramStreams streams;
   const Descriptor null_device = open_descriptor("/dev/null", O_RDWR);
@@ -256,9 +269,13 @@ std::unique_ptr<Program> start_system_program(ChildProcess::Options options, con
   if (std::getenv("PYTHONHASHSEED") == nullptr) options.added_variables.emplace_back("PYTHONHASHSEED=0");
   // A batch scheduler signals every process, and the program must live to write the final checkpoint.
   options.is_sigterm_ignored = true;
-  auto program =
-      std::make_unique<SystemProgram>(std::make_unique<ChildProcess>(std::move(options)), std::move(streams.agent_ends),
-                                      ProgramSettings{std::move(wake), std::move(log_path), config.output_mark_prefix});
+  options.added_variables.push_back(guard.format_variable());
+  std::optional<Descriptor> start_notifier;
+  if (!guard.process_name.empty()) options.start_descriptor = start_notifier.emplace(eventfd(0, EFD_CLOEXEC)).get();
+  auto program = std::make_unique<SystemProgram>(
+      std::make_unique<ChildProcess>(std::move(options)), std::move(streams.agent_ends),
+      ProgramSettings{std::move(wake), std::move(log_path), config.output_mark_prefix, std::move(guard)},
+      std::move(start_notifier));
   program->send_config(config);
   return program;
 }
