@@ -94,12 +94,14 @@ bool OutputLinks::add_link(const Path& target, bool should_replace) const {
     try {
       get_system_disk().create_private_directory(parent);
       link_tree(target, link);
+      if (measure_size(link) != size)
+        throw std::system_error(std::make_error_code(std::errc::no_such_file_or_directory));
       break;
     } catch (const std::system_error& failure) {
       remove_all(link, error);
       if (parent != directory_) remove(parent, error);
       // `target` is being replaced or removed.
-      if (failure.code() == std::errc::no_such_file_or_directory && parent == directory_) return false;
+      if (failure.code() == std::errc::no_such_file_or_directory) return false;
     }
   }
   const Path new_record = should_replace ? directory_ / (name + ".new") : record;
@@ -118,6 +120,12 @@ bool OutputLinks::restore_output(const Path& target) const {
     }
   }
   return false;
+}
+
+void OutputLinks::remove_link(const Path& target) const {
+  std::error_code error;
+  const Path link = read_symlink(get_record_path(target), error);
+  if (remove(get_record_path(target), error)) remove_all(link, error);
 }
 
 void OutputLinks::remove_links() const {

@@ -16,6 +16,7 @@ class OutputLinks {
   [[nodiscard]] bool add_link(const Path& target, bool should_replace) const;
   /// Restores `target` if it has vanished since add_link(). Returns false if its content is lost.
   [[nodiscard]] bool restore_output(const Path& target) const;
+  void remove_link(const Path& target) const;
   void remove_links() const;
 
  private:

@@ -227,8 +227,14 @@ void OutputPublisher::rename_version(ReplicatedStore& store, const VersionPointe
     fence_.confirm_directory(store, directory);
     check_complete(staging_path);
     const Path& target = version->target;
-    if (publish_guarded(target, version->position, [&] { rename_output(disk, staging_path, target); }))
-      check_complete(target);
+    const bool is_guarded =
+        publish_guarded(target, version->position, [&] { rename_output(disk, staging_path, target); });
+    try {
+      if (is_guarded && member_count != 0) check_complete(target);
+    } catch (const std::system_error&) {
+      withdraw_output(target);
+      throw;
+    }
     const std::scoped_lock state_lock(*monitor_);
     unsynced_directories_.insert(directory);
   });

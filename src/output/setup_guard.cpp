@@ -3,6 +3,7 @@
 //   open/GENERATION/MARKER   one for each open guard. Guards that overlap in time share a generation
 //   links-GENERATION/        see OutputLinks
 //   repeated-INVOCATION      a guard has been opened
+//   aborted-INVOCATION       a process has aborted because a staged file had vanished
 //   lost-INVOCATION          the paths that could not be restored, one in each line
 #include "output/setup_guard.hpp"
 
@@ -15,6 +16,7 @@
 #include <fstream>
 #include <set>
 #include <sstream>
+#include <thread>
 #include <tuple>
 
 #include "checkpoint/temporary_files.hpp"
@@ -29,6 +31,8 @@ namespace fs = std::filesystem;
 constexpr const char* guard_variable = "REPRISE_SETUP_GUARD";
 constexpr int max_join_attempts = 100;
 constexpr std::size_t max_cached_path_count = 4096;
+/// Counts from the opening of the latest guard. A guard of a lost node is never closed.
+constexpr auto setup_timeout = std::chrono::seconds(60);
 
 std::atomic<bool> has_unsynced_paths = false;
 
@@ -50,6 +54,9 @@ Path get_list_path(const SetupGuard& guard) { return guard.directory / "paths" /
 Path get_loss_path(const SetupGuard& guard) { return guard.directory / fmt::format("lost-{}", guard.invocation_id); }
 Path get_repetition_path(const SetupGuard& guard) {
   return guard.directory / fmt::format("repeated-{}", guard.invocation_id);
+}
+Path get_abort_path(const SetupGuard& guard) {
+  return guard.directory / fmt::format("aborted-{}", guard.invocation_id);
 }
 std::string format_node_prefix(const SetupGuard& guard) {
   return fmt::format("{}-{}-", guard.invocation_id, guard.node_id);
@@ -238,6 +245,22 @@ bool publish_guarded(const Path& target, std::uint64_t position, const std::func
   return true;
 }
 
+void withdraw_output(const Path& target) {
+  if (const auto generation = find_generation(SetupGuard::read_environment().value().directory))
+    get_links(*generation).remove_link(target);
+  storage::try_remove(get_system_disk(), target);
+}
+
+void wait_for_destructive_setup() {
+  const auto guard = SetupGuard::read_environment();
+  std::error_code error;
+  if (!guard || !exists(get_abort_path(*guard), error)) return;
+  while (guard->is_any_open() &&
+         fs::file_time_type::clock::now() < last_write_time(get_repetition_path(*guard), error) + setup_timeout) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
+
 void sync_published_paths() {
   const auto guard = SetupGuard::read_environment();
   if (!guard) return;
@@ -256,6 +279,7 @@ void abort_if_setup_was_repeated(const std::string& message) {
   const auto guard = SetupGuard::read_environment();
   if (std::error_code error; !guard || !exists(get_repetition_path(*guard), error)) return;
   fmt::print(stderr, "reprise: {}; repeated set-up code may have removed it, so the process aborts\n", message);
+  std::ofstream(get_abort_path(*guard)).close();
   std::signal(SIGABRT, SIG_DFL);
   std::abort();
 }

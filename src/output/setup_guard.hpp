@@ -46,6 +46,11 @@ struct SetupGuard {
 /// Calls `rename`, which publishes the output of the task at `position` as `target`, and protects the result.
 /// Returns true if a guard was open. Throws std::system_error if `target` vanishes before it is protected.
 bool publish_guarded(const Path& target, std::uint64_t position, const std::function<void()>& rename);
+/// Removes `target` and its link, for a store that has lost members during publish_guarded().
+void withdraw_output(const Path& target);
+/// Call before staging a file. Once set-up code has removed a staged file in this invocation, this blocks, with a
+/// timeout, while a guard is open.
+void wait_for_destructive_setup();
 /// Makes the list of published paths durable. Throws Error if a published file is lost.
 void sync_published_paths();
 /// Call when an unpublished file has vanished. If set-up code was repeated in this invocation, this prints `message`

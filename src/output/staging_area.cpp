@@ -40,6 +40,7 @@ std::string StagingArea::create_staging_path(std::uint64_t position, const std::
 }
 
 void StagingArea::select_location(StagedOutput& output, std::uint64_t expected_bytes) {
+  wait_for_destructive_setup();
   StorageObserver& observer = *context_.options.observer;
   try {
     bool has_waited = false;

@@ -103,7 +103,8 @@ TEST_P(RepeatedSetupTest, ARestartRestoresAllFilesExceptThoseThatTheUserRemoved)
     open_gate_after_setups(4);
     const RunResult result = run.wait();
     ASSERT_EQ(result.exit_status, 0) << result;
-    EXPECT_EQ(result.report["recoveries"].size(), 1U) << result;
+    // The slower process may remove a staged file of the other, but only once.
+    EXPECT_LE(result.report["recoveries"].size(), 2U) << result;
     auto expected_tree = compute_expected_tree(8);
     if (location == "auto") expected_tree.erase("step-1");
     EXPECT_EQ(read_tree(output_directory), expected_tree);
