@@ -179,6 +179,12 @@ void load_forcing(const std::string& path, Arguments& arguments) {
   model.forcing.start_date = file.start_date;
   if (!file.ignored_columns.empty())
     print_warning(fmt::format("{}: ignoring the columns {}", path, file.ignored_columns));
+  if (!file.ambiguous_column.empty()) {
+    print_warning(
+        fmt::format("{0}: column '{1}' has no unit and is read as metres, but NOAA also serves it in feet; "
+                    "rename it to '{1} (m)' or '{1} (ft)'",
+                    path, file.ambiguous_column));
+  }
 }
 
 int run_program(int argument_count, char** argument_values) {

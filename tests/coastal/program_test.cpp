@@ -84,6 +84,19 @@ TEST(CoastalProgram, SnapshotTimeCountsFromTheFirstDateOfTheForcing) {
               HasSubstr("seconds since 2024-03-01 06:00:00"));
 }
 
+TEST(CoastalProgram, WarnsOfAWaterLevelThatMayBeInFeet) {
+  const TemporaryDirectory directory;
+  for (const auto& [title, is_ambiguous] :
+       {std::pair("Water Level", true), {"Prediction", true}, {"Water Level (ft)", false}, {"elevation", false}}) {
+    write_file(directory / "gauge.csv",
+               std::string("Date Time, ") + title + "\n2024-03-01 06:00,0.1\n2024-03-01 06:06,0.2\n");
+    const CommandResult result = run_coastal({"--forcing", directory / "gauge.csv", "--steps", "2"});
+    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_EQ(result.standard_error.find("has no unit and is read as metres") != std::string::npos, is_ambiguous)
+        << title;
+  }
+}
+
 TEST(CoastalProgram, RiverNeedsADischargeUnlessItIsClosed) {
   const TemporaryDirectory directory;
   write_file(directory / "river.14", "title\n1 3\n1 0 0 5\n2 900 0 5\n3 0 900 5\n1 3 1 2 3\n0\n0\n1\n2\n2 22\n1\n2\n");

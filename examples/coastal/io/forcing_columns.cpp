@@ -86,6 +86,11 @@ std::optional<double> find_unit_factor(Quantity quantity, const std::string& uni
   return std::nullopt;
 }
 
+bool has_ambiguous_unit(const Column& column) {
+  return normalize_name(column.unit).empty() &&
+         contains_word(" waterlevel prediction predicted verified ", normalize_name(column.title));
+}
+
 Column identify_column(const std::string& title) {
   constexpr std::size_t maximum_title_length = 100;
   if (title.size() > maximum_title_length) return {title};

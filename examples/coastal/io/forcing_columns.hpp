@@ -29,6 +29,8 @@ struct Column {
 
 /// Ignores case and punctuation. A unit is in brackets or is the last part of the name: "Level (ft)", "time_h".
 Column identify_column(const std::string& title);
+/// Whether `column` has no unit, and a title under which NOAA CO-OPS serves either feet or metres.
+bool has_ambiguous_unit(const Column& column);
 /// The factor to SI units or degrees, or nothing if `unit` is not a unit of `quantity`.
 std::optional<double> find_unit_factor(Quantity quantity, const std::string& unit);
 

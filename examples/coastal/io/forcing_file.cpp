@@ -220,6 +220,7 @@ class ForcingParser {
 
   void read_elevations() {
     if (!has_column(elevation)) return;
+    if (has_ambiguous_unit(get_column(elevation))) file_.ambiguous_column = get_column(elevation).title;
     const std::vector<double> values = read_numbers(elevation, -maximum_elevation, maximum_elevation, "m");
     for (std::size_t row = 0; row < values.size(); ++row) {
       const auto& [line_number, text] = entries_[elevation][row];

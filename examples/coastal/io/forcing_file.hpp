@@ -13,6 +13,7 @@ struct ForcingFile {
   std::vector<ForcingRecord> records;
   std::optional<double> start_date;  ///< Of time 0, in seconds since 1970.
   std::vector<std::string> ignored_columns;
+  std::string ambiguous_column;  ///< The title of an elevation column that was read as metres and may be in feet.
 };
 
 /// Matches columns by the header. Without one they are time, elevation and, optionally, two wind components. Dates
