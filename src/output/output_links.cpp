@@ -105,9 +105,11 @@ bool OutputLinks::add_link(const Path& target, bool should_replace) const {
     }
   }
   const Path new_record = should_replace ? directory_ / (name + ".new") : record;
-  create_symlink(link, new_record, error);
+  // A short target fits into the inode, and needs no disk block.
+  create_symlink(link.parent_path() == directory_ ? link.filename() : link, new_record, error);
   if (!error && should_replace) rename(new_record, record, error);
-  if (const Path unused_link = error ? link : previous_link; !unused_link.empty()) remove_all(unused_link, error);
+  if (const Path unused_link = error ? link : previous_link; !unused_link.empty())
+    remove_all(directory_ / unused_link, error);
   return true;
 }
 
@@ -115,7 +117,7 @@ bool OutputLinks::restore_output(const Path& target) const {
   const Path record = get_record_path(target);
   for (int attempt = 0; attempt < max_restore_attempts; ++attempt) {
     try {
-      if (!is_symlink(record) || restore_from_link(target, read_symlink(record))) return true;
+      if (!is_symlink(record) || restore_from_link(target, directory_ / read_symlink(record))) return true;
     } catch (const std::system_error&) {  // See max_restore_attempts.
     }
   }
@@ -124,8 +126,8 @@ bool OutputLinks::restore_output(const Path& target) const {
 
 void OutputLinks::remove_link(const Path& target) const {
   std::error_code error;
-  const Path link = read_symlink(get_record_path(target), error);
-  if (remove(get_record_path(target), error)) remove_all(link, error);
+  const Path link = directory_ / read_symlink(get_record_path(target), error);
+  if (!error && remove(get_record_path(target), error)) remove_all(link, error);
 }
 
 void OutputLinks::remove_links() const {

@@ -14,6 +14,7 @@
 #include <atomic>
 #include <csignal>
 #include <fstream>
+#include <random>
 #include <set>
 #include <sstream>
 #include <thread>
@@ -80,13 +81,16 @@ bool find_published_path(const Path& directory, const std::function<bool(std::ui
   return false;
 }
 
-std::set<Path> read_published_paths(const Path& directory) {
-  std::set<Path> paths;
+/// The order is random, so that guards which open at the same time share the work.
+std::vector<Path> read_published_paths(const Path& directory) {
+  std::set<std::string> paths;
   find_published_path(directory, [&](std::uint64_t /*position*/, const Path& path) {
     paths.insert(path);
     return false;
   });
-  return paths;
+  std::vector<Path> shuffled_paths(paths.begin(), paths.end());
+  std::ranges::shuffle(shuffled_paths, std::minstd_rand(std::random_device()()));
+  return shuffled_paths;
 }
 
 void append_published_path(const SetupGuard& guard, const Path& target, std::uint64_t position) {
