@@ -3,7 +3,7 @@
 Standbys, migration, ghost cells, output files and Python were built separately. Their combinations were checked by reading,
 and four suspicions by a run.
 
-## Open: repeated start-up code deletes output files
+## Fixed: repeated start-up code deletes output files
 
 A program calls `remove_all` on its output directory, opens a log with `std::ofstream`, registers its loop state, and
 publishes 30 files in about 3 s. One run of each version, with `--nodes 2 --spares 1` and no fault:
@@ -21,9 +21,24 @@ as archived by the user. A restarted node and `--resume` run the same code, so b
 | Keep copies and restore removed files | It recreates archived files, and 3.8 GB of output left 11.5 GB of copies |
 | Start followers with the workers, or run none by default | It covers only runs without a failure, and without followers a spare needs a fast-forward |
 | Ignore `unlink` during a fast-forward | It misses `system("rm -r ...")`, and breaks code that removes a file and then creates it exclusively |
-| Keep a hard link to each published file outside its directory, and relink after a fast-forward | The most promising. It needs a directory on the same file system, and cannot tell the program's removals from the user's while a follower runs |
+| Keep a hard link to every published file for the whole run | A file that the user deletes would keep its disk space |
 
-The changelog, api.md and the limits in fault-tolerance.md state the rule for programs. That does not prevent the loss.
+The fix keeps hard links only while some process repeats its set-up (`SetupGuard`). The catalog forgets files on a shared
+file system, so the publisher appends each path to a list in the run directory. Processes coordinate through `mkdir`,
+`rename` and `rmdir` there: a lock would let a suspended process block the publisher. Ten runs of the program above ended
+with 30 files each. The five with loop state still had about 800 NUL bytes in the log, which no task declares.
+
+- Links alone were not enough: `remove_all` also takes the staging directory. That now aborts the process, and the recovery
+  repeats the task.
+- A slow restarted worker can remove what a fast one has staged, in every epoch. A barrier after each restore would cost all
+  programs, so staging waits for open guards only after the first such abort.
+- A store that lost members during its rename was first reported as lost. It is now withdrawn and written again.
+- With absolute symbolic links as records, and both nodes linking in the same order, a resume with 20,000 published files
+  took 14.7 s instead of 0.3 s, on a disk shared with builds. With relative links and a random order it took 3.3 s
+  instead of 0.15 s. These are single runs, and the machine was less busy for the second.
+
+Open: machines that share the output directory but not the run directory have no list. The list's location would have to
+travel in the epoch's state. docs/output-files.md has the other limits.
 
 ## Fixed: a Python task defined inside the loop
 
