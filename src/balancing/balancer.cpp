@@ -131,7 +131,8 @@ Assignment Balancer::plan_assignment(const Assignment& current) {
   if (method_ == BalancingMethod::diffusion || window_count_ < next_partition_window_) return diffused;
   Assignment partitioned = partition_graph(current);
   diffuse_load(partitioned, tolerance_seconds);
-  if (diffused.get_run_seconds() - partitioned.get_run_seconds() > min_partition_gain * diffused.get_run_seconds()) {
+  if (diffused.get_run_seconds() - partitioned.get_run_seconds() >
+      min_partition_gain * diffused.get_run_seconds() + tolerance_seconds) {
     return partitioned;
   }
   next_partition_window_ = window_count_ + partition_interval_;
