@@ -31,6 +31,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.staging_directory = Path(agent.directory) / "staging";
   config.output_location = agent.is_local && agent.output_location == OutputLocation::automatic ? OutputLocation::shared
                                                                                                 : agent.output_location;
+  config.history_id = state.history.run_id;
   config.epoch_token = workers.front().incarnation;
   if (state.checkpoint) config.resume_record = encode_commit_record(get_chosen_record(state));
   config.can_reject_checkpoint = is_checkpoint_choosable(state);

@@ -34,8 +34,9 @@ struct OutputGroup {
 class ClusterOutputs final : public OutputService, public CheckpointParticipant {
  public:
   ClusterOutputs(Platform& platform, const StorageClientOptions& options, OutputLocation location,
-                 std::uint64_t epoch_token)
-      : context_{platform, options, location, epoch_token, [this](const std::exception& error) { set_failure(error); }},
+                 std::uint64_t epoch_token, const std::string& history_id)
+      : context_{platform,    options,    location,
+                 epoch_token, history_id, [this](const std::exception& error) { set_failure(error); }},
         monitor_(platform.create_monitor()),
         progress_(platform, *options.observer, "saving output files"),
         staging_area_(context_),
@@ -230,8 +231,9 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 namespace reprise {
 
 std::shared_ptr<OutputService> create_cluster_output_service(Platform& platform, StorageClientOptions& options,
-                                                             OutputLocation location, std::uint64_t epoch_token) {
-  auto service = std::make_shared<output::ClusterOutputs>(platform, options, location, epoch_token);
+                                                             OutputLocation location, std::uint64_t epoch_token,
+                                                             const std::string& history_id) {
+  auto service = std::make_shared<output::ClusterOutputs>(platform, options, location, epoch_token, history_id);
   options.outputs = service;
   return service;
 }

@@ -36,17 +36,19 @@ bool is_missing_path_error(const std::system_error& error) {
 }  // namespace
 
 TemporaryDirectories::TemporaryDirectories(Platform& platform, const Path& node_directory, const std::string& run_id,
-                                           std::uint64_t epoch, std::uint64_t epoch_token)
+                                           std::uint64_t epoch, std::uint64_t epoch_token,
+                                           const std::string& history_id)
     : platform_(platform),
       disk_(platform.get_disk()),
       list_directory_(node_directory / list_directory_name),
       name_prefix_(fmt::format(".reprise-{}-", format_hash(run_id))),
       epoch_(epoch),
       epoch_token_(fmt::format("{:016x}", epoch_token)),
+      history_hash_(format_hash(history_id)),
       monitor_(platform.create_monitor()) {}
 
 std::string TemporaryDirectories::format_name(const std::string& token) const {
-  return fmt::format("{}{}-{}.tmp", name_prefix_, token, epoch_);
+  return fmt::format("{}{}-{}-{}.tmp", name_prefix_, history_hash_, token, epoch_);
 }
 
 Path TemporaryDirectories::get_staging_path(const Path& target, std::uint64_t position,
@@ -98,8 +100,8 @@ Path TemporaryDirectories::create_probe(const Path& directory) {
 std::vector<Path> TemporaryDirectories::list_older_directories(const Path& directory) const {
   std::vector<Path> paths;
   for (const std::string& name : disk_.list_directory(directory)) {
-    if (name.starts_with(name_prefix_) && parse_epoch(name).value_or(epoch_) < epoch_)
-      paths.push_back(directory / name);
+    const bool is_of_run = name.starts_with(name_prefix_) || name.find(history_hash_) != std::string::npos;
+    if (is_of_run && parse_epoch(name).value_or(epoch_) < epoch_) paths.push_back(directory / name);
   }
   return paths;
 }

@@ -134,6 +134,7 @@ void CheckedRun::check_result(const std::string& standard_output, const Json& re
   const auto expected_files = read_files(directory_ / "expected");
   EXPECT_EQ(expected_files.empty(), workload_ != Workload::coastal);
   EXPECT_TRUE(files == expected_files) << files.size() << " output files, expected " << expected_files.size();
+  for (const auto& [name, content] : files) EXPECT_TRUE(expected_files.contains(name)) << "unexpected entry " << name;
 
   for (const Json& recovery : report.at("recoveries")) {
     for (const auto& [epoch, position] : acknowledged_positions_) {
