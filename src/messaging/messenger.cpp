@@ -9,6 +9,8 @@ namespace {
 
 /// The buffer of a larger message grows as its bytes arrive, so that a corrupt size cannot exhaust the memory.
 constexpr std::size_t max_preallocated_bytes = std::size_t{1} << 30;
+/// The most that a header alone allocates. The rest follows once this many bytes have arrived.
+constexpr std::size_t max_initial_bytes = std::size_t{16} << 20;
 
 }  // namespace
 
@@ -162,8 +164,7 @@ std::string_view Messenger::receive_partial_message(std::uint32_t source, Partia
     message.received_bytes += count;
     if (message.received_bytes < sizeof header) return stream;
     message.destination = matcher_.find_destination(source, header);
-    if (message.destination == nullptr)
-      message.payload = pool_.take_buffer(std::min(header.size, max_preallocated_bytes));
+    if (message.destination == nullptr) message.payload = pool_.take_buffer(std::min(header.size, max_initial_bytes));
     message.payload.clear();
   }
   const std::size_t offset = message.received_bytes - sizeof header;
@@ -171,6 +172,8 @@ std::string_view Messenger::receive_partial_message(std::uint32_t source, Partia
   if (message.destination != nullptr) {
     std::memcpy(message.destination + offset, bytes.data(), bytes.size());
   } else {
+    if (offset + bytes.size() > max_initial_bytes)
+      message.payload.reserve(std::min(header.size, max_preallocated_bytes));
     message.payload += bytes;
   }
   message.received_bytes += bytes.size();
