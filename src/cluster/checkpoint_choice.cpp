@@ -67,8 +67,10 @@ bool choose_next_checkpoint(const AgentConfig& config, const CheckpointMismatch&
 bool record_program_end(const Outcome& outcome, NodeState& state) {
   if (outcome.is_stopped || !state.checkpoint) return false;
   const CommitRecord record = state.checkpoint->get_record();
-  if (record.epoch != outcome.epoch || record.id.kind != CheckpointKind::final) return false;
-  state.history.end_epoch = outcome.epoch;
+  // A failure between the final checkpoint and the exit moves the end to a later epoch.
+  const bool is_delayed_end = outcome.exit_status == 0 && record.epoch != state.history.end_epoch;
+  if ((record.epoch != outcome.epoch && !is_delayed_end) || record.id.kind != CheckpointKind::final) return false;
+  state.history.end_epoch = record.epoch;
   state.history.end_exit_status = outcome.exit_status;
   return true;
 }

@@ -51,6 +51,11 @@ TEST(ClusterSimulationSlowWorkerTest, KeepsEveryPromise) {
   EXPECT_GT(simulate_seeds(0, seeds_per_test, "slow")["replacements"], seeds_per_test / 2);
 }
 
+TEST(ClusterSimulationResumeTest, AFinishedRunPrintsItsLastLineAgain) {
+  // With seed 8292, the run finishes two epochs after its final checkpoint.
+  for (const int seed : {8292, 20577}) EXPECT_EQ(simulate_seeds(seed, 1)["failures"], 0);
+}
+
 class ClusterSimulationMigrationTest : public ::testing::TestWithParam<std::string> {};
 
 TEST_P(ClusterSimulationMigrationTest, KeepsEveryPromise) {
