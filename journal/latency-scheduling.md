@@ -79,7 +79,7 @@ scheduling and polling between tasks, whose records have left the cache, and 0.2
 
 ## At 800 machines
 
-The figures are in [the manual](../docs/performance.md#separate-machines). Reprise has 0.89, 0.87 and 0.86 of the
+The figures are in [figures-of-0.2.0.md](figures-of-0.2.0.md#separate-machines). Reprise has 0.89, 0.87 and 0.86 of the
 hand-tuned rate on 16, 64 and 200 workers, but the first runs on 800 gave 0.66, at 14.6 steps/s.
 
 The first guess was the checkpoints, every 5 s. It was wrong: a run without them gave 15.6 steps/s. A profile showed one

@@ -16,3 +16,7 @@ We expected two bottlenecks in turn, and found them in that order:
    ([latency-scheduling.md](latency-scheduling.md)).
 
 Commit a3fa87c is the baseline: the first that ran the whole job. [baseline.md](baseline.md) has its figures.
+
+Those figures are for stand-in tasks. The real model ran 9.3 steps/s from launch to exit at 3b7f069, and the target became 45.
+Its bottlenecks were output through node 0, set-up, uneven load and repeated work after a failure.
+[800-machines.md](800-machines.md) has the result.

@@ -1,0 +1,47 @@
+# `coastal` on 800 machines
+
+One cluster of 805 one-core machines ran `coastal --refine 6 --tiles 4096 --steps 3100` with `--output-location local`. The
+build changed between runs as faults were fixed, so they are not repeats of one commit. Every finished run had the checksum
+ab561077. The sequential run at this size was not completed.
+
+## From launch to exit (H1: target 45 steps/s, 9.3 in 0.2.0)
+
+0.2.0 delivered all files to node 0, so the two are not at equal delivery.
+
+| Run, with one machine paused for 30 s | Seconds | Steps/s |
+| --- | --- | --- |
+| Before reductions' holds were capped | 76.8 | 40.4 |
+| One migration and no handover | 62.3 | 49.8 |
+| Another run | 74.4 | 41.7 |
+| A second machine was really lost | 82.5 | 37.6 |
+| Before 7c007d1, after a handover | 101 | 30.7 |
+| The same | Ended at a limit of 110 s | |
+| Static placement and no replacement; a false failure cost 21 s | 98 | 31.6 |
+
+After a handover, node 0 verified every earlier output pack, one at a time, which 7c007d1 fixed. Four later runs took
+89 to 99 s, of which 30 s was the wait for the lost machine at the start.
+
+## Other figures
+
+| | Result | Target |
+| --- | --- | --- |
+| H2 | 62.9 and 66.1 steps/s, against 25.6 for 0.2.0 over 600 steps. Static and without checkpoints: 54 to 56 | 2 times |
+| H3, 64 machines, 3 alternating runs | 40.0 (30.9-40.4) against 30.9 (30.9-32.4). The slowest had one step of 7 s, whose cause is unknown | 2 times: missed |
+| H4 | p99 128 to 251 ms, maximum 0.3 to 2.1 s, median 0 to 8 ms: steps end in bursts | 2.5 and 5 times: missed |
+| H5 | About 7 to 10 s, read from progress lines; 83 to 190 MB with fields | 8 s; 64 MB: missed |
+| H6 | 64.5 / 66.1 = 0.98, one pair | 0.95 |
+| M7 | 33.1 steps/s against 37.9; the balancer moved 181 tiles | 1.0: missed |
+| R5 | 7.2 s | 5 s: missed |
+| R6 | 3.7, 3.8, 3.9, 5.3, 8.1 and 11.7 s, as reported by the runs | 8 s: missed twice |
+
+## The bound
+
+The median node spends 20% of its time in tasks, and the busiest 50 to 60%. The busiest changes from window to window, since
+the machines change speed. With 5 tiles on a node, its tasks alone would allow 110 to 130 steps/s. The program is blocked
+on the time-step reduction for 37% of a run.
+
+## Changes that this scale led to
+
+- Idle nodes held a reduction's frame for a later one to join it, at each level of the tree. The hold is now at most 10 ms.
+- Data connections use Reno instead of the machines' BBR: 84.5 and 85.5 steps/s against 74.0 and
+  81.3 on 64 machines, and 56.2 against 53.9 on 800.

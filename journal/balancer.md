@@ -1,0 +1,53 @@
+# The balancer
+
+## Problem
+
+With static blocks, the busiest of 64 machines had 1.7 to 2.7 times the median load of `coastal`. The balancer gets no
+weights from the program. [The manual](../docs/placement.md) describes the design that was chosen.
+
+## Diffusion, a partitioner, or both
+
+Efficiency in a synthetic model, which feeds the real balancer with noisy load reports:
+
+| Load | Both | Diffusion | Partitioner |
+| --- | --- | --- | --- |
+| One slow node | 0.98 | 0.98 | 0.40 |
+| Dry tiles | 0.98 | 0.98 | 0.92 |
+| A moving storm | 0.91, with 284 tiles moved | 0.91 | 0.875, with 1,059 |
+| Random tile numbers | 0.88 | 0.75 | 0.91 |
+| Two phases with opposite imbalances | 1.0 | 0.55; 1.0 after a fix | 0.55 |
+| 64 noisy nodes | 0.81 | 0.81 | 0.63 |
+| 800 noisy nodes | 0.64 | 0.65 | 0.50 |
+
+Diffusion cannot undo a random numbering, and a new partition moves too many tiles, so both are kept. The partitioner is
+Scotch: METIS calls `srand` and `rand`, which would change the program's own random numbers on one node.
+
+## Wrong guesses
+
+| Guess | Finding | Change |
+| --- | --- | --- |
+| Nodes may issue 1 s ahead of execution | A migration applies after all issued work, so it came too late. Storm efficiency on 8 nodes: 0.75; 0.77 at 200 ms; 0.81 at 80 ms | Issuing is limited by time |
+| More frequent migrations follow a storm better | 0.806 against 0.809 | Not kept |
+| Any predicted gain is real | With one tile on each of 64 machines, nodes mostly wait for messages. Ten migrations cut 51 steps/s to 38.7 | The gain counts only by the share that is not hidden in waits |
+| Planning time is negligible | 25 ms on node 0 stalled every node | About 3 ms now |
+| The first window is typical | Its overhead is set-up | It is not carried over |
+| A moved tile needs no care in checkpoints | Moved tiles were saved again | Fixed |
+
+## Results
+
+24 local nodes and 384 tiles on an idle machine, medians of 3 runs, unless noted.
+
+| | Result | Target |
+| --- | --- | --- |
+| P1, 1, 4 and 8 subcycles, 200 steps | 0.74, 0.71, 0.64. An earlier build had 0.80 over 500 steps | 0.90: missed |
+| P1, 8 subcycles over MPI on blocks | 13.24 / 7.52 = 1.76 | 2: missed |
+| P2, 64 machines, two single runs | 7.4 / 8.2 and 6.5 / 8.1 of cyclic; weighted 7.4; blocks 5.5 | 1.3: missed |
+| P3, the storm | 0.712 / 0.937 = 0.76. `hot-tiles` runs 51.5 steps/s, and 36.2 in 0.2.0 | 0.95: missed |
+| P4, from two series | 11.95 / 12.26 = 0.97 | 0.95 |
+| P5, 8 nodes, short runs on a loaded machine | 0.85 after 2 s, 0.90 later; static 0.335 | 0.9 within 2 s: missed |
+| P6, the step of a migration | 2.7 to 3.2 times the median; 15.7 at worst | 3: missed |
+| P6, an even load | 12.26 steps/s against 12.32 in 0.2.0, with no migration | 1% |
+
+The storm's loss is delay: a plan uses the previous window, and applies after the issued work, by which time the storm has
+moved. On 64 machines, 9 migrations also took 3.9 s of a 20 s run. Cyclic placement needs neither. Extrapolating each tile's
+load, and a plan that interleaves tiles, were not tried.
