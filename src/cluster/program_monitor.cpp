@@ -22,6 +22,14 @@ std::string format_tail(std::string_view stream_name, std::string_view tail) {
   return fmt::format("{} ends with:\n{}", stream_name, tail.substr(0, tail.find_last_not_of('\n') + 1));
 }
 
+constexpr std::string_view standby_failure_prefix = "the standby process has failed";
+
+bool follows_standby_failure(const EpochState& state) {
+  const auto& recoveries = state.history.recoveries;
+  return !recoveries.empty() && recoveries.back().epoch == state.epoch &&
+         recoveries.back().cause.starts_with(standby_failure_prefix);
+}
+
 }  // namespace
 
 ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_t rank)
@@ -31,6 +39,8 @@ ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_
       workers_(get_node_ids(start.workers)),
       server_cpu_time_(node.storage_server->get_cpu_time()) {
   const ProgramConfig config = create_program_config(node, start.workers, start.state, rank);
+  // This node's standbys may have the same fault, and another node's new process would take it for a divergence.
+  if (follows_standby_failure(start.state)) node.standbys.clear();
   program_ = node.standbys.promote(config);
   is_promoted_ = program_ != nullptr;
   if (!is_promoted_) program_ = node.host.start_program(config);
@@ -142,7 +152,7 @@ void ProgramMonitor::handle_exit(const ProgramExit& exit) {
     node_.standbys.clear();
     failure_ =
         Failure{epoch_, Failure::Kind::program_killed, node_.config.id,
-                fmt::format("the standby process has failed on {}: {}", node_.describe(node_.config.id),
+                fmt::format("{} on {}: {}", standby_failure_prefix, node_.describe(node_.config.id),
                             reported_error_.value_or(signal_number != 0 ? strsignal(signal_number) : "it exited"))};
   } else if (signal_number != 0 && !reported_error_) {
     failure_ =
