@@ -64,6 +64,8 @@ it, the builder forgets what is older than the window, and a trace is linked at 
 Short blocks of one size become one segment with an offset for each. Prefetching the next tasks' plans then took a task
 from 163 to 146 ns, in runs where an empty task took 69 ns and a hand-written gather 40: a ratio of 1.34, and 1.9 in the
 table, which is before that change. The rest is cache misses on 2 MB of data and plans, and the staging of views.
+That figure includes a prefetch of the next plan's segments. ThreadSanitizer showed that it raced with the issuing
+thread, so it was removed, and the gain of the remaining prefetch has not been measured.
 
 ## Subsets that are used once
 

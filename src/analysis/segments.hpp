@@ -44,7 +44,6 @@ class Segments {
 
   [[nodiscard]] bool is_empty() const { return size_ == 0; }
   [[nodiscard]] bool is_contiguous() const { return (size_ & list_flag) == 0; }
-  [[gnu::always_inline]] void prefetch() const { prefetch_memory(data_, 256); }
   /// Requires is_contiguous().
   [[nodiscard]] std::span<std::byte> get_block() const { return {data_, size_}; }
   // These two require the opposite.

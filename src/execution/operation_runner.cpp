@@ -15,12 +15,11 @@ std::size_t get_view_bytes(const OperationPlan& plan, std::size_t access) {
   return (plan.views[access].size & ~OperationPlan::staged_flag) * plan.access_types[access].element.size;
 }
 
-/// A gather starts with two dependent cache misses, for the plan and for its segments. The next tasks of a loop have
-/// the same accesses, and usually run next on the same worker.
+/// A gather starts with a cache miss for the plan. The next tasks of a loop have the same accesses, and usually run
+/// next on the same worker. Their plans must not be dereferenced, because the issuing thread may be changing them.
 [[gnu::always_inline]] inline void prefetch_following_plans(const OperationPlan& plan, std::size_t access) {
   if (!plan.has_following_views) return;
   __builtin_prefetch(plan.views[access + std::size_t{2} * plan.access_count].data);
-  if (const AccessPlan* next = plan.get_staged_plan(access + plan.access_count)) next->view_segments.prefetch();
 }
 
 /// Gives each staged access its private buffer, filled with the elements or with the reduction's identity. Returns
