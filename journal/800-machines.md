@@ -1,14 +1,21 @@
 # `coastal` on 800 machines
 
-One cluster of 805 one-core machines ran `coastal --refine 6 --tiles 4096 --steps 3100` with `--output-location local`. The
-build changed between runs as faults were fixed, so they are not repeats of one commit. Every finished run had the checksum
+Two clusters of 805 one-core machines ran `coastal --refine 6 --tiles 4096 --steps 3100` with `--output-location local`. On the
+first, the build changed between runs as faults were fixed. The second ran only 38e9dd7. Every finished run had the checksum
 ab561077. The sequential run at this size was not completed.
 
 ## From launch to exit (H1: target 45 steps/s, 9.3 in 0.2.0)
 
-0.2.0 delivered all files to node 0, so the two are not at equal delivery.
+One machine was paused for 30 s in each run. 0.2.0 delivered all files to node 0, so only the default location compares with it.
 
-| Run, with one machine paused for 30 s | Seconds | Steps/s |
+| Second cluster | Seconds | Steps/s | Time lost to the pause |
+| --- | --- | --- | --- |
+| One migration | 64.4 | 48.2 | 6.2 s |
+| Three migrations | 63.3 | 48.9 | 5.1 s |
+| Five migrations and a handover to spares | 69.0 | 44.95 | 4.6 s |
+| Default location: node 0 receives 6.1 GiB at about 30 MB/s | 220.4 | 14.1 | 3.2 s |
+
+| First cluster | Seconds | Steps/s |
 | --- | --- | --- |
 | Before reductions' holds were capped | 76.8 | 40.4 |
 | One migration and no handover | 62.3 | 49.8 |
@@ -21,12 +28,12 @@ ab561077. The sequential run at this size was not completed.
 After a handover, node 0 verified every earlier output pack, one at a time, which 7c007d1 fixed. Four later runs took
 89 to 99 s, of which 30 s was the wait for the lost machine at the start.
 
-## Other figures
+## Other figures, from the first cluster
 
 | | Result | Target |
 | --- | --- | --- |
 | H2 | 62.9 and 66.1 steps/s, against 25.6 for 0.2.0 over 600 steps. Static and without checkpoints: 54 to 56 | 2 times |
-| H3, 64 machines, 3 alternating runs | 40.0 (30.9-40.4) against 30.9 (30.9-32.4). The slowest had one step of 7 s, whose cause is unknown | 2 times: missed |
+| H3, 64 machines, 3 alternating runs | 40.0 (30.9-40.4) against 30.9 (30.9-32.4). The slowest had a handover to spares, and one step of 7 s | 2 times: missed |
 | H4 | p99 128 to 251 ms, maximum 0.3 to 2.1 s, median 0 to 8 ms: steps end in bursts | 2.5 and 5 times: missed |
 | H5 | About 7 to 10 s, read from progress lines; 83 to 190 MB with fields | 8 s; 64 MB: missed |
 | H6 | 64.5 / 66.1 = 0.98, one pair | 0.95 |
@@ -39,6 +46,9 @@ After a handover, node 0 verified every earlier output pack, one at a time, whic
 The median node spends 20% of its time in tasks, and the busiest 50 to 60%. The busiest changes from window to window, since
 the machines change speed. With 5 tiles on a node, its tasks alone would allow 110 to 130 steps/s. The program is blocked
 on the time-step reduction for 37% of a run.
+
+Runs with a handover to spares were the slowest of their series, on 64 machines and on 800. Whether a handover pays in a longer
+run was not measured.
 
 ## Changes that this scale led to
 
