@@ -77,3 +77,12 @@ Single local runs of `dunmere` with `--replace-slow-workers on`, on a machine wi
 | 100 nodes with sleeping tasks; an analysis delay of 2 ms a task on node 90, three levels below the root | Replaced after 17 s, and no further restart in 60 s |
 | 16 nodes and 2 spares on 2 cores | No restart in 90 s |
 | 8 nodes with sleeping tasks and `--hot-tile-percent 12.5` | One restart after 18 s, at a ratio of 1.6, and none in the next 72 s |
+
+## The policy is deleted
+
+A handover stopped 800 machines for 4.7 s and discarded every recording, and the slow machines change within seconds. Runs
+with one were the slowest of their series. The balancer is now the only answer to a slow machine; e075c02 has the policy.
+
+Its cost rule remains for a returning node: 0.5 s plus 5 ms for each worker, which gives 4.5 s at 800. The remaining run time
+is unknown, so the node is taken back once its absence has cost that much, which loses at most twice the optimum. Below 1% of
+the capacity it is never taken back: a step ends with its slowest node, and one node more in 100 does not change which that is.

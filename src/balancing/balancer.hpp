@@ -19,7 +19,6 @@ class Balancer {
   /// The last moves have delayed the run by `seconds`.
   void record_migration(double seconds);
 
-  [[nodiscard]] std::vector<double> list_slowness() const { return model_.list_slowness(); }
   /// Whether the next window should measure the traffic between tiles.
   [[nodiscard]] bool needs_traffic() const { return window_count_ < 4 || window_count_ % 16 == 0; }
 

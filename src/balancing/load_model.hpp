@@ -43,12 +43,6 @@ class LoadModel {
   [[nodiscard]] std::vector<std::uint32_t> list_homes(const TileMap& tile_map) const;
   /// Call it once for each window, with the homes during that window.
   const CostModel& update_cost_model(const std::vector<std::uint32_t>& homes);
-  /// For each node, the factor by which its tasks take longer than their work. Empty before the first window.
-  [[nodiscard]] std::vector<double> list_slowness() const {
-    std::vector<double> factors(nodes_.size());
-    std::ranges::transform(nodes_, factors.begin(), [](const Node& node) { return node.slowness.get_value(); });
-    return factors;
-  }
   /// The elapsed seconds for each stream position in the last few windows.
   [[nodiscard]] double get_elapsed_seconds() const { return elapsed_seconds_; }
   /// Whether the last window has changed the number of tasks of a tile with a noticeable load.

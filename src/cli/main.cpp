@@ -75,12 +75,6 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   add_task_options(command, options);
   command.add_option("--spares", options.spare_count, "Nodes that stand by to replace failed ones")
       ->check(CLI::Range(0U, max_node_count));
-  command
-      .add_option("--replace-slow-workers", options.slow_worker_replacement,
-                  "Give the rank of a persistently slow node to a spare; auto does so on separate machines, with "
-                  "automatic checkpoints")
-      ->check(CLI::IsMember({"auto", "on", "off"}))
-      ->capture_default_str();
   command.add_flag("--sequential", options.is_sequential, "Run each task inside its launch call, on one node");
   command
       .add_flag("--profile", options.is_profiling,

@@ -56,14 +56,6 @@ std::uint32_t choose_task_thread_count(const RunOptions& options, std::size_t co
   return std::max(1, std::min<int>(std::atoi(value), core_count / *options.worker_count));
 }
 
-bool should_replace_slow_workers(const RunOptions& options, const std::vector<Address>& nodes) {
-  if (options.spare_count == 0 || options.slow_worker_replacement == "off") return false;
-  const bool is_one_machine = std::ranges::all_of(nodes, [&](const Address& address) {
-    return address.host == nodes.front().host || address.host.starts_with("127.");
-  });
-  return options.slow_worker_replacement == "on" || (options.checkpoint_interval_seconds != 0 && !is_one_machine);
-}
-
 }  // namespace
 
 cluster::ProcessConfig create_process_config(const RunOptions& options, const std::vector<Address>& nodes, NodeId id,
@@ -85,7 +77,6 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   agent.is_changed_program_accepted = options.is_changed_program_accepted;
   agent.is_math_portable = options.is_math_portable;
   agent.is_store_external = !options.store_endpoints.empty();
-  agent.should_replace_slow_workers = should_replace_slow_workers(options, nodes);
   agent.is_shared_memory_enabled = options.transport == "auto";
   if (options.checkpoint_interval_seconds)
     agent.checkpoint_interval = to_duration(*options.checkpoint_interval_seconds);

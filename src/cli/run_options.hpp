@@ -13,7 +13,6 @@ namespace reprise::cli {
 struct RunOptions {
   std::vector<std::string> command;
   std::uint32_t spare_count = 0;
-  std::string slow_worker_replacement = "auto";
   std::optional<std::uint32_t> worker_count;
   std::optional<std::uint32_t> task_thread_count;
   bool should_wait_for_debugger = false;

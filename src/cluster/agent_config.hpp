@@ -43,7 +43,6 @@ struct AgentConfig {
   bool is_resume = false;                      ///< The run must start from a checkpoint.
   bool is_restart = false;                     ///< The launcher has restarted this agent within the run.
   bool is_store_external = false;              ///< The site provides etcd, so the agents start no members.
-  bool should_replace_slow_workers = false;
   OutputLocation output_location = OutputLocation::automatic;
   std::string resume_name;                             ///< The checkpoint of `--resume-from`, or empty.
   std::optional<std::uint32_t> kept_checkpoint_count;  ///< By default that of the resumed run, or 1.

@@ -15,13 +15,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, reta
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_position, redone_task_count, cause,
                                                 detection_time, election_time, fast_forward_time, restore_time,
                                                 repeated_time)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ReplacedWorker, node, rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes, migrations)
 // The state files of earlier releases lack some members.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
-                                                kill_count, link_failure_count, excluded_nodes, replaced_workers,
-                                                first_epoch, is_math_portable, checkpoint_choice, kept_checkpoint_count,
-                                                end_epoch, end_exit_status, earlier_report)
+                                                kill_count, link_failure_count, excluded_nodes, first_epoch,
+                                                is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch,
+                                                end_exit_status, earlier_report)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineHashes, first_index, hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines)
@@ -63,11 +62,11 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknow
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_worker_count, secret, directory,
                                    shared_directory, output_location, extra_directories, is_local, has_launcher,
-                                   is_resume, is_restart, is_store_external, should_replace_slow_workers, options,
-                                   is_shared_memory_enabled, checkpoint_interval, failure_timeout, startup_timeout,
-                                   is_changed_program_accepted, is_math_portable, has_fma, resume_name,
-                                   kept_checkpoint_count, is_checkpoint_interval_adaptive, is_failure_timeout_adaptive,
-                                   standby_mode, core_percent, task_thread_count, should_wait_for_debugger)
+                                   is_resume, is_restart, is_store_external, options, is_shared_memory_enabled,
+                                   checkpoint_interval, failure_timeout, startup_timeout, is_changed_program_accepted,
+                                   is_math_portable, has_fma, resume_name, kept_checkpoint_count,
+                                   is_checkpoint_interval_adaptive, is_failure_timeout_adaptive, standby_mode,
+                                   core_percent, task_thread_count, should_wait_for_debugger)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, store_endpoints, store_tls)
 

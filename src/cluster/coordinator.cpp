@@ -1,19 +1,15 @@
 #include "cluster/coordinator.hpp"
 
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 
 #include <algorithm>
 
 #include "cluster/member_tree.hpp"
-#include "cluster/slow_workers.hpp"
 
 namespace reprise::cluster {
 namespace {
 
 constexpr Duration exclusion_time = std::chrono::minutes(5);
-/// After this time, a replaced machine is assumed to have recovered.
-constexpr Duration slowness_expiry_time = std::chrono::minutes(30);
 
 Outcome create_stop_outcome(const EpochState& state) {
   Outcome outcome{state.epoch, stopped_exit_status, true, "stopped without a checkpoint", {}, {}};
@@ -75,27 +71,6 @@ void Coordinator::handle_tick() {
       schedule_->take_request(node_.get_time(), total.checkpoint_cost / member_.get_workers().size()))
     program_.request_checkpoint();
   update_lagging_spares();
-  // A handover follows an acknowledgement, which a long checkpoint interval would delay.
-  if (!has_requested_replacement_ && !report.slow_nodes.empty()) {
-    EpochState state = state_;
-    has_requested_replacement_ = mark_slow_workers(state).has_value();
-    if (has_requested_replacement_ && !handover_cause_) program_.request_checkpoint();
-  }
-}
-
-std::optional<std::string> Coordinator::mark_slow_workers(EpochState& state) const {
-  const std::vector<Member>& workers = member_.get_workers();
-  std::vector<std::string> entries;
-  for (const SlowNode& slow_node : choose_slow_workers(program_.get_node_report().slow_nodes, state, workers.size(),
-                                                       node_.get_time() - start_time_)) {
-    const NodeId node = workers.at(slow_node.node_index).node;
-    state.history.replaced_workers.push_back({node, slow_node.node_index});
-    entries.push_back(fmt::format("{} is {:.1f} times as slow as the others", node_.describe(node),
-                                  slow_node.slowdown_percent / 100.0));
-  }
-  if (entries.empty()) return std::nullopt;
-  return fmt::format("{}: {}", entries.size() == 1 ? "a spare replaces a slow worker" : "spares replace slow workers",
-                     fmt::join(entries, ", "));
 }
 
 void Coordinator::update_lagging_spares() {
@@ -114,18 +89,19 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
                               state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
   if (schedule_ && state.sequence > 1) schedule_->handle_acknowledgement();
   if (node_.get_time() - start_time_ > exclusion_time) state.history.excluded_nodes.clear();
-  if (node_.get_time() - start_time_ > slowness_expiry_time && !handover_cause_) state.history.replaced_workers.clear();
   // The programs wait for the checkpoint of a handover, so one is requested only right after another has succeeded.
   const bool may_hand_over = has_progressed && !handover_cause_ && !state.is_stopping;
-  if (may_hand_over) handover_cause_ = mark_slow_workers(state);
   member_.apply_state(std::move(state));
   if (!may_hand_over) return;
-  for (const Member& spare : list_available_spares(state_)) {
-    if (!handover_cause_ && member_.get_workers().size() < node_.config.target_worker_count &&
-        member_.get_children().at(spare.node).subtree.progress.standby_state == StandbyState::ready)
-      handover_cause_ = node_.describe(spare.node) + " rejoins the run";
-  }
-  if (handover_cause_) program_.request_checkpoint(CheckpointService::Request::checkpoint_and_stand_by);
+  std::vector<Member> spares = list_available_spares(state_);
+  std::erase_if(spares, [&](const Member& spare) {
+    return member_.get_children().at(spare.node).subtree.progress.standby_state != StandbyState::ready;
+  });
+  const std::size_t worker_count = member_.get_workers().size();
+  const std::size_t added_count = std::min(spares.size(), node_.config.target_worker_count - worker_count);
+  if (!is_handover_due(worker_count, added_count, node_.get_time() - start_time_)) return;
+  handover_cause_ = node_.describe(spares.front().node) + " rejoins the run";
+  program_.request_checkpoint(CheckpointService::Request::checkpoint_and_stand_by);
 }
 
 void Coordinator::hand_over(const RunReport& report) {

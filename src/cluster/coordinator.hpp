@@ -28,8 +28,6 @@ class Coordinator final : public RootObserver {
   [[nodiscard]] bool is_output_blocked() const override { return output_.is_blocked(); }
 
   void acknowledge_checkpoint(EpochState state);
-  /// Adds the slow workers that are due to `state`, and returns the cause of their handover.
-  std::optional<std::string> mark_slow_workers(EpochState& state) const;
   void update_lagging_spares();
   /// Ends the epoch once all programs stand by.
   void hand_over(const RunReport& report);
@@ -47,7 +45,6 @@ class Coordinator final : public RootObserver {
   bool is_recovering_ = !state_.history.recoveries.empty();
   std::optional<CheckpointSchedule> schedule_;
   std::optional<std::string> handover_cause_;
-  bool has_requested_replacement_ = false;
   std::string storage_status_;
   std::string storage_progress_;
   std::uint32_t no_quorum_tick_count_ = 0;

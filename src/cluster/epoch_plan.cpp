@@ -142,7 +142,7 @@ std::optional<std::string> count_failure(const AgentConfig& config, const Failur
 }
 
 /// Workers of `last_epoch` keep their ranks where possible, because their disks hold copies of their tiles and rank 0
-/// publishes the output files. Other nodes fill the vacant ranks, slow ones last.
+/// publishes the output files. Other nodes fill the vacant ranks.
 void assign_roles(const AgentConfig& config, const Presences& promises, std::uint64_t last_epoch, EpochStart& start) {
   auto& excluded_nodes = start.state.history.excluded_nodes;
   const auto is_excluded = [&](const auto& entry) { return std::ranges::count(excluded_nodes, entry.first) != 0; };
@@ -162,8 +162,6 @@ void assign_roles(const AgentConfig& config, const Presences& promises, std::uin
       unassigned.push_back(member);
     }
   }
-  std::ranges::stable_sort(unassigned, {},
-                           [&](const Member& member) { return start.state.history.is_slow(member.node); });
   auto next = unassigned.begin();
   for (const auto& rank : ranks) start.workers.push_back(rank ? *rank : *next++);
   start.state.spares.insert(start.state.spares.end(), next, unassigned.end());

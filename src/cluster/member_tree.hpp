@@ -26,7 +26,7 @@ inline std::vector<NodeId> list_worker_children(const std::vector<Member>& worke
   return children;
 }
 
-/// The spares that can take a rank at once, in order of preference.
+/// The spares that can take a rank at once.
 inline std::vector<Member> list_available_spares(const EpochState& state) {
   std::vector<Member> spares = state.spares;
   std::erase_if(spares, [&](const Member& spare) {
@@ -34,7 +34,6 @@ inline std::vector<Member> list_available_spares(const EpochState& state) {
                std::ranges::count(state.lagging_spares, spare.node) !=
            0;
   });
-  std::ranges::stable_sort(spares, {}, [&](const Member& spare) { return state.history.is_slow(spare.node); });
   return spares;
 }
 

@@ -54,12 +54,6 @@ struct RunReport {
   MigrationTotals migrations{};  ///< Only rank 0 contributes them.
 };
 
-/// A slow node that has given its rank to a spare.
-struct ReplacedWorker {
-  NodeId node = 0;
-  std::uint32_t rank = 0;
-};
-
 /// What one epoch passes on to the next, besides the checkpoint.
 struct RunHistory {
   std::string run_id;
@@ -69,8 +63,7 @@ struct RunHistory {
   std::uint32_t crash_count = 0;
   std::uint32_t kill_count = 0;
   std::uint32_t link_failure_count = 0;
-  std::vector<NodeId> excluded_nodes;  ///< Alive, but unreachable from some worker. They serve as spares only.
-  std::vector<ReplacedWorker> replaced_workers{};
+  std::vector<NodeId> excluded_nodes;    ///< Alive, but unreachable from some worker. They serve as spares only.
   std::uint64_t first_epoch = 0;         ///< The one that the user's latest command started.
   bool is_math_portable = false;         ///< The run began without the math library's FMA variants.
   CheckpointChoice checkpoint_choice{};  ///< Applies to a record from before `first_epoch`.
@@ -78,11 +71,6 @@ struct RunHistory {
   std::uint64_t end_epoch = 0;  ///< The last one in which the program saved a final checkpoint and then exited.
   int end_exit_status = 0;
   RunReport earlier_report{};  ///< Of the epochs since the last restart, which have ended with a handover.
-
-  /// Such a node is the last to get a rank.
-  [[nodiscard]] bool is_slow(NodeId node) const {
-    return std::ranges::count(replaced_workers, node, &ReplacedWorker::node) != 0;
-  }
 };
 
 /// An agent's durable state.

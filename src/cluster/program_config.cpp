@@ -14,7 +14,6 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.options = agent.options;
   config.options.node_index = rank.value_or(0);
   config.options.node_count = rank ? workers.size() : 1;
-  config.should_find_slow_nodes = agent.should_replace_slow_workers;
   config.is_follower = !rank;
   config.should_fork = agent.standby_mode == StandbyMode::fork;
   config.secret = agent.secret;

@@ -12,7 +12,6 @@ inline std::map<std::string, std::uint64_t> list_shared_options(const AgentConfi
   const RuntimeOptions& options = config.options;
   return {{"--sequential", options.is_sequential},
           {"--tracing", options.is_tracing},
-          {"--replace-slow-workers", config.should_replace_slow_workers},
           {"--placement", options.is_placement_static},
           {"--profile", options.is_profiling},
           {"--checkpoint-directory", !config.shared_directory.empty()},

@@ -5,6 +5,22 @@
 #include <algorithm>
 
 namespace reprise::cluster {
+namespace {
+
+/// A smaller gain in capacity does not show in the rate.
+constexpr double min_capacity_gain = 0.01;
+// The time that a handover loses. See journal/slow-workers.md.
+constexpr Duration fixed_handover_cost = std::chrono::milliseconds(500);
+constexpr Duration handover_cost_per_worker = std::chrono::milliseconds(5);
+
+}  // namespace
+
+// The remaining run time is unknown, so a handover is due once the missing capacity has cost as much as it would.
+bool is_handover_due(std::size_t worker_count, std::size_t added_count, Duration epoch_duration) {
+  const double gain = static_cast<double>(added_count) / static_cast<double>(worker_count);
+  return gain >= min_capacity_gain &&
+         gain * epoch_duration >= fixed_handover_cost + static_cast<int>(worker_count) * handover_cost_per_worker;
+}
 
 void SpareAdmission::handle_join(NodeId peer, const Join& join) {
   const EpochState& state = member_.get_state();

@@ -4,6 +4,9 @@
 
 namespace reprise::cluster {
 
+/// Whether `added_count` spares should join `worker_count` workers, which have run without them for `epoch_duration`.
+bool is_handover_due(std::size_t worker_count, std::size_t added_count, Duration epoch_duration);
+
 /// Makes the nodes that ask the coordinator to join spares of its epoch.
 class SpareAdmission {
  public:

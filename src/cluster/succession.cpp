@@ -59,11 +59,6 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
     request.workers.pop_back();
   } else if (is_node_lost) {
     *suspect = take_candidate();
-  } else if (failure.kind == Kind::handover) {
-    for (Member& worker : request.workers) {
-      if (!candidates.empty() && state.history.is_slow(worker.node) && !state.history.is_slow(candidates[0].node))
-        request.spares.push_back(std::exchange(worker, take_candidate()));
-    }
   }
   while (request.workers.size() < config.target_worker_count && !candidates.empty())
     request.workers.push_back(take_candidate());

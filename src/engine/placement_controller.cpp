@@ -66,11 +66,6 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   window.position_count = requested_window_.value().position_count;
   window.elapsed_seconds = std::exchange(requested_window_, std::nullopt).value().elapsed_seconds;
   history_.add_window(convert_to_seconds(now - start_time_), window);
-  if (stream_.context.should_find_slow_nodes) {
-    slow_node_detector_.add_window(window, balancer_.list_slowness());
-    stream_.report.slow_nodes = slow_node_detector_.get_slow_nodes();
-  }
-  if (stream_.context.options.is_placement_static) return;
   if (stream_.tile_map.get_version() != requested_map_version_) return;
   const std::vector<TileMove> moves =
       balancer_.add_window(window, stream_.tile_map, count_field_bytes(stream_.registry));

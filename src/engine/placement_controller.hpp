@@ -2,7 +2,6 @@
 
 #include "balancing/balancer.hpp"
 #include "balancing/placement_history.hpp"
-#include "balancing/slow_node_detector.hpp"
 #include "engine/load_monitor.hpp"
 #include "engine/migrator.hpp"
 
@@ -28,7 +27,6 @@ class PlacementController {
   LoadMonitor& monitor_;
   Migrator& migrator_;
   Balancer balancer_;
-  SlowNodeDetector slow_node_detector_;
   PlacementHistory history_;
   Duration start_time_ = stream_.context.clock->get_time();
   Duration next_save_time_ = start_time_ + std::chrono::seconds(1);

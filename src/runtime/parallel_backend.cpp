@@ -336,8 +336,7 @@ class ParallelBackend final : public Backend {
     identity_exchange_ = std::make_unique<IdentityExchange>(stream_, *engine_);
     checkpointer_ = std::make_unique<Checkpointer>(stream_, *engine_, resumer_, *identity_exchange_);
     migrator_ = std::make_unique<Migrator>(stream_, *engine_);
-    if (stream_.layout.node_count > 1 &&
-        (!stream_.context.options.is_placement_static || stream_.context.should_find_slow_nodes)) {
+    if (stream_.layout.node_count > 1 && !stream_.context.options.is_placement_static) {
       load_monitor_ = std::make_unique<LoadMonitor>(stream_, *engine_);
       if (stream_.layout.node_index == 0) {
         placement_controller_ = std::make_unique<PlacementController>(stream_, *load_monitor_, *migrator_);

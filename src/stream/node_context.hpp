@@ -11,7 +11,6 @@
 #include "checkpoint/checkpoint_service.hpp"
 #include "network/transport.hpp"
 #include "output/output_service.hpp"
-#include "placement/slow_node.hpp"
 #include "placement/tile_map.hpp"
 #include "platform/clock.hpp"
 
@@ -66,9 +65,8 @@ struct NodeReport {
   MigrationTotals migrations{};
   std::uint64_t field_bytes = 0;  ///< Of the live fields, over all nodes.
   bool is_fast_forwarding = false;
-  bool is_finishing = false;           ///< The program has called finish().
-  bool is_final = false;               ///< Sent by finish(), after all nodes have agreed on the stream.
-  std::vector<SlowNode> slow_nodes{};  ///< Node 0 only.
+  bool is_finishing = false;  ///< The program has called finish().
+  bool is_final = false;      ///< Sent by finish(), after all nodes have agreed on the stream.
 };
 
 struct NodeContext;
@@ -104,7 +102,6 @@ struct NodeContext {
   std::shared_ptr<Supervisor> supervisor;          ///< Optional.
   std::shared_ptr<CheckpointService> checkpoints;  ///< Optional.
   std::shared_ptr<OutputService> outputs;          ///< Required if a task declares a file.
-  bool should_find_slow_nodes = false;             ///< Equal on all nodes.
   bool should_fork = false;                        ///< Whether to call Supervisor::fork_standby.
   bool is_follower = false;  ///< The process has no rank. At its checkpoint, it calls Supervisor::stand_by.
   std::shared_ptr<ProgramIdentity> identity;  ///< Optional.

@@ -172,7 +172,6 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   context.options = config.options;
   context.clock = &platform.get_clock();
   context.transport = transport;
-  context.should_find_slow_nodes = config.should_find_slow_nodes;
   context.should_fork = config.should_fork;
   context.supervisor = supervisor;
   context.outputs = outputs;

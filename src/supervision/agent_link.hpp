@@ -45,7 +45,6 @@ struct ProgramConfig {
   bool is_checkpoint_interval_adaptive = false;  ///< The agent requests all automatic checkpoints.
   bool is_follower = false;  ///< The program has no rank. It follows the stream up to `resume_record`, and stands by.
   bool should_fork = false;
-  bool should_find_slow_nodes = false;
 };
 
 /// The messages from the agent to a program with a rank.

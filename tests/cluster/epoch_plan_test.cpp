@@ -114,20 +114,6 @@ TEST(EpochPlan, ByDefaultNoSingleRolledBackDiskHidesAnAcknowledgedRecord) {
   }
 }
 
-TEST(EpochPlan, ASlowWorkerIsTheLastSpareToGetARank) {
-  const AgentConfig config = create_config(4, 2);
-  const auto plan_after_replacement = [&](const std::vector<NodeId>& ids) {
-    Presences presences = create_members(config, ids);
-    std::swap(presences[2].state.rank, presences[4].state.rank);
-    presences[0].state.history.replaced_workers = {{2, 2}};
-    const auto start = std::get<EpochStart>(plan_epoch(config, proposal, presences));
-    EXPECT_EQ(start.workers.size() + start.state.spares.size(), ids.size());
-    return get_node_ids(start.workers);
-  };
-  EXPECT_THAT(plan_after_replacement({0, 2, 3, 4, 5}), ElementsAre(0, 5, 4, 3));
-  EXPECT_THAT(plan_after_replacement({0, 2, 3, 4}), ElementsAre(0, 2, 4, 3));
-}
-
 TEST(EpochPlan, ASpareTakesTheVacantRank) {
   const AgentConfig config = create_config(4, 2);
   const auto start = std::get<EpochStart>(plan_epoch(config, proposal, create_members(config, {0, 2, 3, 4, 5})));

@@ -100,25 +100,6 @@ TEST_P(ReturningDisk, IsNotTrusted) {
 INSTANTIATE_TEST_SUITE_P(MachineRun, ReturningDisk, ::testing::Values("old", "empty", "corrupt"),
                          [](const auto& information) { return information.param; });
 
-TEST(MachineRun, ASpareReplacesASlowWorkerWhichRemainsASpare) {
-  MachineRun run(Workload::dunmere, 4, 2);
-  const Arguments options{"--spares", "1", "--replace-slow-workers", "on"};
-  for (const int node : {0, 1, 3}) run.start_node(node, options);
-  setenv("REPRISE_BENCH_NO_REPLAY", "1", 1);
-  setenv("REPRISE_BENCH_ANALYSIS_DELAY_US", "1000", 1);
-  run.start_node(2, options);
-  for (const char* name : {"REPRISE_BENCH_NO_REPLAY", "REPRISE_BENCH_ANALYSIS_DELAY_US"}) unsetenv(name);
-  const Json status =
-      run.wait_for([](const Json& status) { return is_running(status) && status["nodes"][2]["state"] == "spare"; });
-  EXPECT_EQ(status["nodes"][3]["rank"], 2);
-  const Json recoveries = run.finish();
-  EXPECT_EQ(count_causes(recoveries, "slow worker"), 0) << "a replacement is no restart";
-  const std::string log = read_file(run.get_node_directory(0) / "reprise.log");
-  const std::string message = "a spare replaces a slow worker: node 2 ";
-  EXPECT_THAT(log, ::testing::ContainsRegex("at task [1-9][0-9]*, " + message));
-  EXPECT_EQ(log.find(message), log.rfind(message)) << log;
-}
-
 TEST(MachineRun, AMinorityWaitsUntilAMajorityReturns) {
   MachineRun run(Workload::steps, 3, 1);
   run.start_all_nodes();

@@ -38,17 +38,14 @@ TEST_P(ClusterSimulationScheduleTest, KeepsEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationScheduleTest,
-                         ::testing::Values("permanent", "rollback", "outage", "publisher", "output", "corruption"),
+                         ::testing::Values("permanent", "rollback", "outage", "publisher", "output", "corruption",
+                                           "slow"),
                          [](const auto& information) { return information.param; });
 
 TEST(ClusterSimulationStandbyTest, KeepsEveryPromise) {
   const auto summary = simulate_seeds(0, seeds_per_test, "standby");
   EXPECT_GT(summary["promotions"], seeds_per_test);
   EXPECT_GT(summary["handovers"], seeds_per_test / 2);
-}
-
-TEST(ClusterSimulationSlowWorkerTest, KeepsEveryPromise) {
-  EXPECT_GT(simulate_seeds(0, seeds_per_test, "slow")["replacements"], seeds_per_test / 2);
 }
 
 TEST(ClusterSimulationResumeTest, AFinishedRunPrintsItsLastLineAgain) {

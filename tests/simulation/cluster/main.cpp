@@ -52,7 +52,6 @@ void print_summary(std::span<const ScenarioStatistics> results, std::uint64_t fa
     total.replayed_task_count += result.replayed_task_count;
     total.simulated_seconds += result.simulated_seconds;
     total.intervention_count += result.intervention_count;
-    total.replacement_count += result.replacement_count;
     total.migration_count += result.migration_count;
     total.digest += result.digest;
     total.repeated_line_count += result.repeated_line_count;
@@ -60,13 +59,13 @@ void print_summary(std::span<const ScenarioStatistics> results, std::uint64_t fa
   }
   fmt::print(R"({{"seeds": {}, "failures": {}, "faults": {}, "epochs": {}, "acknowledgements": {}, )"
              R"("promotions": {}, "handovers": {}, )"
-             R"("interventions": {}, "replacements": {}, "repeated_lines": {}, "max_recovery_ms": {}, )"
+             R"("interventions": {}, "repeated_lines": {}, "max_recovery_ms": {}, )"
              R"("migrations": {}, "replayed_tasks": {}, "simulated_seconds": {}, "digest": "{:016x}"}})"
              "\n",
              results.size(), failure_count, total.fault_count, total.epoch_count, total.acknowledgement_count,
-             total.promotion_count, total.handover_count, total.intervention_count, total.replacement_count,
-             total.repeated_line_count, total.recovery_milliseconds, total.migration_count, total.replayed_task_count,
-             total.simulated_seconds, total.digest);
+             total.promotion_count, total.handover_count, total.intervention_count, total.repeated_line_count,
+             total.recovery_milliseconds, total.migration_count, total.replayed_task_count, total.simulated_seconds,
+             total.digest);
 }
 
 int run_seeds(const Options& options) {

@@ -8,7 +8,6 @@
 
 #include "simulation/cluster/absent_nodes.hpp"
 #include "simulation/cluster/fault_injector.hpp"
-#include "simulation/cluster/slow_workers.hpp"
 #include "simulation/cluster/staged_faults.hpp"
 
 namespace reprise::simulation {
@@ -39,7 +38,6 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   config.checkpoint_interval = random.draw_duration(300ms, 8s);
   config.options.mean_fragment_length = 4 << random.draw_integer(4);
   config.options.window_size = 64 << random.draw_integer(4);
-  if (schedule == Schedule::slow) enable_replacements(random, config);
   return config;
 }
 
@@ -60,7 +58,6 @@ Workload generate_workload(Random& random, const cluster::AgentConfig& config, S
   workload.has_stores = schedule == Schedule::output;
   workload.has_migrations = has_migrations;
   if (schedule == Schedule::publisher) workload.output_directory = "/shared/output";
-  if (schedule == Schedule::slow) balance_workload(random, config.target_worker_count, workload);
   return workload;
 }
 
@@ -103,7 +100,6 @@ class Scenario {
     statistics_.migration_count = cluster_.get_stage_count(Stage::migration_proposal);
     statistics_.replayed_task_count = cluster_.get_outcome()->report.tasks_replayed;
     statistics_.repeated_line_count = config_.has_launcher ? 0 : cluster_.get_checker().get_repeated_line_count();
-    statistics_.replacement_count = cluster_.get_replacement_messages().size();
     statistics_.simulated_seconds = scheduler_.get_time() / 1s;
     statistics_.digest = scheduler_.get_digest();
     return statistics_;
@@ -123,7 +119,7 @@ class Scenario {
     } else if (schedule_ == Schedule::standby) {
       run_with_faults_of_standbys();
     } else if (schedule_ == Schedule::slow) {
-      run_with_slow_workers();
+      run_with_slow_machines();
     } else if (schedule_ == Schedule::permanent || (config_.nodes.size() >= 3 && random_.draw_chance(0.2))) {
       run_with_permanent_fault();
     } else {
@@ -140,12 +136,12 @@ class Scenario {
     }
   }
 
-  void run_with_slow_workers() {
-    injector_.heal_all_faults();
-    ++statistics_.fault_count;
-    if (!run_until_replacement(simulation_, random_, cluster_)) return;
-    ++statistics_.fault_count;
-    if (injector_.inject_fault()) start_run(true);
+  void run_with_slow_machines() {
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
+      if (!random_.draw_chance(0.3)) continue;
+      cluster_.log(fmt::format("FAULT: node {} is slow", node));
+      cluster_.get_node(node).slowdown = 3;
+    }
     run_with_transient_faults();
   }
 

@@ -13,7 +13,7 @@ enum class Schedule {
   output,      ///< As mixed, with stores, and with each output location in turn.
   corruption,  ///< Flipped bits in packets, from the first handshakes on.
   standby,     ///< A false suspicion, and then random faults during the promotion of the standbys or during a handover.
-  slow         ///< Slow workers, and in most seeds random transient faults from the first replacement on.
+  slow         ///< Random transient faults while some machines are slow.
 };
 
 struct ScenarioStatistics {
@@ -26,7 +26,6 @@ struct ScenarioStatistics {
   std::uint64_t repeated_line_count = 0;    ///< Of standard output, in a run without a launcher to remove them.
   std::uint64_t recovery_milliseconds = 0;  ///< From a lone permanent fault until tasks run again.
   std::uint64_t intervention_count = 0;     ///< Expected waits that the user had to end.
-  std::uint64_t replacement_count = 0;      ///< Handovers for slow workers.
   std::uint64_t migration_count = 0;        ///< Proposed ones, in all epochs.
   std::uint64_t simulated_seconds = 0;
   std::uint64_t digest = 0;

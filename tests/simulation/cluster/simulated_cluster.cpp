@@ -273,8 +273,6 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
     if (const auto* lines = std::get_if<cluster::OutputLines>(&event)) cluster_.checker_.observe_lines(*lines);
     if (const auto* message = std::get_if<cluster::LogMessage>(&event)) {
       cluster_.log(fmt::format("node {} logs: {}", node_, message->text));
-      if (message->text.find("slow worker") != std::string::npos)
-        cluster_.replacement_messages_.push_back(message->text);
     }
     if (const auto* status = std::get_if<cluster::RunStatus>(&event)) {
       cluster_.nodes_[node_].status_message = status->message;

@@ -57,7 +57,6 @@ class SimulatedCluster {
   /// Throws unless some running agent has a status that contains all of `texts` and is at most `max_age` old.
   void expect_status(const std::vector<std::string>& texts, Duration max_age = no_timeout) const;
   [[nodiscard]] const Workload& get_workload() const { return workload_; }
-  [[nodiscard]] const std::vector<std::string>& get_replacement_messages() const { return replacement_messages_; }
   /// Prints `message` with the simulated time, if verbose.
   void log(std::string_view message);
 
@@ -75,7 +74,6 @@ class SimulatedCluster {
   Checker checker_;
   std::optional<cluster::Outcome> outcome_;
   bool has_finished_ = false;  ///< Also if `outcome_` holds an earlier outcome.
-  std::vector<std::string> replacement_messages_;
   std::map<Stage, std::uint64_t> stage_counts_;
   std::map<const Platform*, std::uint64_t> program_epochs_;
 };

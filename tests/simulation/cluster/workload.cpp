@@ -124,10 +124,9 @@ class Model {
   void advance_state() {
     std::vector<Future<Word>> estimates;
     for (std::size_t tile = 0; tile < workload_.tile_count; ++tile) {
-      const int factor = tile + 1 == workload_.tile_count ? workload_.last_tile_factor : 1;
       estimates.push_back(runtime_.launch<advance_tile>(
           next_[tiles_[tile]], current_[tiles_[tile]], current_[halos_[tile]], forcing_[forcing_tiles_[0]],
-          depth_[tiles_[tile]], timesteps_.front(), workload_.task_time.count() * factor));
+          depth_[tiles_[tile]], timesteps_.front(), workload_.task_time.count()));
       runtime_.launch<scatter_flux>(next_[tiles_[tile]], flux_[halos_[tile]]);
     }
     std::swap(current_, next_);

@@ -14,8 +14,7 @@ struct Workload {
   std::size_t tile_count = 0;
   std::size_t tile_size = 0;
   std::uint64_t step_count = 0;
-  Duration task_time{};      ///< Of the slowest task. The others take no simulated time.
-  int last_tile_factor = 1;  ///< Multiplies `task_time` for the last tile.
+  Duration task_time{};  ///< Of the slowest task. The others take no simulated time.
   std::uint64_t forcing_interval = 0;
   std::uint64_t output_interval = 0;
   std::uint64_t checkpoint_interval = 0;  ///< Steps between requested checkpoints, or 0.
