@@ -53,6 +53,7 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
 
   if (checksum_builder_.get_checksum() != pack_.checksum) throw std::runtime_error("checksum mismatch in upload");
   file_->sync();
+  file_->close();
   disk_.rename(temporary_path_, final_path_);
   file_.reset();
   disk_.sync_directory(final_path_.parent_path());
@@ -121,7 +122,7 @@ void release_output_copies(Disk& disk, const Path& directory, std::uint64_t epoc
   std::vector<std::string> names = disk.list_directory(directory);
   std::erase_if(names, [](const std::string& name) { return !name.starts_with("output-"); });
   if (names.empty()) return;
-  disk.open_file(directory / fmt::format("{}{}", storage::release_marker_prefix, epoch), OpenMode::update);
+  write_file(disk, directory / fmt::format("{}{}", storage::release_marker_prefix, epoch), "");
   disk.sync_directory(directory);
   for (const std::string& name : names) disk.remove(directory / name);
 }

@@ -29,7 +29,8 @@ explain::RunDocuments load_run(const Path& run_directory) {
 /// The path may name a device or a pipe, so it is written in place.
 void write_output(const Path& path, const std::string& content) {
   std::ofstream file(path, std::ios::binary);
-  file << content << std::flush;
+  file << content;
+  file.close();
   if (!file) throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
 }
 

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
+#include <nlohmann/json.hpp>
 #include <regex>
 
 #include "cluster/system/child_process.hpp"
@@ -62,7 +64,18 @@ flock get_whole_file_lock() {
   return lock;
 }
 
+/// The status of a launcher's run is beside the directories of its nodes.
+bool is_recorded_as_active(const Path& directory) {
+  for (const Path& path : {directory / "status.json", directory / "../status.json"}) {
+    const auto status = nlohmann::json::parse(std::ifstream(path), nullptr, false);
+    if (status.is_object()) return !is_final_state(status.value("state", ""));
+  }
+  return false;
+}
+
 }  // namespace
+
+bool is_final_state(std::string_view state) { return state == "finished" || state == "failed" || state == "stopped"; }
 
 Path get_node_directory(const Path& run_directory, NodeId id) { return run_directory / fmt::format("node-{}", id); }
 
@@ -98,11 +111,12 @@ Descriptor lock_directory(const Path& directory) {
   return file;
 }
 
-bool is_directory_locked(const Path& directory, bool is_assumed_locked) {
+bool is_directory_locked(const Path& directory, bool should_read_status) {
   if (!exists(directory / lock_file_name)) return false;
   const Descriptor file = cluster::open_descriptor(directory / lock_file_name, O_RDONLY);
   flock lock = get_whole_file_lock();
-  return fcntl(file.get(), F_OFD_GETLK, &lock) == 0 ? lock.l_type != F_UNLCK : is_assumed_locked;
+  if (fcntl(file.get(), F_OFD_GETLK, &lock) == 0) return lock.l_type != F_UNLCK;
+  return should_read_status && is_recorded_as_active(directory);
 }
 
 void clear_locked_directory(const Path& directory) {
@@ -138,7 +152,7 @@ std::tm get_local_time() {
 
 void replace_file(const Path& path, std::string_view content) {
   const Path temporary_path = path.parent_path() / fmt::format(".{}.{}.tmp", path.filename().string(), getpid());
-  get_system_disk().open_file(temporary_path, OpenMode::replace)->write(0, content);
+  write_file(get_system_disk(), temporary_path, content);
   fs::rename(temporary_path, path);
 }
 

@@ -21,8 +21,10 @@ Path get_diagnostics_path(const Path& run_directory, const std::string& name, st
 
 /// Creates `directory` and locks it until the result is destroyed. Throws if another process holds the lock.
 Descriptor lock_directory(const Path& directory);
-/// Returns `is_assumed_locked` on a file system without locks.
-bool is_directory_locked(const Path& directory, bool is_assumed_locked = true);
+/// Whether a run with this `state` in its status.json has ended.
+bool is_final_state(std::string_view state);
+/// On a file system without locks, true only if `should_read_status` is set and status.json shows an active run.
+bool is_directory_locked(const Path& directory, bool should_read_status = true);
 /// Deletes everything but the lock file, which NFS cannot delete while it is open.
 void clear_locked_directory(const Path& directory);
 

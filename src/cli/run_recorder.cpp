@@ -157,7 +157,8 @@ void RunRecorder::write_report() const {
                                         {"peak_rss_bytes", report.peak_rss_bytes},
                                         {"migrations", migrations},
                                         {"recoveries", recoveries}});
-  if (!write_all(cluster::open_descriptor(options_.report_path, O_WRONLY | O_CREAT | O_TRUNC).get(), text)) {
+  Descriptor file = cluster::open_descriptor(options_.report_path, O_WRONLY | O_CREAT | O_TRUNC);
+  if (!write_all(file.get(), text) || file.close() != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot write " + options_.report_path);
   }
 }

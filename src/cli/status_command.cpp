@@ -34,7 +34,7 @@ Json read_status(const Path& directory) {
   const Json file = Json::parse(stream, nullptr, false);
   if (!file.is_object()) return nullptr;
   std::string state = file.at("state");
-  const bool has_ended = state == "finished" || state == "failed" || state == "stopped";
+  const bool has_ended = is_final_state(state);
   const bool is_active = !has_ended && (is_locked || is_directory_locked(directory));
   if (!has_ended && !is_active) state = "interrupted";
   Json status{{"state", state}};

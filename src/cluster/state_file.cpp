@@ -34,6 +34,7 @@ void overwrite_copy(Disk& disk, const Path& path, std::string text) {
   if (file->get_size() < reserved_bytes) text.resize(std::max(text.size(), reserved_bytes), ' ');
   file->write(0, text);
   file->sync();
+  file->close();
 }
 
 }  // namespace

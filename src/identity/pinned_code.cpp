@@ -57,7 +57,7 @@ void copy_once(const Path& source, const Path& target) {
       const auto modification_time = last_write_time(source);
       copy_file(source, path);
       last_write_time(path, modification_time);
-      get_system_disk().open_file(path, OpenMode::read)->sync();
+      sync_file(get_system_disk(), path);
       if (last_write_time(source) != modification_time) remove(path);
     });
   }
@@ -106,7 +106,7 @@ void check_first_code(const Path& directory, const ComponentHashes& components) 
     fs::create_directories(directory, error);
     permissions(directory, fs::perms::owner_all, error);  // The originals may be in a private directory.
     create_once(path, [&](const Path& temporary_path) {
-      get_system_disk().open_file(temporary_path, OpenMode::replace)->write(0, encode_components(components));
+      write_file(get_system_disk(), temporary_path, encode_components(components));
     });
   }
   compare_components(first_components, components, "this process and the first one of the run");

@@ -38,7 +38,7 @@ class LocalOutputService final : public OutputService {
         process_token_(storage::generate_token(platform)) {}
 
   ~LocalOutputService() override {
-    for (const auto& [position, output] : outputs_) storage::try_remove(disk_, output.staging_path.parent_path());
+    for (const auto& [position, output] : outputs_) try_remove_staging_directory(output.staging_path.parent_path());
   }
 
   std::string create_staging_path(std::uint64_t position, const std::string& final_path) override {
@@ -48,7 +48,7 @@ class LocalOutputService final : public OutputService {
   void stage_output(std::uint64_t /*position*/, const std::string& staging_path,
                     const std::string& final_path) override {
     try {
-      disk_.open_file(staging_path, OpenMode::read)->sync();
+      sync_file(disk_, staging_path);
     } catch (const std::system_error& error) {
       throw Error(fmt::format("output file '{}' was not written to its staging_path: {}", final_path, error.what()));
     }
@@ -111,6 +111,13 @@ class LocalOutputService final : public OutputService {
     storage::try_remove(disk_, output.staging_path.parent_path());
   }
 
+  void try_remove_staging_directory(const Path& directory) {
+    try {
+      remove_staging_directory(disk_, directory, directory.parent_path());
+    } catch (const std::system_error&) {  // The next program that writes to the parent tries again.
+    }
+  }
+
   /// Creates `directory`, and removes from it the staging directories of programs that were killed.
   void prepare_directory(const Path& directory) {
     if (cleaned_directories_.contains(directory) && disk_.exists(directory)) return;
@@ -121,7 +128,7 @@ class LocalOutputService final : public OutputService {
       for (const std::string& name : disk_.list_directory(directory)) {
         if (!name.starts_with(name_prefix_)) continue;
         const auto owner = static_cast<pid_t>(std::strtol(&name[name_prefix_.size()], nullptr, 10));
-        if (owner > 0 && kill(owner, 0) != 0 && errno == ESRCH) storage::try_remove(disk_, directory / name);
+        if (owner > 0 && kill(owner, 0) != 0 && errno == ESRCH) try_remove_staging_directory(directory / name);
       }
     } catch (const std::system_error&) {  // A directory may be writable but not readable.
     }

@@ -49,12 +49,15 @@ std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t 
     write_blob(*file, record.content, read_blocks);
     if (record.mode != 0 && record.mode != disk.get_default_mode()) disk.set_mode(path, record.mode);
     file->sync();
+    file->close();
     return 1;
   }
   disk.create_directory(path);
   std::vector<std::string> names;
   for (const MemberEntry& member : read_members(record.parts[piece_index], read_blocks)) {
-    write_blob(*create_member(disk, path, member.name), member.content, read_blocks);
+    const auto file = create_member(disk, path, member.name);
+    write_blob(*file, member.content, read_blocks);
+    file->close();
     names.push_back(member.name);
   }
   sync_members(disk, path, names);
@@ -71,22 +74,21 @@ bool has_content(Disk& disk, const Path& path, const OutputRecord& record, const
 }
 
 void back_up_output(Disk& disk, const Path& path, const Path& backup_directory) {
-  const Path backup_path = backup_directory / path.relative_path();
-  try {
-    if (disk.get_status(path).is_directory) {
-      for (const std::string& name : disk.list_directory(path)) back_up_output(disk, path / name, backup_directory);
-      return;
-    }
-    const auto source = disk.open_file(path, OpenMode::read);
-    create_directories(disk, backup_path.parent_path());
-    const auto backup = disk.open_file(backup_path, OpenMode::replace_private);
-    for (std::uint64_t offset = 0; offset < source->get_size(); offset += max_block_bytes) {
-      backup->write(offset, source->read(offset, max_block_bytes));
-    }
-    backup->sync();
-    disk.sync_directory(backup_path.parent_path());
-  } catch (const std::system_error&) {  // The file is missing, or a disk is full or failing: the recovery goes on.
+  if (!disk.exists(path)) return;
+  if (disk.get_status(path).is_directory) {
+    for (const std::string& name : disk.list_directory(path)) back_up_output(disk, path / name, backup_directory);
+    return;
   }
+  const Path backup_path = backup_directory / path.relative_path();
+  const auto source = disk.open_file(path, OpenMode::read);
+  create_directories(disk, backup_path.parent_path());
+  const auto backup = disk.open_file(backup_path, OpenMode::replace_private);
+  for (std::uint64_t offset = 0; offset < source->get_size(); offset += max_block_bytes) {
+    backup->write(offset, source->read(offset, max_block_bytes));
+  }
+  backup->sync();
+  backup->close();
+  disk.sync_directory(backup_path.parent_path());
 }
 
 }  // namespace reprise::output

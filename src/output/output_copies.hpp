@@ -21,7 +21,7 @@ std::uint64_t restore_piece(Disk& disk, const storage::OutputRecord& record, std
                             const BlockReader& read_blocks);
 /// Whether `path` is readable and has the content of `record`. A directory may have further files.
 bool has_content(Disk& disk, const Path& path, const storage::OutputRecord& record, const BlockReader& read_blocks);
-/// Copies the file or directory `path` into `backup_directory`, under its own ancestors. Ignores failures.
+/// Copies the file or directory `path` into `backup_directory`, under its own ancestors. Does nothing if it is missing.
 void back_up_output(Disk& disk, const Path& path, const Path& backup_directory);
 
 }  // namespace reprise::output

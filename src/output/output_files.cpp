@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <exception>
 #include <set>
 #include <system_error>
 
@@ -9,6 +10,11 @@
 
 namespace reprise::output {
 namespace {
+
+/// The subdirectory of a staging directory that holds a published store between the two renames that replace it.
+constexpr std::string_view replaced_directory_name = ".reprise-replaced";
+/// What a staged or replaced store is renamed to before it loses a file, so that no part of it can be published.
+constexpr std::string_view removed_name = ".reprise-removed";
 
 bool is_replaceable_by_store(Disk& disk, const Path& path) {
   try {
@@ -18,6 +24,21 @@ bool is_replaceable_by_store(Disk& disk, const Path& path) {
   } catch (const std::system_error& error) {
     return error.code() == std::errc::no_such_file_or_directory;
   }
+}
+
+// NFS and Lustre have no exchange, so `target` is missing for a moment. It never holds a partial directory.
+void exchange_by_renames(Disk& disk, const Path& source, const Path& target) {
+  const Path replaced_path = source.parent_path() / replaced_directory_name / target.filename();
+  disk.create_directory(replaced_path.parent_path());
+  disk.rename(target, replaced_path);
+  std::exception_ptr failure;
+  try {
+    disk.rename(source, target);
+  } catch (const std::system_error&) {
+    failure = std::current_exception();
+  }
+  disk.rename(replaced_path, failure ? target : source);
+  if (failure) std::rethrow_exception(failure);
 }
 
 }  // namespace
@@ -45,16 +66,19 @@ void write_directory_part(Disk& disk, const Path& directory, const DirectoryPart
     const auto file = create_member(disk, directory, member.name);
     file->write(0, member.bytes);
     if (member.padding_bytes != 0) file->truncate(member.bytes.size() + member.padding_bytes);
+    file->close();
   }
 }
 
 void sync_members(Disk& disk, const Path& directory, std::span<const std::string> names) {
   std::set<Path> directories{directory};
   for (const std::string& name : names) {
-    disk.open_file(directory / name, OpenMode::read)->start_sync();
+    const auto file = disk.open_file(directory / name, OpenMode::read);
+    file->start_sync();
+    file->close();
     directories.insert((directory / name).parent_path());
   }
-  for (const std::string& name : names) disk.open_file(directory / name, OpenMode::read)->sync();
+  for (const std::string& name : names) sync_file(disk, directory / name);
   for (const Path& path : directories) disk.sync_directory(path);
 }
 
@@ -73,12 +97,30 @@ void rename_output(Disk& disk, const Path& source, const Path& target) {
   if (status.mode != replaced_mode && (status.is_directory || status.mode == disk.get_default_mode())) {
     disk.set_mode(source, replaced_mode);
   }
-  if (status.is_directory) {
-    if (disk.exchange(source, target)) return;
-    // NFS and Lustre have no exchange, so the path is missing for a moment. It never holds a partial directory.
-    disk.rename(target, source.parent_path() / ".replaced");
+  if (!status.is_directory) return disk.rename(source, target);
+  if (!disk.exchange(source, target)) exchange_by_renames(disk, source, target);
+}
+
+void remove_staging_directory(Disk& disk, const Path& directory, const Path& output_directory) {
+  const auto remove_atomically = [&](const Path& path) {
+    disk.rename(path, directory / removed_name);
+    disk.remove(directory / removed_name);
+  };
+  disk.remove(directory / removed_name);
+  for (const std::string& name : disk.list_directory(directory)) {
+    if (name != replaced_directory_name) remove_atomically(directory / name);
   }
-  disk.rename(source, target);
+  if (const Path replaced_directory = directory / replaced_directory_name; disk.exists(replaced_directory)) {
+    for (const std::string& name : disk.list_directory(replaced_directory)) {
+      const bool is_replaced = disk.exists(output_directory / name);
+      if (!is_replaced) disk.rename(replaced_directory / name, output_directory / name);
+      disk.sync_directory(output_directory);
+      if (is_replaced) remove_atomically(replaced_directory / name);
+    }
+    // Not recursively: a publisher of an older epoch may have moved a store there since the listing.
+    disk.remove_empty_directory(replaced_directory);
+  }
+  disk.remove_empty_directory(directory);
 }
 
 }  // namespace reprise::output

@@ -24,5 +24,8 @@ std::uint64_t count_members(Disk& disk, const Path& directory);
 /// Renames `source` to `target`. A file with the default mode takes that of the file which it replaces, as if it had
 /// been written in place. So does a directory. A replaced directory ends up in the parent of `source`.
 void rename_output(Disk& disk, const Path& source, const Path& target);
+/// Removes `directory`, the parent of a `source` of rename_output() with a `target` in `output_directory`. If that call
+/// has left the target missing, its previous version is restored. `directory` remains if another process adds to it.
+void remove_staging_directory(Disk& disk, const Path& directory, const Path& output_directory);
 
 }  // namespace reprise::output

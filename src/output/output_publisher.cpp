@@ -121,7 +121,15 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
   }
   resolve_output_path(disk, record->path, record->is_directory());  // Refuses to replace a path of another type.
   // A file that differs is usually a later version from the failed epoch, but it may be the user's edit.
-  back_up_output(disk, target, context_.node_directory / "replaced-outputs" / std::to_string(context_.options.epoch));
+  const Path backup_directory = context_.node_directory / "replaced-outputs" / std::to_string(context_.options.epoch);
+  store.retry_until_success(fmt::format("the backup of output file '{}'", record->path), [&] {
+    try {
+      if (!catalog_.has_later_version(*version)) back_up_output(disk, target, backup_directory);
+      return Reply{true, {}};
+    } catch (const std::system_error& error) {
+      return Reply{false, error.what()};
+    }
+  });
   start_delivery(version, std::move(*record));
 }
 

@@ -60,7 +60,11 @@ OutputWriter::OutputWriter(OutputContext& context)
 std::vector<OutputReport> OutputWriter::save_outputs(std::span<const StagedOutput> outputs, std::uint64_t position) {
   for (const StagedOutput& output : outputs) {
     if (output.location == Location::node_directory || output.point_count != 0) continue;
-    call_unless_fenced(output, [&] { open_staged_file(output)->start_sync(); });
+    call_unless_fenced(output, [&] {
+      const auto file = open_staged_file(output);
+      file->start_sync();
+      file->close();
+    });
   }
   context_.directories.sync_list();
   PackWriter writer(replicator_, position, 1);
@@ -91,7 +95,9 @@ OutputReport OutputWriter::save_output(PackWriter& writer, const StagedOutput& o
   if (report.record.is_directory()) {
     sync_members(context_.disk, output.staging_path, output.member_names);
   } else {
-    open_staged_file(output)->sync();
+    const auto file = open_staged_file(output);
+    file->sync();
+    file->close();
   }
   return report;
 }

@@ -141,9 +141,10 @@ void StagingArea::handle_task_failure(std::uint64_t position) { block_if_fenced(
 void StagingArea::block_if_fenced(const StagedOutput& output) {
   if (output.location == Location::node_directory) return;
   // Another task may have created the entry of a directory again.
-  if (output.point_count == 0 && context_.disk.exists(output.staging_path.parent_path())) return;
+  if (output.point_count == 0 && context_.disk.exists(output.staging_path)) return;
   storage::ReplicatedStore(context_.platform, context_.options).check_epoch();
-  if (output.point_count == 0) abort_if_setup_was_repeated(fmt::format("{} is missing", output.staging_path.string()));
+  if (output.point_count == 0 && !context_.disk.exists(output.staging_path.parent_path()))
+    abort_if_setup_was_repeated(fmt::format("{} is missing", output.staging_path.string()));
 }
 
 void StagingArea::stage_directory_part(std::uint64_t position, const std::string& final_path,
@@ -151,17 +152,19 @@ void StagingArea::stage_directory_part(std::uint64_t position, const std::string
   std::uint64_t size = 0;
   for (const DirectoryPart::File& file : part.files) size += file.bytes.size() + file.padding_bytes;
   StagedOutput output;
-  while (true) {
+  StorageObserver& observer = *context_.options.observer;
+  for (bool has_waited = false;; has_waited = true) {
     output = {position, final_path, part.point_count};
     select_location(output, size);
     std::optional<std::system_error> failure;
     try {
       write_directory_part(context_.disk, output.staging_path, part);
+      if (has_waited) observer.report_storage_status("");
       break;
     } catch (const std::system_error& error) {
       failure = error;
     }
-    if (failure->code() != std::errc::no_space_on_device) {
+    if (!storage::is_out_of_space(*failure)) {
       block_if_fenced(output);
       const std::string message = fmt::format("cannot write '{}': {}", final_path, failure->what());
       if (failure->code() == std::errc::no_such_file_or_directory) abort_if_setup_was_repeated(message);
@@ -169,6 +172,7 @@ void StagingArea::stage_directory_part(std::uint64_t position, const std::string
     }
     for (const DirectoryPart::File& file : part.files)
       storage::try_remove(context_.disk, output.staging_path / file.name);
+    observer.report_storage_status(fmt::format("'{}' is waiting for free space: {}", final_path, failure->what()));
     context_.platform.get_clock().sleep_for(space_poll_interval);
   }
   const std::scoped_lock lock(*monitor_);

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "checkpoint/temporary_files.hpp"
+#include "output/output_files.hpp"
 
 namespace reprise::output {
 namespace {
@@ -17,7 +18,7 @@ namespace {
 /// Holds one file for each temporary directory, whose content is the path.
 constexpr const char* list_directory_name = "temporary-directories";
 constexpr std::size_t max_listed_path_count = 256;
-constexpr int max_creation_attempts = 1000;
+constexpr int max_attempt_count = 1000;
 
 std::string format_hash(const std::string& text) {
   return fmt::format("{:016x}", XXH3_64bits(text.data(), text.size()));
@@ -61,7 +62,7 @@ void TemporaryDirectories::add_to_list(const Path& path) {
   if (listed_paths_.contains(path)) return;
   try {
     disk_.create_directory(list_directory_);
-    disk_.open_file(list_directory_ / format_hash(path), OpenMode::replace)->write(0, path.native());
+    write_file(disk_, list_directory_ / format_hash(path), path.native());
     listed_paths_.insert(path);
     unsynced_paths_.push_back(path);
   } catch (const std::system_error&) {  // A full disk must not stop the output to another disk.
@@ -79,7 +80,7 @@ void TemporaryDirectories::create_entry(const Path& entry) {
       disk_.create_private_directory(path);
       return disk_.create_private_directory(entry);
     } catch (const std::system_error& error) {
-      if (!is_missing_path_error(error) || attempt == max_creation_attempts) throw;
+      if (!is_missing_path_error(error) || attempt == max_attempt_count) throw;
     }
   }
 }
@@ -119,7 +120,7 @@ void TemporaryDirectories::sync_list() {
     }
     const std::vector<Path> paths = std::exchange(unsynced_paths_, {});
     lock.unlock();
-    for (const Path& path : paths) disk_.open_file(list_directory_ / format_hash(path), OpenMode::read)->sync();
+    for (const Path& path : paths) sync_file(disk_, list_directory_ / format_hash(path));
     if (paths.empty()) return;
     disk_.sync_directory(list_directory_);
     disk_.sync_directory(list_directory_.parent_path());
@@ -128,19 +129,20 @@ void TemporaryDirectories::sync_list() {
 }
 
 bool remove_temporary_directory(Disk& disk, const Path& path) {
-  try {
-    // A staged directory loses its name before it loses a file, or an older epoch could publish a part of it.
-    for (const std::string& entry : disk.list_directory(path)) {
-      if (!disk.get_status(path / entry).is_directory) continue;
-      for (const std::string& name : disk.list_directory(path / entry)) {
-        if (!name.ends_with(".removed"))
-          disk.rename(path / entry / name, path / entry / (format_hash(name) + ".removed"));
+  for (int attempt = 0; attempt < max_attempt_count && disk.exists(path); ++attempt) {
+    try {
+      for (const std::string& entry : disk.list_directory(path)) {
+        if (disk.get_status(path / entry).is_directory) {
+          remove_staging_directory(disk, path / entry, path.parent_path());
+        } else {
+          disk.remove(path / entry);
+        }
       }
+      disk.remove_empty_directory(path);
+      break;
+    } catch (const std::system_error& error) {  // Other nodes may be removing the same directory.
+      if (!is_missing_path_error(error) && error.code() != std::errc::directory_not_empty) throw;
     }
-    disk.remove(path);
-    return true;
-  } catch (const std::system_error& error) {
-    if (!is_missing_path_error(error) && error.code() != std::errc::directory_not_empty) throw;
   }
   return !disk.exists(path);
 }

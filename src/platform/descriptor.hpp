@@ -26,6 +26,11 @@ class Descriptor {
   }
 
   [[nodiscard]] int get() const { return value_; }
+  /// Returns the result of close(2), which the destructor discards.
+  [[nodiscard]] int close() {
+    set_owned(false);
+    return ::close(std::exchange(value_, -1));
+  }
   /// A standby process gets a copy of this descriptor, as it does of the program's.
   void keep_in_standby() const { set_owned(false); }
   /// Whether a Descriptor of this library owns `value`, as opposed to the program or another library.

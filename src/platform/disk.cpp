@@ -14,6 +14,18 @@ std::string read_file(Disk& disk, const Path& path) {
   return file->read(0, file->get_size());
 }
 
+void write_file(Disk& disk, const Path& path, std::string_view bytes, OpenMode mode) {
+  const auto file = disk.open_file(path, mode);
+  file->write(0, bytes);
+  file->close();
+}
+
+void sync_file(Disk& disk, const Path& path) {
+  const auto file = disk.open_file(path, OpenMode::read);
+  file->sync();
+  file->close();
+}
+
 void create_directories(Disk& disk, const Path& path) {
   const Path directory = path.has_filename() ? path : get_parent_directory(path);
   if (!disk.exists(directory)) {
@@ -39,6 +51,7 @@ void write_file_atomically(Disk& disk, const Path& path, std::string_view bytes,
   const auto file = disk.open_file(temporary_path, mode);
   file->write(0, bytes);
   file->sync();
+  file->close();
   disk.rename(temporary_path, path);
   disk.sync_directory(get_parent_directory(path));
 }

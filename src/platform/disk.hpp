@@ -28,6 +28,9 @@ class File {
   /// Starts the write-back without waiting for it, so that several files can be synced in about the time of one.
   virtual void start_sync() {}
   virtual std::uint64_t get_size() = 0;
+  /// The last call for a file that was written. NFS and Lustre may report a failed write only here, and the destructor
+  /// ignores that.
+  virtual void close() = 0;
 };
 
 struct FileStatus {
@@ -79,6 +82,10 @@ class Disk {
 };
 
 std::string read_file(Disk& disk, const Path& path);
+/// Replaces the content of `path`, neither atomically nor durably.
+void write_file(Disk& disk, const Path& path, std::string_view bytes, OpenMode mode = OpenMode::replace);
+/// Syncs a file that was written through another descriptor.
+void sync_file(Disk& disk, const Path& path);
 
 /// Creates `path` and its missing ancestors, durably. A directory that exists may not be durable, so call this before
 /// the first use in each process even then.

@@ -55,6 +55,8 @@ class SystemFile final : public File {
     return status.st_size;
   }
 
+  void close() override { check(descriptor_.close(), "cannot close"); }
+
   void set_permissions(mode_t permissions) { check(::fchmod(descriptor_.get(), permissions), "cannot chmod"); }
 
  private:
@@ -132,7 +134,7 @@ class SystemDisk final : public Disk {
   void rename(const Path& source, const Path& target) override { std::filesystem::rename(source, target); }
   bool exchange(const Path& source, const Path& target) override {
     const int result = ::renameat2(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), RENAME_EXCHANGE);
-    if (result != 0 && errno == EINVAL) return false;
+    if (result != 0 && (errno == EINVAL || errno == ENOSYS || errno == EOPNOTSUPP)) return false;
     check_system_call(result, "cannot replace", target.native());
     return true;
   }

@@ -51,6 +51,10 @@ class InstrumentedPlatform final : public Platform, private Disk {
       ++owner_.counters_.sync_count;
     }
     std::uint64_t get_size() override { return file_->get_size(); }
+    void close() override {
+      owner_.hook_();
+      file_->close();
+    }
 
    private:
     InstrumentedPlatform& owner_;

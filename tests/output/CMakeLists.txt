@@ -1,3 +1,10 @@
+add_executable(store_program store_program.cpp)
+target_link_libraries(store_program PRIVATE reprise::reprise)
+add_library(file_error_preload MODULE file_error_preload.cpp)
+set_target_properties(store_program file_error_preload PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin
+                      LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+reprise_add_test(file_error_test SOURCES file_error_test.cpp DEPENDS reprise_cli store_program file_error_preload)
+
 add_executable(output_program output_program.cpp)
 target_link_libraries(output_program PRIVATE reprise::reprise)
 set_target_properties(output_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)

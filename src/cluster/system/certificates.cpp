@@ -59,7 +59,7 @@ std::string write_pem(const Path& path, const Writer& write) {
   check_call(write(buffer.get()) == 1, "encoding " + path.string());
   char* data = nullptr;
   const auto size = static_cast<std::size_t>(BIO_get_mem_data(buffer.get(), &data));
-  get_system_disk().open_file(path, OpenMode::replace_private)->write(0, {data, size});
+  write_file(get_system_disk(), path, {data, size}, OpenMode::replace_private);
   return path;
 }
 

@@ -61,6 +61,7 @@ class SimulatedDisk::OpenFile final : public File {
   }
 
   std::uint64_t get_size() override { return inode_->content.size(); }
+  void close() override {}
 
  private:
   void prepare_change() {
