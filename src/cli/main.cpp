@@ -50,8 +50,8 @@ void add_checkpoint_options(CLI::App& command, RunOptions& options) {
       ->check(create_seconds_validator(0));
   command
       .add_option("--standby", options.standby,
-                  "How a worker keeps a process ready that recovers without a fast-forward")
-      ->check(CLI::IsMember({"fork", "follower", "off"}))
+                  "When a worker keeps a second process that recovers without the set-up and the fast-forward")
+      ->check(CLI::IsMember({"auto", "follower", "off"}))
       ->capture_default_str();
   command.add_option("--checkpoint-directory", options.checkpoint_directory,
                      "Keep this run's checkpoints in a directory that all nodes share, instead of on three nodes");

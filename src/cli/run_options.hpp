@@ -33,7 +33,7 @@ struct RunOptions {
   bool is_math_portable = false;
   bool is_overwrite = false;
   std::optional<double> checkpoint_interval_seconds;
-  std::string standby = "fork";
+  std::string standby = "auto";
   std::optional<double> failure_timeout_seconds;
   std::optional<double> startup_timeout_seconds;
   std::string report_path;

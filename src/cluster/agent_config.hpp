@@ -20,12 +20,12 @@ inline Duration get_default_failure_timeout(std::size_t node_count) {
   return std::chrono::seconds(node_count <= max_small_run_node_count ? 4 : 10);
 }
 
-/// How a worker keeps a process ready for a recovery. Unless it is `off`, a spare has a follower.
+/// When a worker has a follower. Unless it is `off`, a spare always has one.
 enum class StandbyMode : std::uint8_t {
   off,
-  fork,
-  /// For a program that cannot fork. Off by default, because it repeats the program's own work, memory and side effects
-  /// on every worker. See journal/fast-recovery.md.
+  automatic,
+  /// From the first checkpoint on. It saves a short set-up in each recovery, and is off by default because it repeats
+  /// the program's own work and memory on every worker. Use it if failures are frequent. See journal/followers.md.
   follower
 };
 
@@ -57,7 +57,7 @@ struct AgentConfig {
   bool is_checkpoint_interval_adaptive = false;  ///< A CheckpointSchedule replaces `checkpoint_interval`.
   Duration failure_timeout = get_default_failure_timeout(1);
   bool is_failure_timeout_adaptive = false;  ///< `failure_timeout` is only the upper bound of a FailureTimeout.
-  StandbyMode standby_mode = StandbyMode::fork;
+  StandbyMode standby_mode = StandbyMode::automatic;
   std::uint32_t core_percent = 100;  ///< This node's share of its machine, in percent of one core. At least 1.
   /// If set, a quorum of newly started agents treats the others as lost after this time. See can_form_epoch().
   std::optional<Duration> startup_timeout;

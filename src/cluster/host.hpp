@@ -18,19 +18,13 @@ struct OutputText {
 struct OutputMark {
   std::uint64_t position = 0;
 };
-class Program;
-/// The program has copied itself at a stream position. The copy waits for a ProgramConfig.
-struct ProgramFork {
-  std::shared_ptr<Program> copy;
-  std::uint64_t position = 0;
-};
 /// The last event of a program.
 struct ProgramExit {
   int exit_status = 0;
   int signal_number = 0;  ///< Not 0 if a signal ended the process.
   std::uint64_t peak_rss_bytes = 0;
 };
-using ProgramEvent = std::variant<ProgramMessage, OutputText, OutputMark, ErrorText, ProgramFork, ProgramExit>;
+using ProgramEvent = std::variant<ProgramMessage, OutputText, OutputMark, ErrorText, ProgramExit>;
 
 /// The destructor kills the process and releases its ports.
 class Program {

@@ -15,7 +15,6 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.options.node_index = rank.value_or(0);
   config.options.node_count = rank ? workers.size() : 1;
   config.is_follower = !rank;
-  config.should_fork = agent.standby_mode == StandbyMode::fork;
   config.secret = agent.secret;
   config.run_id = node.credentials.run_id;
   config.epoch = state.epoch;

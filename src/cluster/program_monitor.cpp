@@ -55,7 +55,6 @@ std::optional<ProgramEvent> ProgramMonitor::take_event() {
   auto event = program_->take_event();
   if (!event) return event;
   if (const auto* message = std::get_if<ProgramMessage>(&*event)) handle_message(*message);
-  if (const auto* fork = std::get_if<ProgramFork>(&*event)) node_.standbys.add(fork->copy, fork->position);
   if (const auto* exit = std::get_if<ProgramExit>(&*event)) handle_exit(*exit);
   if (const auto* output = std::get_if<OutputText>(&*event)) append_to_tail(output_tail_, output->text);
   if (const auto* error = std::get_if<ErrorText>(&*event)) {

@@ -7,8 +7,8 @@
 namespace reprise::cluster {
 
 /// This node's standby processes: programs without a rank that wait at a stream position, so that an epoch can start
-/// without their set-up and the fast-forward up to there. One is a copy that a worker has made of itself, a worker
-/// that has stopped for a handover, or a follower, which moves from checkpoint to checkpoint.
+/// without their set-up and the fast-forward up to there. One is a worker that has stopped for a handover, or
+/// a follower, which moves from checkpoint to checkpoint.
 class StandbyPool {
  public:
   StandbyPool(Host& host, Clock& clock) : host_(host), clock_(clock) {}

@@ -7,11 +7,6 @@ namespace {
 
 /// A node that has run no operation for this long is waiting, probably for the checkpoint.
 constexpr Duration max_busy_idle_duration = std::chrono::milliseconds(50);
-/// A new standby is due once the old one would need this long to catch up. The time spent in issuing estimates that.
-constexpr Duration max_fast_forward_time = std::chrono::milliseconds(250);
-/// The page faults after a fork and the copy's clean-up take about twice as long as the call, so this is a cost of 1%.
-constexpr int min_interval_per_fork_time = 300;
-constexpr Duration max_fork_interval = std::chrono::seconds(60);
 
 }  // namespace
 
@@ -41,57 +36,27 @@ void Checkpointer::on_tick(Duration idle_duration) {
   }
   if (stream_.layout.node_index != 0 || barrier_.is_pending() || unacknowledged_position_) return;
   if (const auto request = service_->poll_request(); request != CheckpointService::Request::none) {
-    barrier_.propose(std::string(view_bytes(Proposal{request, is_fork_due() ? 1U : 0U})));
+    barrier_.propose(std::string(view_bytes(request)));
   }
 }
 
-bool Checkpointer::is_fork_due() const {
-  // With loop state, the standby stays at the start of the loop and jumps.
-  if (!stream_.context.should_fork || resumer_.has_loop()) return false;
-  const Duration now = stream_.context.clock->get_time();
-  return !next_fork_time_ || (now >= *next_fork_time_ &&
-                              now - engine_.get_executor().get_loop_time() - fork_issue_time_ >= max_fast_forward_time);
-}
-
-ProcessRole Checkpointer::fork_standby() {
-  Executor& executor = engine_.get_executor();
-  Clock& clock = *stream_.context.clock;
-  executor.stop();  // No task may hold a lock.
-  const Duration start_time = clock.get_time();
-  if (stream_.context.supervisor->fork_standby(stream_.position)) return ProcessRole::copy;
-  executor.start();
-  const Duration now = clock.get_time();
-  next_fork_time_ = now + std::min(max_fork_interval, min_interval_per_fork_time * (now - start_time));
-  fork_issue_time_ = now - executor.get_loop_time();
-  return ProcessRole::worker;
-}
-
-ProcessRole Checkpointer::start_proposed_checkpoint() {
+bool Checkpointer::start_proposed_checkpoint() {
   engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
   using Request = CheckpointService::Request;
-  const auto proposal = parse_payload<Proposal>(barrier_.take_proposal());
-  should_stop_ = proposal.request == Request::checkpoint_and_stop;
-  // The fork comes first, while the storage threads are idle.
-  if (proposal.should_fork != 0 && proposal.request == Request::checkpoint && !resumer_.has_loop() &&
-      fork_standby() == ProcessRole::copy)
-    return ProcessRole::copy;
+  const auto request = parse_payload<Request>(barrier_.take_proposal());
+  should_stop_ = request == Request::checkpoint_and_stop;
   start_checkpoint(resumer_.create_metadata(), CheckpointKind::automatic);
-  if (proposal.request != Request::checkpoint_and_stand_by) return ProcessRole::worker;
+  if (request != Request::checkpoint_and_stand_by) return false;
   engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
   stream_.report_progress();
-  return ProcessRole::stopped_worker;
+  return true;
 }
 
-ProcessRole Checkpointer::request_checkpoint(FutureState& acknowledgement, std::string_view name) {
-  if (service_ == nullptr) {
-    acknowledgement.set_ready();
-    return ProcessRole::worker;
-  }
+void Checkpointer::request_checkpoint(FutureState& acknowledgement, std::string_view name) {
+  if (service_ == nullptr) return acknowledgement.set_ready();
   engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
-  if (is_fork_due() && fork_standby() == ProcessRole::copy) return ProcessRole::copy;
   acknowledgement_.emplace(acknowledgement);
   start_checkpoint(resumer_.create_metadata(), CheckpointKind::requested, name);
-  return ProcessRole::worker;
 }
 
 void Checkpointer::wait_until_idle() {

@@ -52,8 +52,6 @@ class Executor {
 
   /// Joins all threads after their current operations.
   void stop() { scheduler_.stop(); }
-  /// Starts the threads again after stop().
-  void start() { scheduler_.start(); }
 
  private:
   LaunchArena arena_;

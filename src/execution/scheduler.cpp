@@ -51,11 +51,10 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
     worker.queue = std::vector<std::atomic<std::uint32_t>>(window_size_);
     worker.scratch.worker_index = &worker - workers_.data();
   }
-  start();
+  start_threads();
 }
 
-void Scheduler::start() {
-  is_stopping_.store(false);
+void Scheduler::start_threads() {
   try {
     for (std::size_t index = 1; index < workers_.size(); ++index) {
       workers_[index].thread.emplace(workers_.size(), [this, index] { run_worker(index); });

@@ -143,10 +143,8 @@ class Scheduler {
   }
   /// Rethrows the exception of a task that failed on another worker.
   void rethrow_failure() const;
-  /// Joins the workers after their current operations.
+  /// Joins the workers after their current operations. No operation runs afterwards.
   void stop();
-  /// Starts the workers, which the constructor also does.
-  void start();
 
  private:
   struct ReadyEntry {
@@ -207,6 +205,7 @@ class Scheduler {
   [[nodiscard]] bool has_work() const;
   bool wake_worker(std::size_t worker_index);
   void wake_for_work(std::size_t worker_index);
+  void start_threads();
   void run_worker(std::size_t worker_index);
   void wait_for_work(Worker& worker, Duration spin_deadline);
 

@@ -10,11 +10,12 @@
 #include <csignal>
 #include <cstring>
 #include <span>
+#include <thread>
 
 #include "identity/input_files.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "identity/pinned_code.hpp"
-#include "platform/background_threads.hpp"
+#include "platform/clock.hpp"
 
 namespace reprise {
 namespace {
@@ -23,9 +24,6 @@ using namespace std::chrono_literals;
 
 constexpr const char* executable_link = "/proc/self/exe";
 constexpr std::size_t page_bytes = 4096;
-
-std::function<void()> restart_watch;
-std::weak_ptr<ProgramIdentity> watched_identity;
 
 struct Mapping {
   std::uintptr_t address = 0;
@@ -115,7 +113,6 @@ ComponentHashes LoadedCode::scan_objects() {
                            O_RDONLY | O_CLOEXEC));
       if (file.get() >= 0 && hash_file_range(file.get(), 0, mapping.header_size, 0) == mapping.header_hash) {
         object->modification_time = get_modification_time(file);
-        file.keep_in_standby();
         object->file = std::move(file);
         unpinned_objects_.push_back(object);
       }
@@ -132,13 +129,6 @@ ComponentHashes LoadedCode::scan_objects() {
     }
   }
   return components;
-}
-
-void LoadedCode::mark_all_unpinned() {
-  const std::scoped_lock lock(mutex_);
-  for (const auto& [key, object] : objects_) {
-    if (object->file.get() >= 0) unpinned_objects_.push_back(object);
-  }
 }
 
 void LoadedCode::pin_objects() {
@@ -182,19 +172,8 @@ std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options
       fail(error.what());
     }
   };
-  start_detached_thread(watch_code);
-  watched_identity = identity;
-  restart_watch = [=] {
-    code->mark_all_unpinned();
-    start_detached_thread(watch_code);
-  };
+  std::thread(watch_code).detach();
   return identity;
 }
-
-void update_process_identity() {
-  if (const auto identity = watched_identity.lock()) identity->add_loaded_code();
-}
-
-void restart_identity_watch() { restart_watch(); }
 
 }  // namespace reprise

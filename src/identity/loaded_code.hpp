@@ -22,7 +22,6 @@ class LoadedCode {
   ComponentHashes scan_objects();
   /// Pins the objects that scan_objects() has found since the last call, except those of the system.
   void pin_objects();
-  void mark_all_unpinned();
 
  private:
   struct Object {
@@ -43,12 +42,5 @@ class LoadedCode {
 /// process lives. It calls `fail`, which must not return, if the code conflicts with the run's.
 std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options options, const Path& pin_directory,
                                                         std::function<void(const std::string&)> fail);
-
-/// Call in the child of a fork, which has neither the thread nor the leases.
-void restart_identity_watch();
-
-/// Scans the loaded code now. Call it before a fork: by the time the copy scans, a plugin's file may have been
-/// replaced.
-void update_process_identity();
 
 }  // namespace reprise

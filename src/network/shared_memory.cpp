@@ -21,7 +21,6 @@ std::shared_ptr<Type> map_object(const Descriptor& file, std::size_t offset) {
   constexpr std::size_t size = sizeof(Type);
   void* address = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), static_cast<off_t>(offset));
   if (address == MAP_FAILED) return nullptr;
-  ::madvise(address, size, MADV_DONTFORK);  // A standby process gets rings of its own.
   return {static_cast<Type*>(address), [](Type* object) { ::munmap(object, size); }};
 }
 

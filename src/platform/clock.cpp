@@ -3,8 +3,6 @@
 #include <fstream>
 #include <thread>
 
-#include "platform/background_threads.hpp"
-
 namespace reprise {
 namespace {
 
@@ -17,10 +15,7 @@ class SystemClock final : public Clock {
     std::ifstream("/proc/self/schedstat") >> running_nanoseconds >> waiting_nanoseconds;
     return Duration(waiting_nanoseconds);
   }
-  void sleep_for(Duration duration) override {
-    const BlockingScope scope;
-    std::this_thread::sleep_for(duration);
-  }
+  void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
 };
 
 }  // namespace

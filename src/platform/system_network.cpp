@@ -12,7 +12,6 @@
 #include <array>
 #include <limits>
 
-#include "platform/background_threads.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/network.hpp"
 #include "platform/resolver.hpp"
@@ -159,7 +158,6 @@ class SystemPoller final : public Poller {
 
   std::span<const Event> wait(Duration timeout) override {
     const auto milliseconds = std::chrono::ceil<std::chrono::milliseconds>(std::min(timeout, no_timeout)).count();
-    const BlockingScope scope;
     const int count =
         ::epoll_wait(epoll_.get(), ready_.data(), max_event_count,
                      static_cast<int>(std::clamp<std::int64_t>(milliseconds, 0, std::numeric_limits<int>::max())));

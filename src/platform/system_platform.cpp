@@ -5,7 +5,6 @@
 #include <mutex>
 #include <thread>
 
-#include "platform/background_threads.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/platform.hpp"
 
@@ -14,13 +13,7 @@ namespace {
 
 class SystemThread final : public Thread {
  public:
-  explicit SystemThread(std::function<void()> body) {
-    add_background_thread();
-    thread_ = std::jthread([body = std::move(body)] {
-      const BackgroundThreadScope scope;
-      body();
-    });
-  }
+  explicit SystemThread(std::function<void()> body) : thread_(std::move(body)) {}
 
   Duration get_cpu_time() override {
     clockid_t clock = 0;
@@ -38,7 +31,6 @@ class SystemMonitor final : public Monitor {
   void lock() override { mutex_.lock(); }
   void unlock() override { mutex_.unlock(); }
   bool wait_for(Duration timeout, const std::function<bool()>& is_ready) override {
-    const BlockingScope scope;
     return condition_.wait_for(mutex_, std::min(timeout, no_timeout), is_ready);
   }
   void notify_all() override { condition_.notify_all(); }

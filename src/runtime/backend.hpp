@@ -9,11 +9,6 @@
 
 namespace reprise {
 
-/// The argument of Call::combine.
-std::uint64_t hash_combination(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures);
-/// Folds or concatenates `entries` in key order.
-std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string_view entries);
-
 /// Runs the stream. The front end has validated every call. An Error from a backend ends the run.
 class Backend {
  public:

@@ -7,6 +7,7 @@
 #include "diagnostics/token_file.hpp"
 #include "execution/invocation.hpp"
 #include "runtime/backend.hpp"
+#include "stream/combination.hpp"
 #include "stream/resumer.hpp"
 
 namespace reprise {

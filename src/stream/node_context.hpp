@@ -85,12 +85,9 @@ class Supervisor {
                                  std::uint64_t /*last_request_position*/) {}
   /// The final checkpoint of a requested stop is acknowledged. Does not return.
   [[noreturn]] virtual void stop_run() = 0;
-  /// Tries to copy the process, which is at stream `position` and runs no worker thread. Returns true in the copy,
-  /// which must abandon its transport and its services without destroying them, and call stand_by().
-  virtual bool fork_standby(std::uint64_t /*position*/) { return false; }
   /// Blocks for the next context, whose checkpoint is at `position` or later. The process must have no transport and no
-  /// service. With `may_fork`, it leaves a copy behind when it gets a rank.
-  virtual NodeContext stand_by(std::uint64_t position, bool may_fork);
+  /// service.
+  virtual NodeContext stand_by(std::uint64_t position);
   /// Keeps a diagnostic document for `reprise explain`, replacing this node's previous one called `name`.
   virtual void save_diagnostics(const std::string& name, const std::string& content) = 0;
 };
@@ -102,7 +99,6 @@ struct NodeContext {
   std::shared_ptr<Supervisor> supervisor;          ///< Optional.
   std::shared_ptr<CheckpointService> checkpoints;  ///< Optional.
   std::shared_ptr<OutputService> outputs;          ///< Required if a task declares a file.
-  bool should_fork = false;                        ///< Whether to call Supervisor::fork_standby.
   bool is_follower = false;  ///< The process has no rank. At its checkpoint, it calls Supervisor::stand_by.
   std::shared_ptr<ProgramIdentity> identity;  ///< Optional.
   /// For tests; replaces the balancer. Node 0 calls it with the current map after each fragment at which no migration
@@ -110,7 +106,7 @@ struct NodeContext {
   std::function<std::optional<TileMap>(const TileMap&)> choose_tile_map{};
 };
 
-inline NodeContext Supervisor::stand_by(std::uint64_t /*position*/, bool /*may_fork*/) {
+inline NodeContext Supervisor::stand_by(std::uint64_t /*position*/) {
   throw std::logic_error("this supervisor has no standby processes");
 }
 

@@ -1,7 +1,6 @@
 #include "stream/stream.hpp"
 
 #include "identity/program_identity.hpp"
-#include "platform/background_threads.hpp"
 
 namespace reprise {
 
@@ -17,9 +16,7 @@ DiagnosticsCollector::Options get_diagnostics_options(const NodeContext& context
   return result;
 }
 
-void Stream::abandon_services() const { abandon_object(std::make_shared<NodeContext>(context)); }
-
-void Stream::replace_context(bool may_fork) {
+void Stream::replace_context() {
   context.checkpoints.reset();
   context.outputs.reset();
   context.transport.reset();
@@ -29,13 +26,14 @@ void Stream::replace_context(bool may_fork) {
     future.is_expected = false;
     future.combined_position = future.pending_point_count = 0;
   }
-  NodeContext next_context = context.supervisor->stand_by(position, may_fork);
+  NodeContext next_context = context.supervisor->stand_by(position);
   next_context.identity = context.identity;
   context = std::move(next_context);
   if (context.identity) context.identity->add_loaded_code();  // It notices a library that was overwritten meanwhile.
   layout = {context.options.node_index, context.options.node_count};
   tile_map = TileMap(layout.node_count);
   report = {.task_position = report.task_position};
+  earlier_statistics = last_statistics;
   next_report_time_ = {};
   diagnostics.set_options(get_diagnostics_options(context));
 }

@@ -5,6 +5,7 @@
 #include "data/launch.hpp"
 #include "diagnostics/collector.hpp"
 #include "placement/placement.hpp"
+#include "reprise/runtime.hpp"
 #include "stream/future_state.hpp"
 #include "stream/node_context.hpp"
 
@@ -54,6 +55,8 @@ struct Stream {
   std::uint64_t token_digest = 0;
   NodeReport report;
   DiagnosticsCollector diagnostics;
+  Statistics last_statistics;
+  Statistics earlier_statistics;  ///< `last_statistics` at the end of the previous epoch.
 
   [[nodiscard]] bool is_following() const { return state.local_action_mask == 0; }
   void set_mode(StreamMode mode) {
@@ -62,9 +65,7 @@ struct Stream {
   }
 
   /// Gives up the context, and blocks until the supervisor provides another. There must be no engine.
-  void replace_context(bool may_fork);
-  /// Call this first in a copy of the process, where the threads and the descriptors of the services are gone.
-  void abandon_services() const;
+  void replace_context();
 
   /// Covers every launch, argument and call so far. It depends on neither the node count nor the boundaries.
   [[nodiscard]] std::uint64_t get_logical_digest() const {

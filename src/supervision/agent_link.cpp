@@ -23,22 +23,14 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
         link_(std::move(link)),
         node_index_(config.options.node_index),
         epoch_(config.is_follower ? 0 : config.epoch),
-        should_fork_(config.should_fork),
         can_reject_checkpoint_(config.can_reject_checkpoint) {}
 
-  bool fork_standby(std::uint64_t position) override {
-    const bool is_copy = should_fork_ && link_->fork_standby(position);
-    is_copy_ |= is_copy;
-    return is_copy;
+  NodeContext stand_by(std::uint64_t position) override {
+    link_->send_message(StandbyReady{position, epoch_});
+    return find_context(link_->wait_for_config(), position);
   }
-  NodeContext stand_by(std::uint64_t position, bool may_fork) override {
-    if (!is_copy_) link_->send_message(StandbyReady{position, epoch_});
-    return find_context(link_->wait_for_config(), position, may_fork);
-  }
-  NodeContext find_context(ProgramConfig config, std::uint64_t position, bool may_fork) {
+  NodeContext find_context(ProgramConfig config, std::uint64_t position) {
     for (;; config = link_->wait_for_config()) {
-      // A standby that gets a rank first makes its successor, so that the next failure finds one too.
-      if (!config.is_follower && may_fork && fork_standby(position)) continue;
       NodeContext context =
           (config.is_follower ? create_follower_context : create_worker_context)(platform_, config, link_);
       if (context.checkpoints) return context;
@@ -78,8 +70,6 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
   std::shared_ptr<AgentLink> link_;
   std::uint32_t node_index_;
   std::uint64_t epoch_;  ///< 0 in a follower.
-  bool is_copy_ = false;
-  bool should_fork_;
   bool can_reject_checkpoint_;
 };
 
@@ -172,7 +162,6 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   context.options = config.options;
   context.clock = &platform.get_clock();
   context.transport = transport;
-  context.should_fork = config.should_fork;
   context.supervisor = supervisor;
   context.outputs = outputs;
   context.checkpoints = storage;
@@ -210,7 +199,7 @@ NodeContext create_follower_context(Platform& platform, const ProgramConfig& con
 
 NodeContext create_supervised_context(Platform& platform, const ProgramConfig& config,
                                       const std::shared_ptr<AgentLink>& link) {
-  return LinkSupervisor(platform, link, config).find_context(config, 0, false);
+  return LinkSupervisor(platform, link, config).find_context(config, 0);
 }
 
 }  // namespace reprise

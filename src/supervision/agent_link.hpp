@@ -44,7 +44,6 @@ struct ProgramConfig {
   bool can_reject_checkpoint = false;            ///< The agents accept a CheckpointMismatch.
   bool is_checkpoint_interval_adaptive = false;  ///< The agent requests all automatic checkpoints.
   bool is_follower = false;  ///< The program has no rank. It follows the stream up to `resume_record`, and stands by.
-  bool should_fork = false;
 };
 
 /// The messages from the agent to a program with a rank.
@@ -129,8 +128,6 @@ class AgentLink {
   virtual void deliver_commands(std::function<void(const ProgramCommand&)> handle_command) = 0;
   /// Receives each context that has a rank. The simulator adds its checks here.
   virtual void adapt_context(NodeContext& /*context*/) {}
-  /// See Supervisor::fork_standby.
-  virtual bool fork_standby(std::uint64_t /*position*/) { return false; }
 };
 
 /// If `config` is that of a follower whose checkpoint has been deleted, this blocks for another one.

@@ -27,7 +27,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch
                                    staging_directory, output_location, epoch_token, resume_record, checkpoint_interval,
                                    peer_timeout, output_mark_prefix, invocation_id, is_changed_program_accepted,
                                    is_math_portable, pin_directory, kept_checkpoint_count, can_reject_checkpoint,
-                                   is_checkpoint_interval_adaptive, is_follower, should_fork, history_id)
+                                   is_checkpoint_interval_adaptive, is_follower, history_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time, delay)

@@ -2,8 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <malloc.h>
-#include <sys/prctl.h>
 
 #include <atomic>
 #include <bit>
@@ -11,21 +9,17 @@
 #include <cstdio>
 #include <iostream>
 #include <mutex>
+#include <thread>
 
 #include "execution/task_watchdog.hpp"
 #include "identity/input_files.hpp"
 #include "identity/loaded_code.hpp"
-#include "platform/background_threads.hpp"
 #include "supervision/agent_link_serialization.hpp"
 #include "supervision/line_stream.hpp"
-#include "supervision/process_fork.hpp"
 #include "supervision/program_streams.hpp"
 
 namespace reprise {
 namespace {
-
-/// Each copy keeps the memory of its ancestors' services, so a new process must take over at some point.
-constexpr std::uint32_t max_generation_count = 64;
 
 std::atomic<bool> is_stop_requested = false;
 
@@ -79,54 +73,27 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
   }
 
   ProgramConfig wait_for_config() override {
-    if (std::exchange(is_new_copy_, false)) malloc_trim(0);  // The copy has freed its tiles and recordings by now.
     if (!command_thread_) read_commands([](const ProgramCommand&) {});
     command_thread_.reset();
-    // The agent has written to this copy, so it is the parent by now.
-    if (generation_count_ != 0) prctl(PR_SET_PDEATHSIG, SIGKILL);
     return config_;
   }
 
   void deliver_commands(std::function<void(const ProgramCommand&)> handle_command) override {
-    if (!std::exchange(has_watchers_, true)) {
+    if (!std::exchange(is_watching_tasks_, true)) {
       const Duration interval =
           std::max<Duration>(config_.options.stall_report_interval, std::chrono::milliseconds(100));
-      start_detached_thread([link = shared_from_this(), interval] { watch_tasks(link, interval); });
-      if (generation_count_ != 0) restart_identity_watch();
+      std::thread(watch_tasks, shared_from_this(), interval).detach();
     }
     is_stop_requested = false;
     command_thread_ = get_system_platform().start_thread([this, handle_command] { read_commands(handle_command); });
   }
 
-  bool fork_standby(std::uint64_t position) override {
-    // The obstacle may be temporary, so attempts continue at intervals that double.
-    if (generation_count_ == max_generation_count || !std::has_single_bit(++fork_request_count_)) return false;
-    update_process_identity();
-    try {
-      is_new_copy_ = fork_standby_process(position);
-    } catch (const std::runtime_error& error) {
-      if (fork_request_count_ == reported_request_count && config_.options.node_index == 0)
-        fmt::print(stderr, "reprise: a recovery will need a fast-forward, because {}; see --standby\n", error.what());
-      return false;
-    }
-    fork_request_count_ = 0;
-    if (!is_new_copy_) return false;
-    ++generation_count_;
-    abandon_object(std::move(command_thread_));
-    reader_ = LineReader(program_descriptors[link_stream]);
-    has_watchers_ = false;
-    return true;
-  }
-
  private:
-  /// This many requests stand for a fast-forward of several seconds.
-  static constexpr std::uint64_t reported_request_count = 32;
-
   /// Returns after a ProgramConfig.
   void read_commands(const std::function<void(const ProgramCommand&)>& handle_command) {
     while (true) {
-      const auto line = (BlockingScope(), reader_.read_line());
-      if (!line) std::_Exit(1);  // The agent has died, or has not taken this copy.
+      const auto line = reader_.read_line();
+      if (!line) std::_Exit(1);  // The agent has died.
       auto message = deserialize_line<AgentMessage>(*line);
       if (auto* config = std::get_if<ProgramConfig>(&message)) {
         config_ = std::move(*config);
@@ -141,23 +108,19 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
   LineReader reader_{program_descriptors[link_stream]};
   std::mutex mutex_;
   std::unique_ptr<Thread> command_thread_;
-  bool has_watchers_ = false;
-  bool is_new_copy_ = false;
-  std::uint32_t generation_count_ = 0;
-  std::uint64_t fork_request_count_ = 0;  ///< Since the last success.
+  bool is_watching_tasks_ = false;
 };
 
 }  // namespace
 
 NodeContext join_run() {
-  for (const StreamIndex index : {link_stream, output_stream, standby_stream})
-    fcntl(program_descriptors[index], F_SETFD, FD_CLOEXEC);
+  for (const StreamIndex index : {link_stream, output_stream}) fcntl(program_descriptors[index], F_SETFD, FD_CLOEXEC);
   std::signal(SIGPIPE, [](int) {});
   std::fflush(stdout);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
 
+  // The identity's thread keeps the link, whose destructor would wait for the agent, until the process ends.
   const auto link = std::make_shared<ProcessAgentLink>();
-  abandon_object(link);
   const ProgramConfig config = link->wait_for_config();
   auto identity = create_identity(config, link);
   NodeContext context = create_supervised_context(get_system_platform(), config, link);

@@ -46,6 +46,10 @@ class StandbyRun {
     wait_for_epoch(node_count);
     wait_for_checkpoints();
   }
+  /// The children of the agent of the worker `node`.
+  [[nodiscard]] std::vector<pid_t> list_processes(int node) const {
+    return list_children(read_process_state(get_pid(node)).parent);
+  }
   [[nodiscard]] pid_t get_pid(int node) const { return status_.at("nodes").at(node).at("pid"); }
   [[nodiscard]] std::size_t get_start_count() const { return read_file(directory_ / "starts").size(); }
   [[nodiscard]] const TemporaryDirectory& get_directory() const { return directory_; }
@@ -87,51 +91,41 @@ void PrintTo(const StandbyCase& standby_case, std::ostream* stream) { *stream <<
 class Standby : public ::testing::TestWithParam<StandbyCase> {};
 
 TEST_P(Standby, TakesOverAtEachFailure) {
-  StandbyRun run(GetParam().mode, GetParam().options);
-  for (const int node : {1, 0}) run.kill_program(node);
-  EXPECT_EQ(run.get_start_count(), node_count);
+  StandbyRun run(GetParam().mode, concatenate(GetParam().options, {"--standby", "follower"}));
+  for (const int node : {1, 0}) {
+    const std::vector<pid_t> pids = run.list_processes(node);
+    run.kill_program(node);
+    EXPECT_THAT(pids, ::testing::Contains(run.get_pid(node)));
+  }
   EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
 }
 
 TEST_P(Standby, OfAReturningNodeJoinsWhileTheWorkersKeepTheirProcesses) {
-  StandbyRun run(GetParam().mode, GetParam().options);
+  StandbyRun run(GetParam().mode, concatenate(GetParam().options, {"--standby", "follower"}));
   signal_tree(read_process_state(run.get_pid(0)).parent, SIGKILL);
   run.wait_for_epoch(node_count - 1);
   const pid_t pid = run.get_pid(1);
   run.wait_for_epoch(node_count);
   run.wait_for_checkpoints();
   EXPECT_EQ(run.get_pid(1), pid);
+  const std::vector<pid_t> pids = run.list_processes(0);
   run.kill_program(0);
-  EXPECT_EQ(run.get_start_count(), node_count + 1);
+  EXPECT_THAT(pids, ::testing::Contains(run.get_pid(0)));
   EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
 }
 
-INSTANTIATE_TEST_SUITE_P(Fork, Standby,
+INSTANTIATE_TEST_SUITE_P(Follower, Standby,
                          ::testing::Values(StandbyCase{"DefaultInterval", "", {"--workers", "1"}},
+                                           StandbyCase{"Thread", "thread", frequent_checkpoints},
+                                           StandbyCase{"SharedMapping", "shared-mapping", frequent_checkpoints},
+                                           StandbyCase{"TemporaryFile", "temporary-file", frequent_checkpoints},
                                            StandbyCase{"LoopState", "loop-state", frequent_checkpoints},
                                            StandbyCase{
                                                "Workers", "", {"--workers", "3", "--checkpoint-interval", "0.1"}}),
                          [](const auto& information) { return information.param.name; });
 
-TEST(UnforkableProgram, StartsAgain) {
-  for (const char* mode : {"thread", "shared-mapping", "temporary-file"}) {
-    StandbyRun run(mode, frequent_checkpoints);
-    run.kill_program(1);
-    EXPECT_EQ(run.get_start_count(), 2 * node_count) << mode;
-    EXPECT_THAT(run.stop(), HasRecoveryCount(1U)) << mode;
-  }
-}
-
-TEST(UnforkableProgram, RecoversFromFollowers) {
-  StandbyRun run("thread", concatenate(frequent_checkpoints, {"--standby", "follower"}));
-  const std::vector<pid_t> pids = list_children(read_process_state(run.get_pid(1)).parent);
-  run.kill_program(1);
-  EXPECT_THAT(pids, ::testing::Contains(run.get_pid(1)));
-  EXPECT_THAT(run.stop(), HasRecoveryCount(1U));
-}
-
 TEST(DivergingStandby, IsReplacedByANewProcess) {
-  StandbyRun run("scratch", frequent_checkpoints);
+  StandbyRun run("scratch", concatenate(frequent_checkpoints, {"--standby", "follower"}));
   for (int node = 0; node < node_count; ++node) {
     send_signal(run.get_pid(node), SIGSTOP);
     wait_until([&] { return read_process_state(run.get_pid(node)).state == 'T'; });

@@ -11,10 +11,10 @@ add_test(NAME Promises.CheckerRejectsCorruptedRecords
          COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py ${PROJECT_BINARY_DIR})
 add_test(NAME Promises.HoldUnderTheLauncher COMMAND ${drive_faults} --mode launcher --workers 2 --loop-state)
 add_test(NAME Promises.HoldOnSeparateNetworks COMMAND ${drive_faults} --mode machines)
-set(drive_grid_faults ${drive_faults} --mode machines --grid --output-location)
+set(drive_grid_faults ${drive_faults} --mode machines --grid --standby follower --output-location)
 add_test(NAME Promises.HoldWithMigrationAndSharedOutput COMMAND ${drive_grid_faults} shared --nodes 3 --seed 5)
 add_test(NAME Promises.HoldWithMigrationAndCoordinatorOutput
-         COMMAND ${drive_grid_faults} coordinator --nodes 4 --seed 6 --standby follower --loop-state)
+         COMMAND ${drive_grid_faults} coordinator --nodes 4 --seed 6 --loop-state)
 add_test(NAME Promises.HoldWithMigrationAndLocalOutput COMMAND ${drive_grid_faults} local --seed 7 --loop-state)
 
 set(compare_runs ${python} ${CMAKE_CURRENT_SOURCE_DIR}/comparison_test.py ${PROJECT_BINARY_DIR})

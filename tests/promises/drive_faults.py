@@ -201,7 +201,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=5, help="at least 3; with --mode machines, spares included")
     parser.add_argument("--spares", type=int, default=0, help="as for reprise")
     parser.add_argument("--workers", type=int, default=1, help="as for reprise")
-    parser.add_argument("--standby", default="fork", help="as for reprise")
+    parser.add_argument("--standby", default="auto", help="as for reprise")
     parser.add_argument("--output-location", default="auto", help="as for reprise")
     parser.add_argument("--rounds", type=int, default=1, help="the length of the run, in rounds of all fault kinds")
     parser.add_argument("--seed", type=int, default=1, help="selects the stream and the faults")

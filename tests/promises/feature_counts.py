@@ -28,16 +28,15 @@ def count_migrations(record: Record, model: SequentialModel) -> int:
 
 
 def count_standbys(record: Record) -> int:
-    """Counts the promoted forks and followers."""
+    """Counts the promoted followers."""
     first_times: dict[int, float] = {}
     for _, (time, position) in get_events(record.programs, "acknowledgement"):
         first_times[position] = min(time, first_times.get(position, time))
 
     def is_standby(log: Log) -> bool:
-        # A fork records no set-up. A follower skips a checkpoint that was acknowledged after its start.
+        # A follower skips a checkpoint that was acknowledged after its start.
         start_time, first_position = log.events["start"][0][0], min(log.events["task"])[0]
-        return not log.events["program"] or any(position <= first_position and time > start_time
-                                                for position, time in first_times.items())
+        return any(position <= first_position and time > start_time for position, time in first_times.items())
 
     return sum(is_standby(log) for log in record.programs if log.has_progressed)
 

@@ -1,7 +1,6 @@
 #include "cluster/system/agent_process.hpp"
 
 #include <poll.h>
-#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
@@ -206,7 +205,6 @@ void raise_descriptor_limit() {
 void run_agent_process(const ProcessConfig& config, const std::function<void(const Event&)>& deliver_event,
                        const std::function<int(const Outcome&)>& get_exit_status) {
   raise_descriptor_limit();
-  prctl(PR_SET_CHILD_SUBREAPER, 1);  // For the copies that a program makes of itself.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
   SystemHost host(config, deliver_event);

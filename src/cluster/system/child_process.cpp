@@ -15,7 +15,6 @@
 #include <filesystem>
 #include <fstream>
 #include <iterator>
-#include <set>
 #include <system_error>
 
 #include "supervision/line_stream.hpp"
@@ -24,8 +23,6 @@ namespace reprise::cluster {
 namespace {
 
 constexpr int first_scratch_descriptor = 210;  ///< Above every descriptor that a child inherits.
-
-std::set<pid_t> owned_pids;  ///< Used by the main thread only.
 
 std::vector<char*> get_pointers(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
@@ -91,22 +88,13 @@ ChildProcess::ChildProcess(Options options) {
   pid_ = check_system_call(fork(), "cannot start", options.arguments[0]);
   if (pid_ == 0) execute_child(options, parent, argument_pointers.data(), variable_pointers.data());
   setpgid(pid_, pid_);
-  owned_pids.insert(pid_);
 }
-
-ChildProcess::ChildProcess(pid_t pid) : pid_(pid) { owned_pids.insert(pid); }
 
 ChildProcess::~ChildProcess() { wait(); }
 
 std::vector<pid_t> list_child_processes() {
   std::ifstream children("/proc/self/task/" + std::to_string(getpid()) + "/children");
   return {std::istream_iterator<pid_t>(children), {}};
-}
-
-void reap_orphans() {
-  for (const pid_t pid : list_child_processes()) {
-    if (!owned_pids.contains(pid)) waitpid(pid, nullptr, WNOHANG);
-  }
 }
 
 void ChildProcess::send_signal(int signal_number) const {
@@ -126,10 +114,9 @@ ProgramExit ChildProcess::wait() {
   if (exit_) return *exit_;
   kill(-pid_, SIGKILL);
   kill(pid_, SIGKILL);
-  int status = SIGKILL;  // An orphan may have been reaped before it was taken over.
+  int status = 0;
   rusage usage{};
   TEMP_FAILURE_RETRY(wait4(pid_, &status, 0, &usage));
-  owned_pids.erase(pid_);
   exit_ = ProgramExit{WIFEXITED(status) ? WEXITSTATUS(status) : 0, WIFSIGNALED(status) ? WTERMSIG(status) : 0,
                       static_cast<std::uint64_t>(usage.ru_maxrss) * 1024};
   return *exit_;

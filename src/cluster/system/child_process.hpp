@@ -21,8 +21,6 @@ std::optional<std::string> find_executable(const std::string& name);
 
 /// The children of the main thread.
 std::vector<pid_t> list_child_processes();
-/// Reaps the exited ones that no ChildProcess owns.
-void reap_orphans();
 
 /// A child in a process group of its own. The destructor kills the group and reaps the child.
 class ChildProcess {
@@ -41,8 +39,6 @@ class ChildProcess {
 
   /// If the program cannot be executed, the child says so on its standard error and exits with status 127.
   explicit ChildProcess(Options options);
-  /// Takes over an orphan that this process, a subreaper, has inherited.
-  explicit ChildProcess(pid_t pid);
   ~ChildProcess();
   ChildProcess(const ChildProcess&) = delete;
   ChildProcess& operator=(const ChildProcess&) = delete;

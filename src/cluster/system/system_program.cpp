@@ -31,9 +31,9 @@ constexpr Duration max_output_delay = std::chrono::milliseconds(250);
 constexpr std::size_t min_bulk_output_bytes = 4096;  ///< After a read of this size, the next one follows at once.
 constexpr int max_drain_read_count = 4;              ///< These reads empty a full pipe.
 
-using StreamReaders = std::array<LineReader, standby_stream>;
+using StreamEnds = std::array<Descriptor, stream_count>;
+using StreamReaders = std::array<LineReader, stream_count>;
 
-/// What a program and its copies have in common.
 struct ProgramSettings {
   std::function<void()> wake;
   Path log_path;
@@ -91,13 +91,6 @@ class SystemProgram final : public Program {
     events_.pop_front();
     has_space_.notify_all();
     if (std::holds_alternative<ProgramExit>(event)) return process_->wait();
-    if (auto* fork = std::get_if<ProgramFork>(&event)) {
-      ForkedProcess& process = forked_processes_.front();
-      fork->copy = std::make_shared<SystemProgram>(std::make_unique<ChildProcess>(process.pid),
-                                                   std::move(process.agent_ends), settings_);
-      forked_processes_.pop_front();
-      reap_orphans();
-    }
     return event;
   }
 
@@ -172,20 +165,8 @@ class SystemProgram final : public Program {
     return true;
   }
 
-  bool receive_copy() {
-    auto process = receive_forked_process(streams_[standby_stream].get());
-    if (!process) return false;
-    const std::uint64_t position = process->position;
-    std::unique_lock lock(mutex_);
-    forked_processes_.push_back(*std::move(process));
-    lock.unlock();
-    push_event(ProgramFork{nullptr, position});
-    return true;
-  }
-
   /// Reads once from stream `index`. Returns false if it had no data.
   bool read_stream(std::size_t index, StreamReaders& readers) {
-    if (index == standby_stream) return receive_copy();
     if (index != link_stream) return read_text(index, readers[index]);
     const bool has_data = readers[link_stream].fill_buffer();
     parse_messages(readers);
@@ -204,10 +185,10 @@ class SystemProgram final : public Program {
     for (bool has_exited = false; !has_exited;) {
       const auto delay =
           std::chrono::ceil<std::chrono::milliseconds>(next_output_time_ - get_system_clock().get_time()).count();
-      std::array sources{
-          pollfd{descriptors[link_stream], POLLIN, 0},  pollfd{delay > 0 ? -1 : descriptors[output_stream], POLLIN, 0},
-          pollfd{descriptors[error_stream], POLLIN, 0}, pollfd{descriptors[standby_stream], POLLIN, 0},
-          pollfd{send_notifier_.get(), POLLIN, 0},      pollfd{exit_notifier_.get(), POLLIN, 0}};
+      std::array sources{pollfd{descriptors[link_stream], POLLIN, 0},
+                         pollfd{delay > 0 ? -1 : descriptors[output_stream], POLLIN, 0},
+                         pollfd{descriptors[error_stream], POLLIN, 0}, pollfd{send_notifier_.get(), POLLIN, 0},
+                         pollfd{exit_notifier_.get(), POLLIN, 0}};
       {
         const std::scoped_lock lock(mutex_);
         if (!unsent_bytes_.empty()) transmit();
@@ -245,7 +226,6 @@ class SystemProgram final : public Program {
   std::condition_variable has_space_;
   std::string unsent_bytes_;
   std::deque<ProgramEvent> events_;
-  std::deque<ForkedProcess> forked_processes_;  ///< One for each ProgramFork in `events_`.
   bool is_closing_ = false;
   std::thread waiter_;
   std::thread reader_;
@@ -255,12 +235,14 @@ class SystemProgram final : public Program {
 
 std::unique_ptr<Program> start_system_program(ChildProcess::Options options, const ProgramConfig& config, Path log_path,
                                               output::SetupGuard guard, std::function<void()> wake) {
-  reap_orphans();
-  ProgramStreams streams;
-  const Descriptor null_device = open_descriptor("/dev/null", O_RDWR);
-  options.descriptors = {{null_device.get(), STDIN_FILENO}, {streams.program_ends[output_stream].get(), STDOUT_FILENO}};
+  StreamEnds agent_ends;
+  StreamEnds program_ends;
   for (std::size_t index = 0; index < stream_count; ++index)
-    options.descriptors.emplace_back(streams.program_ends[index].get(), program_descriptors[index]);
+    std::tie(agent_ends[index], program_ends[index]) = index == link_stream ? create_socket_pair() : create_pipe();
+  const Descriptor null_device = open_descriptor("/dev/null", O_RDWR);
+  options.descriptors = {{null_device.get(), STDIN_FILENO}, {program_ends[output_stream].get(), STDOUT_FILENO}};
+  for (std::size_t index = 0; index < stream_count; ++index)
+    options.descriptors.emplace_back(program_ends[index].get(), program_descriptors[index]);
   // libgfortran buffers standard output where fflush() does not reach it, which would misplace output marks.
   options.added_variables.insert(
       options.added_variables.end(),
@@ -273,7 +255,7 @@ std::unique_ptr<Program> start_system_program(ChildProcess::Options options, con
   std::optional<Descriptor> start_notifier;
   if (!guard.process_name.empty()) options.start_descriptor = start_notifier.emplace(eventfd(0, EFD_CLOEXEC)).get();
   auto program = std::make_unique<SystemProgram>(
-      std::make_unique<ChildProcess>(std::move(options)), std::move(streams.agent_ends),
+      std::make_unique<ChildProcess>(std::move(options)), std::move(agent_ends),
       ProgramSettings{std::move(wake), std::move(log_path), config.output_mark_prefix, std::move(guard)},
       std::move(start_notifier));
   program->send_config(config);

@@ -41,8 +41,7 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   return config;
 }
 
-/// Draws no random number, so that a seed keeps its faults. A simulated process cannot fork, so with StandbyMode::fork
-/// only the spares have standbys.
+/// Draws no random number, so that a seed keeps its faults.
 cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluster::AgentConfig config) {
   config.is_failure_timeout_adaptive = seed % 2 == 0;
   config.is_checkpoint_interval_adaptive = seed % 5 == 0;

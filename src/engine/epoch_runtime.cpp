@@ -1,0 +1,99 @@
+#include "engine/epoch_runtime.hpp"
+
+namespace reprise {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration drain_timeout = 30s;
+constexpr Duration abort_drain_timeout = 1s;
+
+}  // namespace
+
+EpochRuntime::EpochRuntime(Stream& stream, Tracer& tracer, const Resumer& resumer)
+    : stream_(stream),
+      engine_(stream, tracer, std::bind_front(&EpochRuntime::on_tick, this)),
+      checkpointer_(stream, engine_, resumer, identity_exchange_) {
+  if (stream_.layout.node_count > 1 && !stream_.context.options.is_placement_static) {
+    load_monitor_ = std::make_unique<LoadMonitor>(stream_, engine_);
+    if (stream_.layout.node_index == 0) {
+      placement_controller_ = std::make_unique<PlacementController>(stream_, *load_monitor_, migrator_);
+    }
+  }
+  engine_.get_messenger().set_control_handler(
+      Control::abort, [](std::uint32_t, std::string_view message) { throw Error(std::string(message)); });
+  engine_.publish_mark();
+}
+
+void EpochRuntime::wait_for_value(const FutureState& future) {
+  if (load_monitor_) load_monitor_->record_wait(future.position);
+  engine_.get_executor().set_awaited_future(future.position);
+  block_until(
+      [&] { return future.is_ready && !future_router_.has_open_replications() && identity_exchange_.is_verified(); });
+  engine_.get_executor().set_awaited_future(std::nullopt);
+}
+
+void EpochRuntime::wait_for_identity() {
+  block_until([this] { return identity_exchange_.is_verified(); });
+}
+
+std::string EpochRuntime::run_collective(Collectives::Request request) {
+  std::optional<std::string> result;
+  request.on_result = [&result](std::string total) { result = std::move(total); };
+  engine_.start_collective(std::move(request));
+  block_until([&] { return result.has_value(); });
+  return std::move(result).value_or("");
+}
+
+void EpochRuntime::finish_run(CheckpointMetadata metadata) {
+  migrator_.close();
+  if (load_monitor_) load_monitor_->close();
+  if (const auto controller = std::move(placement_controller_)) controller->close();
+  checkpointer_.finish_run(std::move(metadata));
+  // The last result may still wait for a child's credit, and the child waits for that result.
+  const Duration deadline = stream_.context.clock->get_time() + drain_timeout;
+  block_until([&] {
+    return !engine_.get_messenger().has_deferred_messages() || stream_.context.clock->get_time() >= deadline;
+  });
+  drain_messages(drain_timeout);
+  engine_.get_executor().stop();
+}
+
+void EpochRuntime::abort_run(const std::string& message) {
+  if (const auto parent = engine_.get_control_tree().parent) {
+    engine_.get_messenger().send_control(*parent, Control::abort, message);
+  }
+  engine_.send_to_children(Control::abort, message);
+  drain_messages(abort_drain_timeout);
+  engine_.get_executor().stop();
+}
+
+void EpochRuntime::drain_messages(Duration timeout) {
+  engine_.get_messenger().flush();
+  engine_.get_messenger().get_outbox().send_large_payloads(true);
+  Transport& transport = *stream_.context.transport;
+  const Duration deadline = stream_.context.clock->get_time() + timeout;
+  while (transport.get_queued_bytes() != 0 && stream_.context.clock->get_time() < deadline) {
+    transport.poll(10ms, [](std::uint32_t, std::string_view) {});
+  }
+}
+
+void EpochRuntime::on_tick(Duration now, Duration idle_duration) {
+  checkpointer_.on_tick(idle_duration);
+  engine_.on_tick(now, idle_duration);
+  if (load_monitor_) load_monitor_->make_progress();
+  if (placement_controller_) placement_controller_->on_tick(now);
+  if (stream_.is_report_due(now)) count_field_bytes();
+  stream_.report_periodically(now);
+}
+
+void EpochRuntime::count_field_bytes() {
+  NodeReport& report = stream_.report;
+  report.field_bytes = 0;
+  for (const Handle handle : stream_.registry.list_live_fields()) {
+    const FieldEntry& field = stream_.registry.get_field(stream_.registry.find_field_key(handle));
+    report.field_bytes += field.offsets.back() * field.type.size;
+  }
+}
+
+}  // namespace reprise

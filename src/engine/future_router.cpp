@@ -1,0 +1,92 @@
+#include "engine/future_router.hpp"
+
+#include <algorithm>
+
+#include "stream/combination.hpp"
+
+namespace reprise {
+namespace {
+
+/// Sets the members of `request` from which Collectives chooses a pattern.
+void describe_reduction(Collectives::Request& request, Reduction reduction, ElementType type,
+                        const std::vector<detail::FutureHeader*>& futures) {
+  if (reduction == Reduction::sum) {
+    for (detail::FutureHeader* future : futures) request.reduction_bytes += get_state(future).point_count * type.size;
+  } else if (type.size != 0) {
+    request.reduction_bytes = type.size;
+    request.is_finished_locally = true;
+    request.merge = create_fold(reduction, type.scalar);
+  }
+}
+
+/// A value may arrive twice, as a task's argument and by replication, and a task may already be reading it.
+std::function<void(std::string)> create_setter(FutureState& state) {
+  return [future = FutureReference(state)](std::string value) {
+    if (future->is_ready) return;
+    future->value = std::move(value);
+    future->set_ready();
+  };
+}
+
+}  // namespace
+
+void FutureRouter::route_future(FutureState& future, std::uint32_t destination, MessageKey key) {
+  const std::uint32_t node = stream_.layout.node_index;
+  if (destination == node && !std::exchange(future.is_expected, true)) {
+    engine_.get_messenger().expect(
+        future.owner, key, [set_value = create_setter(future)](Payload value) { set_value(value.take_string()); });
+  } else if (future.owner == node &&
+             std::count(future.destinations.begin(), future.destinations.end(), destination) == 0) {
+    future.destinations.push_back(destination);
+    future.call_when_ready(
+        [this, &future, destination, key] { engine_.get_messenger().send(destination, key, future.value); });
+  }
+}
+
+void FutureRouter::start_replication(FutureState& future) {
+  Collectives::Request request;
+  if (future.owner == stream_.layout.node_index) request.futures.emplace_back(0, future);
+  request.finish = [](const std::string& entries) { return combine_entries(std::nullopt, {}, entries); };
+  ++open_replication_count_;
+  request.on_result = [this, set_value = create_setter(future)](std::string value) {
+    --open_replication_count_;
+    set_value(std::move(value));
+  };
+  engine_.start_collective(std::move(request));
+}
+
+void FutureRouter::start_combination(std::optional<Reduction> reduction,
+                                     const std::vector<detail::FutureHeader*>& futures, FutureState& result) {
+  Collectives::Request request;
+  for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
+    FutureState& future = get_state(futures[ordinal]);
+    if (!future.is_list && future.owner != stream_.layout.node_index) continue;
+    request.futures.emplace_back(ordinal, future);
+    future.combined_position = result.position;
+  }
+  request.result = &result;
+  request.finish = [reduction, type = result.type, environment = get_float_environment()](const std::string& entries) {
+    const FloatEnvironmentScope scope(environment);
+    return combine_entries(reduction, type, entries);
+  };
+  request.on_result = create_setter(result);
+  if (reduction) {
+    describe_reduction(request, *reduction, result.type, futures);
+  } else {
+    limit_open_gathers(request);
+  }
+  engine_.start_collective(std::move(request));
+}
+
+void FutureRouter::limit_open_gathers(Collectives::Request& request) {
+  engine_.get_executor().run_until([this] {
+    return static_cast<std::size_t>(gather_size_.use_count() - 1) * gather_size_->get_bytes() <=
+           stream_.context.options.window_bytes;
+  });
+  request.on_result = [size = gather_size_, set_value = std::move(request.on_result)](std::string value) {
+    size->add_sample(value.size());
+    set_value(std::move(value));
+  };
+}
+
+}  // namespace reprise

@@ -1,0 +1,93 @@
+#include "runtime/process_lifecycle.hpp"
+
+#include <unistd.h>
+
+namespace reprise {
+
+ProcessLifecycle::ProcessLifecycle(Stream& stream, const TracerOptions& tracer_options)
+    : stream_(stream),
+      tracer_(stream.registry, stream.tile_map, stream.layout, tracer_options, stream.state.cursor,
+              create_tracer_listener()),
+      resumer_(stream, [this](std::uint32_t key, std::uint32_t tile) {
+        return epoch_->get_engine().get_local_data().get_field(key).storage.get_memory(tile);
+      }) {
+  if (!stream_.is_following()) start_epoch();
+  stream_.report_progress();
+}
+
+void ProcessLifecycle::enter_loop() {
+  close_setup_guard();
+  while (stream_.context.is_follower) stand_by();
+}
+
+void ProcessLifecycle::end_fast_forward() {
+  if (epoch_) return;
+  resumer_.check_final_target();
+  restore_checkpoint();
+}
+
+void ProcessLifecycle::abort_run(const std::string& message) {
+  if (!stream_.context.transport) return;
+  if (!epoch_) start_epoch();
+  epoch_->abort_run(message);
+}
+
+Tracer::Listener ProcessLifecycle::create_tracer_listener() {
+  return {[this](Fragment& fragment) {
+            stream_.diagnostics.get_recorder().record_eviction(fragment);
+            if (epoch_) epoch_->get_engine().discard_recordings(fragment);
+          },
+          [this](Trace& trace) {
+            if (epoch_) epoch_->get_engine().discard_links(trace);
+          },
+          std::bind_front(&StreamRecorder::record_abandoned_prediction, &stream_.diagnostics.get_recorder())};
+}
+
+void ProcessLifecycle::start_epoch() {
+  stream_.tile_map = resumer_.choose_tile_map();
+  epoch_ = std::make_unique<EpochRuntime>(stream_, tracer_, resumer_);
+}
+
+void ProcessLifecycle::leave_epoch() {
+  epoch_.reset();
+  stand_by();
+}
+
+void ProcessLifecycle::continue_fast_forward() {
+  while (stream_.context.is_follower && resumer_.is_target_reached()) stand_by();
+  if (resumer_.is_target_reached()) restore_checkpoint();
+  if (++skipped_boundary_count_ % 1024 == 0) stream_.report_periodically(stream_.context.clock->get_time());
+}
+
+void ProcessLifecycle::restore_checkpoint() {
+  close_setup_guard();
+  // The processes of an epoch have come here in different ways, and must find the same boundaries from now on.
+  const TracerOptions options = tracer_.get_options();
+  tracer_.clear();
+  stream_.registry.forget_destroyed_entries();
+  std::destroy_at(&tracer_);
+  std::construct_at(&tracer_, stream_.registry, stream_.tile_map, stream_.layout, options, stream_.state.cursor,
+                    create_tracer_listener());
+  start_epoch();
+  resumer_.restore_checkpoint();
+}
+
+void ProcessLifecycle::stand_by() {
+  close_setup_guard();
+  stream_.replace_context();
+  // The set-up code ends at the loop or at the first output.
+  if (setup_guard_ && !resumer_.has_loop() && !setup_guard_->has_output_before(stream_.position)) {
+    setup_guard_ = setup_guard_->get_standby_guard(getpid());
+    setup_guard_->open();
+  }
+  resumer_.start_fast_forward();
+  stream_.report_progress();
+}
+
+void ProcessLifecycle::close_setup_guard() {
+  if (!setup_guard_) return;
+  setup_guard_->close();
+  setup_guard_->process_name.clear();
+}
+
+}  // namespace reprise

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "engine/epoch_runtime.hpp"
+#include "output/setup_guard.hpp"
+
+namespace reprise {
+
+/// Moves a process between its three states: it fast-forwards to a checkpoint, stands by there without a rank, or
+/// executes as a node of an epoch. The Tracer and the Resumer live through all of them.
+class ProcessLifecycle {
+ public:
+  ProcessLifecycle(Stream& stream, const TracerOptions& tracer_options);
+
+  Tracer& get_tracer() { return tracer_; }
+  Resumer& get_resumer() { return resumer_; }
+  /// Null while the process fast-forwards.
+  EpochRuntime* get_epoch() { return epoch_.get(); }
+
+  /// Lets the front end match the next launches inline, up to the checkpoint of a fast-forward.
+  void predict_launches() { tracer_.predict(resumer_.get_remaining_positions()); }
+  /// Ends a call or a fragment at which an automatic checkpoint may be taken, or tiles may move.
+  void pass_candidate() {
+    if (epoch_ && epoch_->pass_candidate()) [[unlikely]] {
+      leave_epoch();
+    }
+    pass_boundary();
+  }
+  /// Ends a call that is not a candidate. A fast-forward may end here.
+  void pass_boundary() {
+    epoch_ ? epoch_->get_executor().make_progress() : continue_fast_forward();
+    predict_launches();
+  }
+  /// Call it at the first register_loop_state(). A follower stays here, since it can jump to any later checkpoint.
+  void enter_loop();
+  /// Call it at the end of the program. A fast-forward must have reached a final checkpoint.
+  void end_fast_forward();
+  /// See Backend::abort_run.
+  void abort_run(const std::string& message);
+
+ private:
+  Tracer::Listener create_tracer_listener();
+  void start_epoch();
+  void leave_epoch();
+  void continue_fast_forward();
+  void restore_checkpoint();
+  /// Blocks until the agent names the next checkpoint, and starts to fast-forward to it.
+  void stand_by();
+  void close_setup_guard();
+
+  Stream& stream_;
+  Tracer tracer_;
+  Resumer resumer_;
+  std::optional<output::SetupGuard> setup_guard_ = output::SetupGuard::read_environment();
+  std::unique_ptr<EpochRuntime> epoch_;
+  std::uint64_t skipped_boundary_count_ = 0;
+};
+
+}  // namespace reprise

@@ -1,0 +1,25 @@
+// Reductions and gathers of the values of futures.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "data/reduction.hpp"
+#include "stream/future_state.hpp"
+
+namespace reprise {
+
+/// The argument of Call::combine.
+std::uint64_t hash_combination(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures);
+/// Folds or concatenates `entries` in key order.
+std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string_view entries);
+
+/// Returns a function that folds the scalars of its second argument into those of its first.
+inline auto create_fold(Reduction reduction, ScalarType scalar) {
+  return [=](std::string& total, std::string_view part) {
+    fold_values(reduction, scalar, std::as_writable_bytes(std::span(total).first(std::min(total.size(), part.size()))),
+                part.data());
+  };
+}
+
+}  // namespace reprise
