@@ -24,6 +24,10 @@ class HotStart : public ::testing::Test {
                                                 const Arguments& arguments) {
     const RunResult result = run_coastal(options, concatenate(arguments, {"--save-state", directory / name}));
     EXPECT_EQ(result.exit_status, 0) << result;
+    return hash_store(name);
+  }
+
+  std::map<std::string, std::size_t> hash_store(const std::string& name) {
     std::map<std::string, std::size_t> hashes;
     for (const auto& entry : std::filesystem::recursive_directory_iterator(directory / name)) {
       if (entry.is_regular_file())
@@ -141,6 +145,31 @@ TEST_F(HotStart, RunDirectoriesOfVersion02ContinueFromTheirState) {
       EXPECT_THAT(read_sorted_values(root / "output" / name),
                   ::testing::Pointwise(::testing::DoubleNear(tolerance), read_sorted_values(root / "expected" / name)))
           << name;
+    }
+  }
+}
+
+// tests/compatibility/create-fixtures.sh wrote the archive with version 0.3.0.
+TEST_F(HotStart, StatesOfVersion03ContinueWithItsValues) {
+  const std::string fixtures = REPRISE_SOURCE_DIRECTORY "/tests/compatibility/";
+  ASSERT_EQ(run_command({"tar", "xf", fixtures + "0.3.0/coastal.tar.xz", "--no-same-owner", "-C", directory.get_path()})
+                .exit_status,
+            0);
+  const auto remove_metadata = [](std::map<std::string, std::size_t> hashes) {
+    std::erase_if(hashes, [](const auto& entry) { return entry.first.find(".z") != std::string::npos; });
+    return hashes;
+  };
+  for (const std::string solver : {"explicit", "implicit"}) {
+    const std::filesystem::path root = directory / solver;
+    const int last_step = nlohmann::json::parse(read_file(root / "expected.zarr/.zattrs")).at("step");
+    const Arguments model{"--mesh", fixtures + "beach.14", "--refine=2", "--tiles=3", "--tide-amplitude=2", "--solver",
+                          solver};
+    for (const Arguments& start :
+         {Arguments{"--steps", std::to_string(last_step)}, Arguments{"--steps", "300", "--initial-state", root / "run"},
+          Arguments{"--steps", std::to_string(last_step - 203), "--initial-state", root / "spun-up.zarr"}}) {
+      EXPECT_EQ(remove_metadata(save_state("state.zarr", sequential, concatenate(model, start))),
+                remove_metadata(hash_store(solver + "/expected.zarr")))
+          << solver << ' ' << start.back();
     }
   }
 }

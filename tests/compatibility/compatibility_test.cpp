@@ -1,6 +1,8 @@
-// Run directories that version 0.2.0 wrote on two nodes, until SIGTERM stopped it. create-fixtures.sh made them.
-// tests/packaging/documentation_test.cpp runs the programs of that version's manual.
+// Run directories that released versions wrote on two nodes, until SIGTERM stopped them. create-fixtures.sh made them.
+// tests/packaging/documentation_test.cpp runs the programs of their manuals.
 #include <gmock/gmock.h>
+
+#include <map>
 
 #include "cluster/run_observer.hpp"
 
@@ -8,43 +10,77 @@ namespace reprise::testing {
 namespace {
 
 namespace fs = std::filesystem;
+using ::testing::Combine;
 using ::testing::HasSubstr;
+using ::testing::Values;
 
-/// The parameter is the extension of the program's source file.
-class ReleasedRun : public ::testing::TestWithParam<std::string> {
+/// The parameters are the version, and the name of the program in create-fixtures.sh.
+class ReleasedRun : public ::testing::TestWithParam<std::tuple<std::string, std::string>> {
  protected:
-  ReleasedRun() { copy(fixtures / ("run-" + GetParam()), directory / "run", fs::copy_options::recursive); }
+  ReleasedRun() {
+    copy(fixtures / ("run-" + name), directory / "run", fs::copy_options::recursive);
+    if (name == "grid") copy(fixtures / "early.zarr", directory / "early.zarr", fs::copy_options::recursive);
+    if (name == "cpp" && version != "0.2.0") copy(fixtures / "2.txt", directory.get_path());
+    if (name == "py") copy(sources / "ring_program.py", directory.get_path());
+  }
 
-  CommandResult run_subcommand(const std::string& name, const Arguments& arguments = {}) {
-    CommandResult result =
-        run_command(concatenate({get_program_path("reprise"), name, "--run-directory", "run"}, arguments),
-                    default_timeout, directory.get_path());
+  CommandResult run_subcommand(const std::string& subcommand, const Arguments& arguments = {}) {
+    CommandResult result = run_command(concatenate({"env", "PYTHONPATH=" REPRISE_PYTHON_PATH,
+                                                    get_program_path("reprise"), subcommand, "--run-directory", "run"},
+                                                   arguments),
+                                       default_timeout, directory.get_path());
     EXPECT_EQ(result.exit_status, 0) << result;
     return result;
   }
 
-  const fs::path fixtures = REPRISE_SOURCE_DIRECTORY "/tests/compatibility/0.2.0";
-  const std::string program = REPRISE_BINARY_DIRECTORY "/test-bin/ring_program_" + GetParam();
-  const std::string expected_output = read_file(fixtures / ("expected-" + GetParam() + ".txt"));
+  CommandResult run_program(Arguments options) {
+    if (name == "c") options = concatenate(options, {"--checkpoint-directory", "run"});
+    const std::string file_name = name == "grid" ? "grid_program_cpp" : "ring_program_" + name;
+    const Arguments program = name == "py" ? Arguments{REPRISE_PYTHON, "-B", "ring_program.py"}
+                                           : Arguments{REPRISE_BINARY_DIRECTORY "/test-bin/" + file_name};
+    return run_subcommand("run", concatenate(concatenate(options, {"--nodes", "3", "--"}), program));
+  }
+
+  [[nodiscard]] std::string get_output_after(int line_count) const {
+    std::size_t offset = 0;
+    for (; line_count > 0; --line_count) offset = expected_output.find('\n', offset) + 1;
+    return expected_output.substr(offset);
+  }
+
+  const std::string version = std::get<0>(GetParam());
+  const std::string name = std::get<1>(GetParam());
+  const fs::path sources = REPRISE_SOURCE_DIRECTORY "/tests/compatibility";
+  const fs::path fixtures = sources / version;
+  const std::string expected_output = read_file(fixtures / ("expected-" + name + ".txt"));
   TemporaryDirectory directory;
 };
-INSTANTIATE_TEST_SUITE_P(, ReleasedRun, ::testing::Values("cpp", "c", "f90"),
-                         [](const auto& info) { return info.param; });
+
+std::string get_program_name(const ::testing::TestParamInfo<ReleasedRun::ParamType>& info) {
+  return std::get<1>(info.param);
+}
+
+std::vector<std::string> list_programs_of_version_0_3() {
+  std::vector<std::string> names{"cpp", "c", "f90", "grid"};
+  if (!std::string_view(REPRISE_PYTHON).empty()) names.emplace_back("py");
+  return names;
+}
+
+INSTANTIATE_TEST_SUITE_P(Version02, ReleasedRun, Combine(Values("0.2.0"), Values("cpp", "c", "f90")), get_program_name);
+INSTANTIATE_TEST_SUITE_P(Version03, ReleasedRun,
+                         Combine(Values("0.3.0"), ::testing::ValuesIn(list_programs_of_version_0_3())),
+                         get_program_name);
 
 TEST_P(ReleasedRun, ProgramPrintsTheSameValues) {
-  EXPECT_EQ(run_subcommand("run", {"--overwrite", "--nodes", "3", "--workers", "2", "--", program}).standard_output,
-            expected_output);
+  EXPECT_EQ(run_program({"--overwrite", "--workers", "2"}).standard_output, expected_output);
 }
 
 TEST_P(ReleasedRun, ResumePrintsExactlyTheRemainingLines) {
-  std::string remaining_output = expected_output;
-  for (int count = std::stoi(read_file(directory / "run/printed-lines")); count > 0; --count)
-    remaining_output.erase(0, remaining_output.find('\n') + 1);
-  Arguments arguments{"--resume", "--nodes", "3", "--workers", "1", "--", program};
-  if (GetParam() == "c") arguments = concatenate({"--checkpoint-directory", "run"}, arguments);
+  const int printed_line_count = std::stoi(read_file(directory / "run/printed-lines"));
   const std::string position = read_status(directory / "run").at("last_acknowledged_position").dump();
-  const CommandResult result = run_subcommand("run", arguments);
-  EXPECT_EQ(result.standard_output, remaining_output);
+  Arguments options{"--resume", "--workers", "1"};
+  if (version != "0.2.0") options.emplace_back("--accept-changed-program");
+  const CommandResult result = run_program(options);
+  EXPECT_EQ(result.standard_output, get_output_after(printed_line_count));
   EXPECT_THAT(result.standard_error, HasSubstr("from the checkpoint at task " + position));
 }
 
@@ -53,7 +89,28 @@ TEST_P(ReleasedRun, OtherCommandsReadIt) {
   EXPECT_THAT(run_subcommand("explain").standard_output, HasSubstr("tasks"));
   EXPECT_THAT(run_subcommand("checkpoints").standard_output, HasSubstr("automatic"));
   EXPECT_THAT(run_subcommand("export", {"state.zarr"}).standard_error, HasSubstr("may lie inside a step"));
-  EXPECT_EQ(file_size(directory / "state.zarr/field_0/0"), GetParam() == "f90" ? 240 : 120);
+  const std::map<std::string, std::pair<std::string, std::size_t>> first_fields{{"cpp", {"current", 120}},
+                                                                                {"c", {"level", 120}},
+                                                                                {"f90", {"tracer 1", 240}},
+                                                                                {"grid", {"cells", 192}},
+                                                                                {"py", {"current", 120}}};
+  const auto& [field_name, byte_count] = first_fields.at(name);
+  std::size_t exported_byte_count = 0;
+  for (const auto& entry :
+       fs::directory_iterator(directory / "state.zarr" / (version == "0.2.0" ? "field_0" : field_name))) {
+    if (!entry.path().filename().string().starts_with('.')) exported_byte_count += entry.file_size();
+  }
+  EXPECT_EQ(exported_byte_count, byte_count);
+}
+
+using ReleasedNamedCheckpoint = ReleasedRun;
+INSTANTIATE_TEST_SUITE_P(Version03, ReleasedNamedCheckpoint, Combine(Values("0.3.0"), Values("grid")),
+                         get_program_name);
+
+TEST_P(ReleasedNamedCheckpoint, ResumeFromItGivesTheSameValues) {
+  const CommandResult result = run_program({"--resume-from", "spin-up", "--accept-changed-program", "--workers", "1"});
+  EXPECT_THAT(result.standard_output, ::testing::EndsWith(get_output_after(20)));
+  EXPECT_THAT(get_output_after(19), ::testing::EndsWith(result.standard_output));
 }
 
 }  // namespace

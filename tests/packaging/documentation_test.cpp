@@ -85,8 +85,10 @@ std::string format_page_name(const ::testing::TestParamInfo<std::string>& page) 
 }
 
 INSTANTIATE_TEST_SUITE_P(, Documentation, ::testing::ValuesIn(list_pages_with_code({"", "docs/"})), format_page_name);
-INSTANTIATE_TEST_SUITE_P(Released, Documentation,
+INSTANTIATE_TEST_SUITE_P(Version02, Documentation,
                          ::testing::ValuesIn(list_pages_with_code({"tests/compatibility/0.2.0/"})), format_page_name);
+INSTANTIATE_TEST_SUITE_P(Version03, Documentation,
+                         ::testing::ValuesIn(list_pages_with_code({"tests/compatibility/0.3.0/"})), format_page_name);
 
 }  // namespace
 }  // namespace reprise::testing
