@@ -12,28 +12,65 @@ namespace reprise {
 
 enum class Reduction : std::uint8_t { sum, min, max };
 enum class Privilege : std::uint8_t { read, write, read_write, sum, min, max };
-enum class ScalarType : std::uint8_t { none, float32, float64, int32, int64, uint32, uint64 };
+/// The types up to `uint64` can be reduced. The later ones only give a field its type in stores and in Python.
+enum class ScalarType : std::uint8_t {
+  none,
+  float32,
+  float64,
+  int32,
+  int64,
+  uint32,
+  uint64,
+  boolean,
+  int8,
+  uint8,
+  int16,
+  uint16,
+  float16,
+  complex64,
+  complex128
+};
 
 /// Layout of a field element or a task result. Reductions require a `scalar` other than `none`; they apply
 /// separately to each scalar of an element.
 struct ElementType {
+  constexpr ElementType() = default;
+  constexpr ElementType(std::uint32_t size, ScalarType type = ScalarType::none)
+      : size(size), scalar(type <= ScalarType::uint64 ? type : ScalarType::none), stored_scalar(type) {}
+  /// Ignores `stored_scalar`, so that C and Fortran can pass as bytes the types that they lack.
+  constexpr bool operator==(const ElementType& other) const { return size == other.size && scalar == other.scalar; }
+
   std::uint32_t size = 0;
-  ScalarType scalar = ScalarType::none;
-  bool operator==(const ElementType&) const = default;
+  ScalarType scalar = ScalarType::none;         ///< `none` unless it can be reduced.
+  ScalarType stored_scalar = ScalarType::none;  ///< Any type.
 };
 
+namespace detail {
 template <class T>
-inline constexpr ScalarType scalar_type_of = std::is_same_v<T, float>    ? ScalarType::float32
-                                             : std::is_same_v<T, double> ? ScalarType::float64
-                                             : std::is_integral_v<T> && sizeof(T) == 4
-                                                 ? (std::is_signed_v<T> ? ScalarType::int32 : ScalarType::uint32)
-                                             : std::is_integral_v<T> && sizeof(T) == 8
-                                                 ? (std::is_signed_v<T> ? ScalarType::int64 : ScalarType::uint64)
-                                                 : ScalarType::none;
+constexpr ScalarType get_scalar_type() {
+  using enum ScalarType;
+  if constexpr (std::is_same_v<T, bool>) {
+    return boolean;
+  } else if constexpr (std::is_integral_v<T> && !std::is_same_v<T, char> && sizeof(T) <= 8) {
+    constexpr std::size_t index = std::countr_zero(sizeof(T));
+    return (std::is_signed_v<T> ? std::array{int8, int16, int32, int64}
+                                : std::array{uint8, uint16, uint32, uint64})[index];
+  } else if constexpr (requires(T number) { number.imag(); }) {  // std::complex, whose header is slow to compile
+    constexpr ScalarType part = get_scalar_type<decltype(T().imag())>();
+    return part == float32 && sizeof(T) == 8 ? complex64 : part == float64 && sizeof(T) == 16 ? complex128 : none;
+  } else {
+    return std::is_same_v<T, float> ? float32 : std::is_same_v<T, double> ? float64 : none;
+  }
+}
+}  // namespace detail
+
+template <class T>
+inline constexpr ElementType element_type_of{sizeof(T), detail::get_scalar_type<T>()};
 template <class T, std::size_t N>
-inline constexpr ScalarType scalar_type_of<std::array<T, N>> = scalar_type_of<T>;
+inline constexpr ElementType element_type_of<std::array<T, N>>{sizeof(std::array<T, N>),
+                                                               element_type_of<T>.stored_scalar};
 template <class T>
-inline constexpr ElementType element_type_of{sizeof(T), scalar_type_of<T>};
+inline constexpr ScalarType scalar_type_of = element_type_of<T>.scalar;
 
 /// Identifies a field or a subset. A default-constructed handle is never valid.
 struct Handle {

@@ -23,7 +23,7 @@ double load_first_scalar(ScalarType scalar, const std::string& value) {
       return load(std::uint32_t{});
     case ScalarType::uint64:
       return load(std::uint64_t{});
-    case ScalarType::none:
+    default:
       break;
   }
   return value.find_first_not_of('\0') == std::string::npos ? 0 : 1;

@@ -30,16 +30,22 @@ struct LoadArguments {
   }
 };
 
+/// The bytes of the scalars that stand for a missing value in a store, and of the one that does in the field.
+struct Replacement {
+  std::vector<std::string> missing_values;
+  std::string marker;
+  static auto get_fields(auto& self) { return std::tie(self.missing_values, self.marker); }
+};
+
 }  // namespace storage
 
 namespace {
 
 using storage::LoadArguments;
+using storage::Replacement;
 using storage::StoreView;
 
 constexpr Placement coordinator_placement{0, 1};
-constexpr std::size_t min_piece_length = std::size_t{1} << 16;
-constexpr std::size_t max_piece_bytes = std::size_t{16} << 20;
 
 std::int64_t get_modification_time(const Path& path) {
   std::error_code ignored;
@@ -68,17 +74,31 @@ void load_piece(const TaskContext& context) {
   const std::span destination(static_cast<std::byte*>(context.views[0].data),
                               context.views[0].size * context.access_types[0].element.size);
   try {
-    zarr::read_scalars(zarr::parse_metadata(arguments.view.metadata).arrays.at(0),
-                       (arguments.first_piece + context.point) * arguments.scalars_per_piece, destination,
-                       [&](const std::string& name) {
-                         Disk& disk = get_system_disk();
-                         return disk.exists(path / name) ? std::optional(read_file(disk, path / name)) : std::nullopt;
-                       });
+    zarr::Array array = zarr::parse_metadata(arguments.view.metadata).arrays.at(0);
+    array.component_count = context.access_types[0].element.size / array.get_scalar_size();
+    const zarr::PieceLayout layout(array, arguments.scalars_per_piece);
+    zarr::read_piece(array, layout.get_box(arguments.first_piece + context.point), destination,
+                     [&](const std::string& name) {
+                       Disk& disk = get_system_disk();
+                       return disk.exists(path / name) ? std::optional(read_file(disk, path / name)) : std::nullopt;
+                     });
   } catch (const Error& error) {
     throw Error(fmt::format("'{}': {}", arguments.path, error.what()));
   }
 }
 
+void replace_missing_values(const TaskContext& context) {
+  const auto replacement = storage::decode<Replacement>(view_elements(context.get_arguments()));
+  const std::span bytes(static_cast<char*>(context.views[0].data),
+                        context.views[0].size * context.access_types[0].element.size);
+  const std::size_t scalar_size = replacement.marker.size();
+  for (std::size_t offset = 0; offset < bytes.size(); offset += scalar_size) {
+    if (std::ranges::count(replacement.missing_values, std::string_view(&bytes[offset], scalar_size)) != 0)
+      replacement.marker.copy(&bytes[offset], scalar_size);
+  }
+}
+
+constexpr TaskType replacement_task = define_internal_task("replace_missing_values", replace_missing_values);
 constexpr TaskType store_view_task = define_internal_task("describe_store", read_store_view, ElementType{});
 constexpr TaskType load_task = define_internal_task("load_fields", load_piece, element_type_of<std::uint32_t>);
 
@@ -94,9 +114,20 @@ zarr::Store parse_store_view(const StoreView& view) {
   return zarr::parse_metadata(view.metadata);
 }
 
+/// Whether the bytes of `array` mean the same values in the field that `expected` describes.
+bool has_compatible_type(const zarr::Array& array, const zarr::Array& expected) {
+  const bool are_bytes = array.get_scalar_size() == 1 && expected.get_scalar_size() == 1;
+  return array.data_type == expected.data_type || (are_bytes && (expected.is_untyped || array.data_type == "|b1"));
+}
+
+struct MatchedArray {
+  zarr::Array array;
+  Replacement replacement;
+};
+
 /// Returns the array of `store` for `field`. Throws Error unless it has the field's type and shape.
-zarr::Array match_array(const detail::Frontend& frontend, const zarr::Store& store, const NamedField& field) {
-  const zarr::Array expected = describe_field(frontend, field);
+MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& store, const NamedField& field) {
+  zarr::Array expected = describe_field(frontend, field);
   const auto entry = std::ranges::find(store.arrays, field.name, &zarr::Array::name);
   if (entry == store.arrays.end()) {
     std::vector<std::string> names(store.arrays.size());
@@ -105,7 +136,15 @@ zarr::Array match_array(const detail::Frontend& frontend, const zarr::Store& sto
   }
   zarr::Array array = *entry;
   zarr::check_readable(array);
-  if (array.data_type != expected.data_type) {
+  // C and Fortran save as bytes the types that cannot be reduced.
+  if (const ElementType type = frontend.registry.get_field(frontend.registry.find_field_key(field.field)).type;
+      !array.is_foreign && array.data_type == "|u1" && type.scalar == ScalarType::none &&
+      field.scalar == ScalarType::none) {
+    NamedField bytes = field;
+    bytes.scalar = ScalarType::uint8;
+    expected = describe_field(frontend, bytes);
+  }
+  if (!has_compatible_type(array, expected)) {
     throw Error(
         fmt::format("\"{}\" has the type {}, but the field has {}", field.name, array.data_type, expected.data_type));
   }
@@ -138,22 +177,28 @@ zarr::Array match_array(const detail::Frontend& frontend, const zarr::Store& sto
     throw Error(fmt::format("the order of \"{}\" has the element {} twice", field.name, std::next(overlap)->begin));
   }
   array.component_count = expected.component_count;
-  return array;
+  if (array.missing_values.empty()) return {array, {}};
+  Replacement replacement{array.missing_values, zarr::find_missing_marker(expected).value_or("")};
+  std::erase_if(replacement.missing_values,
+                [&](const std::string& value) { return replacement.marker.empty() || value == replacement.marker; });
+  return {array, replacement};
 }
 
 /// The tasks that load one array.
 class ArrayLoad {
  public:
-  ArrayLoad(Runtime& runtime, detail::Frontend& frontend, const NamedField& field, const zarr::Array& array,
+  ArrayLoad(Runtime& runtime, detail::Frontend& frontend, const NamedField& field, const MatchedArray& match,
             LoadArguments arguments, CallSite site)
-      : runtime_(runtime), field_(field.field), arguments_(std::move(arguments)), site_(site) {
-    // Pieces of whole chunks decompress each only once.
-    const std::size_t chunk_length = array.get_chunk_length();
-    const std::size_t piece_length = std::min(chunk_length * std::max<std::size_t>(1, min_piece_length / chunk_length),
-                                              max_piece_bytes / (array.component_count * array.get_scalar_size()));
-    arguments_.scalars_per_piece = piece_length * array.component_count;
-    for (auto& runs : split_into_pieces(field, array.get_element_count(), piece_length)) {
-      pieces_.push_back(register_subset(frontend, IndexSet(std::move(runs))));
+      : runtime_(runtime),
+        field_(field.field),
+        arguments_(std::move(arguments)),
+        replacement_(match.replacement),
+        site_(site) {
+    arguments_.scalars_per_piece = zarr::choose_piece_size(match.array);
+    const zarr::PieceLayout layout(match.array, arguments_.scalars_per_piece);
+    const ElementOrder order(field);
+    for (std::size_t piece = 0; piece < layout.get_piece_count(); ++piece) {
+      pieces_.push_back(register_subset(frontend, order.find_field_elements(layout.list_elements(piece))));
     }
     if (pieces_.empty()) return;
     const SubsetList list = runtime.create_subset_list(pieces_, site);
@@ -171,6 +216,7 @@ class ArrayLoad {
       arguments_.first_piece = piece;
       if (are_loaded[piece] == 0)
         results.emplace_back(launch_task(pieces_[piece].handle, {.placement = coordinator_placement}));
+      if (!replacement_.missing_values.empty()) launch_replacement(pieces_[piece].handle);
       runtime_.destroy(pieces_[piece], site_);
     }
     if (results.empty() || runtime_.wait(runtime_.reduce(Reduction::min, results, site_), site_) != 0) return;
@@ -188,9 +234,17 @@ class ArrayLoad {
     return runtime_.launch_dynamic(load_task, launch, site_);
   }
 
+  void launch_replacement(Handle subset) {
+    const DynamicAccess access{field_, subset, Privilege::read_write};
+    const std::string bytes = storage::encode(replacement_);
+    runtime_.launch_dynamic(replacement_task, {.accesses = {&access, 1}, .arguments = std::as_bytes(std::span(bytes))},
+                            site_);
+  }
+
   Runtime& runtime_;
   Handle field_;
   LoadArguments arguments_;
+  Replacement replacement_;
   CallSite site_;
   std::vector<Subset> pieces_;
   Future<std::vector<std::uint32_t>> are_loaded_;
@@ -211,14 +265,14 @@ Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedFi
   const std::vector<NamedField> fields = arrange_grid_fields(*frontend_, named_fields);
   const StoreView view = fetch_store_view(*this, *frontend_, path, site);
   zarr::Store store;
-  std::vector<zarr::Array> arrays;
+  std::vector<MatchedArray> arrays;
   call_with_store_errors("load_fields", site, path, [&] {
     store = parse_store_view(view);
     for (const NamedField& field : fields) arrays.push_back(match_array(*frontend_, store, field));
   });
   std::vector<ArrayLoad> loads;
   for (std::size_t index = 0; index < fields.size(); ++index) {
-    const StoreView array_view{{*view.metadata.find(arrays[index].name + "/.zarray")}, view.modification_time, ""};
+    const StoreView array_view{{*view.metadata.find(fields[index].name + "/.zarray")}, view.modification_time, ""};
     loads.emplace_back(*this, *frontend_, fields[index], arrays[index], LoadArguments{std::string(path), array_view},
                        site);
   }

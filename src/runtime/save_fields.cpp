@@ -47,13 +47,17 @@ void list_store_files(const TaskContext& context) {
 constexpr TaskType save_task = define_internal_task("save_fields", list_store_files);
 
 /// Spreads the chunks evenly over the points, so that fields of different sizes have a point's chunks on one node.
-SubsetList create_chunk_list(Runtime& runtime, detail::Frontend& frontend, std::vector<std::vector<IndexRange>> chunks,
-                             std::size_t point_count, CallSite site) {
+SubsetList create_chunk_list(Runtime& runtime, detail::Frontend& frontend, const NamedField& field,
+                             const zarr::Array& array, std::size_t point_count, CallSite site) {
   std::vector<Subset> subsets{register_subset(frontend, IndexSet())};
   std::vector<Subset> members(point_count, subsets.front());
-  for (std::size_t chunk = 0; chunk < chunks.size(); ++chunk) {
-    subsets.push_back(register_subset(frontend, IndexSet(std::move(chunks[chunk]))));
-    members[chunk * point_count / chunks.size()] = subsets.back();
+  const ElementOrder order(field);
+  const std::size_t chunk_count = array.get_chunk_count();
+  const std::size_t length = array.get_chunk_length();
+  for (std::size_t chunk = 0; chunk < chunk_count; ++chunk) {
+    const ElementRange elements{chunk * length, std::min((chunk + 1) * length, array.get_element_count())};
+    subsets.push_back(register_subset(frontend, order.find_field_elements({&elements, 1})));
+    members[chunk * point_count / chunk_count] = subsets.back();
   }
   const SubsetList list = runtime.create_subset_list(members, site);
   for (const Subset subset : subsets) runtime.destroy(subset, site);
@@ -93,10 +97,8 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
       return std::pair(array.get_element_count(), array.get_chunk_length());
     };
     if (index == 0 || get_layout(index) != get_layout(index - 1) || fields[index].order != fields[index - 1].order) {
-      const auto [element_count, chunk_length] = get_layout(index);
-      lists.push_back(create_chunk_list(*this, *frontend_,
-                                        split_into_pieces(fields[index], element_count, chunk_length),
-                                        arguments.point_count, site));
+      lists.push_back(
+          create_chunk_list(*this, *frontend_, fields[index], store.arrays[index], arguments.point_count, site));
     }
     accesses.push_back({fields[index].field, lists.back().handle, Privilege::read});
   }

@@ -53,28 +53,27 @@ zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& f
     throw Error(
         fmt::format("\"{}\" has {} elements, but the shape ({})", field.name, element_count, fmt::join(shape, ", ")));
   }
-  ElementType type = entry.type;
-  if (field.scalar != ScalarType::none) type.scalar = field.scalar;
+  const ElementType type = field.scalar == ScalarType::none ? entry.type : ElementType(entry.type.size, field.scalar);
   zarr::Array array = zarr::describe_array(field.name, type, shape);
   array.dimensions = field.dimensions;
   array.attributes = field.attributes;
   return array;
 }
 
-std::vector<std::vector<IndexRange>> split_into_pieces(const NamedField& field, std::size_t element_count,
-                                                       std::size_t piece_length) {
-  std::vector<std::vector<IndexRange>> pieces((element_count + piece_length - 1) / piece_length);
-  const ElementRange whole{0, element_count};
-  std::size_t offset = 0;
-  for (ElementRange range : field.order.empty() ? std::span(&whole, 1) : std::span(field.order)) {
-    while (range.begin != range.end) {
-      const std::size_t length = std::min(range.end - range.begin, piece_length - offset % piece_length);
-      append_run(pieces[offset / piece_length], {range.begin, range.begin + length});
-      range.begin += length;
-      offset += length;
-    }
-  }
-  return pieces;
+ElementOrder::ElementOrder(const NamedField& field) : ranges_(field.order) {
+  for (const ElementRange range : ranges_) offsets_.push_back(offsets_.back() + range.end - range.begin);
+}
+
+IndexSet ElementOrder::find_field_elements(std::span<const ElementRange> array_elements) const {
+  std::vector<IndexRange> runs;
+  for (const ElementRange range : array_elements) append_run(runs, {range.begin, range.end});
+  if (ranges_.empty()) return IndexSet(std::move(runs));
+  std::vector<IndexRange> field_runs;
+  for_each_tile_run(runs, offsets_, [&](std::uint32_t index, IndexRange run) {
+    const std::size_t begin = ranges_[index].begin + run.begin - offsets_[index];
+    append_run(field_runs, {begin, begin + run.get_size()});
+  });
+  return IndexSet(std::move(field_runs));
 }
 
 }  // namespace reprise

@@ -19,8 +19,15 @@ std::vector<NamedField> arrange_grid_fields(const detail::Frontend& frontend, st
 /// Returns the array that `field` is saved as. Throws Error if its members contradict the field.
 zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& field);
 
-/// Returns the field's elements in each piece of `piece_length` consecutive elements of its array.
-std::vector<std::vector<IndexRange>> split_into_pieces(const NamedField& field, std::size_t element_count,
-                                                       std::size_t piece_length);
+/// Maps the elements of an array to those of its field, which must outlive this.
+class ElementOrder {
+ public:
+  explicit ElementOrder(const NamedField& field);
+  [[nodiscard]] IndexSet find_field_elements(std::span<const ElementRange> array_elements) const;
+
+ private:
+  std::span<const ElementRange> ranges_;
+  std::vector<std::size_t> offsets_{0};  ///< Of each range in the array, and then the array's element count.
+};
 
 }  // namespace reprise

@@ -9,7 +9,12 @@
 
 namespace reprise {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ElementType, size, scalar)
+static void to_json(nlohmann::json& document, const ElementType& type) {
+  document = {{"size", type.size}, {"scalar", type.stored_scalar}};
+}
+static void from_json(const nlohmann::json& document, ElementType& type) {
+  type = {document.at("size").get<std::uint32_t>(), document.at("scalar").get<ScalarType>()};
+}
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamState, position, task_count, token_digest, argument_digest, log_size)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoopFuture, position, point_count, type, is_list)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSample, position, argument_digest, token)

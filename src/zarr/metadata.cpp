@@ -8,6 +8,7 @@
 #include <set>
 
 #include "reprise/error.hpp"
+#include "zarr/scalars.hpp"
 #include "zarr/zarr_format.hpp"
 
 namespace reprise::zarr {
@@ -107,18 +108,35 @@ Attributes parse_attributes(const json& object) {
   return attributes;
 }
 
-std::string parse_fill_value(const Array& array, const json& value) {
-  if (value.is_null()) return "";
-  const auto get_bytes = [&](auto scalar) {
-    return std::string(reinterpret_cast<const char*>(&scalar), array.get_scalar_size());
-  };
-  if (array.data_type[1] != 'f') {
-    if (!value.is_number_integer()) throw Error(fmt::format("the fill_value of \"{}\" is no integer", array.name));
-    return get_bytes(value.get<std::uint64_t>());
+std::string format_document(const json& document) { return document.dump(2, ' ', true) + '\n'; }
+
+/// xarray masks the values that equal the fill_value, so there is none unless the program asks for that.
+json format_fill_value(const Array& array) {
+  json value = format_attributes(array.attributes).value(fill_value_attribute, json());
+  if (value.is_null()) return value;
+  if (encode_scalar(array.data_type, value)) return format_scalar(array.data_type, value);
+  throw Error(fmt::format("the {} of \"{}\" is {}, which its type {} cannot represent", fill_value_attribute,
+                          array.name, value.dump(-1, ' ', false, json::error_handler_t::replace), array.data_type));
+}
+
+/// Sets the fill value and the missing values of a foreign `array`.
+void parse_fill_values(Array& array, const json& fill_value, const json& attributes) {
+  const std::string zero(array.get_scalar_size(), '\0');
+  // zarr omits chunks of zeros from an array without a fill value.
+  array.fill_value = fill_value.is_null() ? zero : encode_scalar(array.data_type, fill_value).value_or("");
+  if (array.fill_value.empty())
+    array.unsupported_feature = fmt::format("the type {} and the fill_value {}", array.data_type, fill_value.dump());
+
+  json markers = attributes.value("missing_value", json());
+  if (!markers.is_array()) markers = json::array({markers});
+  markers.push_back(attributes.value(fill_value_attribute, json()));
+  // Only xarray, which also names the dimensions, encodes NaN as the fill value. Zero is zarr's default.
+  if (!array.dimensions.empty() && array.fill_value != zero) markers.push_back(fill_value);
+  for (const json& marker : markers) {
+    const std::optional<std::string> bytes = encode_scalar(array.data_type, marker);
+    const bool is_nan = std::find(marker.begin(), marker.end(), "NaN") != marker.end();
+    if (bytes && !is_nan) array.missing_values.push_back(*bytes);
   }
-  const double number =
-      value.is_string() ? std::strtod(value.get<std::string>().c_str(), nullptr) : value.get<double>();
-  return array.get_scalar_size() == sizeof(float) ? get_bytes(static_cast<float>(number)) : get_bytes(number);
 }
 
 /// Returns the product of the nonzero `lengths`, or more than max_scalar_count.
@@ -131,8 +149,9 @@ std::size_t parse_lengths(const json& list, std::vector<std::size_t>& lengths) {
   return product;
 }
 
-Array parse_array(const std::string& name, const json& metadata, json attributes) {
-  static const std::set<std::string> data_types{"|u1", "<f4", "<f8", "<i4", "<i8", "<u4", "<u8"};
+Array parse_array(const MetadataFiles& files, const std::string& name) {
+  const json metadata = parse_object(files, name + "/.zarray");
+  json attributes = parse_object(files, name + "/.zattrs");
   const json& data_type = metadata.at("dtype");
   Array array{name, data_type.is_string() ? data_type.get<std::string>() : data_type.dump()};
   const std::size_t scalar_count = parse_lengths(metadata.at("shape"), array.shape);
@@ -147,20 +166,27 @@ Array parse_array(const std::string& name, const json& metadata, json attributes
   if (const json& compressor = metadata.at("compressor"); !compressor.is_null()) array.compressor = compressor.at("id");
   array.is_column_major = metadata.at("order") == "F";
   array.separator = metadata.value("dimension_separator", json()) == "/" ? '/' : '.';
-  if (array.data_type == "|b1" || array.data_type == "|i1") array.data_type = "|u1";
-  if (!data_types.contains(array.data_type)) {
+  // zarr and xarray format their documents differently.
+  array.is_foreign = !array.compressor.empty() || files.at(name + "/.zarray") != format_document(metadata);
+  if (array.data_type == "|i1" && attributes.value("dtype", json()) == "bool") array.data_type = "|b1";  // From xarray.
+  if (!is_supported_type(array.data_type)) {
     array.unsupported_feature = "the type " + array.data_type;
   } else if (!metadata.value("filters", json()).empty()) {
     array.unsupported_feature = "filters";
   } else if (chunk_scalar_count > max_chunk_bytes / array.get_scalar_size()) {
     array.unsupported_feature = "chunks of more than 2 GiB";
-  } else {
-    array.fill_value = parse_fill_value(array, metadata.at("fill_value"));
+  } else if (array.is_foreign) {
+    parse_fill_values(array, metadata.at("fill_value"), attributes);
   }
   return array;
 }
 
 }  // namespace
+
+std::optional<std::string> find_missing_marker(const Array& array) {
+  const json fill_value = format_fill_value(array);
+  return encode_scalar(array.data_type, fill_value.is_null() ? json("NaN") : fill_value);
+}
 
 MetadataFiles format_metadata(Store store) {
   name_dimensions(store.arrays);
@@ -175,7 +201,6 @@ MetadataFiles format_metadata(Store store) {
     if (documents.contains(name + "/.zarray")) throw Error(fmt::format("two fields have the name \"{}\"", name));
     json attributes = format_attributes(array.attributes);
     attributes[dimensions_attribute] = array.dimensions;
-    // xarray masks the values that equal the fill_value, so there is none unless the program asks for that.
     documents[name + "/.zarray"] = {{"zarr_format", 2},
                                     {"shape", array.shape},
                                     {"chunks", array.chunk_shape},
@@ -183,7 +208,7 @@ MetadataFiles format_metadata(Store store) {
                                     {"order", "C"},
                                     {"compressor", nullptr},
                                     {"filters", nullptr},
-                                    {"fill_value", attributes.value(fill_value_attribute, json())}};
+                                    {"fill_value", format_fill_value(array)}};
     attributes.erase(fill_value_attribute);
     documents[name + "/.zattrs"] = attributes;
   }
@@ -191,7 +216,7 @@ MetadataFiles format_metadata(Store store) {
     const json consolidated{{"zarr_consolidated_format", 1}, {"metadata", documents}};
     documents[".zmetadata"] = consolidated;
     MetadataFiles files;
-    for (const auto& [name, document] : documents.items()) files[name] = document.dump(2, ' ', true) + '\n';
+    for (const auto& [name, document] : documents.items()) files[name] = format_document(document);
     return files;
   } catch (const json::type_error& error) {
     throw Error(fmt::format("a name or an attribute is not UTF-8: {}", error.what()));
@@ -229,9 +254,10 @@ Store parse_metadata(const MetadataFiles& files) {
     if (!file_name.ends_with("/.zarray")) continue;
     const std::string name = file_name.substr(0, file_name.rfind('/'));
     try {
-      store.arrays.push_back(parse_array(name, parse_object(files, file_name), parse_object(files, name + "/.zattrs")));
-    } catch (const json::exception& error) {
-      throw Error(fmt::format("{} is malformed: {}", file_name, error.what()));
+      store.arrays.push_back(parse_array(files, name));
+    } catch (const std::exception& error) {  // The other arrays can still be loaded.
+      store.arrays.push_back(
+          {.name = name, .unsupported_feature = fmt::format("malformed metadata ({})", error.what())});
     }
   }
   return store;

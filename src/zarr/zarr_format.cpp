@@ -4,12 +4,12 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <numeric>
 
 #include "output/local_outputs.hpp"
 #include "reprise/error.hpp"
+#include "zarr/scalars.hpp"
 
 namespace reprise::zarr {
 namespace {
@@ -22,15 +22,10 @@ constexpr std::size_t preferred_chunk_length = std::size_t{1} << 16;
 constexpr std::size_t preferred_max_chunk_count = 2048;
 constexpr std::size_t preferred_max_chunk_bytes = std::size_t{8} << 20;
 
-/// By ScalarType.
-constexpr std::array data_types{"|u1", "<f4", "<f8", "<i4", "<i8", "<u4", "<u8"};
-
 std::size_t multiply_lengths(const std::vector<std::size_t>& lengths, std::size_t first_index = 0) {
   return std::accumulate(lengths.begin() + std::min(first_index, lengths.size()), lengths.end(), std::size_t{1},
                          std::multiplies());
 }
-
-std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) { return (dividend + divisor - 1) / divisor; }
 
 /// Returns the shape of chunks that are consecutive ranges of about `chunk_length` elements.
 std::vector<std::size_t> choose_chunk_shape(std::vector<std::size_t> shape, std::size_t chunk_length) {
@@ -52,7 +47,7 @@ std::vector<std::size_t> choose_chunk_shape(std::vector<std::size_t> shape, std:
 
 }  // namespace
 
-std::size_t Array::get_scalar_size() const { return data_type.back() - '0'; }
+std::size_t Array::get_scalar_size() const { return zarr::get_scalar_size(data_type); }
 std::size_t Array::get_scalar_count() const { return multiply_lengths(shape); }
 std::size_t Array::get_chunk_bytes() const { return multiply_lengths(chunk_shape) * get_scalar_size(); }
 
@@ -85,7 +80,7 @@ std::string Array::get_chunk_name(std::size_t chunk) const {
 }
 
 Array describe_array(std::string name, ElementType type, std::vector<std::size_t> element_shape) {
-  Array array{std::move(name), data_types.at(static_cast<std::size_t>(type.scalar)), std::move(element_shape)};
+  Array array{std::move(name), get_data_type(type.stored_scalar), std::move(element_shape)};
   if (type.size % array.get_scalar_size() != 0) {
     throw Error(fmt::format("an element of \"{}\" has {} bytes, which is no multiple of the {} bytes of its scalar",
                             array.name, type.size, array.get_scalar_size()));
@@ -94,6 +89,7 @@ Array describe_array(std::string name, ElementType type, std::vector<std::size_t
       std::max(preferred_chunk_length, std::bit_ceil(multiply_lengths(array.shape) / preferred_max_chunk_count)),
       preferred_max_chunk_bytes / type.size);
   array.component_count = type.size / array.get_scalar_size();
+  array.is_untyped = type.stored_scalar == ScalarType::none;
   array.chunk_shape = choose_chunk_shape(array.shape, chunk_length);
   if (array.component_count != 1) {
     array.shape.push_back(array.component_count);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,18 +14,25 @@
 
 namespace reprise::zarr {
 
+inline std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
+  return (dividend + divisor - 1) / divisor;
+}
+
 struct Array {
   std::string name;
-  std::string data_type;  ///< In NumPy's notation, such as "<f8".
+  std::string data_type{};  ///< In NumPy's notation, such as "<f8".
   std::vector<std::size_t> shape{};
   std::vector<std::size_t> chunk_shape{};
   std::vector<std::string> dimensions{};  ///< format_metadata() names those that are missing or empty.
   Attributes attributes{};
   std::size_t component_count = 1;  ///< The scalars of a field's element. Several are the last dimension.
+  bool is_untyped = false;          ///< The field has no scalar type, so its elements are saved as bytes.
 
   // Only arrays that other programs have written differ in these.
+  bool is_foreign = false;
   std::string compressor{};
-  std::string fill_value{};  ///< The bytes of one scalar, or empty if every chunk must exist.
+  std::string fill_value{};  ///< The bytes of each scalar of a missing chunk, or empty if every chunk must exist.
+  std::vector<std::string> missing_values{};  ///< The bytes of the numbers that xarray reads as NaN.
   bool is_column_major = false;
   char separator = '.';
   std::string unsupported_feature{};
@@ -52,6 +60,9 @@ using MetadataFiles = std::map<std::string, std::string>;
 /// The array for elements of `type` in `element_shape`. Its chunks are consecutive ranges of elements,
 /// and depend on nothing else, so that stores are equal under any partition.
 Array describe_array(std::string name, ElementType type, std::vector<std::size_t> element_shape);
+/// Returns the bytes that mark a missing value in an `array` of describe_array(): its _FillValue, or else NaN if its
+/// type has one.
+std::optional<std::string> find_missing_marker(const Array& array);
 MetadataFiles format_metadata(Store store);
 /// Returns the files that parse_metadata() needs.
 MetadataFiles read_metadata(const Path& path);

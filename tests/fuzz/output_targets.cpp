@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "fuzz/targets.hpp"
 #include "output/output_record.hpp"
 #include "reprise/error.hpp"
@@ -23,10 +25,14 @@ void parse_zarr_store(std::string_view input) {
     const zarr::Array array = zarr::parse_metadata(files).arrays.at(0);
     zarr::check_readable(array);
     if (array.get_chunk_bytes() > max_read_bytes || array.get_scalar_count() > max_read_bytes) return;
-    const std::size_t first_scalar = array.get_scalar_count() / 3;
+    const zarr::PieceLayout layout(array, array.get_scalar_count() / 3);
+    if (layout.get_piece_count() == 0) return;
+    const zarr::Box piece = layout.get_box(layout.get_piece_count() - 1);
     const auto read_values = [&](std::byte initial_value) {
-      std::vector<std::byte> values((array.get_scalar_count() - first_scalar) * array.get_scalar_size(), initial_value);
-      zarr::read_scalars(array, first_scalar, values, [&](const std::string& name) {
+      std::vector<std::byte> values(
+          std::reduce(piece.shape.begin(), piece.shape.end(), array.get_scalar_size(), std::multiplies()),
+          initial_value);
+      zarr::read_piece(array, piece, values, [&](const std::string& name) {
         return name.ends_with('1') ? std::nullopt : std::optional<std::string>(input);
       });
       return values;

@@ -1,6 +1,7 @@
 // save_fields and load_fields, on nodes that are threads of this process.
 #include <gmock/gmock.h>
 
+#include <complex>
 #include <numeric>
 #include <random>
 
@@ -8,6 +9,7 @@
 #include "output/read_tree.hpp"
 #include "runtime/modes.hpp"
 #include "support/command.hpp"
+#include "zarr/chunk_reader.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -240,6 +242,75 @@ TEST_F(FieldStoreTest, MissingOrTruncatedChunkIsAnError) {
   EXPECT_THAT(run_program(create_config(2), load_state), HasSubstr("the chunk velocity/1.0 has 10 bytes"));
   fs::remove(path + "/velocity/1.0");
   EXPECT_THAT(run_program(create_config(2), load_state), HasSubstr("the chunk velocity/1.0 is missing"));
+}
+
+TEST_F(FieldStoreTest, SmallTypesAreSavedWithTheirTypeAndLoadFromBytes) {
+  const auto program = [&](Runtime& runtime) {
+    const Partition tiles = runtime.create_partition(1, 1);
+    const auto check_type = [&]<class T>(const std::string& name, T value) {
+      const auto field = runtime.create_field<T>(name, tiles);
+      runtime.write(field[tiles[0]], std::array{value});
+      runtime.save_fields((directory / name).string(), {{"value", field}});
+      NamedField bytes("value", field);
+      bytes.scalar = ScalarType::uint8;
+      runtime.save_fields(path, {bytes});
+      runtime.write(field[tiles[0]], std::array<T, 1>{});
+      runtime.load_fields(path, {{"value", field}});
+      EXPECT_EQ(runtime.read(field[tiles[0]]).at(0), value);
+      runtime.destroy(field);  // The next field of this size reuses its key.
+    };
+    check_type("int8", std::int8_t{-100});
+    check_type("uint8", std::uint8_t{200});
+    check_type("int16", std::int16_t{-300});
+    check_type("uint16", std::uint16_t{60'000});
+    check_type("complex64", std::complex<float>{1, -2});
+    check_type("complex128", std::complex<double>{3, 4});
+  };
+  EXPECT_EQ(run_program(create_config(2), program), "");
+  run_python(R"(
+for name, value in dict(int8=-100, uint8=200, int16=-300, uint16=60000, complex64=1 - 2j, complex128=3 + 4j).items():
+    array = zarr.open(name, 'r')['value']
+    assert array.dtype == name and array[:].tolist() == [value], (name, array.dtype, array[:])
+)");
+}
+
+TEST(StorePieces, CoverAnArrayAndReadEachChunkOnce) {
+  std::mt19937 random(2);
+  for (int round = 0; round < 500; ++round) {
+    zarr::Array array{"a", "<u4"};
+    for (std::size_t rank = random() % 4; rank != 0; --rank) {
+      array.shape.push_back(1 + random() % 9);
+      array.chunk_shape.push_back(1 + random() % 11);
+    }
+    if (!array.shape.empty() && random() % 2 == 0) array.component_count = array.shape.back();
+    // Each scalar holds the index of its chunk.
+    std::map<std::string, std::uint32_t> unread_chunks;
+    for (std::uint32_t chunk = 0; chunk < array.get_chunk_count(); ++chunk)
+      unread_chunks[array.get_chunk_name(chunk)] = chunk;
+    const auto read_chunk = [&](const std::string& name) {
+      const std::vector values(array.get_chunk_bytes() / 4, unread_chunks.at(name));
+      unread_chunks.erase(name);
+      return std::string(reinterpret_cast<const char*>(values.data()), array.get_chunk_bytes());
+    };
+    std::vector<std::uint32_t> actual(array.get_scalar_count(), ~0U);
+    const zarr::PieceLayout layout(array, random() % 100);
+    for (std::size_t piece = 0; piece < layout.get_piece_count(); ++piece) {
+      std::vector<std::uint32_t> values(actual.size());
+      zarr::read_piece(array, layout.get_box(piece), std::as_writable_bytes(std::span(values)), read_chunk);
+      auto value = values.begin();
+      for (const auto [begin, end] : layout.list_elements(piece)) {
+        for (std::size_t index = begin * array.component_count; index < end * array.component_count; ++index)
+          actual[index] = *value++;
+      }
+    }
+    for (std::size_t index = 0; index < actual.size(); ++index) {
+      std::vector<std::size_t> expected(array.shape.size());
+      for (std::size_t dimension = expected.size(), rest = index; dimension-- != 0; rest /= array.shape[dimension])
+        expected[dimension] = rest % array.shape[dimension] / array.chunk_shape[dimension];
+      ASSERT_LT(actual[index], array.get_chunk_count()) << round;
+      ASSERT_EQ(array.get_chunk_indices(actual[index]), expected) << round;
+    }
+  }
 }
 
 TEST_F(FieldStoreTest, OnlyAStoreIsReplaced) {
