@@ -29,6 +29,7 @@ check_program() {
   [[ $actual == "$expected" ]] || { echo "$* printed $actual on 3 nodes instead of $expected" >&2 && exit 1; }
 }
 
+PYTHONPATH=$(echo "$build"/lib/python*/site-packages) "$prefix/bin/python" -B -m unittest discover tests/python '*_test.py'
 PYTHONPATH=$(echo "$build"/lib/python*/site-packages) check_program "$prefix/bin/python" -c \
   'import reprise; runtime = reprise.Runtime(); print(runtime.compute_checksum())'
 check_program "$build/bin/mixed"

@@ -45,7 +45,8 @@ void define_handles(py::module_& module) {
       .def("get_placement", &Partition::get_placement, "tile"_a)
       .def_property_readonly("element_count", &Partition::get_element_count)
       .def_property_readonly("whole", &Partition::get_whole);
-  py::class_<PythonAccess> access(module, "Access", "The elements of a field that a task receives.");
+  py::class_<PythonAccess>(module, "Access", "The elements of a field that a task receives.")
+      .def_property_readonly("dtype", [](const PythonAccess& access) { return access.field.type->dtype; });
   py::class_<PythonField>(module, "Field", "A distributed array. Index it with a subset, a subset list or a partition.")
       .def(py::init([](std::uint32_t slot, std::uint32_t generation, const py::dtype& dtype) {
         return PythonField{{slot, generation}, &ValueType::get(dtype)};
@@ -138,7 +139,8 @@ void define_field_calls(RuntimeClass& type) {
   type.def("_find_field", wrap_call<const std::string&>([](Runtime& runtime, CallSite site, const std::string& name) {
              const Handle handle = runtime.find_field(name, site);
              const ElementType element = runtime.get_element_type(handle, site);
-             return std::tuple(handle.slot, handle.generation, element.size, static_cast<int>(element.scalar));
+             return std::tuple(handle.slot, handle.generation, element.size, static_cast<int>(element.stored_scalar),
+                               element.scalar != ScalarType::none);
            }));
   type.def("get_tile_sizes",
            wrap_call<const PythonField&>([](Runtime& runtime, CallSite site, const PythonField& field) {
@@ -160,15 +162,15 @@ void define_field_calls(RuntimeClass& type) {
         return values;
       },
       "access"_a, "Blocks, and returns the current values on every node.");
-  type.def(
-      "write",
-      [](PythonRuntime&, const PythonAccess& access, py::handle values) {
-        const py::array array = access.field.type->convert_values(values);
-        call_runtime([&, bytes = get_bytes(array)](Runtime& runtime, CallSite site) {
-          runtime.write_dynamic(access.field.handle, access.subset, bytes, site);
-        });
-      },
-      "access"_a, "values"_a, "Assigns values that the program holds. Does not block.");
+  type.def("_write", [](PythonRuntime&, const PythonAccess& access, const py::array& values) {
+    call_runtime([&, bytes = get_bytes(values)](Runtime& runtime, CallSite site) {
+      runtime.write_dynamic(access.field.handle, access.subset, bytes, site);
+    });
+  });
+  type.def("_find_box_shape",
+           wrap_call<const PythonAccess&>([](Runtime& runtime, CallSite site, const PythonAccess& access) {
+             return runtime.find_box_shape(access.field.handle, access.subset, site);
+           }));
 }
 
 void define_store_calls(py::module_& module, RuntimeClass& type) {

@@ -6,6 +6,8 @@
 #include <set>
 #include <thread>
 
+#include "closure.hpp"
+
 namespace reprise::python {
 namespace {
 
@@ -75,6 +77,7 @@ RuntimeCall::RuntimeCall() : runtime(begin_call()), site(find_call_site()) {
 RuntimeCall::~RuntimeCall() {
   PyEval_RestoreThread(thread_state_);
   is_in_call = false;
+  Closure::destroy_released();
 }
 
 }  // namespace reprise::python

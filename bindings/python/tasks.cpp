@@ -9,7 +9,10 @@
 #include <chrono>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
+
+#include "closure.hpp"
 
 namespace reprise::python {
 namespace {
@@ -22,58 +25,45 @@ constexpr std::chrono::microseconds turn_poll_interval{20};
 /// As in _signature.py. The first six are the values of Privilege.
 enum class Parameter : std::uint8_t { max_privilege = 5, value, point_index, output_file, future, future_list };
 
+/// What the functions with one name and signature share. A `def` in a loop creates a new function each time.
 struct Task {
-  py::object function;
+  std::string name;
   std::vector<Parameter> parameters;
   const ValueType* result_type = nullptr;
   bool is_result_list = false;
-  std::string name;
-  bool is_long = false;  ///< At its last call. Such a task may gain from releasing the GIL.
+  mutable bool is_long = false;  ///< At its last call. Such a task may gain from releasing the GIL.
+
+  [[nodiscard]] auto get_key() const { return std::tie(name, parameters, result_type, is_result_list); }
+  bool operator<(const Task& other) const { return get_key() < other.get_key(); }
+};
+
+struct KnownFunction {
+  const Task* task = nullptr;
+  py::weakref reference;  ///< Its callback removes this entry.
 };
 
 // Never destroyed, since the interpreter has ended by then.
-auto& tasks = *new std::map<PyObject*, Task>;
-auto& tasks_by_code = *new std::map<PyObject*, Task*>;  ///< The latest task of each code object.
+auto& tasks = *new std::set<Task>;
+auto& known_functions = *new std::map<PyObject*, KnownFunction>;
 
 py::object call_package(const char* module, const char* function, py::handle argument) {
   return py::module_::import(module).attr(function)(argument);
 }
 
-py::object steal_result(PyObject* object) {
-  if (object == nullptr) throw py::error_already_set();
-  return py::reinterpret_steal<py::object>(object);
-}
-
-/// Returns null if `function` has state that its code object, globals and annotations do not determine.
-PyObject* get_stateless_code(py::handle function) {
-  const bool is_stateless = PyFunction_Check(function.ptr()) && function.attr("__closure__").is_none() &&
-                            function.attr("__kwdefaults__").is_none() && py::len(function.attr("__dict__")) == 0;
-  return is_stateless ? PyFunction_GetCode(function.ptr()) : nullptr;
-}
-
-Task& get_task(py::handle function) {
-  if (const auto task = tasks.find(function.ptr()); task != tasks.end()) return task->second;
-  // A `def` inside a loop or a function creates another object each time, which must not become another task.
-  PyObject* code = get_stateless_code(function);
-  if (const auto entry = tasks_by_code.find(code); entry != tasks_by_code.end()) {
-    Task& task = *entry->second;
-    if (task.function.attr("__globals__").is(function.attr("__globals__")) &&
-        task.function.attr("__annotations__").equal(function.attr("__annotations__"))) {
-      return task;
-    }
-  }
+const Task& get_task(py::handle function) {
+  PyObject* key = function.ptr();
+  if (const auto entry = known_functions.find(key); entry != known_functions.end()) return *entry->second.task;
   const py::object signature = call_package("reprise._signature", "parse_signature", function);
-  Task task{py::reinterpret_borrow<py::object>(function),
-            {},
-            nullptr,
-            signature.attr("is_result_list").cast<bool>(),
-            signature.attr("name").cast<std::string>()};
+  Task task{signature.attr("name").cast<std::string>(), {}, nullptr, signature.attr("is_result_list").cast<bool>()};
   for (const py::handle kind : signature.attr("parameters"))
     task.parameters.push_back(Parameter{kind.cast<std::uint8_t>()});
   if (const py::object dtype = signature.attr("result_dtype"); !dtype.is_none())
     task.result_type = &ValueType::get(dtype);
-  Task& stored_task = tasks[function.ptr()] = std::move(task);
-  if (code != nullptr) tasks_by_code[code] = &stored_task;
+  const Task& stored_task = *tasks.insert(std::move(task)).first;
+  if (PyType_SUPPORTS_WEAKREFS(Py_TYPE(key)) != 0) {
+    const py::cpp_function remove_entry([key](py::handle) { known_functions.extract(key); });
+    known_functions[key] = {&stored_task, py::weakref(function, remove_entry)};
+  }
   return stored_task;
 }
 
@@ -81,7 +71,7 @@ py::tuple decode_arguments(const Task& task, const TaskContext& context) {
   const auto* kinds = reinterpret_cast<const char*>(context.get_arguments().data());
   const char* ids = kinds + task.parameters.size() + 1;
   const char* values_begin = ids + (context.views.size() + context.get_future_count()) * sizeof(std::uint64_t);
-  const char* values_end = kinds + context.get_arguments().size();
+  const char* values_end = kinds + context.get_arguments().size() - sizeof(void*);  // Without the closure.
   py::object values;
   if (values_begin != values_end)
     values = steal_result(PyMarshal_ReadObjectFromString(values_begin, values_end - values_begin));
@@ -140,7 +130,7 @@ void check_views_released(const Task& task, const py::tuple& arguments) {
 }
 
 /// Handing the GIL to a waiting thread costs more than a short task, so workers poll for their turn instead.
-std::unique_lock<std::mutex> wait_for_turn(Task& task) {
+std::unique_lock<std::mutex> wait_for_turn(const Task& task) {
   static std::mutex mutex;
   if (std::atomic_ref(task.is_long).load(std::memory_order_relaxed)) return {};
   while (!mutex.try_lock()) std::this_thread::sleep_for(turn_poll_interval);
@@ -168,14 +158,14 @@ class WorkerThreadState {
 };
 
 void invoke_task(const TaskContext& context) {
-  auto& task = *static_cast<Task*>(context.user_data);
+  const auto& task = *static_cast<const Task*>(context.user_data);
   const std::unique_lock turn = wait_for_turn(task);
   thread_local const WorkerThreadState thread_state;
   const py::gil_scoped_acquire gil;
   const auto start_time = std::chrono::steady_clock::now();
   try {
     const py::tuple arguments = decode_arguments(task, context);
-    set_result(task, context, steal_result(PyObject_Call(task.function.ptr(), arguments.ptr(), nullptr)));
+    set_result(task, context, static_cast<const Closure*>(context.get_closure())->call_function(arguments));
     check_views_released(task, arguments);
   } catch (const py::error_already_set& error) {
     throw Error(error.what());
@@ -282,7 +272,8 @@ Condition parse_condition(const Task& task, const py::kwargs& options) {
 
 py::object launch_task(py::handle function, const py::args& arguments, DynamicLaunch launch,
                        const py::kwargs& options) {
-  Task& task = get_task(function);
+  const Task& task = get_task(function);
+  launch.closure = Closure::create(function);
   const LaunchEncoder encoder(task, arguments);
   const Condition condition = parse_condition(task, options);
   DynamicFuture result = call_runtime([&](Runtime& runtime, CallSite site) {
@@ -297,7 +288,8 @@ py::object launch_task(py::handle function, const py::args& arguments, DynamicLa
     launch.output_path = encoder.output_path;
     if (condition.future != nullptr) launch.predicate.emplace(condition.future->future, condition.threshold);
     launch.default_result = condition.default_result;
-    return runtime.launch_dynamic(runtime.define_task(task.name, invoke_task, &task, result_type), launch, site);
+    return runtime.launch_dynamic(runtime.define_task(task.name, invoke_task, const_cast<Task*>(&task), result_type),
+                                  launch, site);
   });
   if (task.result_type == nullptr) return py::none();
   return py::cast(PythonFuture(std::move(result), *task.result_type, task.is_result_list));

@@ -14,11 +14,7 @@ namespace {
 auto& value_types = *new std::map<std::uint64_t, ValueType>;
 
 ScalarType get_scalar_type(const py::dtype& dtype) {
-  static const std::map<std::string, ScalarType> types{{"<f4", ScalarType::float32}, {"<f8", ScalarType::float64},
-                                                       {"<i4", ScalarType::int32},   {"<i8", ScalarType::int64},
-                                                       {"<u4", ScalarType::uint32},  {"<u8", ScalarType::uint64}};
-  const auto type = types.find(py::str(dtype.attr("str")));
-  return type != types.end() ? type->second : ScalarType::none;
+  return ScalarType{py::module_::import("reprise._values").attr("get_scalar_type")(dtype).cast<std::uint8_t>()};
 }
 
 }  // namespace
@@ -32,40 +28,39 @@ const ValueType& ValueType::get(const py::dtype& dtype) {
     throw py::type_error("the dtype " + name + " has no fixed size, or holds Python objects");
   }
   const py::dtype base_dtype = dtype.attr("base");
-  ValueType type{id, dtype, base_dtype, {}, {size, get_scalar_type(base_dtype)}};
-  for (const py::handle length : dtype.attr("shape")) type.shape.push_back(length.cast<py::ssize_t>());
+  ValueType type{id, dtype, base_dtype, dtype.attr("shape").cast<Lengths>(), {}, {size, get_scalar_type(base_dtype)}};
+  py::ssize_t stride = size;
+  for (const py::ssize_t length : type.shape) type.strides.push_back(stride /= length);
   return value_types.emplace(id, std::move(type)).first->second;
 }
 
 const ValueType& ValueType::find(std::uint64_t id) { return value_types.at(id); }
 
-py::array ValueType::create_view(const void* data, std::size_t element_count, bool is_writable) const {
-  std::vector<py::ssize_t> view_shape{static_cast<py::ssize_t>(element_count)};
+py::array ValueType::create_strided_view(const void* data, Lengths view_shape, Lengths view_strides,
+                                         bool is_writable) const {
   view_shape.insert(view_shape.end(), shape.begin(), shape.end());
+  view_strides.insert(view_strides.end(), strides.begin(), strides.end());
   // Without a base object, pybind11 would copy the data.
-  py::array view(base_dtype, std::move(view_shape), {}, data, base_dtype);
-  if (!is_writable) view.attr("setflags")(false);
+  py::array view(base_dtype, std::move(view_shape), std::move(view_strides), data, base_dtype);
+  if (!is_writable) py::detail::array_proxy(view.ptr())->flags &= ~py::detail::npy_api::NPY_ARRAY_WRITEABLE_;
   return view;
 }
 
+py::array ValueType::create_view(const void* data, std::size_t element_count, bool is_writable) const {
+  return create_strided_view(data, {static_cast<py::ssize_t>(element_count)}, {element.size}, is_writable);
+}
+
 py::array ValueType::create_grid_view(const void* data, const ViewShape& cells, bool is_writable) const {
-  std::vector<py::ssize_t> padded_shape;
-  py::list interior;
+  const ViewShape::Coordinates& begin = cells.has_ghost_cells ? cells.padded_begin : cells.begin;
+  const ViewShape::Coordinates& end = cells.has_ghost_cells ? cells.padded_end : cells.end;
+  Lengths view_shape;
+  Lengths view_strides;
   for (std::size_t axis = cells.axis_count; axis-- != 0;) {
-    const std::int64_t origin = cells.padded_begin[axis];
-    padded_shape.push_back(cells.padded_end[axis] - origin);
-    interior.append(py::slice(cells.begin[axis] - origin, cells.end[axis] - origin, 1));
+    view_shape.push_back(end[axis] - begin[axis]);
+    view_strides.push_back(cells.get_stride(axis) * element.size);
   }
-  padded_shape.insert(padded_shape.end(), shape.begin(), shape.end());
-  py::array view = create_view(data, cells.get_stride(cells.axis_count), is_writable);
-  view.attr("shape") = py::cast(padded_shape);
-  if (cells.has_ghost_cells) return view;
-  // The result must be the base of the task's own slices, or its reference count would not show that one is kept.
-  const py::array slice = view[py::tuple(interior)];
-  py::array interior_view(base_dtype, std::vector(slice.shape(), slice.shape() + slice.ndim()),
-                          std::vector(slice.strides(), slice.strides() + slice.ndim()), slice.data(), base_dtype);
-  if (!is_writable) interior_view.attr("setflags")(false);
-  return interior_view;
+  return create_strided_view(static_cast<const std::byte*>(data) + cells.get_offset(begin) * element.size,
+                             std::move(view_shape), std::move(view_strides), is_writable);
 }
 
 py::object ValueType::create_value(std::span<const std::byte> bytes, bool is_list) const {
@@ -73,11 +68,12 @@ py::object ValueType::create_value(std::span<const std::byte> bytes, bool is_lis
     return py::float_(detail::load_value<double>(bytes.data()));
   py::object values = create_view(bytes.data(), bytes.size() / element.size, true).attr("copy")();
   if (is_list) return values;
-  return shape.empty() && !base_dtype.has_fields() ? values.attr("item")() : py::object(values[py::int_(0)]);
+  return shape.empty() && base_dtype.attr("names").is_none() ? values.attr("item")() : py::object(values[py::int_(0)]);
 }
 
 py::array ValueType::convert_values(py::handle values) const {
-  static const py::handle convert = py::object(py::module_::import("reprise._values").attr("convert_values")).release();
+  static const py::handle convert =
+      py::object(py::module_::import("reprise._conversion").attr("convert_values")).release();
   return convert(values, dtype);
 }
 

@@ -31,6 +31,9 @@ struct DynamicLaunch {
   std::string_view output_path{};               ///< Non-empty if the task writes a file.
   std::optional<Predicate> predicate{};         ///< See Runtime::launch_if.
   std::span<const std::byte> default_result{};  ///< Of each task that `predicate` skips. Empty stands for zero.
+  /// An object of this process that the tasks need, such as an interpreter's function. It is not compared between
+  /// nodes, and is released after this node's tasks have finished.
+  std::shared_ptr<const void> closure{};
 };
 
 /// Task counts of the whole run since the program last started.
@@ -257,6 +260,9 @@ class Runtime {
   /// Throws Error unless exactly one live field has `name`.
   Handle find_field(std::string_view name, CallSite site);
   std::vector<std::size_t> get_tile_sizes(Handle field, CallSite site);
+  /// For a field on a grid of several axes, returns the lengths of the box that `subset` is, with the first axis last,
+  /// or only its size if it is no box.
+  std::optional<std::vector<std::size_t>> find_box_shape(Handle field, Handle subset, CallSite site);
   void destroy_dynamic_field(Handle field, CallSite site);
   /// The bytes that a read returns.
   std::size_t get_read_size(Handle field, Handle subset, CallSite site);

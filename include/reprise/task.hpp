@@ -94,6 +94,8 @@ struct TaskContext {
   void* user_data = nullptr;
 
   [[nodiscard]] std::span<const std::byte> get_arguments() const;
+  /// If the launch has a DynamicLaunch::closure, the arguments end with its address.
+  [[nodiscard]] const void* get_closure() const;
   [[nodiscard]] std::size_t get_future_count() const;
   [[nodiscard]] std::span<const std::byte> get_future_value(std::size_t index) const;
   void set_result(std::span<const std::byte> bytes) const;

@@ -30,6 +30,7 @@ void LaunchArena::hold_futures(const detail::LaunchRecord& record) {
 void LaunchArena::schedule_deallocation(ExecutionState& execution) {
   for (Block& block : full_blocks_) execution.call_when_retired([memory = std::move(block.memory)] {}, block.size);
   full_blocks_.clear();
+  if (!state_.closures.empty()) execution.call_when_retired([closures = std::exchange(state_.closures, {})] {}, 0);
   if (fragment_future_count_ == 0) return;
   const auto release_futures = [this, count = std::exchange(fragment_future_count_, 0)] {
     for (std::size_t index = 0; index < count; ++index) {

@@ -9,7 +9,8 @@
 
 namespace reprise {
 
-/// Owns the launch records, and keeps them and their futures alive until their operations have finished.
+/// Owns the launch records, and keeps them, their futures and their closures alive until their operations have
+/// finished.
 class LaunchArena {
  public:
   LaunchArena(detail::IssueState& state, std::size_t max_record_count) : state_(state), records_(max_record_count) {
@@ -26,7 +27,8 @@ class LaunchArena {
   /// Ends the fragment. Its records are freed once all operations issued so far have finished.
   void retire_records(ExecutionState& execution) {
     state_.record_cursor = records_.data();
-    if (!full_blocks_.empty() || fragment_future_count_ != 0) schedule_deallocation(execution);
+    if (!full_blocks_.empty() || fragment_future_count_ != 0 || !state_.closures.empty())
+      schedule_deallocation(execution);
   }
 
  private:

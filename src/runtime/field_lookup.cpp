@@ -6,6 +6,22 @@
 #include "runtime/frontend.hpp"
 
 namespace reprise {
+namespace {
+
+ViewShape::Coordinates find_cell(const GhostLayout& grid, std::size_t element) {
+  const std::uint32_t tile = find_tile(grid.get_offsets(), element);
+  const ViewShape shape = grid.get_shape(tile);
+  ViewShape::Coordinates cell = shape.begin;
+  auto ordinal = static_cast<std::int64_t>(element - grid.get_offsets()[tile]);
+  for (std::size_t axis = 0; axis < max_axis_count; ++axis) {
+    const std::int64_t length = shape.end[axis] - shape.begin[axis];
+    cell[axis] += ordinal % length;
+    ordinal /= length;
+  }
+  return cell;
+}
+
+}  // namespace
 
 Handle Runtime::find_field(std::string_view name, CallSite site) {
   const Registry& registry = frontend_->registry;
@@ -22,6 +38,27 @@ std::vector<std::size_t> Runtime::get_tile_sizes(Handle field, CallSite site) {
   std::vector<std::size_t> sizes(offsets.size() - 1);
   std::adjacent_difference(offsets.begin() + 1, offsets.end(), sizes.begin());
   return sizes;
+}
+
+std::optional<std::vector<std::size_t>> Runtime::find_box_shape(Handle field, Handle subset, CallSite site) {
+  get_element_type(field, site);  // Refuses a handle that is not live.
+  const Registry& registry = frontend_->registry;
+  const GhostLayout* grid = registry.get_field(registry.find_field_key(field)).ghost_layout.get();
+  const std::uint32_t subset_key = registry.find_subset_key(subset);
+  if (grid == nullptr || grid->get_axes().size() < 2 || subset_key == 0) return std::nullopt;
+  const IndexSet& indices = registry.get_subset(subset_key).indices;
+  if (indices.get_size() == 0 || indices.get_bounds().end > grid->get_offsets().back()) return std::nullopt;
+
+  const ViewShape::Coordinates begin = find_cell(*grid, indices.get_first_index());
+  ViewShape::Coordinates end = find_cell(*grid, indices.get_runs().back().end - 1);
+  std::vector<std::size_t> shape;
+  for (std::size_t axis = 0; axis < max_axis_count; ++axis) {
+    end[axis] = std::max(begin[axis], end[axis] + 1);
+    if (axis < grid->get_axes().size()) shape.insert(shape.begin(), end[axis] - begin[axis]);
+  }
+  std::vector<IndexRange> runs;
+  grid->append_box(begin, end, runs);
+  return std::ranges::equal(runs, indices.get_runs()) ? shape : std::vector{indices.get_size()};
 }
 
 }  // namespace reprise

@@ -43,6 +43,21 @@ void check_predicate(const TaskType& task, const DynamicLaunch& launch, CallSite
   if (!cause.empty()) throw Error(fmt::format("{}: {}", describe_task(task, site), cause));
 }
 
+/// The argument bytes of a launch, followed by the address of its closure if it has one. The digest leaves that out.
+struct DynamicArguments : detail::ByteArguments {
+  const std::shared_ptr<const void>& closure;
+  detail::IssueState& state;
+
+  [[nodiscard]] std::size_t get_size() const { return bytes.size() + (closure ? sizeof(void*) : 0); }
+  void copy_to(std::byte* destination) const {
+    ByteArguments::copy_to(destination);
+    if (!closure) return;
+    const void* address = closure.get();
+    std::memcpy(destination + bytes.size(), &address, sizeof(address));
+    state.closures.push_back(closure);
+  }
+};
+
 }  // namespace
 
 std::string_view detail::IssueState::rebase_output_path(std::string_view path) {
@@ -105,7 +120,11 @@ DynamicFuture Runtime::launch_dynamic(const TaskType& task, const DynamicLaunch&
     options.predicate = &predicate;
   }
   return detail::issue_launch(state_, task, options, detail::AccessSpan{launch.accesses}, futures,
-                              detail::ByteArguments{launch.arguments});
+                              DynamicArguments{{launch.arguments}, launch.closure, state_});
+}
+
+const void* TaskContext::get_closure() const {
+  return detail::load_value<const void*>(get_arguments().last(sizeof(void*)).data());
 }
 
 std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite site) {

@@ -51,6 +51,7 @@ class SequentialBackend final : public Backend {
       if (launch.has_output()) stream_.confirm_outputs(stream_.position + totals.position_count);
     }
     stream_.add_launches(totals);
+    stream_.state.closures.clear();
     stream_.state.record_cursor = &record_;
     reset_arena();
     pass_candidate();

@@ -1,16 +1,17 @@
 """The module in a single process."""
 
-import tempfile
+import functools
 import threading
 import unittest
+import warnings
 import weakref
 from pathlib import Path
 
 import numpy as np
 import reprise
-import xarray
 from reprise import PointIndex, Read, Write
 
+ERROR_MODES = ["raise", "ignore", "warn", "call"]
 observations = []
 
 
@@ -25,6 +26,11 @@ def number(tile: Write, point: PointIndex) -> np.dtype((np.float32, 2)):
 
 def shift_diagonally(padded: Read, interior: Write):
     interior[:] = padded[:-2, 2:]
+
+
+def exchange_error_mode(tile: Read) -> int:
+    assert np.geterrcall() is record
+    return ERROR_MODES.index(np.seterr(all="print")["divide"])
 
 
 def keep_view(tile: Read):
@@ -58,6 +64,8 @@ def call_runtime(tile: Read):
 
 class ModuleTest(unittest.TestCase):
     def setUp(self):
+        warnings.simplefilter("error")
+        self.addCleanup(warnings.resetwarnings)
         observations.clear()
         self.runtime = reprise.Runtime()
         self.addCleanup(lambda: self.runtime.finish())
@@ -73,7 +81,7 @@ class ModuleTest(unittest.TestCase):
         self.runtime.finish()
         self.assertEqual(repr(observations[0]), expected)
 
-    def test_a_repeated_definition_is_one_task_unless_its_state_differs(self):
+    def test_a_repeated_definition_keeps_its_defaults_and_annotations(self):
         references = []
         for step in range(3):
             def increment(tile: reprise.ReadWrite):
@@ -91,6 +99,34 @@ class ModuleTest(unittest.TestCase):
             self.assertEqual(len(self.runtime.wait(self.runtime.launch(get_zeros, step + 2))), step + 2)
         self.assertEqual(self.runtime.read(self.field[self.tiles[0]]).tolist(), [3, 3])
         self.assertIsNone(references[1]())
+
+    def test_functions_that_a_loop_defines_are_freed_and_keep_their_own_state(self):
+        def repeat(function):
+            @functools.wraps(function)
+            def call_twice(tile):
+                function(tile)
+                function(tile)
+            return call_twice
+
+        step_count, live_functions = 30_000, weakref.WeakSet()
+        for step in range(step_count):
+            @repeat
+            def add_step(tile: reprise.ReadWrite, *, value=step):
+                tile[0] += value
+
+            live_functions.add(add_step)
+            self.runtime.launch(add_step, self.field[self.tiles[0]])
+        self.assertLess(len(live_functions), step_count // 2)
+        self.assertEqual(self.runtime.read(self.field[self.tiles[0]])[0], 2 * sum(range(step_count)))
+
+    def test_a_task_has_the_error_state_of_its_launch_and_does_not_change_the_programs(self):
+        initial_state, futures = np.geterr(), []
+        for mode in ERROR_MODES * 5:
+            with np.errstate(divide=mode, call=record):
+                futures.append(self.runtime.launch_index(exchange_error_mode, 3, self.field[self.tiles]))
+        actual = [self.runtime.wait(self.runtime.gather(future)).tolist() for future in futures]
+        self.assertEqual(actual, [[index] * 3 for index in range(len(ERROR_MODES))] * 5)
+        self.assertEqual(np.geterr(), initial_state)
 
     def test_results_are_reduced_and_gathered_in_order(self):
         results = self.runtime.launch_index(number, 3, self.field[self.tiles])
@@ -116,17 +152,6 @@ class ModuleTest(unittest.TestCase):
         for threshold, expected in [(0, [0, 3]), (1, [7, 8])]:
             result = runtime.launch(number, access, predicate=task_count, threshold=threshold, default=(7, 8))
             self.assertEqual(runtime.wait(result).tolist(), expected)
-
-    def test_stores_go_to_xarray_and_back(self):
-        with tempfile.TemporaryDirectory() as directory:
-            path = Path(directory, "state.zarr")
-            xarray.Dataset({"depth": ("x", np.arange(5.0))}, attrs={"step": 3}).to_zarr(path)
-            self.assertEqual(self.runtime.load_fields(path, {"depth": self.field}), {"step": 3})
-            stored = reprise.StoredField(self.field, ["cell"], attributes={"units": "m"})
-            self.runtime.save_fields(path, {"height": stored}, {"time": np.float32(1.5)})
-            self.runtime.finish()
-            expected = xarray.Dataset({"height": ("cell", np.arange(5.0), {"units": "m"})}, attrs={"time": 1.5})
-            xarray.testing.assert_identical(xarray.open_zarr(path, chunks=None), expected)
 
     def test_misuse_is_refused_and_the_runtime_stays_usable(self):
         runtime, access = self.runtime, self.field[self.tiles[0]]

@@ -6,7 +6,9 @@ namespace {
 
 using Python = InstalledPackage;
 
-TEST_F(Python, ModuleWorksInOneProcess) { run_script(REPRISE_PYTHON " $source/tests/python/module_test.py"); }
+TEST_F(Python, ModuleWorksInOneProcess) {
+  run_script(REPRISE_PYTHON " -B -m unittest discover $source/tests/python '*_test.py'");
+}
 
 TEST_F(Python, ProgramSurvivesACrashWithTheSequentialResult) {
   const std::string output = run_script("python=" REPRISE_PYTHON R"(

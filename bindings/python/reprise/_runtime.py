@@ -12,14 +12,14 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike
 
 from . import _reprise
+from ._conversion import check_box_shape, convert_values
 from ._modules import declare_modules
-from ._reprise import Field, Future, GridAxis, Partition, Subset
-from ._values import convert_values, decode_dtype, decode_value, encode_dtype, encode_value
+from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
+from ._values import SCALAR_DTYPES, decode_dtype, decode_value, encode_dtype, encode_value
 
 Attributes = Mapping[str, str | int | float]
 
 REDUCTIONS = ("sum", "min", "max")
-SCALAR_DTYPES = ("u1", "f4", "f8", "i4", "i8", "u4", "u8")  # By ScalarType.
 INDEX_DTYPE = np.dtype(np.uintp)
 
 
@@ -116,12 +116,20 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
 
     def find_field(self, name: str, dtype: DTypeLike = None) -> Field:
         """The live field with this name, in any language. Elements that are structures need a dtype, or are bytes."""
-        slot, generation, size, scalar = self._find_field(name)
+        slot, generation, size, scalar, is_reducible = self._find_field(name)
         base = np.dtype(SCALAR_DTYPES[scalar])
         element = np.dtype(dtype) if dtype is not None else np.dtype((base, (size // base.itemsize,)))
-        if element.itemsize != size or (scalar != 0 and element.base != base):
+        if element.itemsize != size or (is_reducible and element.base != base):
             raise TypeError(f'an element of field "{name}" has {size} bytes of type {base}, which is not {element}')
         return Field(slot, generation, element.base if dtype is None and size == base.itemsize else element)
+
+    def write(self, access: Access, values: ArrayLike) -> None:
+        """Assigns values that the program holds. Does not block."""
+        array = convert_values(values, access.dtype)
+        shape = array.shape[:array.ndim - access.dtype.ndim]
+        if len(shape) > 1 and (box_shape := self._find_box_shape(access)):
+            check_box_shape(shape, tuple(box_shape))
+        self._write(access, array)
 
     def reduce(self, reduction: Literal["sum", "min", "max"], futures: Future | Sequence[Future]) -> Future:
         """Folds futures, or the points of an index launch, in order."""

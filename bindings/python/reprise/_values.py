@@ -10,25 +10,18 @@ from typing import Any
 
 import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
-from numpy.typing import ArrayLike, NDArray
 
 from ._reprise import Field, Future
 
 PLAIN_TYPES = {type(None), bool, int, float, complex, str, bytes}
 SEQUENCE_TYPES: dict[str, Any] = {"list": list, "tuple": tuple}
 COLLECTION_ATTEMPT_COUNT = 20
+# By ScalarType. The first stands for an element without a type.
+SCALAR_DTYPES = [np.dtype(name) for name in "u1 f4 f8 i4 i8 u4 u8 ? i1 u1 i2 u2 f2 c8 c16".split()]
 
 
-def convert_values(values: ArrayLike, dtype: np.dtype[Any]) -> NDArray[Any]:
-    """Returns a contiguous array of elements of type dtype."""
-    if dtype.base.kind in "biuf":
-        source = np.asarray(values)
-        if source.size != 0 and source.dtype.kind not in ("biuf" if dtype.base.kind == "f" else "biu"):
-            raise TypeError(f"values of type {source.dtype} cannot be converted to {dtype.base}")
-    array = np.ascontiguousarray(values, dtype.base)
-    if dtype.shape and array.size != 0 and array.shape[-dtype.ndim:] != dtype.shape:
-        raise ValueError(f"the values have the shape {array.shape}, but an element has the shape {dtype.shape}")
-    return array
+def get_scalar_type(dtype: np.dtype[Any]) -> int:
+    return SCALAR_DTYPES.index(dtype, 1) if dtype in SCALAR_DTYPES else 0
 
 
 def encode_dtype(dtype: np.dtype[Any]) -> tuple[Any, tuple[int, ...]]:

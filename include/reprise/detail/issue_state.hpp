@@ -6,9 +6,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
+#include <memory>
 #include <span>
 #include <string_view>
 #include <type_traits>
+#include <vector>
 
 #include "reprise/data.hpp"
 #include "reprise/detail/float_environment.hpp"
@@ -138,6 +140,7 @@ struct IssueState {
   Frontend* frontend = nullptr;
   KeyTable fields;
   std::array<DynamicAccess, max_parameter_count> unmatched_accesses;
+  std::vector<std::shared_ptr<const void>> closures;  ///< Of the local launches of the unreleased fragment.
 
   [[nodiscard]] std::uint64_t encode_access(const DynamicAccess& access) const {
     return std::uint64_t{fields.find_key(access.field)} << field_key_shift | subsets.find_key(access.subset) |

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <memory>
+
+#include "value_type.hpp"
+
+namespace reprise::python {
+
+/// A task's function, with the context variables and NumPy's error state of its launch. Calls require the GIL.
+class Closure {
+ public:
+  /// The result may be released on any thread, without the GIL.
+  static std::shared_ptr<const Closure> create(py::handle function);
+  static void destroy_released();
+
+  /// The function's changes of the context and the error state end with the call.
+  [[nodiscard]] py::object call_function(const py::tuple& arguments) const;
+
+ private:
+  explicit Closure(py::handle function);
+
+  py::object function_;
+  py::object context_;      ///< Includes the error state of NumPy 2.
+  py::object error_state_;  ///< Of NumPy 1, which keeps one for each thread. Null with NumPy 2.
+};
+
+}  // namespace reprise::python
