@@ -78,6 +78,8 @@ add_library(reprise SHARED)
 add_library(reprise::reprise ALIAS reprise)
 target_include_directories(reprise PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
 target_compile_features(reprise PUBLIC cxx_std_20)
+# CMake looks that feature up for every dependent target, also in an enclosing project that has not enabled C++.
+set(CMAKE_CXX_COMPILE_FEATURES ${CMAKE_CXX_COMPILE_FEATURES} CACHE INTERNAL "")
 target_link_options(reprise PRIVATE LINKER:-Bsymbolic-functions)
 target_link_libraries(reprise PRIVATE reprise_objects)
 include(cmake/exports.cmake)

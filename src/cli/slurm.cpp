@@ -67,9 +67,9 @@ std::vector<std::string> wrap_in_srun(const std::string& host, const std::vector
   std::vector<std::string> arguments{"env", "-uSLURM_LABELIO", "-uSLURM_UNBUFFEREDIO", "-uSLURM_STDINMODE",
                                      "-uSLURM_STDOUTMODE"};
   // The step gets all of the job's cores on the host, whatever task layout the job was submitted with. srun
-  // ignores --whole if it finds a number of CPUs for each task.
-  arguments.insert(arguments.end(),
-                   {"-uSLURM_CPUS_PER_TASK", "-uSLURM_TRES_PER_TASK", "-uSRUN_CPUS_PER_TASK", "-uSLURM_EXACT"});
+  // ignores --whole if it finds a number of CPUs for each task or GPU.
+  arguments.insert(arguments.end(), {"-uSLURM_CPUS_PER_TASK", "-uSLURM_TRES_PER_TASK", "-uSRUN_CPUS_PER_TASK",
+                                     "-uSLURM_CPUS_PER_GPU", "-uSLURM_EXACT"});
   arguments.insert(arguments.end(),
                    {"srun", "--nodelist=" + host, "--nodes=1", "--ntasks=1", "--ntasks-per-node=1", "--overlap",
                     "--whole", "--cpu-bind=none", "--mpi=none", "--export=ALL", "--job-name=reprise", "--quiet"});

@@ -17,11 +17,11 @@ constexpr std::size_t max_handshake_bytes = 4096;
 /// The record header, a node index, the content type and the authentication tag.
 constexpr std::size_t confirmation_record_bytes = 5 + sizeof(std::uint32_t) + 1 + 16;
 
-void check_call(bool is_successful, const char* function_name) {
+void check_call(bool is_successful, const char* operation) {
   if (is_successful) return;
   std::array<char, 256> reason{};
   ERR_error_string_n(ERR_get_error(), reason.data(), reason.size());
-  throw std::runtime_error(fmt::format("{} failed: {}", function_name, reason.data()));
+  throw std::runtime_error(fmt::format("{} failed: {}", operation, reason.data()));
 }
 
 /// Writes the pre-shared key to `key`, and returns its size or 0.
@@ -82,8 +82,10 @@ struct TlsSession::Callbacks {
     check_call(context != nullptr, "SSL_CTX_new");
     SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
     check_call(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1, "SSL_CTX_set_ciphersuites");
-    // The default group depends on the machine. With P-384, a handshake costs 10 times as much.
-    check_call(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1, "SSL_CTX_set1_groups_list");
+    // The default group depends on the machine. With P-384, a handshake costs 10 times as much. FIPS has no X25519.
+    check_call(
+        SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1 || SSL_CTX_set1_groups_list(context, "P-256") == 1,
+        "SSL_CTX_set1_groups_list");
     SSL_CTX_set_psk_client_callback(context, get_client_key);
     SSL_CTX_set_psk_server_callback(context, get_server_key);
     SSL_CTX_set_num_tickets(context, 0);
@@ -135,8 +137,11 @@ std::string TlsSession::continue_handshake() {
   ERR_clear_error();
   const int result = SSL_do_handshake(connection_.get());
   if (is_failure(result)) {
-    return socket_error_ ? socket_error_.message()
-                         : "authentication failed: the peer has another secret, run id, purpose, epoch or version";
+    if (socket_error_) return socket_error_.message();
+    // A client that has read nothing has failed by itself, and would do so again.
+    check_call(role_ == Role::server || read_byte_count_ != 0,
+               "starting TLS 1.3 with this machine's OpenSSL configuration");
+    return "authentication failed: the peer has another secret, run id, purpose, epoch or version";
   }
   if (result != 1) return "";
   if (role_ == Role::server) return send_confirmation();

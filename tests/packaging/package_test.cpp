@@ -98,6 +98,22 @@ TEST_F(InstalledPackage, FetchContentBuildsThreeLanguages) {
             get_mixed_output());
 }
 
+TEST_F(InstalledPackage, FetchContentNeedsNoCxxInTheEnclosingProject) {
+  run_script(R"sh(
+cat > CMakeLists.txt <<'END'
+cmake_minimum_required(VERSION 3.25)
+project(model ${LANGUAGE})
+include(FetchContent)
+FetchContent_Declare(reprise SOURCE_DIR $ENV{source})
+FetchContent_MakeAvailable(reprise)
+add_executable(model $ENV{source}/tests/explain/${FILE})
+target_link_libraries(model PRIVATE reprise::reprise)
+END
+cmake -G Ninja -B fortran -DLANGUAGE=Fortran -DFILE=overrun.f90
+cmake -G Ninja -B c -DLANGUAGE=C -DFILE=overrun.c)sh");
+  EXPECT_THAT(run_script("ninja -C fortran -t commands model | tail -n 1"), HasSubstr("libreprise.so"));
+}
+
 TEST_F(InstalledPackage, DebianPackageDeclaresItsDependenciesAndRuns) {
   run_script(R"(rm -r prefix; cpack --config "$build/CPackConfig.cmake" -B .; dpkg-deb --extract reprise_*.deb root)");
   EXPECT_THAT(run_script("dpkg-deb --field reprise_*.deb Depends"),
