@@ -36,8 +36,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, store,
                                    is_store_member_running, failure, silent_neighbours, shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, failure, workers, spares)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, presence)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, workers, spares, available_spares,
+                                   removed_nodes, shared_options)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_count, printed_line_count, task_position,
+                                   store, failure)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, store, spares,
                                    is_stopping, join_count, lagging_spares)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, workers, printed_line_count, state)
@@ -51,7 +55,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress
                                    checkpoint_cost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeAck, is_reply)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeAck, nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeRelease, epoch)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputLines, first_index, lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, text)

@@ -29,12 +29,12 @@ Election::~Election() { node_.store_driver.clear_goal(); }
 
 bool Election::is_viable() const {
   return node_.get_time() - start_time_ < node_.config.failure_timeout || !is_probing() ||
-         can_form_epoch(node_.config, presences_, no_timeout);
+         can_form_epoch(node_.config, responses_, no_timeout);
 }
 
 std::vector<NodeId> Election::get_present_nodes() const {
   std::vector<NodeId> nodes;
-  for (const auto& entry : presences_) nodes.push_back(entry.first);
+  for (const auto& entry : responses_) nodes.push_back(entry.first);
   return nodes;
 }
 
@@ -42,27 +42,44 @@ void Election::send_probe(NodeId peer) {
   if (is_probing()) node_.peers.send(peer, Probe{probe_.failed_epoch, is_viable()});
 }
 
-void Election::handle_presence(NodeId peer, const ProbeResponse& presence) {
+void Election::handle_message(NodeId peer, const Message& message) {
+  if (std::holds_alternative<Join>(message) && !responses_.contains(peer)) send_probe(peer);
+  if (const auto* response = std::get_if<ProbeResponse>(&message)) handle_response(peer, *response);
+  if (const auto* promise = std::get_if<Promise>(&message)) handle_promise(peer, *promise);
+}
+
+void Election::handle_response(NodeId peer, const ProbeResponse& response) {
   if (!is_probing()) return;
-  if (presences_.insert_or_assign(peer, presence).second) progress_time_ = node_.get_time();
+  if (responses_.insert_or_assign(peer, response).second) progress_time_ = node_.get_time();
   // The start-up timeout does not run out while further nodes keep arriving.
   if (std::exchange(answer_ticks_[peer], tick_count_) == 0 && majority_time_) majority_time_ = node_.get_time();
   expected_nodes_.erase(peer);
-  if (presence.failure && presence.failure->kind <= Failure::Kind::node_silent) {
-    expected_nodes_.erase(presence.failure->suspect);
+  if (response.failure && response.failure->kind <= Failure::Kind::node_silent) {
+    expected_nodes_.erase(response.failure->suspect);
   }
+  for (const NodeId neighbour : response.silent_neighbours) expected_nodes_.erase(neighbour);
+  if (refusing_nodes_.erase(peer) != 0) refusal_time_.reset();
 }
 
 void Election::handle_promise(NodeId peer, const Promise& promise) {
   if (stage_ != Stage::preparing || promise.epoch != proposal_.epoch || awaited_promises_.erase(peer) == 0) return;
-  if (promise.presence) presences_[peer] = *promise.presence;
+  if (promise.response) responses_[peer] = *promise.response;
   progress_time_ = node_.get_time();
 }
 
-void Election::handle_lost_peer(NodeId peer) {
+void Election::handle_lost_peer(NodeId peer, bool is_refused) {
   expected_nodes_.erase(peer);
   awaited_promises_.erase(peer);
-  presences_.erase(peer);
+  responses_.erase(peer);
+  if (is_refused) refusing_nodes_.insert(peer);
+  if (!refusal_time_ && node_.config.is_quorum(refusing_nodes_.size(), refusing_nodes_.contains(0)))
+    refusal_time_ = node_.get_time();
+}
+
+std::optional<Duration> Election::get_refusal_duration() const {
+  const auto is_current = [](const auto& entry) { return entry.second.is_current; };
+  if (!refusal_time_ || !std::ranges::all_of(responses_, is_current)) return std::nullopt;
+  return node_.get_time() - *refusal_time_;
 }
 
 void Election::handle_tick() {
@@ -72,8 +89,8 @@ void Election::handle_tick() {
   std::vector<NodeId> targets;
   for (NodeId peer = 0; peer < node_.config.nodes.size(); ++peer) {
     const std::uint32_t age = tick_count_ - answer_ticks_[peer];
-    if (age > node_.config.get_heartbeats_per_timeout()) presences_.erase(peer);
-    if (!presences_.contains(peer) || age >= node_.config.get_heartbeats_per_timeout() / 2) targets.push_back(peer);
+    if (age > node_.config.get_heartbeats_per_timeout()) responses_.erase(peer);
+    if (!responses_.contains(peer) || age >= node_.config.get_heartbeats_per_timeout() / 2) targets.push_back(peer);
   }
   node_.peers.send(targets, Probe{probe_.failed_epoch, is_viable()});
   if (node_.get_time() >= report_time_) report_missing_nodes();
@@ -84,16 +101,16 @@ void Election::report_missing_nodes() {
   const std::size_t node_count = node_.config.nodes.size();
   std::vector<std::string> names;
   for (NodeId peer = 0; peer < node_count && names.size() <= max_listed_nodes; ++peer) {
-    if (!presences_.contains(peer)) names.push_back(names.size() < max_listed_nodes ? node_.describe(peer) : "...");
+    if (!responses_.contains(peer)) names.push_back(names.size() < max_listed_nodes ? node_.describe(peer) : "...");
   }
   RunStatus status;
   status.epoch = node_.state.last_epoch;
   status.state = status.epoch == 0 ? "starting" : "recovering";
   status.last_acknowledged_position = node_.state.history.acknowledged_task_count;
   status.spares = get_present_nodes();
-  status.message = fmt::format("waiting for nodes: {} of {} are available; no answer from {}", presences_.size(),
+  status.message = fmt::format("waiting for nodes: {} of {} are available; no answer from {}", responses_.size(),
                                node_count, fmt::join(names, ", "));
-  if (majority_time_ && !can_form_epoch(node_.config, presences_, no_timeout)) {
+  if (majority_time_ && !can_form_epoch(node_.config, responses_, no_timeout)) {
     status.message +=
         "; they may hold the only record of the last checkpoint, because the disk of a restarted node is not trusted. "
         "Start them, or empty replacements if they are lost";
@@ -106,28 +123,28 @@ void Election::report_missing_nodes() {
 Duration Election::get_wait_time() const { return majority_time_ ? node_.get_time() - *majority_time_ : Duration(0); }
 
 bool Election::is_probing_complete() const {
-  if (presences_.size() == node_.config.nodes.size()) return true;
+  if (responses_.size() == node_.config.nodes.size()) return true;
   // The minimum wait lets an agent that its launcher restarts take part at once.
   const Duration now = node_.get_time();
   const Duration timeout = node_.config.failure_timeout;
   if (now - start_time_ < timeout / 4 || (!expected_nodes_.empty() && now - progress_time_ < timeout / 2)) return false;
-  return can_form_epoch(node_.config, presences_, get_wait_time());
+  return can_form_epoch(node_.config, responses_, get_wait_time());
 }
 
 void Election::start_claim() {
-  const ProbeResponse& best = find_latest_state(node_.config, presences_);
+  const ProbeResponse& best = find_latest_state(node_.config, responses_);
   proposal_.claim_token = fmt::format("{:016x}", node_.generate_random_number());
   proposal_.run_id = best.state.history.run_id.empty() ? proposal_.claim_token : best.state.history.run_id;
   proposal_.epoch = node_.highest_claimed_epoch + 1;
   StoreConfig& store = proposal_.store;
-  for (const auto& [peer, presence] : presences_) {
-    proposal_.epoch = std::max(proposal_.epoch, presence.state.promised_epoch + 1);
-    if (is_newer_store(presence.store, store)) store = presence.store;
+  for (const auto& [peer, response] : responses_) {
+    proposal_.epoch = std::max(proposal_.epoch, response.state.promised_epoch + 1);
+    if (is_newer_store(response.store, store)) store = response.store;
   }
   StoreConfig reachable_store;
   for (const StoreMember& member : store.members) {
-    const auto host = presences_.find(member.node);
-    if (member.is_voter && host != presences_.end() && host->second.is_store_member_running) {
+    const auto host = responses_.find(member.node);
+    if (member.is_voter && host != responses_.end() && host->second.is_store_member_running) {
       reachable_store.members.push_back(member);
     }
   }
@@ -153,7 +170,7 @@ std::optional<Outcome> Election::check_claim() {
     node_.highest_claimed_epoch = result.contents->claim.epoch;
     stage_ = Stage::lost;
   } else if (node_.config.is_store_external && !result.error.empty()) {
-    const bool has_started = std::ranges::any_of(presences_, [](const auto& entry) { return entry.second.is_current; });
+    const bool has_started = std::ranges::any_of(responses_, [](const auto& entry) { return entry.second.is_current; });
     if (result.is_overdue && !has_started) return Outcome{0, 1, false, "cannot use etcd: " + result.error, {}, {}};
     if (node_.get_time() - progress_time_ < node_.config.failure_timeout) return std::nullopt;
     node_.log("waiting for etcd: " + result.error);
@@ -169,15 +186,15 @@ void Election::start_prepare() {
   node_.store_driver.clear_goal();
   const std::vector<NodeId> nodes = get_present_nodes();
   awaited_promises_.insert(nodes.begin(), nodes.end());
-  presences_.clear();
+  responses_.clear();
   node_.peers.send(nodes, Prepare{proposal_.epoch});
   stage_ = Stage::preparing;
   progress_time_ = node_.get_time();
 }
 
-std::optional<std::variant<EpochStart, Outcome>> Election::advance() {
+std::optional<EpochPlan> Election::process_events() {
   if (stage_ == Stage::probing) {
-    if (!node_.config.is_quorum(presences_.size(), presences_.contains(0))) {
+    if (!node_.config.is_quorum(responses_.size(), responses_.contains(0))) {
       majority_time_.reset();
     } else if (!majority_time_) {
       majority_time_ = node_.get_time();
@@ -191,12 +208,12 @@ std::optional<std::variant<EpochStart, Outcome>> Election::advance() {
   if (!awaited_promises_.empty() && node_.get_time() - progress_time_ < node_.config.failure_timeout) {
     return std::nullopt;
   }
-  if (!can_form_epoch(node_.config, presences_, get_wait_time())) {
+  if (!can_form_epoch(node_.config, responses_, get_wait_time())) {
     stage_ = Stage::lost;
     return std::nullopt;
   }
   proposal_.election_time = node_.get_time() - idle_time_;
-  return plan_epoch(node_.config, proposal_, presences_);
+  return plan_epoch(node_.config, proposal_, responses_);
 }
 
 }  // namespace reprise::cluster

@@ -18,23 +18,25 @@ class Election {
   Election& operator=(const Election&) = delete;
 
   void send_probe(NodeId peer);
-  void handle_presence(NodeId peer, const ProbeResponse& presence);
-  void handle_promise(NodeId peer, const Promise& promise);
-  void handle_lost_peer(NodeId peer);
+  void handle_message(NodeId peer, const Message& message);
+  void handle_lost_peer(NodeId peer, bool is_refused);
   /// Call once in each heartbeat interval.
   void handle_tick();
   /// Returns the plan once it is complete.
-  std::optional<std::variant<EpochStart, Outcome>> advance();
+  std::optional<EpochPlan> process_events();
 
   [[nodiscard]] bool is_probing() const { return stage_ == Stage::probing; }
   [[nodiscard]] bool is_lost() const { return stage_ == Stage::lost; }
   [[nodiscard]] bool is_viable() const;
-  [[nodiscard]] bool has_presence(NodeId peer) const { return presences_.contains(peer); }
+  /// For how long the machines of a quorum have refused connections, while no newly started agent has answered.
+  [[nodiscard]] std::optional<Duration> get_refusal_duration() const;
   [[nodiscard]] std::vector<NodeId> get_present_nodes() const;
 
  private:
   enum class Stage { probing, claiming, preparing, lost };
 
+  void handle_response(NodeId peer, const ProbeResponse& response);
+  void handle_promise(NodeId peer, const Promise& promise);
   [[nodiscard]] bool is_probing_complete() const;
   [[nodiscard]] Duration get_wait_time() const;
   void report_missing_nodes();
@@ -53,9 +55,11 @@ class Election {
   std::optional<Duration> majority_time_;  ///< Since when a quorum has been present without a newcomer.
   std::uint32_t tick_count_ = 0;
   Stage stage_ = Stage::probing;
-  Presences presences_;
+  ProbeResponses responses_;
   std::map<NodeId, std::uint32_t> answer_ticks_;
   std::set<NodeId> awaited_promises_;
+  std::set<NodeId> refusing_nodes_;
+  std::optional<Duration> refusal_time_;  ///< Since when `refusing_nodes_` have been a quorum.
   EpochProposal proposal_;
 };
 

@@ -88,14 +88,11 @@ std::vector<NodeId> EpochMember::get_child_ids() const {
   return ids;
 }
 
-std::vector<NodeId> EpochMember::get_silent_neighbours() const {
-  std::vector<NodeId> ids;
-  const std::uint32_t tick_count = node_.timeout.get_tick_count() / 2;
-  if (parent_ && parent_silence_.tick_count > tick_count) ids.push_back(*parent_);
-  for (const auto& [id, child] : children_) {
-    if (child.silence.tick_count > tick_count) ids.push_back(id);
-  }
-  return ids;
+SilentTickCounts EpochMember::get_silent_tick_counts() const {
+  SilentTickCounts tick_counts;
+  if (parent_) tick_counts[*parent_] = parent_silence_.tick_count;
+  for (const auto& [id, child] : children_) tick_counts[id] = child.silence.tick_count;
+  return tick_counts;
 }
 
 void EpochMember::save_state() {
@@ -259,11 +256,11 @@ void EpochMember::handle_lost_peer(NodeId peer) {
   if (children_.contains(peer)) handle_lost_child(peer, cause, {});
 }
 
-void EpochMember::forward_end(const Message& failure_or_outcome) {
+void EpochMember::forward_failure(const Failure& failure) {
   if (!rank_) return;  // The epoch does not depend on a spare.
   std::vector<NodeId> neighbours = get_child_ids();
   if (parent_) neighbours.push_back(*parent_);
-  node_.peers.send(neighbours, failure_or_outcome);
+  node_.peers.send(neighbours, failure);
 }
 
 void EpochMember::send_heartbeat(bool is_periodic, bool is_reply_requested) {

@@ -42,7 +42,7 @@ class EpochMember {
   /// Call after every event.
   void process_events();
   /// Tells the neighbours that the epoch has ended.
-  void forward_end(const Message& failure_or_outcome);
+  void forward_failure(const Failure& failure);
   /// Forwards `state` to the children, and acts on its differences from the previous state.
   void apply_state(EpochState state);
   void fail(Failure::Kind kind, NodeId suspect, std::string message, Duration detection_time = {});
@@ -53,8 +53,9 @@ class EpochMember {
   [[nodiscard]] const std::map<NodeId, Child>& get_children() const { return children_; }
   /// Set once this agent must leave the epoch.
   [[nodiscard]] const std::optional<Failure>& get_failure() const { return failure_; }
-  /// The parent and the children that have been silent for more than half of the failure timeout.
-  [[nodiscard]] std::vector<NodeId> get_silent_neighbours() const;
+  [[nodiscard]] std::optional<NodeId> get_parent() const { return parent_; }
+  [[nodiscard]] std::vector<NodeId> get_child_ids() const;
+  [[nodiscard]] SilentTickCounts get_silent_tick_counts() const;
   [[nodiscard]] RunStatus create_status() const;
   /// Combines this node with the workers below it.
   [[nodiscard]] SubtreeState aggregate_subtree() const;
@@ -76,7 +77,6 @@ class EpochMember {
   void request_replies() { send_heartbeat(false, true); }
 
  private:
-  [[nodiscard]] std::vector<NodeId> get_child_ids() const;
   void send_heartbeat(bool is_periodic, bool is_reply_requested);
   void handle_heartbeat(const Heartbeat& heartbeat);
   void handle_relay(const Relay& relay);

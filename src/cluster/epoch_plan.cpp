@@ -21,44 +21,44 @@ constexpr std::uint32_t link_failures_before_exclusion = 2;
 constexpr Duration default_startup_timeout = std::chrono::seconds(30);
 
 template <class Predicate>
-bool has_any(const Presences& presences, const Predicate& predicate) {
-  return std::ranges::any_of(presences, [&](const auto& entry) { return std::invoke(predicate, entry.second); });
+bool has_any(const ProbeResponses& responses, const Predicate& predicate) {
+  return std::ranges::any_of(responses, [&](const auto& entry) { return std::invoke(predicate, entry.second); });
 }
 
 template <class Predicate>
-bool has_quorum(const AgentConfig& config, const Presences& presences, const Predicate& predicate) {
+bool has_quorum(const AgentConfig& config, const ProbeResponses& responses, const Predicate& predicate) {
   const auto count =
-      std::ranges::count_if(presences, [&](const auto& entry) { return std::invoke(predicate, entry.second); });
-  return config.is_quorum(count, presences.contains(0) && std::invoke(predicate, presences.at(0)));
+      std::ranges::count_if(responses, [&](const auto& entry) { return std::invoke(predicate, entry.second); });
+  return config.is_quorum(count, responses.contains(0) && std::invoke(predicate, responses.at(0)));
 }
 
-bool has_state(const ProbeResponse& presence) { return presence.state.last_epoch != 0; }
+bool has_state(const ProbeResponse& response) { return response.state.last_epoch != 0; }
 
 /// The run id of a quorum of current nodes. Only that proves a disk with another id to be left over from another run:
 /// two attempts to form the first epoch also choose different ids.
-std::optional<std::string> find_certain_run_id(const AgentConfig& config, const Presences& presences) {
+std::optional<std::string> find_certain_run_id(const AgentConfig& config, const ProbeResponses& responses) {
   std::set<std::string> run_ids;
-  for (const auto& entry : presences) run_ids.insert(entry.second.state.history.run_id);
+  for (const auto& entry : responses) run_ids.insert(entry.second.state.history.run_id);
   for (const std::string& run_id : run_ids) {
-    const auto is_witness = [&](const ProbeResponse& presence) {
-      return presence.is_current && presence.state.history.run_id == run_id;
+    const auto is_voter = [&](const ProbeResponse& response) {
+      return response.is_current && response.state.history.run_id == run_id;
     };
-    if (has_quorum(config, presences, is_witness)) return run_id;
+    if (has_quorum(config, responses, is_voter)) return run_id;
   }
   return std::nullopt;
 }
 
 /// The holders of an acknowledged record are a quorum, so any other quorum of intact disks includes one. Returns
-/// whether the nodes that satisfy `is_witness` are still a quorum if the disks of `damaged_count` restarted ones are
+/// whether the nodes that satisfy `is_voter` are still a quorum if the disks of `damaged_count` restarted ones are
 /// damaged.
 template <class Predicate>
-bool has_intact_quorum(const AgentConfig& config, const Presences& presences, const Predicate& is_witness,
+bool has_intact_quorum(const AgentConfig& config, const ProbeResponses& responses, const Predicate& is_voter,
                        std::size_t damaged_count) {
   std::size_t intact_count = 0;
   bool has_node_zero = false;
-  for (const auto& [node, presence] : presences) {  // Node 0 is first, so its loss is the case that counts.
-    if (!is_witness(presence)) continue;
-    if (!presence.is_current && damaged_count > 0) {
+  for (const auto& [node, response] : responses) {  // Node 0 is first, so its loss is the case that counts.
+    if (!is_voter(response)) continue;
+    if (!response.is_current && damaged_count > 0) {
       --damaged_count;
     } else {
       ++intact_count;
@@ -69,7 +69,7 @@ bool has_intact_quorum(const AgentConfig& config, const Presences& presences, co
 }
 
 /// Returns a warning if a lost disk, or a node that the user has given up, may have held a newer record.
-std::optional<std::string> find_rollback_warning(const AgentConfig& config, const Presences& promises) {
+std::optional<std::string> find_rollback_warning(const AgentConfig& config, const ProbeResponses& promises) {
   std::vector<NodeId> unavailable_nodes;
   for (NodeId node = 0; node < config.nodes.size(); ++node) {
     if (!promises.contains(node) || !has_state(promises.at(node))) unavailable_nodes.push_back(node);
@@ -83,25 +83,15 @@ std::optional<std::string> find_rollback_warning(const AgentConfig& config, cons
       listed_count < unavailable_nodes.size() ? ", ..." : "");
 }
 
-/// The most specific account of what ended `epoch`.
-std::optional<Failure> find_failure(const Presences& presences, std::uint64_t epoch) {
-  std::optional<Failure> result;
-  for (const auto& [node, presence] : presences) {
-    const auto& failure = presence.failure;
-    if (failure && failure->epoch == epoch && (!result || failure->kind > result->kind)) result = failure;
-  }
-  return result;
-}
-
 /// Whether `node` and a neighbour each missed the other's heartbeats. A paused node misses none, as it has no ticks.
-bool is_silence_mutual(const Presences& promises, NodeId node) {
+bool is_silence_mutual(const ProbeResponses& promises, NodeId node) {
   return std::ranges::any_of(promises.at(node).silent_neighbours, [&](NodeId neighbour) {
     return promises.contains(neighbour) && std::ranges::count(promises.at(neighbour).silent_neighbours, node) != 0;
   });
 }
 
 /// The nodes that a cut of `suspect` also affects: those on its host, unless no other host is present.
-std::vector<NodeId> list_cut_nodes(const AgentConfig& config, const Presences& promises, NodeId suspect) {
+std::vector<NodeId> list_cut_nodes(const AgentConfig& config, const ProbeResponses& promises, NodeId suspect) {
   std::vector<NodeId> nodes;
   for (const auto& entry : promises) {
     if (config.nodes[entry.first].host == config.nodes[suspect].host) nodes.push_back(entry.first);
@@ -110,20 +100,14 @@ std::vector<NodeId> list_cut_nodes(const AgentConfig& config, const Presences& p
 }
 
 /// Returns the message that ends the run if `failure` has recurred too often.
-std::optional<std::string> count_failure(const AgentConfig& config, const Failure& failure, const Presences& promises,
-                                         RunHistory& history) {
+std::optional<std::string> count_failure(const Failure& failure, const QuorumState& quorum, RunHistory& history) {
   using Kind = Failure::Kind;
   if (failure.kind == Kind::rejoin) history.excluded_nodes.clear();
   // A silent node that answers the candidate may be cut off from its neighbour in the tree alone.
-  const auto suspect = promises.find(failure.suspect);
-  const bool is_link_failure = failure.kind >= Kind::node_silent && failure.kind <= Kind::link_silent &&
-                               suspect != promises.end() && suspect->second.is_current;
-  if (is_link_failure) {
-    // A closed connection or a pause may be a single event. A cut that has lasted for a timeout is likely to persist.
-    const bool is_cut = failure.kind == Kind::link_silent || is_silence_mutual(promises, failure.suspect);
+  if (failure.kind >= Kind::node_silent && failure.kind <= Kind::link_silent && quorum.is_suspect_current) {
     ++history.link_failure_count;
-    if (is_cut) {
-      std::ranges::copy(list_cut_nodes(config, promises, failure.suspect), std::back_inserter(history.excluded_nodes));
+    if (!quorum.cut_nodes.empty()) {
+      std::ranges::copy(quorum.cut_nodes, std::back_inserter(history.excluded_nodes));
     } else if (history.link_failure_count >= link_failures_before_exclusion) {
       history.excluded_nodes.push_back(failure.suspect);
     }
@@ -143,7 +127,8 @@ std::optional<std::string> count_failure(const AgentConfig& config, const Failur
 
 /// Workers of `last_epoch` keep their ranks where possible, because their disks hold copies of their tiles and rank 0
 /// publishes the output files. Other nodes fill the vacant ranks.
-void assign_roles(const AgentConfig& config, const Presences& promises, std::uint64_t last_epoch, EpochStart& start) {
+void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std::uint64_t last_epoch,
+                  EpochStart& start) {
   auto& excluded_nodes = start.state.history.excluded_nodes;
   const auto is_excluded = [&](const auto& entry) { return std::ranges::count(excluded_nodes, entry.first) != 0; };
   if (std::ranges::all_of(promises, is_excluded)) excluded_nodes.clear();
@@ -183,8 +168,9 @@ RunHistory create_first_history(const AgentConfig& config, const EpochState& sta
 
 /// Appends the restart of the program to the history. Returns the message that ends the run instead, if there is one.
 std::optional<std::string> add_recovery(const AgentConfig& config, const EpochProposal& proposal,
-                                        const Presences& promises, const std::optional<Failure>& failure,
-                                        std::uint64_t task_position, EpochState& state) {
+                                        const QuorumState& quorum, EpochState& state) {
+  const std::optional<Failure>& failure = quorum.summary.failure;
+  const std::uint64_t task_position = quorum.summary.task_position;
   RunHistory& history = state.history;
   // A --resume counts once, however many checkpoints it tries.
   if (failure && failure->mismatch && !history.recoveries.empty()) history.recoveries.pop_back();
@@ -198,15 +184,13 @@ std::optional<std::string> add_recovery(const AgentConfig& config, const EpochPr
     history.crash_count = history.kill_count = history.link_failure_count = 0;
   }
   if (failure) {
-    if (auto message = count_failure(config, *failure, promises, history)) return message;
+    if (auto message = count_failure(*failure, quorum, history)) return message;
     recovery.cause = failure->message.substr(0, failure->message.find(';'));  // Without the standard error text.
     recovery.detection_time = failure->detection_time;
   }
   // The site's etcd does not depend on the nodes' disks.
   const bool is_record_certain = config.is_store_external && proposal.stored_checkpoint;
-  if (const auto warning = find_rollback_warning(config, promises); warning && !is_record_certain) {
-    recovery.cause += "; " + *warning;
-  }
+  if (quorum.rollback_warning && !is_record_certain) recovery.cause += "; " + *quorum.rollback_warning;
   if (history.recoveries.size() >= max_recovery_count)
     history.recoveries.erase(history.recoveries.begin(), history.recoveries.end() - (max_recovery_count - 1));
   history.recoveries.push_back(std::move(recovery));
@@ -214,7 +198,7 @@ std::optional<std::string> add_recovery(const AgentConfig& config, const EpochPr
 }
 
 /// Returns the message that ends the run if an option differs between nodes.
-std::optional<std::string> find_option_conflict(const Presences& promises) {
+std::optional<std::string> find_option_conflict(const ProbeResponses& promises) {
   const auto& [first_node, first_promise] = *promises.begin();
   for (const auto& [node, promise] : promises) {
     const auto option = std::ranges::mismatch(promise.shared_options, first_promise.shared_options).in1;
@@ -225,66 +209,96 @@ std::optional<std::string> find_option_conflict(const Presences& promises) {
   return std::nullopt;
 }
 
+QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& promises) {
+  const NodeState& last_state = find_latest_state(config, promises).state;
+  const auto certain_run_id = find_certain_run_id(config, promises);
+  QuorumState quorum{last_state.history, last_state.last_epoch, {}};
+  for (const auto& [node, promise] : promises) {
+    if (certain_run_id && promise.state.history.run_id != certain_run_id) continue;
+    StateSummary summary = summarize_response(promise);
+    if (promise.state.last_epoch != quorum.last_epoch) {
+      summary.task_position = 0;
+      summary.failure.reset();
+    }
+    merge_summaries(quorum.summary, summary);
+  }
+  quorum.has_current_node = has_any(promises, &ProbeResponse::is_current);
+  quorum.is_restart = has_any(promises, &ProbeResponse::is_restart);
+  quorum.is_resume = has_any(promises, &ProbeResponse::is_resume);
+  quorum.rollback_warning = find_rollback_warning(config, promises);
+  const auto& failure = quorum.summary.failure;
+  quorum.is_suspect_current =
+      failure && promises.contains(failure->suspect) && promises.at(failure->suspect).is_current;
+  // A closed connection or a pause may be a single event. A cut that has lasted for a timeout is likely to persist.
+  if (quorum.is_suspect_current &&
+      (failure->kind == Failure::Kind::link_silent || is_silence_mutual(promises, failure->suspect)))
+    quorum.cut_nodes = list_cut_nodes(config, promises, failure->suspect);
+  return quorum;
+}
+
 Outcome create_failure_outcome(std::uint64_t epoch, std::string message, std::vector<Recovery> recoveries = {}) {
   return {epoch, 1, false, std::move(message), {}, std::move(recoveries)};
 }
 
 }  // namespace
 
-bool can_form_epoch(const AgentConfig& config, const Presences& presences, Duration wait_time) {
-  if (presences.size() == config.nodes.size() || has_quorum(config, presences, &ProbeResponse::is_current)) return true;
+bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, Duration wait_time) {
+  if (responses.size() == config.nodes.size() || has_quorum(config, responses, &ProbeResponse::is_current)) return true;
   // Empty disks count only if there are no others. The run then starts for the first time, or --resume is refused.
-  const bool is_first_start = !has_any(presences, has_state) && (!has_any(presences, &ProbeResponse::is_restart) ||
-                                                                 has_any(presences, &ProbeResponse::is_resume));
+  const bool is_first_start = !has_any(responses, has_state) && (!has_any(responses, &ProbeResponse::is_restart) ||
+                                                                 has_any(responses, &ProbeResponse::is_resume));
   const auto tolerates_damage = [&](std::size_t damaged_count) {
-    const auto is_witness = [&](const ProbeResponse& presence) { return is_first_start || has_state(presence); };
-    return has_intact_quorum(config, presences, is_witness, damaged_count);
+    const auto is_voter = [&](const ProbeResponse& response) { return is_first_start || has_state(response); };
+    return has_intact_quorum(config, responses, is_voter, damaged_count);
   };
   if (config.startup_timeout) return wait_time >= *config.startup_timeout && tolerates_damage(0);
   if (!is_first_start && wait_time >= config.failure_timeout && tolerates_damage(2)) return true;
   if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
   // The site's etcd holds the newest record, under the run id of any earlier one.
-  return tolerates_damage(1) || (config.is_store_external && find_latest_state(config, presences).state.checkpoint);
+  return tolerates_damage(1) || (config.is_store_external && find_latest_state(config, responses).state.checkpoint);
 }
 
-const ProbeResponse& find_latest_state(const AgentConfig& config, const Presences& presences) {
-  const auto run_id = find_certain_run_id(config, presences);
+const ProbeResponse& find_latest_state(const AgentConfig& config, const ProbeResponses& responses) {
+  const auto run_id = find_certain_run_id(config, responses);
   const auto get_key = [&](const auto& entry) {
     const NodeState& state = entry.second.state;
     return std::tuple(state.history.run_id == run_id, state.last_epoch, entry.second.is_current, state.rank == 0);
   };
-  return std::ranges::max_element(presences, {}, get_key)->second;
+  return std::ranges::max_element(responses, {}, get_key)->second;
 }
 
-std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const EpochProposal& proposal,
-                                             const Presences& promises) {
-  if (const auto message = find_option_conflict(promises)) return create_failure_outcome(0, *message);
-  const NodeState& last_state = find_latest_state(config, promises).state;
-  const auto certain_run_id = find_certain_run_id(config, promises);
+StateSummary summarize_response(const ProbeResponse& response) {
+  const NodeState& state = response.state;
+  return {state.checkpoint,         state.history.acknowledged_task_count,
+          state.printed_line_count, state.task_position,
+          response.store,           response.failure};
+}
+
+void merge_summaries(StateSummary& total, const StateSummary& part) {
+  keep_newer(total.checkpoint, part.checkpoint);
+  total.acknowledged_task_count = std::max(total.acknowledged_task_count, part.acknowledged_task_count);
+  total.printed_line_count = std::max(total.printed_line_count, part.printed_line_count);
+  total.task_position = std::max(total.task_position, part.task_position);
+  if (is_newer_store(part.store, total.store)) total.store = part.store;
+  if (part.failure && (!total.failure || part.failure->kind > total.failure->kind)) total.failure = part.failure;
+}
+
+EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& proposal, const QuorumState& quorum) {
   EpochStart start;
   start.claim_token = proposal.claim_token;
+  start.printed_line_count = quorum.summary.printed_line_count;
   EpochState& state = start.state;
   state.epoch = proposal.epoch;
   state.store = proposal.store;
   state.checkpoint = proposal.stored_checkpoint;
-  RunHistory& history = state.history = last_state.history;
+  keep_newer(state.checkpoint, quorum.summary.checkpoint);
+  RunHistory& history = state.history = quorum.history;
   history.run_id = proposal.run_id;
-  std::uint64_t task_position = 0;
-  for (const auto& [node, promise] : promises) {
-    if (certain_run_id && promise.state.history.run_id != certain_run_id) continue;
-    keep_newer(state.checkpoint, promise.state.checkpoint);
-    history.acknowledged_task_count =
-        std::max(history.acknowledged_task_count, promise.state.history.acknowledged_task_count);
-    start.printed_line_count = std::max(start.printed_line_count, promise.state.printed_line_count);
-    if (promise.state.last_epoch == last_state.last_epoch) {
-      task_position = std::max(task_position, promise.state.task_position);
-    }
-  }
+  history.acknowledged_task_count = std::max(history.acknowledged_task_count, quorum.summary.acknowledged_task_count);
 
-  const bool is_in_progress =
-      has_any(promises, &ProbeResponse::is_current) || has_any(promises, &ProbeResponse::is_restart);
-  const bool is_resume = has_any(promises, &ProbeResponse::is_resume);
-  if (is_resume && !state.checkpoint && !has_any(promises, &ProbeResponse::is_current)) {
+  const bool is_in_progress = quorum.has_current_node || quorum.is_restart;
+  const bool is_resume = quorum.is_resume;
+  if (is_resume && !state.checkpoint && !quorum.has_current_node) {
     return create_failure_outcome(0, "cannot resume: the run directory holds no acknowledged checkpoint");
   }
   if (!is_in_progress && !is_resume && state.checkpoint) {
@@ -294,20 +308,27 @@ std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const Ep
   }
   if (!is_in_progress) history = create_first_history(config, state);
   if (!is_in_progress && (!is_resume || !config.resume_name.empty())) start.printed_line_count = 0;
-  const auto failure = find_failure(promises, last_state.last_epoch);
+  const std::optional<Failure>& failure = quorum.summary.failure;
   if (const auto message = is_in_progress ? std::nullopt : choose_first_checkpoint(config, state))
     return create_failure_outcome(0, *message);
   if (failure && failure->mismatch && !choose_next_checkpoint(config, *failure->mismatch, state))
     return create_failure_outcome(proposal.epoch, failure->mismatch->message, history.recoveries);
 
   const bool is_handover = failure && failure->kind == Failure::Kind::handover;
-  if (!is_handover && (is_resume || (is_in_progress && last_state.last_epoch != 0))) {
+  if (!is_handover && (is_resume || (is_in_progress && quorum.last_epoch != 0))) {
     history.earlier_report = {};
-    if (const auto message = add_recovery(config, proposal, promises, failure, task_position, state))
+    if (const auto message = add_recovery(config, proposal, quorum, state))
       return create_failure_outcome(proposal.epoch, *message, history.recoveries);
   }
-  assign_roles(config, promises, last_state.last_epoch, start);
   return start;
+}
+
+EpochPlan plan_epoch(const AgentConfig& config, const EpochProposal& proposal, const ProbeResponses& promises) {
+  if (const auto message = find_option_conflict(promises)) return create_failure_outcome(0, *message);
+  const QuorumState quorum = summarize_promises(config, promises);
+  EpochPlan plan = plan_epoch_state(config, proposal, quorum);
+  if (auto* start = std::get_if<EpochStart>(&plan)) assign_roles(config, promises, quorum.last_epoch, *start);
+  return plan;
 }
 
 }  // namespace reprise::cluster

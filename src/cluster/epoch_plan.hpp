@@ -8,17 +8,17 @@
 
 namespace reprise::cluster {
 
-using Presences = std::map<NodeId, ProbeResponse>;
+using ProbeResponses = std::map<NodeId, ProbeResponse>;
 
 /// A message names at most this many missing nodes.
 inline constexpr std::size_t max_listed_nodes = 8;
 
-/// Whether `presences` may form an epoch after waiting `wait_time` for the other nodes. Unless the user has set a
+/// Whether `responses` may form an epoch after waiting `wait_time` for the other nodes. Unless the user has set a
 /// start-up timeout, it must include the last acknowledged checkpoint even if one disk was rolled back or emptied.
-bool can_form_epoch(const AgentConfig& config, const Presences& presences, Duration wait_time);
+bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, Duration wait_time);
 
-/// The node that knows most about the last epoch. `presences` must not be empty.
-const ProbeResponse& find_latest_state(const AgentConfig& config, const Presences& presences);
+/// The node that knows most about the last epoch. `responses` must not be empty.
+const ProbeResponse& find_latest_state(const AgentConfig& config, const ProbeResponses& responses);
 
 struct EpochProposal {
   std::uint64_t epoch = 0;
@@ -29,8 +29,29 @@ struct EpochProposal {
   Duration election_time{0};
 };
 
+StateSummary summarize_response(const ProbeResponse& response);
+void merge_summaries(StateSummary& total, const StateSummary& part);
+
+/// What the promises of a quorum reveal.
+struct QuorumState {
+  RunHistory history;  ///< Of the node that knows most about `last_epoch`.
+  std::uint64_t last_epoch = 0;
+  StateSummary summary;
+  // Each of these holds for at least one node.
+  bool has_current_node = false;
+  bool is_restart = false;
+  bool is_resume = false;
+  bool is_suspect_current = false;  ///< The suspect of `summary.failure` has promised too, and has not restarted.
+  std::vector<NodeId> cut_nodes{};  ///< The nodes that a lasting cut of that suspect affects, if there is one.
+  std::optional<std::string> rollback_warning{};
+};
+
+using EpochPlan = std::variant<EpochStart, Outcome>;
+
+/// Chooses the checkpoint and the history of a new epoch, but not its workers and spares, or else ends the run.
+EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& proposal, const QuorumState& quorum);
+
 /// Chooses the checkpoint and the roles of a new epoch from its members' promises, or else ends the run.
-std::variant<EpochStart, Outcome> plan_epoch(const AgentConfig& config, const EpochProposal& proposal,
-                                             const Presences& promises);
+EpochPlan plan_epoch(const AgentConfig& config, const EpochProposal& proposal, const ProbeResponses& promises);
 
 }  // namespace reprise::cluster

@@ -1,8 +1,13 @@
 #pragma once
 
+#include <map>
+
 #include "cluster/agent_config.hpp"
 
 namespace reprise::cluster {
+
+/// For each neighbour in the tree, the number of heartbeat intervals since its last message.
+using SilentTickCounts = std::map<NodeId, std::uint32_t>;
 
 /// The number of heartbeats that a neighbour may miss. Unless the user has set it, it follows the measured delays.
 class FailureTimeout {

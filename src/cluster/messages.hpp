@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <variant>
@@ -182,17 +183,43 @@ struct ProbeResponse {
 struct Prepare {
   std::uint64_t epoch = 0;
 };
-/// Asks the members of the epoch before `epoch` for a Promise, which covers their subtree. See Succession.
-struct SuccessionRequest {
-  std::uint64_t epoch = 0;
-  Failure failure;
-  std::vector<Member> workers;  ///< By rank.
-  std::vector<Member> spares;
-};
-/// The answer to a Prepare. `presence` is empty if the agent refuses.
+/// The answer to a Prepare. `response` is empty if the agent refuses.
 struct Promise {
   std::uint64_t epoch = 0;
-  std::optional<ProbeResponse> presence;
+  std::optional<ProbeResponse> response;
+};
+
+// Succession
+
+/// Asks the members of the epoch before `epoch`, or all nodes of a new run, for a SubtreePromise.
+struct SuccessionRequest {
+  std::uint64_t epoch = 0;
+  std::uint32_t attempt = 0;
+  std::optional<Failure> failure;  ///< What ended the previous epoch.
+  std::vector<Member> workers;     ///< By rank.
+  std::vector<Member> spares;
+  std::vector<Member> available_spares;                   ///< Those that a further attempt may give a rank.
+  std::vector<NodeId> removed_nodes{};                    ///< They did not answer an earlier attempt.
+  std::map<std::string, std::uint64_t> shared_options{};  ///< Those of node 0, for the first epoch.
+
+  [[nodiscard]] bool is_first() const { return epoch == 1; }
+};
+/// The newest of everything that some agents know of the previous epoch.
+struct StateSummary {
+  std::optional<Checkpoint> checkpoint;
+  std::uint64_t acknowledged_task_count = 0;
+  std::uint64_t printed_line_count = 0;
+  std::uint64_t task_position = 0;
+  StoreConfig store;
+  std::optional<Failure> failure;  ///< The most specific account.
+};
+struct SubtreePromise {
+  std::uint64_t epoch = 0;
+  std::uint32_t attempt = 0;
+  bool is_refused = false;         ///< By some agent of the subtree, so an Election must follow.
+  std::vector<Member> voters{};    ///< The agents whose promises are durable.
+  std::vector<NodeId> suspects{};  ///< The workers that did not answer.
+  StateSummary summary{};          ///< Of `voters`.
 };
 
 // Within an epoch
@@ -267,12 +294,18 @@ struct Relay {
   std::variant<ProcessIds, Outcome, Diagnostics> content;
 };
 
-// After an Outcome, each agent answers with OutcomeAck, and exits when it receives OutcomeAck in return.
+// After an Outcome
+
 struct OutcomeAck {
-  bool is_reply = false;
+  std::set<NodeId> nodes;  ///< The sender, and the agents that have acknowledged the outcome to it.
+};
+/// Lets an agent that has the Outcome exit.
+struct OutcomeRelease {
+  std::uint64_t epoch = 0;
 };
 
 using Message = std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
-                             SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest>;
+                             SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest,
+                             SubtreePromise, OutcomeRelease>;
 
 }  // namespace reprise::cluster

@@ -21,6 +21,7 @@ class Node {
 
   [[nodiscard]] Duration get_time() const { return platform.get_clock().get_time(); }
   [[nodiscard]] std::uint64_t generate_random_number() const;
+  [[nodiscard]] bool is_run_in_progress() const { return is_current || is_restart; }
   /// Returns "node 3 (host)".
   [[nodiscard]] std::string describe(NodeId node) const;
   void log(std::string text) { host.emit_event(LogMessage{std::move(text)}); }
@@ -45,6 +46,9 @@ class Node {
   const Credentials credentials;
   const std::uint64_t incarnation;
   NodeState state;
+  bool is_current = false;                  ///< See ProbeResponse::is_current.
+  bool is_restart = config.is_restart;      ///< This agent has started within a run, which then needs no `--resume`.
+  std::optional<Duration> pause_end_time;   ///< When this agent last continued after a pause that counts as a failure.
   PrintedLines printed_lines;               ///< Without a launcher, it includes all lines that this agent has emitted.
   std::uint64_t highest_claimed_epoch = 0;  ///< By another candidate, according to the metadata store.
   /// This node's neighbours when it was last a worker, until they answer. A cut may have cost it that role.

@@ -57,7 +57,7 @@ std::optional<Peers::Delivery> Peers::handle_event(const ConnectionEvent& event)
     outgoing_.erase(event.connection);
     if (!is_link) return std::nullopt;
     links_.erase(link);
-    return Delivery{peer, std::nullopt};
+    return Delivery{peer, std::nullopt, event.error == std::errc::connection_refused};
   }
   if (link == links_.end()) {
     links_[peer] = {event.connection, is_incoming, std::nullopt};

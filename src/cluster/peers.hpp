@@ -16,6 +16,7 @@ class Peers {
   struct Delivery {
     NodeId peer = 0;
     std::optional<Message> message;  ///< Empty if the connection to `peer` is lost.
+    bool is_refused = false;         ///< The connection has failed because no agent listens on the machine of `peer`.
   };
 
   Peers(Platform& platform, const AgentConfig& config, const Credentials& credentials);

@@ -6,29 +6,45 @@
 
 #include "cluster/codec.hpp"
 #include "cluster/member_tree.hpp"
+#include "cluster/shared_options.hpp"
 
 namespace reprise::cluster {
 namespace {
+
+/// If workers still do not answer after this many attempts, the root is the likelier one to be cut off.
+constexpr std::uint32_t max_attempt_count = 4;
 
 bool is_quorum(const AgentConfig& config, const std::vector<NodeId>& nodes) {
   return config.is_quorum(nodes.size(), std::ranges::count(nodes, 0U) != 0);
 }
 
-/// Returns the first of `promises`, with the newest of everything that plan_epoch() takes from the others.
-ProbeResponse merge_promises(const std::vector<ProbeResponse>& promises) {
-  ProbeResponse total = promises.front();
-  NodeState& state = total.state;
-  for (const ProbeResponse& promise : promises) {
-    keep_newer(state.checkpoint, promise.state.checkpoint);
-    state.history.acknowledged_task_count =
-        std::max(state.history.acknowledged_task_count, promise.state.history.acknowledged_task_count);
-    state.printed_line_count = std::max(state.printed_line_count, promise.state.printed_line_count);
-    state.task_position = std::max(state.task_position, promise.state.task_position);
-    if (is_newer_store(promise.store, total.store)) total.store = promise.store;
-    if (promise.failure && (!total.failure || promise.failure->kind > total.failure->kind))
-      total.failure = promise.failure;
+/// Gives the ranks of `suspects` to spares, or else to the last workers. Returns nothing if no quorum is left.
+std::optional<SuccessionRequest> replace_workers(const AgentConfig& config, SuccessionRequest request,
+                                                 const std::vector<NodeId>& suspects) {
+  std::vector<Member>& candidates = request.available_spares;
+  const auto take_candidate = [&] {
+    const Member spare = candidates.front();
+    std::erase(candidates, spare);
+    std::erase(request.spares, spare);
+    return spare;
+  };
+  for (const NodeId suspect : suspects) {
+    const Member successor = candidates.empty() ? request.workers.back() : take_candidate();
+    const bool is_last_worker = successor == request.workers.back();
+    request.workers.at(find_rank(request.workers, suspect).value()) = successor;
+    if (is_last_worker) request.workers.pop_back();
   }
-  return total;
+  while (request.workers.size() < config.target_worker_count && !candidates.empty())
+    request.workers.push_back(take_candidate());
+
+  std::vector<NodeId> nodes = get_node_ids(request.workers);
+  std::ranges::copy(get_node_ids(request.spares), std::back_inserter(nodes));
+  return is_quorum(config, nodes) ? std::optional(std::move(request)) : std::nullopt;
+}
+
+/// The ticks that an fsync or a request to etcd may take.
+std::uint32_t get_storage_tick_count(const Node& node) {
+  return std::max(node.timeout.get_tick_count(), node.config.get_heartbeats_per_timeout() / 2);
 }
 
 }  // namespace
@@ -42,111 +58,183 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
       failure.kind != Kind::handover)
     return std::nullopt;
   const std::size_t leader_rank = is_node_lost && failure.suspect == workers[0].node ? 1 : 0;
-  if (leader_rank >= workers.size() || workers[leader_rank].node != config.id) return std::nullopt;
-
-  SuccessionRequest request{state.epoch + 1, failure, workers, state.spares};
-  std::vector<Member> candidates = list_available_spares(state);
-  const auto take_candidate = [&] {
-    const Member spare = candidates.front();
-    std::erase(candidates, spare);
-    std::erase(request.spares, spare);
-    return spare;
-  };
-  const auto suspect = std::ranges::find(request.workers, failure.suspect, &Member::node);
-  if (suspect == request.workers.end()) return std::nullopt;
-  if (is_node_lost && candidates.empty()) {
-    *suspect = request.workers.back();
-    request.workers.pop_back();
-  } else if (is_node_lost) {
-    *suspect = take_candidate();
-  }
-  while (request.workers.size() < config.target_worker_count && !candidates.empty())
-    request.workers.push_back(take_candidate());
-
-  std::vector<NodeId> nodes = get_node_ids(request.workers);
-  std::ranges::copy(get_node_ids(request.spares), std::back_inserter(nodes));
-  return is_quorum(config, nodes) ? std::optional(std::move(request)) : std::nullopt;
+  if (leader_rank >= workers.size() || workers[leader_rank].node != config.id || !find_rank(workers, failure.suspect))
+    return std::nullopt;
+  return replace_workers(config, {state.epoch + 1, 0, failure, workers, state.spares, list_available_spares(state)},
+                         is_node_lost ? std::vector{failure.suspect} : std::vector<NodeId>());
 }
 
-Succession::Succession(Node& node, SuccessionRequest request)
-    : node_(node), request_(std::move(request)), voters_(get_node_ids(request_.workers)) {
+std::optional<SuccessionRequest> plan_next_attempt(const AgentConfig& config, SuccessionRequest request,
+                                                   const std::vector<NodeId>& suspects) {
+  if (suspects.empty() || ++request.attempt == max_attempt_count) return std::nullopt;
+  std::ranges::copy(suspects, std::back_inserter(request.removed_nodes));
+  return replace_workers(config, std::move(request), suspects);
+}
+
+SuccessionRequest plan_first_succession(const AgentConfig& config) {
+  SuccessionRequest request;
+  request.epoch = 1;
+  for (NodeId node = 0; node < config.nodes.size(); ++node)
+    (node < config.target_worker_count ? request.workers : request.spares).push_back({node});
+  request.shared_options = list_shared_options(config);
+  return request;
+}
+
+bool can_promise(const SuccessionRequest& request, NodeId self, const ProbeResponse& response) {
+  const NodeState& state = response.state;
+  if (state.last_epoch + 1 != request.epoch || state.promised_epoch >= request.epoch) return false;
+  if (request.is_first()) {
+    return !response.is_resume && !response.is_restart && !state.checkpoint &&
+           response.shared_options == request.shared_options;
+  }
+  const Member member{self, response.incarnation};
+  return response.is_current &&
+         std::ranges::count(request.workers, member) + std::ranges::count(request.spares, member) != 0;
+}
+
+Succession::Succession(Node& node, SuccessionRequest request, const SilentTickCounts& former_neighbours)
+    : node_(node), request_(std::move(request)) {
   const auto rank = find_rank(request_.workers, node.config.id);
   parent_ = find_parent(request_.workers, rank);
   std::vector<NodeId> children = list_worker_children(request_.workers, rank);
-  awaited_workers_.insert(children.begin(), children.end());
-  awaited_workers_.insert(node.config.id);
   if (is_root()) {
-    for (const Member& spare : request_.spares) awaited_spares_.insert(children.emplace_back(spare.node));
+    // Only all nodes together prove that no disk holds an earlier run.
+    for (const Member& spare : request_.spares)
+      awaited_nodes_[children.emplace_back(spare.node)].is_required = request_.is_first();
   }
   node.peers.send(children, request_);
+  send_heartbeat();
+  total_.summary.failure = request_.failure;
+
+  const std::uint32_t tick_count = node.timeout.get_tick_count();
+  for (const NodeId child : children) {
+    AwaitedNode& awaited = awaited_nodes_[child];
+    if (request_.is_first()) {
+      // The agents below an absent one hold elections after a failure timeout. Node 0 must precede them.
+      awaited.max_tick_count = node.config.get_heartbeats_per_timeout() * 3 / 4;
+    } else if (const auto neighbour = former_neighbours.find(child); neighbour != former_neighbours.end()) {
+      awaited.max_tick_count = tick_count;
+      if (request_.attempt == 0) awaited.silent_tick_count = std::min(neighbour->second, tick_count - 1);
+    } else {
+      awaited.max_tick_count = std::min(2 * tick_count, get_storage_tick_count(node));  // It needs a new connection.
+    }
+  }
+  awaited_nodes_[node.config.id].max_tick_count = get_storage_tick_count(node);
   proposal_.epoch = request_.epoch;
   proposal_.claim_token = fmt::format("{:016x}", node.generate_random_number());
-  proposal_.run_id = node.state.history.run_id;
+  proposal_.run_id = request_.is_first() ? proposal_.claim_token : node.state.history.run_id;
 }
 
-void Succession::handle_promise(NodeId peer, const Promise& promise) {
-  if (promise.epoch != request_.epoch) return;
-  const bool is_worker = awaited_workers_.erase(peer) != 0;
-  if (!is_worker && awaited_spares_.erase(peer) == 0) return;
-  has_failed_ |= is_worker && !promise.presence;
-  if (!promise.presence) return;
-  promises_.insert(peer == node_.config.id ? promises_.begin() : promises_.end(), *promise.presence);
-  if (!is_worker) voters_.push_back(peer);
+void Succession::handle_own_promise(const std::optional<ProbeResponse>& response) {
+  SubtreePromise promise{request_.epoch, request_.attempt, !response};
+  if (response) {
+    promise.voters = {{node_.config.id, node_.incarnation}};
+    promise.summary = summarize_response(*response);
+  }
+  handle_promise(node_.config.id, promise);
+}
+
+void Succession::handle_message(NodeId peer, const Message& message) {
+  const auto awaited = awaited_nodes_.find(peer);
+  if (awaited == awaited_nodes_.end()) return;
+  const auto* heartbeat = std::get_if<Heartbeat>(&message);
+  if (heartbeat != nullptr && heartbeat->epoch == request_.epoch) awaited->second.silent_tick_count = 0;
+  // The child's agent has started after the request was sent.
+  if (request_.is_first() && std::holds_alternative<Join>(message)) node_.peers.send(peer, request_);
+  if (const auto* promise = std::get_if<SubtreePromise>(&message)) handle_promise(peer, *promise);
+}
+
+void Succession::handle_promise(NodeId peer, const SubtreePromise& promise) {
+  if (promise.epoch != request_.epoch || promise.attempt != request_.attempt) return;
+  const auto awaited = awaited_nodes_.extract(peer);
+  if (!awaited) return;
+  total_.is_refused |= awaited.mapped().is_required && promise.is_refused;
+  std::ranges::copy(promise.voters, std::back_inserter(total_.voters));
+  std::ranges::copy(promise.suspects, std::back_inserter(total_.suspects));
+  merge_summaries(total_.summary, promise.summary);
+}
+
+void Succession::handle_absent_node(NodeId node) {
+  const auto awaited = awaited_nodes_.extract(node);
+  if (!awaited || !awaited.mapped().is_required) return;
+  total_.is_refused |= request_.is_first() || node == node_.config.id;
+  total_.suspects.push_back(node);
+}
+
+void Succession::handle_lost_peer(NodeId peer) {
+  if (!request_.is_first()) handle_absent_node(peer);
+}
+
+// It lets the parent tell a failed child from one that waits for its subtree. The first epoch needs both anyway.
+void Succession::send_heartbeat() {
+  if (parent_ && !request_.is_first()) node_.peers.send(*parent_, Heartbeat{request_.epoch});
 }
 
 void Succession::handle_tick() {
-  // The connections of a new worker may be slow to open.
-  has_failed_ |=
-      ++tick_count_ > std::max(node_.timeout.get_tick_count(), node_.config.get_heartbeats_per_timeout() / 2);
+  send_heartbeat();
+  std::vector<NodeId> absent_nodes;
+  for (auto& [node, awaited] : awaited_nodes_) {
+    if (++awaited.silent_tick_count > awaited.max_tick_count) absent_nodes.push_back(node);
+  }
+  for (const NodeId node : absent_nodes) handle_absent_node(node);
+  if (claim_tick_count_ != 0) total_.is_refused |= claim_tick_count_++ > get_storage_tick_count(node_);
 }
 
-bool Succession::has_quorum() const { return is_quorum(node_.config, voters_); }
+bool Succession::has_quorum() const { return is_quorum(node_.config, get_node_ids(total_.voters)); }
 
 // Restarted nodes trust the site's etcd in place of a quorum's promises. The agents' own etcd can learn of the epoch
 // later.
 bool Succession::claim_epoch() {
   if (!node_.config.is_store_external) return true;
+  claim_tick_count_ = std::max(claim_tick_count_, 1U);
   const MetadataStore::Claim claim{proposal_.epoch, proposal_.claim_token};
   node_.store_driver.set_goal({proposal_.run_id, claim, "", {}, {}}, {});
   const auto contents = node_.store_driver.get_result().contents;
   if (!contents) return false;
-  has_failed_ = is_finished_ = contents->claim != claim;
+  total_.is_refused = is_finished_ = contents->claim != claim;
   if (!contents->record.empty()) proposal_.stored_checkpoint = decode<Checkpoint>(contents->record);
-  return !has_failed_;
+  return !total_.is_refused;
 }
 
-std::variant<EpochStart, Outcome> Succession::create_plan() const {
-  ProbeResponse witness = promises_.front();
-  witness.failure.reset();
-  witness.store = {};
-  witness.state = {};
-  witness.state.last_epoch = request_.epoch - 1;
-  witness.state.history.run_id = proposal_.run_id;
-  Presences promises;
-  for (const NodeId voter : voters_) promises[voter] = witness;
-  ProbeResponse& total = promises[node_.config.id] = merge_promises(promises_);
-  total.state.rank = 0;
+EpochPlan Succession::create_plan() const {
+  QuorumState quorum{node_.state.history, request_.epoch - 1, total_.summary};
+  quorum.has_current_node = !request_.is_first();
+  if (auto& failure = quorum.summary.failure) {
+    quorum.is_suspect_current = find_rank(total_.voters, failure->suspect).has_value();
+    for (const NodeId node : request_.removed_nodes) {
+      // Each node reports the first failure that it has heard of.
+      const NodeId other_node = node == failure->suspect ? request_.failure.value().suspect : node;
+      if (other_node != failure->suspect) failure->message += ", and " + node_.describe(other_node) + " has failed too";
+    }
+  }
   EpochProposal proposal = proposal_;
-  proposal.store = total.store;
-  auto plan = plan_epoch(node_.config, proposal, promises);
-  if (auto* start = std::get_if<EpochStart>(&plan)) {
-    start->workers = request_.workers;
-    start->state.spares = request_.spares;
+  proposal.store = total_.summary.store;
+  EpochPlan plan = plan_epoch_state(node_.config, proposal, quorum);
+  auto* start = std::get_if<EpochStart>(&plan);
+  if (start == nullptr) return plan;
+  start->workers = request_.workers;
+  start->state.spares = request_.spares;
+  if (request_.is_first()) {
+    const std::size_t worker_count = start->workers.size();
+    for (const Member& voter : total_.voters)
+      (voter.node < worker_count ? start->workers[voter.node] : start->state.spares[voter.node - worker_count]) = voter;
   }
   return plan;
 }
 
-std::optional<std::variant<EpochStart, Outcome>> Succession::process_events(Duration idle_time) {
-  has_failed_ |= is_root() && awaited_spares_.empty() && !has_quorum();
-  if (!has_failed_ && (!awaited_workers_.empty() || (is_root() && !(has_quorum() && claim_epoch()))))
-    return std::nullopt;
+std::optional<EpochPlan> Succession::process_events(Duration idle_time) {
+  const auto is_required = [](const auto& entry) { return entry.second.is_required; };
+  if (!total_.is_refused && std::ranges::any_of(awaited_nodes_, is_required)) return std::nullopt;
+  if (parent_) node_.peers.send(*parent_, total_);
+  is_finished_ = parent_ || total_.is_refused || !total_.suspects.empty() || (awaited_nodes_.empty() && !has_quorum());
+  if (is_finished_ || !has_quorum() || !claim_epoch()) return std::nullopt;
   is_finished_ = true;
-  if (parent_)
-    node_.peers.send(*parent_,
-                     Promise{request_.epoch, has_failed_ ? std::nullopt : std::optional(merge_promises(promises_))});
-  if (parent_ || has_failed_) return std::nullopt;
   proposal_.election_time = node_.get_time() - idle_time;
   return create_plan();
+}
+
+std::optional<SuccessionRequest> Succession::find_next_attempt() const {
+  return total_.is_refused ? std::nullopt : plan_next_attempt(node_.config, request_, total_.suspects);
 }
 
 }  // namespace reprise::cluster

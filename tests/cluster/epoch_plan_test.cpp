@@ -26,17 +26,17 @@ Checkpoint create_checkpoint(std::uint64_t epoch, std::uint64_t position) {
 }
 
 /// Members of epoch 4 in which each worker's rank equals its id.
-Presences create_members(const AgentConfig& config, const std::vector<NodeId>& ids) {
-  Presences presences;
+ProbeResponses create_members(const AgentConfig& config, const std::vector<NodeId>& ids) {
+  ProbeResponses responses;
   for (const NodeId id : ids) {
-    ProbeResponse& presence = presences[id];
-    presence.is_current = true;
-    presence.state.last_epoch = 4;
-    presence.state.history.run_id = "run";
-    presence.state.checkpoint = create_checkpoint(4, 100);
-    if (id < config.target_worker_count) presence.state.rank = id;
+    ProbeResponse& response = responses[id];
+    response.is_current = true;
+    response.state.last_epoch = 4;
+    response.state.history.run_id = "run";
+    response.state.checkpoint = create_checkpoint(4, 100);
+    if (id < config.target_worker_count) response.state.rank = id;
   }
-  return presences;
+  return responses;
 }
 
 const EpochProposal proposal{5, "token", "run", {}, {}, {}};
@@ -48,42 +48,42 @@ TEST(EpochPlan, NeedsAQuorumOfNodesWhoseStateCannotBeRolledBack) {
   EXPECT_TRUE(can_form_epoch(config, create_members(config, {0, 3}), 0s));
   EXPECT_FALSE(can_form_epoch(config, create_members(config, {1, 2}), 30s));
 
-  Presences presences = create_members(config, {1, 2, 3});
-  presences[3].is_current = false;
-  EXPECT_FALSE(can_form_epoch(config, presences, 0s));
-  EXPECT_TRUE(can_form_epoch(config, presences, 30s));
-  presences[3] = {};  // An empty disk.
-  presences[3].is_resume = true;
-  EXPECT_FALSE(can_form_epoch(config, presences, 30s));
-  presences[0] = {};
-  EXPECT_TRUE(can_form_epoch(config, presences, 0s));
+  ProbeResponses responses = create_members(config, {1, 2, 3});
+  responses[3].is_current = false;
+  EXPECT_FALSE(can_form_epoch(config, responses, 0s));
+  EXPECT_TRUE(can_form_epoch(config, responses, 30s));
+  responses[3] = {};  // An empty disk.
+  responses[3].is_resume = true;
+  EXPECT_FALSE(can_form_epoch(config, responses, 30s));
+  responses[0] = {};
+  EXPECT_TRUE(can_form_epoch(config, responses, 0s));
 }
 
 TEST(EpochPlan, KeepsABoundedHistoryOfRecoveries) {
   const AgentConfig config = create_config(1, 0);
-  Presences presences = create_members(config, {0});
-  presences[0].state.history.recoveries.resize(10 * max_recovery_count);
-  const RunHistory history = std::get<EpochStart>(plan_epoch(config, proposal, presences)).state.history;
+  ProbeResponses responses = create_members(config, {0});
+  responses[0].state.history.recoveries.resize(10 * max_recovery_count);
+  const RunHistory history = std::get<EpochStart>(plan_epoch(config, proposal, responses)).state.history;
   EXPECT_EQ(history.recoveries.size(), max_recovery_count);
   EXPECT_EQ(history.recoveries.back().epoch, proposal.epoch);
 }
 
-Presences create_restarted_members(const AgentConfig& config, const std::vector<NodeId>& ids) {
-  Presences presences = create_members(config, ids);
-  for (auto& [id, presence] : presences) presence.is_current = false;
-  return presences;
+ProbeResponses create_restarted_members(const AgentConfig& config, const std::vector<NodeId>& ids) {
+  ProbeResponses responses = create_members(config, ids);
+  for (auto& [id, response] : responses) response.is_current = false;
+  return responses;
 }
 
 TEST(EpochPlan, ByDefaultRestartedNodesWaitForAQuorumThatSurvivesADamagedDisk) {
   AgentConfig config = create_config(7, 0);
-  const Presences bare_quorum = create_restarted_members(config, {0, 1, 2, 3});
+  const ProbeResponses bare_quorum = create_restarted_members(config, {0, 1, 2, 3});
   EXPECT_FALSE(can_form_epoch(config, bare_quorum, no_timeout));
   EXPECT_FALSE(can_form_epoch(config, create_restarted_members(config, {0, 1, 2, 3, 4}), 29s));
   EXPECT_TRUE(can_form_epoch(config, create_restarted_members(config, {0, 1, 2, 3, 4}), 30s));
   EXPECT_FALSE(can_form_epoch(config, create_restarted_members(config, {0, 1, 2, 3, 4, 5}), 3s));
   EXPECT_TRUE(can_form_epoch(config, create_restarted_members(config, {0, 1, 2, 3, 4, 5}), config.failure_timeout));
 
-  Presences empty_disks{{0, {}}, {1, {}}, {2, {}}, {3, {}}};
+  ProbeResponses empty_disks{{0, {}}, {1, {}}, {2, {}}, {3, {}}};
   EXPECT_FALSE(can_form_epoch(config, empty_disks, no_timeout));
   empty_disks.insert({{4, {}}, {5, {}}});
   EXPECT_FALSE(can_form_epoch(config, empty_disks, 29s));
@@ -123,7 +123,7 @@ TEST(EpochPlan, ASpareTakesTheVacantRank) {
 
 TEST(EpochPlan, ResumesFromTheNewestRecordOfThisRun) {
   const AgentConfig config = create_config(4, 0);
-  Presences promises = create_members(config, {0, 1, 2, 3});
+  ProbeResponses promises = create_members(config, {0, 1, 2, 3});
   promises[1].state.checkpoint = create_checkpoint(4, 200);
   promises[2].state.checkpoint = create_checkpoint(3, 300);
   promises[3] = {};
@@ -136,7 +136,7 @@ TEST(EpochPlan, ResumesFromTheNewestRecordOfThisRun) {
 
 TEST(EpochPlan, AnAbandonedFirstEpochDoesNotHideTheCheckpoint) {
   const AgentConfig config = create_config(3, 0);
-  Presences promises = create_members(config, {0, 1, 2});
+  ProbeResponses promises = create_members(config, {0, 1, 2});
   promises[0].state = {};
   promises[0].state.last_epoch = 1;
   promises[0].state.history.run_id = "abandoned";
@@ -149,7 +149,7 @@ TEST(EpochPlan, AnAbandonedFirstEpochDoesNotHideTheCheckpoint) {
 
 TEST(EpochPlan, NewAgentsContinueAnEarlierRunOnlyWithResume) {
   const AgentConfig config = create_config(2, 0);
-  Presences promises = create_members(config, {0, 1});
+  ProbeResponses promises = create_members(config, {0, 1});
   for (auto& [id, promise] : promises) promise.is_current = false;
   EXPECT_THAT(std::get<Outcome>(plan_epoch(config, proposal, promises)).message, HasSubstr("--resume"));
   promises[0].is_resume = true;
@@ -158,7 +158,7 @@ TEST(EpochPlan, NewAgentsContinueAnEarlierRunOnlyWithResume) {
 
 TEST(EpochPlan, ANodeThatIsRepeatedlySilentButPresentBecomesASpare) {
   const AgentConfig config = create_config(4, 0);
-  Presences promises = create_members(config, {0, 1, 2, 3});
+  ProbeResponses promises = create_members(config, {0, 1, 2, 3});
   promises[1].failure = Failure{4, Failure::Kind::node_silent, 2, "silent"};
   const auto first = std::get<EpochStart>(plan_epoch(config, proposal, promises));
   EXPECT_THAT(get_node_ids(first.workers), ElementsAre(0, 1, 2, 3));
@@ -170,7 +170,7 @@ TEST(EpochPlan, ANodeThatIsRepeatedlySilentButPresentBecomesASpare) {
 
 TEST(EpochPlan, ALastingCutExcludesANodeAtOnceButAClosedConnectionOrAPauseDoesNot) {
   const AgentConfig config = create_config(4, 0);
-  Presences promises = create_members(config, {0, 1, 2, 3});
+  ProbeResponses promises = create_members(config, {0, 1, 2, 3});
   const auto plan_workers = [&](Failure::Kind kind) {
     promises[1].failure = Failure{4, kind, 2, "cause"};
     return get_node_ids(std::get<EpochStart>(plan_epoch(config, proposal, promises)).workers);
@@ -186,7 +186,7 @@ TEST(EpochPlan, ALastingCutExcludesANodeAtOnceButAClosedConnectionOrAPauseDoesNo
 TEST(EpochPlan, ACutExcludesEveryNodeOnTheHostOfTheSuspect) {
   AgentConfig config = create_config(5, 1);
   for (NodeId id = 0; id < 6; ++id) config.nodes[id].host = std::to_string(id % 3);
-  Presences promises = create_members(config, {0, 1, 2, 3, 4, 5});
+  ProbeResponses promises = create_members(config, {0, 1, 2, 3, 4, 5});
   promises[1].failure = Failure{4, Failure::Kind::link_silent, 2, "cause"};
   const auto start = std::get<EpochStart>(plan_epoch(config, proposal, promises));
   EXPECT_THAT(get_node_ids(start.workers), ElementsAre(0, 1, 4, 3));
@@ -197,7 +197,7 @@ TEST(EpochPlan, WarnsIfOneRolledBackDiskCouldHideTheNewestRecord) {
   const AgentConfig config = create_config(5, 0);
   const auto plan_cause = [&](const std::vector<NodeId>& restarted, const std::vector<NodeId>& current = {},
                               const std::vector<NodeId>& empty = {}) {
-    Presences promises = create_members(config, restarted);
+    ProbeResponses promises = create_members(config, restarted);
     for (const NodeId id : empty) promises[id] = {};
     for (auto& [id, promise] : promises) {
       promise.is_current = false;
@@ -216,7 +216,7 @@ TEST(EpochPlan, WarnsIfOneRolledBackDiskCouldHideTheNewestRecord) {
 
 TEST(EpochPlan, CheckpointProgressResetsTheCrashCount) {
   const AgentConfig config = create_config(1, 0);
-  Presences promises = create_members(config, {0});
+  ProbeResponses promises = create_members(config, {0});
   promises[0].failure = Failure{4, Failure::Kind::program_crashed, 0, "signal 11"};
   promises[0].state.history.crash_count = 2;
   promises[0].state.history.recoveries.emplace_back().resumed_position = 100;

@@ -161,7 +161,9 @@ TEST(LocalRun, SurvivesFaultsAtEachStageOfARecovery) {
     status =
         run.wait_for([&](const Json& current) { return is_running(current) && current["epoch"] > status["epoch"]; });
     std::this_thread::sleep_for(std::chrono::milliseconds(delay_ms));
-    signal_tree(run.find_agent(2), SIGKILL);
+    // A killed node returns as a spare, whose failure would not end the epoch.
+    const auto has_rank_one = [](const Json& node) { return node.at("rank") == 1; };
+    signal_tree(run.find_agent(std::ranges::find_if(status.at("nodes"), has_rank_one)->at("index")), SIGKILL);
   }
   EXPECT_GE(run.finish().size(), 3);
 }

@@ -39,7 +39,7 @@ TEST_P(ClusterSimulationScheduleTest, KeepsEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Schedule, ClusterSimulationScheduleTest,
                          ::testing::Values("permanent", "rollback", "outage", "publisher", "output", "corruption",
-                                           "slow"),
+                                           "slow", "startup", "concurrent", "shutdown"),
                          [](const auto& information) { return information.param; });
 
 TEST(ClusterSimulationStandbyTest, KeepsEveryPromise) {

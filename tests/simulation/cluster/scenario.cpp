@@ -9,6 +9,7 @@
 #include "simulation/cluster/absent_nodes.hpp"
 #include "simulation/cluster/fault_injector.hpp"
 #include "simulation/cluster/staged_faults.hpp"
+#include "simulation/cluster/tree_faults.hpp"
 
 namespace reprise::simulation {
 namespace {
@@ -38,6 +39,7 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   config.checkpoint_interval = random.draw_duration(300ms, 8s);
   config.options.mean_fragment_length = 4 << random.draw_integer(4);
   config.options.window_size = 64 << random.draw_integer(4);
+  if (schedule >= Schedule::startup) enlarge_cluster(random, config);
   return config;
 }
 
@@ -119,6 +121,18 @@ class Scenario {
       run_with_faults_of_standbys();
     } else if (schedule_ == Schedule::slow) {
       run_with_slow_machines();
+    } else if (schedule_ == Schedule::startup) {
+      run_with_faults_at_startup();
+    } else if (schedule_ == Schedule::concurrent) {
+      injector_.heal_all_faults();
+      statistics_.fault_count += 2;
+      if (inject_concurrent_failures(simulation_, random_, cluster_, injector_)) start_run(true);
+      injector_.heal_all_faults();
+    } else if (schedule_ == Schedule::shutdown) {
+      injector_.heal_all_faults();
+      ++statistics_.fault_count;
+      inject_failure_at_shutdown(simulation_, random_, cluster_);
+      expect_agent_exits(simulation_, cluster_, 30s);
     } else if (schedule_ == Schedule::permanent || (config_.nodes.size() >= 3 && random_.draw_chance(0.2))) {
       run_with_permanent_fault();
     } else {
@@ -133,6 +147,16 @@ class Scenario {
       injector_.flip_bit();
       wait_for_fault_time();
     }
+  }
+
+  /// The agents start within a second.
+  void run_with_faults_at_startup() {
+    for (std::uint64_t count = 1 + random_.draw_integer(3); count > 0; --count) {
+      simulation_.run_for(random_.draw_duration(1ms, 1s));
+      ++statistics_.fault_count;
+      if (injector_.inject_fault()) start_run(true);
+    }
+    if (!wait_for_outcome(random_.draw_duration(100ms, 60s))) injector_.heal_all_faults();
   }
 
   void run_with_slow_machines() {

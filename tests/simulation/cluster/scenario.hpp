@@ -13,7 +13,11 @@ enum class Schedule {
   output,      ///< As mixed, with stores, and with each output location in turn.
   corruption,  ///< Flipped bits in packets, from the first handshakes on.
   standby,     ///< A false suspicion, and then random faults during the promotion of the standbys or during a handover.
-  slow         ///< Random transient faults while some machines are slow.
+  slow,        ///< Random transient faults while some machines are slow.
+  // The following use enlarge_cluster().
+  startup,     ///< Random transient faults while the first epoch forms.
+  concurrent,  ///< See inject_concurrent_failures().
+  shutdown     ///< See inject_failure_at_shutdown().
 };
 
 struct ScenarioStatistics {

@@ -1,0 +1,251 @@
+#include "cluster/epoch_search.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "cluster/member_tree.hpp"
+#include "cluster/shared_options.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+/// Nodes below this id hold elections even while a candidate without a quorum probes them, since they may reach more.
+constexpr NodeId independent_candidate_count = 5;
+/// Agents that are being restarted are expected to listen again within this time.
+constexpr Duration max_restart_time = std::chrono::seconds(10);
+
+/// The root of a Succession plans at most one epoch in all its attempts, so one promise serves for all of them.
+bool is_same_succession(const SuccessionRequest& request, const SuccessionRequest& other) {
+  return request.epoch == other.epoch && request.workers[0] == other.workers[0];
+}
+
+}  // namespace
+
+EpochSearch::EpochSearch(Node& node) : node_(node) {
+  for (NodeId id = 0; id < config_.nodes.size(); ++id) expected_nodes_.insert(id);
+  if (config_.id != 0) postpone_election(config_.failure_timeout);
+  // In a tree of one level, node 0 is connected to all agents anyway.
+  if (config_.target_worker_count <= tree_fan_out + 1) return;
+  SuccessionRequest request = plan_first_succession(config_);
+  if (!can_promise(request, config_.id, create_response())) return;
+  first_parent_ = find_parent(request.workers, find_rank(request.workers, config_.id));
+  if (first_parent_) return;
+  request.workers[0].incarnation = node.incarnation;
+  handle_succession_request(config_.id, request);
+}
+
+EpochSearch::EpochSearch(Node& node, const EpochEnd& end)
+    : node_(node),
+      failure_(end.failure),
+      former_neighbours_(end.neighbours),
+      expected_nodes_(end.workers.begin(), end.workers.end()),
+      coordinator_id_(end.workers.at(0)) {
+  for (const auto& [neighbour, tick_count] : end.neighbours) {
+    if (tick_count > node.timeout.get_tick_count() / 2) silent_neighbours_.push_back(neighbour);
+  }
+  const std::uint32_t order = node.state.rank.value_or(config_.nodes.size());
+  election_time_ += get_election_delay(order);
+  // Below a second failed node, a SuccessionRequest arrives only with its next attempt.
+  if (order > tree_fan_out) election_time_ += node.timeout.get_duration();
+  if (!end.request) return;
+  // With this agent's answer, a restarted node would claim the requested epoch in etcd, which ends that epoch.
+  promised_peer_ = end.request->workers[0].node;
+  promise_expiry_time_ = start_time_ + config_.get_heartbeat_interval();
+  postpone_election(config_.get_heartbeat_interval());
+  node.peers.send(promised_peer_, *end.request);
+}
+
+Duration EpochSearch::get_election_delay(std::uint32_t order) const {
+  const Duration interval = config_.get_heartbeat_interval();
+  if (order == 0) return {};
+  return std::bit_width(order) * interval + Duration(node_.generate_random_number() % (interval.count() / 4 + 1));
+}
+
+void EpochSearch::postpone_election(Duration delay) {
+  election_time_ = std::max(election_time_, node_.get_time() + delay + get_election_delay(config_.id + 1));
+}
+
+ProbeResponse EpochSearch::create_response() const {
+  return {node_.incarnation,
+          node_.is_current,
+          config_.is_resume,
+          node_.is_restart,
+          node_.state,
+          node_.get_store_config(),
+          node_.is_store_member_running(),
+          failure_,
+          silent_neighbours_,
+          list_shared_options(config_)};
+}
+
+std::vector<NodeId> EpochSearch::get_present_nodes() const {
+  return election_ ? election_->get_present_nodes() : std::vector(expected_nodes_.begin(), expected_nodes_.end());
+}
+
+void EpochSearch::handle_message(NodeId peer, const Message& message) {
+  if (const auto* redirect = std::get_if<Redirect>(&message)) return handle_redirect(*redirect);
+  if (const auto* probe = std::get_if<Probe>(&message)) return handle_probe(peer, *probe);
+  if (const auto* prepare = std::get_if<Prepare>(&message)) return handle_prepare(peer, *prepare);
+  if (const auto* request = std::get_if<SuccessionRequest>(&message)) return handle_succession_request(peer, *request);
+  if (succession_) succession_->handle_message(peer, message);
+  if (election_) election_->handle_message(peer, message);
+}
+
+void EpochSearch::handle_lost_peer(NodeId peer, bool is_refused) {
+  if (election_) election_->handle_lost_peer(peer, is_refused);
+  if (succession_) succession_->handle_lost_peer(peer);
+}
+
+void EpochSearch::handle_tick() {
+  if (election_) election_->handle_tick();
+  if (succession_) succession_->handle_tick();
+  send_join();
+}
+
+void EpochSearch::send_join() {
+  if (!node_.state_file.get_error().empty() || node_.get_time() < std::max(promise_expiry_time_, probe_expiry_time_))
+    return;
+  const Duration search_time = node_.get_time() - start_time_;
+  const Join join{node_.incarnation, node_.state.promised_epoch, node_.is_run_in_progress()};
+  if (first_parent_ && !join.is_in_progress && search_time < config_.failure_timeout * 3 / 4)
+    return node_.peers.send(*first_parent_, join);
+  std::set<NodeId> targets{coordinator_id_};
+  // During a rolling restart, an adjacent node is the likeliest to be up.
+  const std::size_t node_count = config_.nodes.size();
+  if (node_.state.last_epoch != 0 && !config_.is_resume && !join.is_in_progress) {
+    for (const std::size_t distance : {std::size_t{1}, node_count - 1})
+      targets.insert((config_.id + distance) % node_count);
+  }
+  if (config_.is_restart || search_time > config_.failure_timeout / 2)
+    targets.insert(node_.generate_random_number() % node_count);
+  targets.erase(config_.id);
+  node_.peers.send({targets.begin(), targets.end()}, join);
+}
+
+void EpochSearch::handle_redirect(const Redirect& redirect) {
+  if (redirect.coordinator == config_.id || (election_ && !election_->is_probing())) return;
+  if (succession_ && !succession_->is_root()) return;
+  const bool is_new = election_ || succession_ || first_parent_ || coordinator_id_ != redirect.coordinator;
+  if (succession_) promise_expiry_time_ = {};
+  probe_expiry_time_ = {};
+  succession_.reset();
+  election_.reset();
+  first_parent_.reset();
+  coordinator_id_ = redirect.coordinator;
+  if (!is_new) return;
+  // If this coordinator cannot be reached, the next election follows after the delay.
+  postpone_election(config_.failure_timeout);
+  send_join();
+}
+
+void EpochSearch::handle_probe(NodeId peer, const Probe& probe) {
+  if (peer != promised_peer_ && node_.get_time() < promise_expiry_time_) return;
+  if (election_ && peer != config_.id) {
+    if (!election_->is_probing()) return;
+    if (config_.id < peer && election_->is_viable()) return election_->send_probe(peer);
+    const bool should_yield = probe.is_viable || (peer < config_.id && config_.id >= independent_candidate_count);
+    if (should_yield) election_.reset();
+  }
+  if (probe.is_viable || config_.id >= independent_candidate_count) postpone_election(config_.failure_timeout);
+  if (peer != config_.id) probe_expiry_time_ = node_.get_time() + config_.failure_timeout * 3 / 4;
+  node_.check_store_member();
+  if (node_.state_file.get_error().empty()) node_.peers.send(peer, create_response());
+}
+
+void EpochSearch::handle_prepare(NodeId peer, const Prepare& prepare) {
+  if (prepare.epoch <= node_.state.promised_epoch) return node_.peers.send(peer, Promise{prepare.epoch, {}});
+  if (peer != config_.id) election_.reset();
+  succession_.reset();
+  promised_request_.reset();
+  promise_epoch(prepare.epoch, peer);
+}
+
+void EpochSearch::handle_succession_request(NodeId peer, const SuccessionRequest& request) {
+  if (promised_request_ && is_same_succession(request, *promised_request_)) {
+    if (request.attempt <= promised_request_->attempt) return;
+  } else if (!can_promise(request, config_.id, create_response())) {
+    return node_.peers.send(peer, SubtreePromise{request.epoch, request.attempt, true});
+  }
+  election_.reset();
+  promised_request_ = request;
+  succession_.emplace(node_, request, former_neighbours_);
+  promise_epoch(request.epoch, request.workers[0].node);
+}
+
+void EpochSearch::promise_epoch(std::uint64_t epoch, NodeId candidate) {
+  node_.state.promised_epoch = epoch;
+  promised_peer_ = candidate;
+  promise_version_ = node_.save_state();
+  promise_expiry_time_ = node_.get_time() + config_.failure_timeout;
+  postpone_election(config_.failure_timeout);
+}
+
+// A promise is sent once it is durable, so that no two starts of the program have the same epoch.
+void EpochSearch::send_promise() {
+  if (!promise_version_) return;
+  const bool is_saved = node_.state_file.is_saved(*promise_version_);
+  if (!is_saved && node_.state_file.get_error().empty()) return;
+  promise_version_.reset();
+  const auto response = is_saved ? std::optional(create_response()) : std::nullopt;
+  if (succession_) succession_->handle_own_promise(response);
+  if (!promised_request_) node_.peers.send(promised_peer_, Promise{node_.state.promised_epoch, response});
+}
+
+std::optional<EpochPlan> EpochSearch::advance_succession() {
+  auto plan = succession_->process_events(start_time_);
+  if (!succession_->is_finished()) return std::nullopt;
+  const bool has_failed = succession_->is_root() && !plan;
+  const auto next_request = has_failed ? succession_->find_next_attempt() : std::nullopt;
+  succession_.reset();
+  if (has_failed) election_time_ = node_.get_time();
+  if (next_request) handle_succession_request(config_.id, *next_request);
+  return plan;
+}
+
+// An agent that has seen the others' connections close waits for their restart instead.
+bool EpochSearch::has_missed_outcome() const {
+  const auto refusal_duration = election_->get_refusal_duration();
+  if (!failure_ || !refusal_duration) return false;
+  const bool was_paused = node_.pause_end_time && *node_.pause_end_time > start_time_ - config_.failure_timeout;
+  const bool was_isolated = was_paused || failure_->kind == Failure::Kind::node_silent;
+  return node_.host.is_termination_requested() || (was_isolated && *refusal_duration >= max_restart_time);
+}
+
+std::optional<EpochPlan> EpochSearch::advance_election() {
+  const NodeState& state = node_.state;
+  if (!election_ && node_.get_time() >= election_time_) {
+    const std::uint64_t failed_epoch = state.rank || state.last_epoch == 0 ? state.last_epoch : state.last_epoch - 1;
+    election_.emplace(node_, Probe{failed_epoch, true}, expected_nodes_, start_time_);
+  }
+  if (!election_) return std::nullopt;
+  if (has_missed_outcome()) {
+    return Outcome{state.last_epoch,
+                   stopped_exit_status,
+                   true,
+                   "stopped, because the other nodes have exited while this one could not reach them; if the run "
+                   "has not finished, pass --resume to continue",
+                   {},
+                   {}};
+  }
+  auto plan = election_->process_events();
+  if (!plan && election_->is_lost()) {
+    election_.reset();
+    election_time_ = node_.get_time();
+    postpone_election(config_.get_heartbeat_interval());
+  }
+  return plan;
+}
+
+std::optional<Outcome> EpochSearch::process_events() {
+  send_promise();
+  const std::optional<EpochPlan> plan = succession_ ? advance_succession() : advance_election();
+  if (!plan) return std::nullopt;
+  if (const auto* outcome = std::get_if<Outcome>(&*plan)) return *outcome;
+  const auto& start = std::get<EpochStart>(*plan);
+  node_.peers.send(start.workers[0].node, start);
+  election_.reset();
+  postpone_election(config_.failure_timeout);
+  return std::nullopt;
+}
+
+}  // namespace reprise::cluster

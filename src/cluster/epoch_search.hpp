@@ -1,0 +1,71 @@
+#pragma once
+
+#include "cluster/election.hpp"
+#include "cluster/succession.hpp"
+
+namespace reprise::cluster {
+
+/// What an agent knows of the epoch that it has left.
+struct EpochEnd {
+  Failure failure;
+  std::vector<NodeId> workers;  ///< By rank.
+  SilentTickCounts neighbours;
+  std::optional<SuccessionRequest> request;  ///< Set if this agent is the one to request a Succession.
+};
+
+/// An agent without an epoch. It asks to join a running one, answers candidates, and after a delay becomes one.
+class EpochSearch {
+ public:
+  /// For an agent that has just started.
+  explicit EpochSearch(Node& node);
+  EpochSearch(Node& node, const EpochEnd& end);
+
+  void handle_message(NodeId peer, const Message& message);
+  /// With `is_refused`, the machine of `peer` is up but runs no agent.
+  void handle_lost_peer(NodeId peer, bool is_refused);
+  /// Call once in each heartbeat interval.
+  void handle_tick();
+  /// Call after every event. Returns an outcome if this agent must announce one, to get_present_nodes().
+  std::optional<Outcome> process_events();
+
+  /// When process_events() is due without an event.
+  [[nodiscard]] Duration get_wake_time() const { return election_ || succession_ ? Duration::max() : election_time_; }
+  [[nodiscard]] std::vector<NodeId> get_present_nodes() const;
+
+ private:
+  /// Delays grow with `order`, so that usually only one agent becomes a candidate.
+  [[nodiscard]] Duration get_election_delay(std::uint32_t order) const;
+  void postpone_election(Duration delay);
+  [[nodiscard]] ProbeResponse create_response() const;
+  void send_join();
+  void handle_redirect(const Redirect& redirect);
+  void handle_probe(NodeId peer, const Probe& probe);
+  void handle_prepare(NodeId peer, const Prepare& prepare);
+  void handle_succession_request(NodeId peer, const SuccessionRequest& request);
+  void promise_epoch(std::uint64_t epoch, NodeId candidate);
+  void send_promise();
+  std::optional<EpochPlan> advance_succession();
+  std::optional<EpochPlan> advance_election();
+  /// Whether the other agents have exited while this one was paused or cut off.
+  [[nodiscard]] bool has_missed_outcome() const;
+
+  Node& node_;
+  const AgentConfig& config_ = node_.config;
+  const Duration start_time_ = node_.get_time();
+  std::optional<Failure> failure_;
+  SilentTickCounts former_neighbours_;
+  std::vector<NodeId> silent_neighbours_;  ///< Those that had been silent for more than half of the failure timeout.
+  std::set<NodeId> expected_nodes_;
+  NodeId coordinator_id_ = 0;             ///< The last known one.
+  std::optional<NodeId> first_parent_;    ///< In the tree of plan_first_succession(), if this agent may take part.
+  Duration election_time_ = start_time_;  ///< When this agent becomes a candidate.
+  std::optional<Election> election_;
+  std::optional<Succession> succession_;
+  NodeId promised_peer_ = 0;
+  std::optional<SuccessionRequest> promised_request_;  ///< Set if the last promise was made in a Succession.
+  std::optional<std::uint64_t> promise_version_;       ///< Set while a promise waits for the state file.
+  Duration promise_expiry_time_{};                     ///< Until then, other candidates get no answer.
+  Duration probe_expiry_time_{};  ///< Until then, a candidate counts on this agent, so it sends no Join.
+};
+
+}  // namespace reprise::cluster

@@ -1,0 +1,74 @@
+#include "cluster/shutdown.hpp"
+
+#include "cluster/checkpoint_choice.hpp"
+
+namespace reprise::cluster {
+
+Shutdown::Shutdown(Node& node, Outcome outcome, const Route& route)
+    : node_(node),
+      outcome_(std::move(outcome)),
+      source_(route.source),
+      pending_outcome_acks_(route.members.begin(), route.members.end()) {
+  // Every neighbour needs the outcome, or it would take this agent's exit for a failure.
+  std::vector<NodeId> peers = route.children;
+  if (route.parent) peers.push_back(*route.parent);
+  std::erase(peers, source_);
+  for (NodeId peer = 0; !source_ && peer < node.config.nodes.size(); ++peer) {
+    if (peer != node.config.id && !pending_outcome_acks_.contains(peer)) peers.push_back(peer);
+  }
+  send_outcome(peers);
+  pending_outcome_acks_.erase(node.config.id);
+  if (source_ == route.parent) awaited_children_ = {route.children.begin(), route.children.end()};
+  record_outcome();
+}
+
+void Shutdown::record_outcome() {
+  node_.standbys.clear();
+  if (record_program_end(outcome_, node_.state)) node_.save_state();
+  node_.host.emit_event(outcome_);
+  if (node_.config.has_launcher || !node_.is_current) return;
+  // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
+  if (outcome_.exit_status == 0) node_.state.printed_line_count = 0;
+  const bool has_failed = outcome_.exit_status != 0 && !outcome_.is_stopped;
+  node_.state.failed_run_lines = has_failed ? node_.printed_lines.get_last_lines() : LineHashes{};
+  node_.save_state();
+}
+
+void Shutdown::send_outcome(const std::vector<NodeId>& peers) {
+  node_.peers.send(peers, outcome_);
+  recipients_.insert(peers.begin(), peers.end());
+}
+
+void Shutdown::handle_message(NodeId peer, const Message& message) {
+  if (std::holds_alternative<Join>(message) || std::holds_alternative<Probe>(message)) send_outcome({peer});
+  if (std::holds_alternative<Outcome>(message)) node_.peers.send(peer, acknowledgement_);
+  if (std::holds_alternative<OutcomeRelease>(message)) is_released_ = true;
+  if (const auto* acknowledgement = std::get_if<OutcomeAck>(&message)) {
+    awaited_children_.erase(peer);
+    for (const NodeId node : acknowledgement->nodes) {
+      pending_outcome_acks_.erase(node);
+      acknowledgement_.nodes.insert(node);
+    }
+  }
+}
+
+void Shutdown::handle_lost_peer(NodeId peer) {
+  awaited_children_.erase(peer);
+  if (recipients_.erase(peer) != 0) pending_outcome_acks_.erase(peer);
+}
+
+bool Shutdown::process_events() {
+  const Duration elapsed_time = node_.get_time() - start_time_;
+  const Duration timeout = node_.config.failure_timeout;
+  if (!is_tree_finished_ && (awaited_children_.empty() || elapsed_time >= timeout / 4)) {
+    is_tree_finished_ = true;
+    if (source_) node_.peers.send(*source_, acknowledgement_);
+    send_outcome({pending_outcome_acks_.begin(), pending_outcome_acks_.end()});
+  }
+  if (source_ ? elapsed_time >= 2 * timeout : elapsed_time >= timeout || pending_outcome_acks_.empty())
+    is_released_ = true;
+  if (is_released_) node_.peers.send({recipients_.begin(), recipients_.end()}, OutcomeRelease{outcome_.epoch});
+  return is_released_;
+}
+
+}  // namespace reprise::cluster
