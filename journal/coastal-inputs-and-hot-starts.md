@@ -31,8 +31,49 @@ with the tracers behind) all gave that version's snapshot.
 
 ## Weirs
 
-Rivers and weirs are a split step after either solver. Wrong guess: I expected the extra head loss of a submerged weir
+In 0.3.0, rivers and weirs were a split step after either solver. Wrong guess: I expected the extra head loss of a submerged weir
 to fall with the cell size, and landed a convergence test that failed. It is 0.025 m (explicit) and 0.136 m (implicit) at
 both `--refine 2` and 3, because the level change of one step follows the Courant number. Limiting the exchange to half of
-the level difference instead of a third had reduced it from 0.067 and 0.218 m. The remedy, not built, is a linearized
-conductance in the implicit matrix and a weir flux in each explicit substep.
+the level difference instead of a third had reduced it from 0.067 and 0.218 m.
+
+In 0.4.0 the weir is inside both schemes.
+
+| Option | Assessment |
+| --- | --- |
+| Prescribe the last step's discharge in the scheme, and correct it afterwards | Not built: the discharge would be new state, which a hot start must carry |
+| The weir equation with the levels of the two cells, in each substep | Not built: its slope is infinite at equal levels, so it needs the limiter that caused the loss |
+| The weir equation between the levels at its two faces, each linear in the discharge | Chosen. Without a loss it is the ordinary flux, so it needs no smaller step, and type 64 follows at once |
+
+The kernels still treat the side as a wall, and a correction follows for each weir side, so a mesh without weirs runs the same
+code and launches. The restored convergence test failed twice more, each time for its reference value. With an error of 0.11 mm
+at both refinements, it had ignored the bed friction between the stations. With 0.03 mm, it had ignored that this friction also
+raises the tailwater. I first suspected a seiche, but the error was constant from 25,000 to 35,000 s. With both terms and a river
+across the whole basin, the error at `--refine 2` and 3 is 1.3e-5 and 4.6e-6 m (explicit), and 4.0e-6 and 1.4e-6 m (implicit).
+
+## Units, zones and fill values
+
+0.3.0 skipped what it did not know: a commented header, a title with the unit, a zone in a column's name. Now a file passes three
+stages: split into columns and notes, select the columns, apply the notes. A note with a key declares a unit or a zone. A note that
+only mentions one is refused if a default would otherwise apply, because "retrieved 12:00 EST" is no declaration.
+
+- UDUNITS 2.2.28 gives the factors of the former table bit for bit. It lacks `kn`, `deg`, `cfs` and `hrs`, reads `mph` as
+  milliphot and `ms-1` as a frequency, and converts percent to degrees, so nine rows of aliases and a range of factors remain.
+  Its database is read at the first conversion, so that the lagoon needs none.
+- Abseil, a dependency already, has the time zone database's reader. Abbreviations are not unique (CST, BST, IST), so they
+  need `--time-zone` and are checked against it, except in USGS files.
+- No threshold in metres finds a fill value: -999 mm is a plausible tide. Refusing all nines would refuse most long records in
+  millimetres. Nines are now fill values if they lie outside their neighbours by a margin that follows the local steps.
+- The end of a run is not known in model time, so a gap is a warning at the start and an error where it is reached.
+
+## Left as they are
+
+- Types 32 and 52 need a reference level that the mesh file does not have, so they are refused.
+- A side has one transport and one donor, so it cannot be both a river and a weir for the tracers. The river takes it.
+- Global node numbers in Zarr snapshots need another launch and another partition, which would change the measured lagoon.
+
+## Rows of the time series
+
+A run writes its series every 500 steps, so `--initial-state RUN_DIRECTORY` lost up to 54 rows, of 0.3.0 as of 0.2.0. They are in the
+checkpoint, but since 0.3.0 the totals of the last four are futures without a step. They are matched from the newest backwards. If the
+next step's row exists already, the totals of the other time level decide whether the newest future is its own. Joining the rows
+to the new run's file was rejected, because its stations may differ.

@@ -9,15 +9,27 @@
 
 namespace coastal {
 
-std::string check_forcing_effect(const std::string& mesh_name, const MeshFields& mesh,
-                                 const io::ForcingOptions& forcing) {
+void check_discharge_count(const std::string& mesh_name, const StructureCounts& structures,
+                           const io::ForcingOptions& forcing) {
+  const std::size_t discharge_count = io::count_discharges(forcing);
+  if (discharge_count == structures.river_count) return;
+  throw InputError(fmt::format(
+      "{}: the mesh has {} rivers, but {} discharges are given; {}", mesh_name, structures.river_count, discharge_count,
+      discharge_count < structures.river_count
+          ? "each river needs a discharge column in --forcing or a value in --discharge, unless "
+            "--close-flux-boundaries makes it a wall"
+          : "a river is a land boundary of type 22, or an open one that --open-boundaries names"));
+}
+
+std::string check_forcing_effect(const std::string& mesh_name, const DepthRange& depths,
+                                 const StructureCounts& structures, const io::ForcingOptions& forcing) {
   const io::ForcingRange range = io::compute_forcing_range(forcing);
-  const double boundary_depth = mesh.depths.open_boundary_maximum;
+  const double boundary_depth = depths.open_boundary_maximum;
   const bool is_boundary_wet = boundary_depth + std::max(range.maximum_elevation, 0.0) > dry_depth;
-  if (mesh.depths.maximum <= dry_depth && !is_boundary_wet && mesh.structure_counts.river_count == 0) {
+  if (depths.maximum <= dry_depth && !is_boundary_wet && structures.river_count == 0) {
     throw InputError(
         fmt::format("{}: the mesh has no water: its greatest depth is {} m, and depths are positive downwards",
-                    mesh_name, mesh.depths.maximum));
+                    mesh_name, depths.maximum));
   }
   if (range.minimum_elevation == 0 && range.maximum_elevation == 0) {
     return range.has_wind_or_river ? "" : "the forcing is zero at all times, so the water stays at rest";

@@ -11,8 +11,9 @@
 
 #include "common/record_reader.hpp"
 #include "input_check.hpp"
+#include "io/dates.hpp"
 #include "io/forcing_file.hpp"
-#include "io/table.hpp"
+#include "mesh/mesh_plan.hpp"
 #include "model.hpp"
 #include "step_timer.hpp"
 
@@ -26,13 +27,13 @@ constexpr std::uint64_t report_interval = examples::StepTimer::batch_step_count;
 struct Arguments {
   ModelOptions model;
   std::optional<std::string> mesh_path;
-  std::optional<std::string> forcing_path;
+  mesh::FileOptions mesh_file;
+  std::vector<std::string> forcing_paths;
+  io::ForcingFileOptions forcing_file;
   std::optional<std::string> saved_state_path;
-  mesh::Coordinates coordinates = mesh::Coordinates::automatic;
   std::uint64_t step_count = 1100;
   bool is_storm_surge = false;
   bool is_checking_mesh = false;
-  bool should_close_flux_boundaries = false;
 };
 
 /// Unlike CLI::Range, refuses NaN.
@@ -61,7 +62,7 @@ void define_options(CLI::App& app, Arguments& arguments) {
   };
   auto* mesh_option = app.add_option("--mesh", arguments.mesh_path,
                                      "ADCIRC fort.14 or SCHISM hgrid.gr3 file (default: a built-in lagoon)");
-  add_choice(app, "--coordinates", arguments.coordinates,
+  add_choice(app, "--coordinates", arguments.mesh_file.coordinates,
              {{"cartesian", mesh::Coordinates::cartesian}, {"geographic", mesh::Coordinates::geographic}},
              "Metres or degrees in the mesh file (default: detected)");
   add_number("--refine", model.mesh.refinement_level, 0, 14, "Times to split each triangle into four");
@@ -75,8 +76,17 @@ void define_options(CLI::App& app, Arguments& arguments) {
   auto* tide = add_number("--tide-amplitude", model.forcing.tide_amplitude, 0, 10, "M2 amplitude in metres");
   auto* wind = add_number("--wind", model.forcing.wind, -100, 100, "Eastward and northward wind in m/s");
   wind->delimiter(',')->default_str("4,3");
-  app.add_option("--forcing", arguments.forcing_path, "CSV file with columns of time, boundary elevation and wind")
+  app.add_option("--forcing", arguments.forcing_paths,
+                 "Table of times with boundary elevations, winds or discharges; repeatable")
       ->excludes(tide, wind);
+  app.add_option("--time-zone", arguments.forcing_file.time_zone, "Of local times in forcing files (default: UTC)")
+      ->check([](const std::string& name) {
+        return io::is_complete_zone(name)
+                   ? ""
+                   : name + " is neither an offset such as UTC-5 nor a zone such as America/New_York";
+      });
+  add_number("--maximum-forcing-gap", arguments.forcing_file.maximum_gap, 0, 1e12,
+             "Longest time in seconds across which missing forcing values are interpolated");
   app.add_flag("--storm-surge", arguments.is_storm_surge,
                "A built-in floodplain, mostly dry, and a surge that floods it")
       ->excludes(mesh_option, tide, wind);
@@ -107,8 +117,18 @@ void define_options(CLI::App& app, Arguments& arguments) {
               {"netcdf", io::SnapshotFormat::netcdf},
               {"zarr", io::SnapshotFormat::zarr}},
              "auto, the default, is netcdf up to 262,144 triangles, and zarr above");
-  app.add_flag("--close-flux-boundaries", arguments.should_close_flux_boundaries,
-               "Treat river, weir and radiation boundaries as walls");
+  app.add_flag("--close-flux-boundaries", arguments.mesh_file.should_close_flux_boundaries,
+               "Treat all land boundaries and rivers as walls");
+  const auto set_open_boundaries = [&arguments](const std::vector<std::string>& kinds) {
+    for (const std::string& kind : kinds)
+      arguments.mesh_file.open_boundaries.push_back(kind == "tide" ? mesh::OpenBoundary::tide
+                                                                   : mesh::OpenBoundary::river);
+  };
+  app.add_option_function<std::vector<std::string>>("--open-boundaries", set_open_boundaries,
+                                                    "What each open boundary of the mesh is (default: tide)")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"tide", "river"}))
+      ->needs(mesh_option);
   app.add_flag("--check-mesh", arguments.is_checking_mesh, "Validate the mesh, print its size as JSON and exit");
 }
 
@@ -136,10 +156,17 @@ void print_progress(Model& model) {
 void run_model(const mesh::MeshInput& input, const Arguments& arguments) {
   reprise::Runtime runtime;
   Model model(runtime, input, arguments.model);
+  for (const std::string& warning : model.get_mesh().warnings) print_warning(warning);
+  const MeshFields& mesh = model.get_mesh().fields;
   if (arguments.model.initial_state.empty())
-    print_warning(check_forcing_effect(input.name, model.get_mesh().fields, arguments.model.forcing));
+    print_warning(check_forcing_effect(input.name, mesh.depths, mesh.structure_counts, arguments.model.forcing));
   print_setup(input.name, model.get_mesh());
-  if (!arguments.model.initial_state.empty()) print_progress(model);
+  if (!arguments.model.initial_state.empty()) {
+    if (!std::isnan(model.get_start_date()))
+      fmt::print("date of the initial state: {} UTC\n",
+                 io::format_date(std::floor(model.get_start_date() + model.get_time())));
+    print_progress(model);
+  }
   examples::StepTimer timer(runtime, warmup_step_count);
   for (std::uint64_t step = 0; step < arguments.step_count; ++step) {
     model.advance_step();
@@ -160,31 +187,43 @@ void run_model(const mesh::MeshInput& input, const Arguments& arguments) {
 mesh::MeshInput open_mesh(const Arguments& arguments) {
   if (arguments.mesh_path) {
     if (std::filesystem::is_regular_file(*arguments.mesh_path)) reprise::declare_input_file(*arguments.mesh_path);
-    return mesh::open_mesh_file(*arguments.mesh_path, arguments.coordinates,
-                                arguments.should_close_flux_boundaries || arguments.is_checking_mesh);
+    return mesh::open_mesh_file(*arguments.mesh_path, arguments.mesh_file);
   }
   mesh::SourceMesh source = arguments.is_storm_surge ? mesh::generate_floodplain() : mesh::generate_lagoon();
-  if (arguments.coordinates != mesh::Coordinates::automatic) source.coordinates = arguments.coordinates;
+  if (arguments.mesh_file.coordinates != mesh::Coordinates::automatic)
+    source.coordinates = arguments.mesh_file.coordinates;
   return mesh::create_mesh_input(std::move(source));
 }
 
-void load_forcing(const std::string& path, Arguments& arguments) {
-  ModelOptions& model = arguments.model;
-  io::ForcingFile file = io::parse_forcing(read_text_file(path), path);
-  if (!file.records[0].discharges.empty() && !model.forcing.discharges.empty()) {
-    throw InputError(fmt::format("{} has discharges, so --discharge must be left out", path));
+void load_forcing(Arguments& arguments) {
+  io::ForcingOptions& forcing = arguments.model.forcing;
+  if (arguments.is_storm_surge && arguments.forcing_paths.empty()) forcing.series = {{io::create_surge_records()}};
+  std::map<std::string, std::string> paths_by_quantity;
+  for (const std::string& path : arguments.forcing_paths) {
+    io::ForcingFile file = io::parse_forcing(read_text_file(path), path, arguments.forcing_file);
+    if (!file.records[0].discharges.empty() && !forcing.discharges.empty())
+      throw InputError(fmt::format("{} has discharges, so --discharge must be left out", path));
+    for (const auto& [quantity, is_present] : {std::pair("elevation", file.has_elevation), {"wind", file.has_wind}}) {
+      if (is_present && !paths_by_quantity.emplace(quantity, path).second)
+        throw InputError(fmt::format("both {} and {} have the {}", paths_by_quantity[quantity], path, quantity));
+    }
+    for (const std::string& warning : file.warnings) print_warning(fmt::format("{}: {}", path, warning));
+    forcing.series.push_back(std::move(file));
   }
-  model.forcing.records = std::move(file.records);
-  model.forcing.name = path + ": the forcing";
-  model.forcing.start_date = file.start_date;
-  if (!file.ignored_columns.empty())
-    print_warning(fmt::format("{}: ignoring the columns {}", path, file.ignored_columns));
-  if (!file.ambiguous_column.empty()) {
-    print_warning(
-        fmt::format("{0}: column '{1}' has no unit and is read as metres, but NOAA also serves it in feet; "
-                    "rename it to '{1} (m)' or '{1} (ft)'",
-                    path, file.ambiguous_column));
-  }
+}
+
+/// Makes the checks of a run's set-up, except that discharges need not be given yet.
+void check_mesh(const mesh::MeshInput& input, ModelOptions options) {
+  const mesh::MeshPlan plan(input.load(), options.mesh);
+  const StructureCounts& structures = plan.get_header().structure_counts;
+  if (io::count_discharges(options.forcing) == 0) options.forcing.discharges.resize(structures.river_count, 1);
+  check_discharge_count(input.name, structures, options.forcing);
+  for (const std::string& warning : plan.get_warnings()) print_warning(warning);
+  if (options.initial_state.empty())
+    print_warning(check_forcing_effect(input.name, plan.get_header().depths, structures, options.forcing));
+  const auto [node_count, triangle_count, maximum_depth] = plan.get_summary();
+  fmt::print("{{\"node_count\":{},\"triangle_count\":{},\"maximum_depth\":{}}}\n", node_count, triangle_count,
+             maximum_depth);
 }
 
 int run_program(int argument_count, char** argument_values) {
@@ -194,15 +233,16 @@ int run_program(int argument_count, char** argument_values) {
   CLI11_PARSE(app, argument_count, argument_values);
 
   const mesh::MeshInput input = open_mesh(arguments);
+  load_forcing(arguments);
+  // The lagoon's own stations lie in more than 3 m of water.
+  arguments.model.should_mask_dry_stations = arguments.mesh_path || arguments.is_storm_surge ||
+                                             !arguments.model.mesh.stations.empty() ||
+                                             io::compute_forcing_range(arguments.model.forcing).minimum_elevation < -3;
   if (arguments.is_checking_mesh) {
-    const mesh::Summary summary = mesh::check_mesh(input.load(), arguments.model.mesh.refinement_level);
-    fmt::print("{{\"node_count\":{},\"triangle_count\":{},\"maximum_depth\":{}}}\n", summary.node_count,
-               summary.triangle_count, summary.maximum_depth);
-    return 0;
+    check_mesh(input, arguments.model);
+  } else {
+    run_model(input, arguments);
   }
-  if (arguments.is_storm_surge) arguments.model.forcing.records = io::create_surge_records();
-  if (arguments.forcing_path) load_forcing(*arguments.forcing_path, arguments);
-  run_model(input, arguments);
   return 0;
 }
 

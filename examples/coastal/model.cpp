@@ -4,7 +4,7 @@
 
 #include <cmath>
 
-#include "common/record_reader.hpp"
+#include "input_check.hpp"
 
 namespace coastal {
 namespace {
@@ -22,18 +22,13 @@ Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const Mode
       solver_(runtime, mesh_.fields, options.solver),
       tracers_(runtime, mesh_.fields, get_flow()),
       start_date_(initialize_state()),
-      diagnostics_(runtime, mesh_.fields, mesh_.stations, mesh_.transect, options.output_directory) {
-  const io::ForcingOptions& forcing = options.forcing;
-  const std::size_t river_count = mesh_.fields.structure_counts.river_count;
-  const std::size_t discharge_count =
-      io::evaluate_record(forcing, forcing.records.empty() ? 0 : forcing.records[0].time).discharges.size();
-  if (discharge_count != river_count) {
-    throw InputError(
-        fmt::format("{}: the mesh has {} rivers, but {} discharges are given; each river needs a discharge column in "
-                    "--forcing or a value in --discharge, unless --close-flux-boundaries makes it a wall",
-                    input.name, river_count, discharge_count));
-  }
+      diagnostics_(runtime, mesh_.fields, mesh_.stations, mesh_.transect, options.output_directory,
+                   options.should_mask_dry_stations) {
+  check_discharge_count(input.name, mesh_.fields.structure_counts, options.forcing);
+  if (const auto run = std::exchange(loaded_run_, {}); run && run->series_column_count != 0)
+    diagnostics_.write_earlier_series(run->series, run->series_column_count, run->first_series_step);
   if (step_ % diagnostics::sample_interval == 0) diagnostics_.record_sample(step_, get_flow(), get_masses());
+  if (step_ > 0 && step_ % diagnostics::steps_per_series_file == 0) diagnostics_.write_series(step_);
   if (!options.output_directory.empty()) {
     snapshot_writer_ = io::create_snapshot_writer(runtime, mesh_.fields, options.snapshot_format,
                                                   std::isnan(start_date_) ? 0 : start_date_);
@@ -47,18 +42,22 @@ double Model::initialize_state() {
   state::Progress progress;
   if (!options_.initial_state.empty()) {
     const state::StateFields fields{get_flow(), get_masses()};
-    const std::optional<state::LoadedRun> run = state::load_run(runtime_, mesh_.fields, fields, options_.initial_state);
-    progress = run ? run->progress : state::load_store(runtime_, mesh_.fields, fields, options_.initial_state);
-    if (run && run->needs_tracer_step) tracers_.advance_step(get_flow());
+    loaded_run_ = state::load_run(runtime_, mesh_.fields, fields, options_.initial_state);
+    progress =
+        loaded_run_ ? loaded_run_->progress : state::load_store(runtime_, mesh_.fields, fields, options_.initial_state);
+    if (loaded_run_ && loaded_run_->needs_tracer_step) tracers_.advance_step(get_flow());
     step_ = first_step_ = progress.step;
     solver_.set_time(progress.time);
     solver_.get_step_control().restore_state(progress.step_control);
   }
-  const double start_date = options_.start_date.value_or(progress.start_date);
-  io::ForcingOptions& forcing = options_.forcing;
-  if (!forcing.start_date) return start_date;
-  if (std::isnan(start_date)) return *forcing.start_date;
-  for (io::ForcingRecord& record : forcing.records) record.time += *forcing.start_date - start_date;
+  double start_date = options_.start_date.value_or(progress.start_date);
+  std::optional<double> first_date;  // From which all series have records.
+  for (const io::ForcingSeries& series : options_.forcing.series) first_date = std::max(first_date, series.start_date);
+  if (first_date && std::isnan(start_date)) start_date = *first_date - std::floor(progress.time);
+  for (io::ForcingSeries& series : options_.forcing.series) {
+    if (!series.start_date) continue;
+    for (io::ForcingRecord& record : series.records) record.time += *series.start_date - start_date;
+  }
   return start_date;
 }
 

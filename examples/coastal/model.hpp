@@ -23,6 +23,7 @@ struct ModelOptions {
   io::SnapshotFormat snapshot_format = io::SnapshotFormat::automatic;
   std::optional<double> start_date{};  ///< Of model time 0, in seconds since 1970.
   std::string initial_state{};         ///< A Zarr store or a run directory. If empty, the water starts at rest.
+  bool should_mask_dry_stations = true;
 };
 
 /// Composes the five libraries. It is the only code that knows more than one of them.
@@ -38,6 +39,8 @@ class Model {
 
   [[nodiscard]] std::uint64_t get_step() const { return step_; }
   [[nodiscard]] double get_time() const { return get_flow().time; }
+  /// Of model time 0, in seconds since 1970, or NaN.
+  [[nodiscard]] double get_start_date() const { return start_date_; }
   /// Blocks.
   diagnostics::Totals read_totals();
   [[nodiscard]] const mesh::Mesh& get_mesh() const { return mesh_; }
@@ -59,6 +62,7 @@ class Model {
   std::uint64_t first_step_ = 0;
   reprise::Handle first_flow_level_ = get_flow().flow.handle;
   reprise::Handle first_mass_level_ = get_masses().handle;
+  std::optional<state::LoadedRun> loaded_run_;  ///< During construction.
   double start_date_;
   io::SnapshotWriter snapshot_writer_;  ///< Empty without an output directory.
   diagnostics::Diagnostics diagnostics_;

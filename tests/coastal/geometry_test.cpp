@@ -5,6 +5,7 @@
 
 #include "coastal/fixtures.hpp"
 #include "mesh/cell_order.hpp"
+#include "mesh/mesh_plan.hpp"
 #include "mesh/tile_topology.hpp"
 
 namespace coastal::mesh {
@@ -29,7 +30,7 @@ double sum_areas(const SourceMesh& source, const Options& options) {
 
 TEST(Geometry, RefinementPreservesArea) {
   EXPECT_NEAR(sum_areas(create_channel(), {.refinement_level = 3}), 24e6, 1);
-  const Summary summary = check_mesh(create_channel(), 3);
+  const Summary summary = MeshPlan(create_channel(), {3}).get_summary();
   EXPECT_EQ(summary.node_count, (6 * 8 + 1) * (4 * 8 + 1));
   EXPECT_EQ(summary.triangle_count, 48 * 64);
 }

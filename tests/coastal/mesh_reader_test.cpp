@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "coastal/fixtures.hpp"
+#include "mesh/mesh_plan.hpp"
 #include "mesh/triangles.hpp"
 #include "support/reprise_run.hpp"
 
@@ -73,7 +74,8 @@ TEST(MeshReader, EquivalentFormsGiveTheSameMesh) {
       {"quadrilaterals", "title\n2 6\n" + node_rows + "1 4 1 2 5 4\n2 4 2 5 6 3\n" + open_rows},
       {"no land section", without_land},
       {"land section without types", without_land + "1\n2\n2\n3\n6\n"},
-      {"weirs", without_land + "3\n7\n1 24\n3 6 1.5 1 1\n1 3\n4 2 1\n2 25\n4 5 1 1 1 1 1 1\n1 2 1 1 1 1 1 1\n"},
+      {"weirs", without_land + "2\n6\n2 3\n3 2 1\n6 2 1\n2 25\n4 5 1 1 1 1 1 1\n1 2 1 1 1 1 1 1\n"},
+      {"rows filled with zeros", without_land + "1\n2\n2 20\n3 0 0.0\n6 0 0.0\n"},
       {"generic boundaries", clean_text + "1 = Number of generic boundaries\n2\n2\n1\n2\n"}};
   for (const auto& [name, text] : forms) EXPECT_EQ(describe_triangles(text), describe_triangles(clean_text)) << name;
 }
@@ -84,9 +86,35 @@ TEST(MeshReader, MeshWithoutBoundarySectionsIsClosed) {
   for (const auto& description : descriptions) EXPECT_EQ(description[4], 0);
 }
 
-TEST(MeshReader, CountsUnsupportedSegments) {
-  EXPECT_EQ(parse_mesh(replace_pattern("5 0\n", "5 21\n"), "mesh.14").unsupported_segment_count, 0U);
-  EXPECT_EQ(parse_mesh(replace_pattern("5 0\n", "5 30\n"), "mesh.14").unsupported_segment_count, 1U);
+TEST(MeshReader, NamesTheTypeOfAnUnsupportedSegment) {
+  for (const int type : {-1, 1, 10, 20, 21, 2, 22, 122})
+    EXPECT_EQ(parse_mesh(replace_pattern("5 0\n", fmt::format("5 {}\n", type)), "mesh.14").unsupported_segment_error,
+              "");
+  for (const int type : {5, 25, 30, 32, 40, 41, 52, 94, 152}) {
+    const SourceMesh source = parse_mesh(replace_pattern("5 0\n3\n", fmt::format("5 {}\n3 1\n", type)), "mesh.14");
+    EXPECT_THAT(source.unsupported_segment_error,
+                ::testing::HasSubstr(fmt::format("line 21: boundary type {} is a", type)));
+    EXPECT_TRUE(source.structure_segments.empty());
+  }
+}
+
+TEST(MeshReader, ReadsAVerticalWall) {
+  const std::string text = header + node_rows + element_rows + "0\n0\n1\n4\n2 64\n1 3 -2 0.5 0.75\n4 6 -2 0.5 0.75\n";
+  EXPECT_THAT(parse_mesh(text, "mesh.14").structure_segments.at(0).structures.at(1),
+              ::testing::FieldsAre(StructureKind::vertical_wall, 0, 0, -2, 0.5, 0.75));
+}
+
+TEST(MeshReader, OpenBoundaryIsNotClosedAcrossALandBoundary) {
+  const auto count_open_sides = [](const std::string& land_section) {
+    double count = 0;
+    for (const auto& triangle :
+         describe_triangles(header + node_rows + element_rows + "1\n6\n6\n1\n2\n3\n6\n5\n4\n" + land_section))
+      count += triangle[4];
+    return count;
+  };
+  EXPECT_EQ(count_open_sides(""), 6);
+  EXPECT_EQ(count_open_sides("1\n2\n2 0\n4\n1\n"), 5);
+  EXPECT_EQ(count_open_sides("1\n2\n2 22\n4\n1\n"), 5);
 }
 
 TEST(MeshReader, SplitsConcaveQuadrilateralAlongItsInnerDiagonal) {
@@ -122,7 +150,18 @@ TEST(MeshReader, MalformedFileGivesLineAndCause) {
       {replace_pattern("3 3 2 3 6", "3 4 2 3 5 6"), "line 11: the quadrilateral is self-intersecting"},
       {header + node_rows + element_rows + "1\n3\n3\n1\n2\n5\n", "line 18: no boundary edge joins"},
       {header + node_rows + element_rows + "1\n3\n3\n1\n", "line 17: unexpected end of file: expected open boundary"},
-      {replace_pattern("5 0\n", "5 24\n"), "line 22: missing node id"}};
+      {replace_pattern("5 0\n", "5 24\n"), "line 22: missing node id"},
+      {replace_pattern("5 0\n", "5 42\n"), "line 21: boundary type 42 is unknown"},
+      {replace_pattern("3\n3\n1\n", "3\n3 22\n1\n"), "line 15: open boundary type 22 is unknown"},
+      {replace_pattern("5 0\n3\n", "5 0\n3 1.5 1\n"),
+       "line 22: the value 1.5 is one more than the row of boundary type 0"},
+      {clean_text + "2 22\n3\n6\n", "line 27: found a row after the last land segment"},
+      {header + node_rows + element_rows + "0\n0\n2 0\n1\n2\n", "line 15: expected the land segment count"},
+      {header + node_rows + element_rows + "0\n0\n1\n1\n1 22\n1\n", "line 18: the segment has no edge"},
+      {header + node_rows + element_rows + "0\n0\n1\n2\n2 22\n2\n5\n",
+       "line 19: no boundary edge joins this river or weir node to the previous one: their edge is interior"},
+      {header + node_rows + element_rows + open_rows + "1\n2\n2 22\n1\n2\n",
+       "line 23: the edge from the previous node is also part of an open boundary"}};
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { describe_triangles(test_case.first); }, throws_input_error("mesh.14: " + test_case.second));
   }
@@ -136,7 +175,7 @@ TEST(MeshReader, MutatedFileIsAcceptedOrRefusedWithALineNumber) {
     std::string text = clean_text;
     for (int edit = 0; edit <= trial % 3; ++edit) text[random() % text.size()] = alphabet[random() % alphabet.size()];
     try {
-      EXPECT_GT(check_mesh(parse_mesh(text, "mesh.14"), 1).triangle_count, 0U);
+      EXPECT_FALSE(describe_triangles(text).empty());
     } catch (const InputError& error) {
       EXPECT_THAT(error.what(), ::testing::StartsWith("mesh.14: line "));
       ++refusal_count;
@@ -160,7 +199,7 @@ TEST(MeshReader, LinesMayCrossChunkBoundaries) {
 TEST(MeshReader, FileThatChangesAfterItIsHashedIsRefused) {
   const reprise::testing::TemporaryDirectory directory;
   reprise::testing::write_file(directory / "mesh.14", clean_text);
-  const MeshInput input = open_mesh_file(directory / "mesh.14", Coordinates::automatic, false);
+  const MeshInput input = open_mesh_file(directory / "mesh.14", {});
   EXPECT_EQ(input.load().elements.size(), 4U);
   reprise::testing::write_file(directory / "mesh.14", replace_pattern("7.5", "7.6"));
   EXPECT_THAT(input.load, throws_input_error("mesh.14: the file changed while it was being read"));
@@ -173,7 +212,7 @@ TEST(MeshReader, UnreadablePathIsNamed) {
 
 TEST(MeshReader, ReadsAGeographicMesh) {
   const SourceMesh source = parse_mesh(format_inlet_mesh(), "inlet.14");
-  const Summary summary = check_mesh(source, 0);
+  const Summary summary = MeshPlan(source, {}).get_summary();
   EXPECT_EQ(summary.node_count, 61U * 49);
   EXPECT_EQ(summary.triangle_count, 5760U);
   EXPECT_EQ(summary.maximum_depth, 54);

@@ -101,7 +101,7 @@ TEST_P(Physics, QuarterAnnulusConvergesToTheAnalyticSolution) {
 
 void expect_lake_at_rest(const mesh::SourceMesh& source, solver::Method method, double elevation) {
   ModelOptions options{.solver = {method, {}, elevation}};
-  options.forcing.records = {{0, elevation}, {1e9, elevation}};
+  options.forcing.series = {{.records = {{0, elevation}, {1e9, elevation}}}};
   Simulation simulation(source, options);
   const std::vector<Cell> cells = simulation.read_cells(simulation.mesh.cells);
   EXPECT_TRUE(std::ranges::any_of(cells, [&](const Cell& cell) { return cell.bed > elevation; })) << "no dry land";
@@ -185,7 +185,7 @@ TEST_P(Physics, TideFloodsAndDrainsABeach) {
 
 TEST_P(Physics, StormSurgeFloodsMostOfADryPlain) {
   Simulation simulation(mesh::generate_floodplain(),
-                        {.solver = {GetParam()}, .forcing = {.records = io::create_surge_records()}});
+                        {.solver = {GetParam()}, .forcing = {.series = {{io::create_surge_records()}}}});
   EXPECT_LT(simulation.model.read_totals()[diagnostics::wet_area_index], 0.3 * 64e6);
   simulation.advance_until(3900);
   EXPECT_GT(simulation.model.read_totals()[diagnostics::wet_area_index], 0.8 * 64e6);
@@ -193,9 +193,9 @@ TEST_P(Physics, StormSurgeFloodsMostOfADryPlain) {
 
 TEST(StepControl, SuddenSurgeShortensTheStepAtOnce) {
   const auto compute_energy = [](std::uint64_t cfl_interval) {
-    Simulation simulation(
-        mesh::generate_floodplain(),
-        {.solver = {.cfl_interval = cfl_interval}, .forcing = {.records = {{0, 0}, {700, 0}, {760, 8}, {1e4, 8}}}});
+    Simulation simulation(mesh::generate_floodplain(),
+                          {.solver = {.cfl_interval = cfl_interval},
+                           .forcing = {.series = {{.records = {{0, 0}, {700, 0}, {760, 8}, {1e4, 8}}}}}});
     simulation.advance_until(1500);
     return simulation.model.read_totals()[diagnostics::energy_index];
   };

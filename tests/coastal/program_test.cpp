@@ -109,6 +109,90 @@ TEST(CoastalProgram, RiverNeedsADischargeUnlessItIsClosed) {
   EXPECT_EQ(run_coastal(arguments).exit_status, 0);
 }
 
+std::string compute_checksum(const Arguments& arguments) {
+  const CommandResult result = run_coastal(concatenate(arguments, {"--steps", "20"}));
+  EXPECT_EQ(result.exit_status, 0) << result;
+  return parse_last_line(result.standard_output).at("checksum");
+}
+
+const std::string square_mesh = "title\n1 4\n1 0 0 5\n2 900 0 5\n3 900 900 5\n4 0 900 5\n1 4 1 2 3 4\n";
+
+TEST(CoastalProgram, CheckMeshHasTheStatusAndTheMessagesOfARun) {
+  const TemporaryDirectory directory;
+  const std::vector<std::tuple<std::string, Arguments, int, std::string>> cases{
+      {square_mesh + "0\n0\n1\n2\n2 22\n1\n3\n", {}, 1, "their edge is interior"},
+      {square_mesh + "0\n0\n1\n2\n2 22\n1\n2\n", {"--discharge", "1,2"}, 1, "2 discharges"},
+      {square_mesh + "0\n0\n1\n4\n2 94\n1 2\n4 3\n", {}, 1, "type 94 is a periodic boundary"},
+      {square_mesh + "0\n0\n1\n4\n2 94\n1 2\n4 3\n", {"--close-flux-boundaries"}, 0, "no open boundary"},
+      {square_mesh + "0\n0\n1\n2\n2 10\n1\n2\n", {}, 0, "type 10 has no slip"},
+      {square_mesh + "0\n0\n1\n2\n2 0\n1\n3\n", {}, 0, "stays open"},
+      {square_mesh + "0\n0\n2\n6\n2 24\n1 2 1 1 1\n4 3 1 1 1\n2 22\n1\n4\n",
+       {"--discharge", "9"},
+       0,
+       "has no overflow"},
+      {square_mesh + "2\n4\n2\n1\n2\n2\n3\n4\n", {}, 0, "all 2 open boundaries get the tide"},
+      {square_mesh, {"--open-boundaries", "tide"}, 1, "has 0 open boundaries"},
+      {square_mesh, {"--station", "2000,0"}, 1, "outside the mesh"},
+      {square_mesh, {"--tiles", "3"}, 1, "exceeds the triangle count"},
+      {"title\n1 3\n1 0 0 1\n2 80 0 1\n3 0 80 1\n1 3 1 2 3\n", {}, 1, "may be degrees or metres"},
+      {"title\n1 3\n1 0 0 -5\n2 900 0 -5\n3 0 900 -5\n1 3 1 2 3\n", {}, 1, "has no water"}};
+  for (const auto& [text, options, exit_status, message] : cases) {
+    write_file(directory / "mesh.14", text);
+    const Arguments arguments = concatenate(options, {"--mesh", directory / "mesh.14", "--steps", "1"});
+    const CommandResult result = run_coastal(arguments);
+    EXPECT_EQ(result.exit_status, exit_status) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr(message));
+    const CommandResult check_result = run_coastal(concatenate(arguments, {"--check-mesh"}));
+    EXPECT_EQ(check_result.exit_status, exit_status);
+    EXPECT_EQ(check_result.standard_error, result.standard_error);
+  }
+}
+
+TEST(CoastalProgram, OpenBoundaryThatIsNamedARiverEqualsOneOfType22) {
+  const TemporaryDirectory directory;
+  write_file(directory / "hgrid.gr3", square_mesh + "2\n4\n2\n3\n4\n2\n1\n2\n");
+  write_file(directory / "fort.14", square_mesh + "1\n2\n2\n1\n2\n1\n2\n2 22\n3\n4\n");
+  EXPECT_EQ(compute_checksum({"--mesh", directory / "hgrid.gr3", "--open-boundaries=river,tide", "--discharge=50"}),
+            compute_checksum({"--mesh", directory / "fort.14", "--discharge=50"}));
+}
+
+TEST(CoastalProgram, ForcingFilesAreCombinedByDate) {
+  const TemporaryDirectory directory;
+  write_file(directory / "tide.csv", "time,level\n2024-03-01 05:00,2\n2024-03-01 06:00,0\n2024-03-01 07:00,0.5\n");
+  write_file(directory / "wind.csv", "time (UTC+1),u,v\n2024-03-01 07:00,1,2\n2024-03-01 08:00,9,8\n");
+  write_file(directory / "all.csv", "time,level,u,v\n0,0,1,2\n3600,0.5,9,8\n");
+  EXPECT_EQ(compute_checksum({"--forcing", directory / "tide.csv", "--forcing", directory / "wind.csv"}),
+            compute_checksum({"--forcing", directory / "all.csv", "--start-date", "2024-03-01T06:00"}));
+  EXPECT_THAT(run_coastal({"--forcing", directory / "wind.csv", "--forcing", directory / "all.csv"}).standard_error,
+              HasSubstr("all.csv have the wind"));
+}
+
+TEST(CoastalProgram, OnlyAUnitConversionNeedsADatabase) {
+  const TemporaryDirectory directory;
+  const Arguments command{"env",       "UDUNITS2_XML_PATH=absent", "TZDIR=absent",       get_program_path("coastal"),
+                          "--steps=2", "--start-date=2024-03-01",  "--output-directory", directory / "out"};
+  EXPECT_EQ(run_command(command).exit_status, 0);
+  write_file(directory / "tide.csv", "time,level (ft)\n0,0\n3600,1\n");
+  EXPECT_THAT(run_command(concatenate(command, {"--forcing", directory / "tide.csv"})).standard_error,
+              HasSubstr("needs the database of UDUNITS"));
+}
+
+TEST(CoastalProgram, LagoonHasTheChecksumsOfVersion03) {
+  EXPECT_EQ(compute_checksum({}), "b24c94fd5d640472");
+  EXPECT_EQ(compute_checksum({"--solver=implicit"}), "f7eb48bb9f64a2c1");
+}
+
+TEST(CoastalProgram, StationHasMissingValuesWhileItIsDry) {
+  const TemporaryDirectory directory;
+  ASSERT_EQ(
+      run_coastal({"--storm-surge", "--steps=300", "--station=4000,2500", "--output-directory", directory.get_path()})
+          .exit_status,
+      0);
+  const std::string series = read_file(directory / "series_0000000.csv");
+  EXPECT_THAT(series, HasSubstr(",nan,nan,nan\n10,"));
+  EXPECT_THAT(series.substr(series.find("\n300,")), ::testing::Not(HasSubstr("nan")));
+}
+
 TEST(CoastalProgram, ReadsAMeshFromAPipe) {
   const CommandResult result = run_command(
       {"sh", "-c",
@@ -165,13 +249,14 @@ TEST(CoastalProgram, ZarrSnapshotHasTheValuesOfTheNetcdfOne) {
               0);
   }
   const CommandResult result = run_command({"/usr/bin/python3", "-c", R"(
-import xarray
+import numpy, xarray
 expected, actual = (xarray.open_dataset('snapshot_0000020.' + suffix) for suffix in ('nc', 'zarr'))
 topology = ['mesh', 'node_x', 'node_y', 'face_nodes']
 xarray.testing.assert_identical(actual.drop_vars(topology), expected.drop_vars(topology))
 assert actual.elevation.isnull().any() and all(actual[name].attrs == expected[name].attrs for name in topology)
 for name in ('node_x', 'node_y'):
     assert (actual[name].values[actual.face_nodes] == expected[name].values[expected.face_nodes]).all()
+assert len(numpy.unique(actual.node_x + 1j * actual.node_y)) == expected.sizes['node']
 )"},
                                            default_timeout, directory.get_path());
   EXPECT_EQ(result.exit_status, 0) << result;

@@ -1,6 +1,8 @@
 // Hot starts.
 #include <csignal>
 #include <map>
+#include <set>
+#include <sstream>
 
 #include "cluster/run_observer.hpp"
 #include "coastal/fixtures.hpp"
@@ -12,6 +14,19 @@ namespace {
 
 using namespace reprise::testing;
 using ::testing::HasSubstr;
+
+/// The rows of all files of the time series, in order.
+std::vector<std::string> read_series(const std::filesystem::path& output_directory) {
+  std::vector<std::string> rows;
+  for (const auto& path : std::set<std::filesystem::path>(std::filesystem::directory_iterator(output_directory), {})) {
+    if (!path.filename().string().starts_with("series_")) continue;
+    std::istringstream lines(read_file(path));
+    for (std::string line; std::getline(lines, line);) {
+      if (!line.starts_with("step")) rows.push_back(line);
+    }
+  }
+  return rows;
+}
 
 class HotStart : public ::testing::Test {
  protected:
@@ -68,6 +83,15 @@ TEST_F(HotStart, AcceptsOtherParametersAndAlignsDates) {
   EXPECT_THAT(run_coastal(sequential, arguments).standard_error, HasSubstr("the forcing ends at 3600 s"));
 }
 
+TEST_F(HotStart, StateWithoutADateIsAtTheFirstDateOfTheForcing) {
+  write_file(directory / "surge.csv", "time,elevation\n2024-03-01 06:00,0\n2024-03-01 06:10,0.2\n");
+  save_state("first.zarr", sequential, {"--steps", "100"});
+  const RunResult result = run_coastal(
+      sequential, {"--initial-state", directory / "first.zarr", "--forcing", directory / "surge.csv", "--steps=10"});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_THAT(result.standard_output, HasSubstr("date of the initial state: 2024-03-01 06:00:00 UTC"));
+}
+
 TEST_F(HotStart, StateOfAnotherMeshIsRefused) {
   save_state("first.zarr", {"--workers", "1", "--run-directory", directory / "run"}, {"--steps", "1"});
   for (const char* name : {"first.zarr", "run"}) {
@@ -83,20 +107,28 @@ TEST_F(HotStart, StateOfAnotherMeshIsRefused) {
 TEST_F(HotStart, RunDirectoryContinuesBitForBitFromAnyCheckpoint) {
   for (const std::string name : {"finished", "stopped", "stopped-again"}) {
     const Arguments options = concatenate(three_nodes, {"--run-directory", directory / name});
+    const std::filesystem::path output_directory = directory / (name + "-output");
     if (name == "finished") {
       ASSERT_EQ(run_coastal(options, {"--steps", "47"}).exit_status, 0);
     } else {
-      const std::filesystem::path output_directory = directory / (name + "-output");
       BackgroundRun run(options, {get_program_path("coastal"), "--steps", "9999999", "--output-directory",
                                   output_directory, "--snapshot-interval", "50"});
       ASSERT_TRUE(wait_until([&] { return std::filesystem::exists(output_directory / "snapshot_0000050.nc"); }));
       kill(run.get_command().get_pid(), SIGTERM);
       ASSERT_FALSE(run.wait().is_timed_out);
     }
-    const auto state =
-        save_state("second.zarr", three_nodes, {"--steps", "25", "--tiles", "5", "--initial-state", directory / name});
+    const auto state = save_state(
+        "second.zarr", three_nodes,
+        {"--steps", "25", "--tiles", "5", "--initial-state", directory / name, "--output-directory", output_directory});
     const int step = nlohmann::json::parse(read_file(directory / "second.zarr/.zattrs")).at("step");
     EXPECT_GE(step, 47 + 25);
+    // Totals depend on the tile count.
+    std::vector<std::string> rows = read_series(output_directory);
+    ASSERT_EQ(rows.size(), step / 10 + 1);
+    rows.resize((step - 26) / 10 + 1);
+    run_coastal(sequential,
+                {"--steps", std::to_string(step - 26), "--output-directory", output_directory / "expected"});
+    EXPECT_EQ(rows, read_series(output_directory / "expected")) << name;
     EXPECT_EQ(state, save_state("expected.zarr", sequential, {"--steps", std::to_string(step)})) << name;
   }
 }
@@ -139,6 +171,9 @@ TEST_F(HotStart, RunDirectoriesOfVersion02ContinueFromTheirState) {
                        "--solver", solver, "--cfl-interval", "1", "--initial-state", root / "run", "--steps",
                        std::to_string(step_count), "--output-directory", root / "output"});
       ASSERT_EQ(result.exit_status, 0) << result;
+      const std::vector<std::string> rows = read_series(root / "output");
+      ASSERT_EQ(rows.size(), (step + step_count) / 10 + 1);
+      for (std::size_t row = 0; row < rows.size(); ++row) ASSERT_EQ(std::stoul(rows[row]), 10 * row);
       const std::string name = fmt::format("snapshot_{:07}.nc", step + step_count);
       // The first step has a fresh CFL estimate, so its duration differs a little.
       const double tolerance = step_count == 0 ? 1e-12 : 2e-3;
@@ -171,6 +206,13 @@ TEST_F(HotStart, StatesOfVersion03ContinueWithItsValues) {
                 remove_metadata(hash_store(solver + "/expected.zarr")))
           << solver << ' ' << start.back();
     }
+    run_coastal(sequential, concatenate(model, {"--steps=300", "--initial-state", root / "run", "--output-directory",
+                                                root / "output"}));
+    run_coastal(sequential,
+                concatenate(model, {"--steps", std::to_string(last_step), "--output-directory", root / "expected"}));
+    std::vector<std::string> rows = read_series(root / "output");
+    rows.resize(last_step / 10 + 1);  // The stopped run went on while its checkpoint was being written.
+    EXPECT_EQ(rows, read_series(root / "expected")) << solver;
   }
 }
 

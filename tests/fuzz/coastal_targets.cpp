@@ -31,8 +31,9 @@ constexpr const char* cartesian_mesh = R"(two triangles and a quadrilateral
 3
 6
 5
-1 24
-4 1 2.0 1.0 1.0
+2 24
+4 4 2.0 1.0 1.0
+1 5 2.0 1.0 1.0
 )";
 
 constexpr const char* geographic_mesh =
@@ -44,7 +45,6 @@ constexpr const char* geographic_mesh =
 void parse_mesh(std::string_view input) {
   try_parse<coastal::InputError>([&] {
     coastal::mesh::SourceMesh source = coastal::mesh::parse_mesh(input, "input");
-    coastal::mesh::check_mesh(source, 1);
     source.coordinates =
         input.size() % 4 < 2 ? coastal::mesh::Coordinates::cartesian : coastal::mesh::Coordinates::geographic;
     NodeContext context;

@@ -85,16 +85,20 @@ struct OpenSide {
   SideShape shape;
 };
 
-enum class StructureKind : std::uint32_t { river, external_weir, internal_weir };
+enum class StructureKind : std::uint32_t { river, external_weir, internal_weir, vertical_wall };
 
 /// A river or a weir on one side of a cell.
 struct Structure {
   StructureKind kind = StructureKind::river;
-  std::uint32_t river = 0;  ///< Counts the rivers in the order of the mesh file.
+  std::uint32_t index = 0;  ///< Of a river in the order of the mesh file, or of the partner's side in its cell.
   float width = 0;          ///< Of a weir. For a river, the side's fraction of the discharge.
   float crest = 0;          ///< Elevation, positive upwards.
   float subcritical_coefficient = 0;
   float supercritical_coefficient = 0;
+
+  [[nodiscard]] bool has_partner() const {
+    return kind == StructureKind::internal_weir || kind == StructureKind::vertical_wall;
+  }
 };
 
 /// NeighborBlock describes it as a wall.
@@ -109,7 +113,7 @@ struct StructureSide {
 
 struct StructureCounts {
   std::uint32_t river_count = 0;
-  std::uint32_t internal_weir_count = 0;
+  std::uint32_t weir_count = 0;
   double minimum_river_width = std::numeric_limits<double>::infinity();
 };
 
@@ -151,8 +155,8 @@ struct MeshFields {
   reprise::Field<NeighborBlock> neighbors;        ///< On `local_block_tiles`, as are the next two.
   reprise::Field<NeighborBlock> donor_neighbors;  ///< As `neighbors`, with what lies behind rivers and weirs.
   reprise::Field<ShapeBlock> shapes;
-  reprise::Field<StructureSide> structure_sides;
-  reprise::Field<OpenSide> open_sides;  ///< Of the tile and of its halo.
+  reprise::Field<StructureSide> structure_sides;  ///< Of the tile and of its halo, as is the next one.
+  reprise::Field<OpenSide> open_sides;
   reprise::Field<std::uint32_t> thin_halo_sizes;
   /// For each tile, the consecutive steps up to this one in which no water has moved, at most `settled_step_count`.
   reprise::Field<std::uint32_t> dry_step_counts;

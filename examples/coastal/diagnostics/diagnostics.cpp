@@ -15,18 +15,13 @@ namespace {
 using reprise::Read;
 
 constexpr double water_density = 1025;
-/// Bounds the memory of the time series. A multiple of `dump_interval`, so that a file is written when it is full.
-constexpr std::uint64_t steps_per_series_file = 10'000;
 /// The totals of a sample are stored this many samples later, so that no task waits for their reduction.
 constexpr std::size_t maximum_pending_sample_count = 4;
 
-/// A row holds the step, the time, the totals, and the flow at each station.
-std::size_t get_column_count(std::size_t station_count) { return 2 + Totals().size() + 3 * station_count; }
-/// The first file also holds step 0.
-std::uint64_t get_first_step(std::uint64_t step) {
-  return step <= steps_per_series_file ? 0 : step - (step - 1) % steps_per_series_file - 1 + sample_interval;
-}
-std::uint64_t get_row_index(std::uint64_t step) { return (step - get_first_step(step)) / sample_interval; }
+constexpr std::size_t first_station_column = first_total_column + Totals().size();
+
+std::size_t get_column_count(std::size_t station_count) { return first_station_column + 3 * station_count; }
+std::uint64_t get_row_index(std::uint64_t step) { return (step - get_first_series_step(step)) / sample_interval; }
 
 Totals sum_tile(Read<Flow> flow, Read<TracerMasses> masses, Read<Cell> cells) {
   Totals totals{};
@@ -59,11 +54,12 @@ void append_row(reprise::ReadWrite<double> series, Read<Flow> stations, double t
 
 void store_totals(reprise::ReadWrite<double> series, const Totals& totals, std::uint64_t step,
                   std::uint64_t station_count) {
-  std::ranges::copy(totals, &series[get_row_index(step) * get_column_count(station_count) + 2]);
+  std::ranges::copy(totals, &series[get_row_index(step) * get_column_count(station_count) + first_total_column]);
 }
 
-void write_rows(Read<double> series, reprise::OutputFile output, std::uint64_t station_count, std::uint64_t first_row,
-                std::uint64_t last_row) {
+/// `stations` is empty, or has the cell of each station.
+void write_table(std::span<const double> rows, std::span<const Cell> stations, const reprise::OutputFile& output,
+                 std::uint64_t station_count) {
   fmt::ostream file = fmt::output_file(output.staging_path);
   file.print("step,time,volume,energy,wet_area");
   for (const TracerDescription& tracer : tracer_descriptions) file.print(",{}_mass", tracer.name);
@@ -71,11 +67,35 @@ void write_rows(Read<double> series, reprise::OutputFile output, std::uint64_t s
     file.print(",elevation_{0},velocity_x_{0},velocity_y_{0}", station);
   }
   const std::size_t column_count = get_column_count(station_count);
-  for (std::uint64_t row = first_row; row <= last_row; ++row) {
-    file.print("\n{}", fmt::join(series.subspan(row * column_count, column_count), ","));
+  for (; !rows.empty(); rows = rows.subspan(column_count)) {
+    file.print("\n{}", fmt::join(rows.first(first_station_column), ","));
+    for (std::size_t station = 0; station < station_count; ++station) {
+      const std::span flow = rows.subspan(get_column_count(station), 3);
+      const bool is_dry =
+          !stations.empty() && std::abs(flow[0] - stations[station].bed) <= dry_depth && flow[1] == 0 && flow[2] == 0;
+      is_dry ? file.print(",nan,nan,nan") : file.print(",{}", fmt::join(flow, ","));
+    }
   }
   file.print("\n");
   file.close();
+}
+
+void write_masked_rows(Read<double> series, reprise::OutputFile output, std::uint64_t station_count,
+                       std::uint64_t first_row, std::uint64_t last_row, Read<Cell> stations) {
+  const std::size_t column_count = get_column_count(station_count);
+  write_table(series.subspan(first_row * column_count, (last_row + 1 - first_row) * column_count), stations, output,
+              station_count);
+}
+
+void write_rows(Read<double> series, reprise::OutputFile output, std::uint64_t station_count, std::uint64_t first_row,
+                std::uint64_t last_row) {
+  write_masked_rows(series, output, station_count, first_row, last_row, {});
+}
+
+/// The earlier run may have had other stations, whose levels then do not equal the beds of `stations`.
+void write_earlier_rows(std::span<const double> rows, Read<Cell> stations, reprise::OutputFile output,
+                        std::uint64_t station_count) {
+  write_table(rows, stations.first(stations.size() == station_count ? station_count : 0), output, station_count);
 }
 
 std::vector<char> format_transect(Read<Flow> flow, Read<Cell> cells, double time, std::span<const Probe> probes) {
@@ -103,8 +123,18 @@ reprise::Subset create_probe_subset(reprise::Runtime& runtime, const std::vector
 
 }  // namespace
 
+std::uint64_t get_first_series_step(std::uint64_t step) {
+  return step <= steps_per_series_file ? 0 : step - (step - 1) % steps_per_series_file - 1 + sample_interval;
+}
+
+Totals compute_tile_totals(std::span<const Flow> flow, std::span<const TracerMasses> masses,
+                           std::span<const Cell> cells) {
+  return sum_tile({flow.data(), flow.size()}, {masses.data(), masses.size()}, {cells.data(), cells.size()});
+}
+
 Diagnostics::Diagnostics(reprise::Runtime& runtime, const MeshFields& mesh, const std::vector<Probe>& stations,
-                         std::vector<Probe> transect, std::filesystem::path output_directory)
+                         std::vector<Probe> transect, std::filesystem::path output_directory,
+                         bool should_mask_dry_stations)
     : runtime_(runtime),
       mesh_(mesh),
       output_directory_(std::move(output_directory)),
@@ -112,8 +142,8 @@ Diagnostics::Diagnostics(reprise::Runtime& runtime, const MeshFields& mesh, cons
       transect_cells_(create_probe_subset(runtime, transect_)),
       station_cells_(create_probe_subset(runtime, stations)),
       station_count_(stations.size()),
-      series_tiles_(
-          runtime.create_partition((get_row_index(steps_per_series_file) + 1) * get_column_count(stations.size()), 1)),
+      should_mask_dry_stations_(should_mask_dry_stations),
+      series_tiles_(runtime.create_partition(series_row_count * get_column_count(stations.size()), 1)),
       series_(runtime.create_field<double>("time_series", series_tiles_)) {}
 
 reprise::Future<Totals> Diagnostics::compute_totals(const FlowFields& flow, reprise::Field<TracerMasses> masses) {
@@ -140,10 +170,26 @@ void Diagnostics::write_series(std::uint64_t step) {
   if (!pending_totals_.empty()) step = pending_totals_.front().first - 1;
   if (output_directory_.empty() || step < first_sample_step_) return;
   step -= step % sample_interval;
-  const std::uint64_t first_step = std::max(first_sample_step_, get_first_step(step));
-  const std::string path = output_directory_ / fmt::format("series_{:07}.csv", first_step);
-  runtime_.launch<write_rows>(series_[series_tiles_[0]], path, station_count_, get_row_index(first_step),
-                              get_row_index(step));
+  const std::uint64_t first_step = std::max(first_sample_step_, get_first_series_step(step));
+  const std::string path = get_series_path(first_step);
+  if (should_mask_dry_stations_) {
+    runtime_.launch<write_masked_rows>(series_[series_tiles_[0]], path, station_count_, get_row_index(first_step),
+                                       get_row_index(step), mesh_.cells[station_cells_]);
+  } else {
+    runtime_.launch<write_rows>(series_[series_tiles_[0]], path, station_count_, get_row_index(first_step),
+                                get_row_index(step));
+  }
+}
+
+void Diagnostics::write_earlier_series(const reprise::Future<std::vector<double>>& rows, std::uint64_t column_count,
+                                       std::uint64_t first_step) {
+  if (output_directory_.empty()) return;
+  runtime_.launch<write_earlier_rows>(rows, mesh_.cells[station_cells_], get_series_path(first_step),
+                                      (column_count - first_station_column) / 3);
+}
+
+std::string Diagnostics::get_series_path(std::uint64_t first_step) const {
+  return output_directory_ / fmt::format("series_{:07}.csv", first_step);
 }
 
 void Diagnostics::dump_transect(std::uint64_t step, const FlowFields& flow) {

@@ -20,13 +20,24 @@ inline constexpr std::size_t first_tracer_index = 3;
 
 inline constexpr std::uint64_t sample_interval = 10;
 inline constexpr std::uint64_t dump_interval = 500;
+/// Bounds the memory of the time series. A multiple of `dump_interval`, so that a file is written when it is full.
+inline constexpr std::uint64_t steps_per_series_file = 10'000;
+/// Of the field "time_series". A row holds the step, the time, the totals, and the flow at each station.
+inline constexpr std::size_t series_row_count = steps_per_series_file / sample_interval + 1;
+inline constexpr std::size_t first_total_column = 2;
+
+/// Of the file that `step` belongs to. The first file also holds step 0.
+std::uint64_t get_first_series_step(std::uint64_t step);
+Totals compute_tile_totals(std::span<const Flow> flow, std::span<const TracerMasses> masses,
+                           std::span<const Cell> cells);
 
 /// `step` parameters count the steps that precede the fields. With an empty `output_directory`, no file is written.
 class Diagnostics {
  public:
-  /// `runtime` and `mesh` must outlive the diagnostics.
+  /// `runtime` and `mesh` must outlive the diagnostics. With `should_mask_dry_stations`, the values of a dry station
+  /// are written as NaN.
   Diagnostics(reprise::Runtime& runtime, const MeshFields& mesh, const std::vector<Probe>& stations,
-              std::vector<Probe> transect, std::filesystem::path output_directory);
+              std::vector<Probe> transect, std::filesystem::path output_directory, bool should_mask_dry_stations);
 
   reprise::Future<Totals> compute_totals(const FlowFields& flow, reprise::Field<TracerMasses> masses);
   /// Appends the totals and the stations to the time series. `step` is a multiple of `sample_interval`.
@@ -35,10 +46,15 @@ class Diagnostics {
   void complete_samples(std::size_t remaining_count);
   /// Writes the complete samples up to `step` that belong to the current file, series_FIRSTSTEP.csv.
   void write_series(std::uint64_t step);
+  /// Writes `rows`, which begin with `first_step`, of the run that this one continues.
+  void write_earlier_series(const reprise::Future<std::vector<double>>& rows, std::uint64_t column_count,
+                            std::uint64_t first_step);
   /// Reads the transect, which crosses many tiles, and writes dump_STEP.csv.
   void dump_transect(std::uint64_t step, const FlowFields& flow);
 
  private:
+  [[nodiscard]] std::string get_series_path(std::uint64_t first_step) const;
+
   reprise::Runtime& runtime_;
   const MeshFields& mesh_;
   std::filesystem::path output_directory_;
@@ -46,6 +62,7 @@ class Diagnostics {
   reprise::Subset transect_cells_;
   reprise::Subset station_cells_;
   std::uint64_t station_count_;
+  bool should_mask_dry_stations_;
   std::uint64_t first_sample_step_ = UINT64_MAX;
   reprise::Partition series_tiles_;
   reprise::Field<double> series_;

@@ -19,17 +19,22 @@ struct ForcingRecord {
   double wind_x = 0;  ///< At 10 m, towards the east.
   double wind_y = 0;
   std::vector<double> discharges{};  ///< For each river, into the mesh.
+  std::string gap{};                 ///< If a value is missing, the error of a run that needs this record.
 
   bool operator==(const ForcingRecord&) const = default;
+};
+
+struct ForcingSeries {
+  std::vector<ForcingRecord> records{};  ///< At least two. A quantity of another series is zero.
+  std::string name = "the forcing";      ///< In errors.
+  std::optional<double> start_date{};    ///< Of time 0 of `records`, in seconds since 1970.
 };
 
 struct ForcingOptions {
   double tide_amplitude = 0.5;  ///< Of the M2 constituent. The elevation starts at zero and rises.
   std::array<double, 2> wind{4, 3};
-  std::vector<ForcingRecord> records{};  ///< None, or at least two, which replace the tide and the wind.
-  std::string name = "the forcing";      ///< Of `records`, in errors.
-  std::vector<double> discharges{};      ///< Constant ones, if `records` has none.
-  std::optional<double> start_date{};    ///< Of time 0 of `records`, in seconds since 1970.
+  std::vector<ForcingSeries> series{};  ///< They replace the tide and the wind. Their rivers count in this order.
+  std::vector<double> discharges{};     ///< Constant ones, if `series` has none.
 };
 
 inline constexpr double m2_angular_frequency = 1.405257e-4;
@@ -40,7 +45,8 @@ std::vector<ForcingRecord> create_surge_records();
 /// A Taylor series, because libm selects its implementation by processor and nodes must agree on every bit.
 double compute_sine(double angle);
 
-/// Both throw InputError if the records do not cover the time.
+std::size_t count_discharges(const ForcingOptions& options);
+/// Both throw InputError if a series does not cover the time, or has a gap there.
 ForcingRecord evaluate_record(const ForcingOptions& options, double time);
 Forcing evaluate_forcing(const ForcingOptions& options, double time, double step_duration);
 

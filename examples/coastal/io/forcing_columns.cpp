@@ -1,64 +1,39 @@
 #include "io/forcing_columns.hpp"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
-#include <numbers>
 #include <string_view>
 #include <utility>
+
+#include "io/dates.hpp"
 
 namespace coastal::io {
 namespace {
 
 using enum Quantity;
 
-/// Each list has a blank before and after every word.
 constexpr auto column_names = std::to_array<std::pair<Quantity, std::string_view>>(
-    {{time, " time t datetime timestamp elapsed elapsedtime modeltime "},
-     {date, " date "},
+    {{unused, "gust windgust sigma oori i f l r x quality type airtemp baro humidity visibility cycle residual"},
+     {unit, "unit units"},
+     {time_zone, "timezone tz tzcd"},
+     {time, "time t datetime timestamp elapsed elapsedtime modeltime"},
+     {date, "date"},
      {elevation,
-      " elevation elev eta zeta ssh wl level height tide tidelevel tideheight waterlevel sealevel surfaceelevation "
-      "boundaryelevation waterelevation seasurfaceheight verified "},
-     {predicted_elevation, " prediction predicted "},
-     {wind_x, " windx xwind windu uwind u u10 wx windeast eastwardwind "},
-     {wind_y, " windy ywind windv vwind v v10 wy windnorth northwardwind "},
-     {wind_speed, " windspeed speed wspd "},
-     {wind_direction, " winddirection winddir direction dir wdir windfromdirection "},
-     {discharge, " discharge riverdischarge river streamflow "}});
+      "elevation elev eta zeta ssh wl level height tide tidelevel tideheight waterlevel sealevel surfaceelevation "
+      "boundaryelevation waterelevation seasurfaceheight surge verified"},
+     {preliminary_elevation, "preliminary"},
+     {predicted_elevation, "prediction predicted"},
+     {wind_x, "windx xwind windu uwind u u10 wx windeast eastwardwind"},
+     {wind_y, "windy ywind windv vwind v v10 wy windnorth northwardwind"},
+     {wind_speed, "windspeed speed wspd"},
+     {wind_direction, "winddirection winddir direction dir wd wdir windfromdirection"},
+     {discharge, "discharge riverdischarge river streamflow inflow"}});
 
-struct Unit {
-  Quantity quantity;
-  double factor;
-  std::string_view names;
-};
-constexpr auto units = std::to_array<Unit>({{time, 1, " s sec secs second seconds utc gmt "},
-                                            {time, 60, " min mins minute minutes "},
-                                            {time, 3600, " h hr hrs hour hours "},
-                                            {time, 86400, " d day days "},
-                                            {elevation, 1, " m meter meters metre metres "},
-                                            {elevation, 0.01, " cm "},
-                                            {elevation, 0.001, " mm "},
-                                            {elevation, 0.3048, " ft feet foot "},
-                                            {wind_speed, 1, " ms ms1 mps msec "},
-                                            {wind_speed, 1 / 3.6, " kmh kmh1 kph "},
-                                            {wind_speed, 1852.0 / 3600, " kn kt kts knot knots "},
-                                            {wind_speed, 0.44704, " mph "},
-                                            {wind_direction, 1, " deg degt degree degrees degreestrue "},
-                                            {wind_direction, 180 / std::numbers::pi, " rad radians "},
-                                            {discharge, 1, " m3s m3s1 cms cumecs "},
-                                            {discharge, 0.3048 * 0.3048 * 0.3048, " ft3s cfs "}});
-
-std::string normalize_name(std::string name) {
-  absl::StrReplaceAll({{"\u00b3", "3"}}, &name);
-  std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
-  return absl::AsciiStrToLower(name);
-}
-
-bool contains_word(std::string_view words, const std::string& word) {
-  return words.find(' ' + word + ' ') != std::string_view::npos;
-}
+constexpr auto date_part_names = std::to_array<std::string_view>(
+    {"yy yyyy year", "mm month", "dd day", "hh hour", "mm mi min minute", "ss sec second"});
 
 Quantity find_quantity(const std::string& name) {
   const auto* found =
@@ -71,42 +46,75 @@ Quantity find_quantity(const std::string& name) {
   return number == 0 ? unknown : get_discharge_quantity(number - 1);
 }
 
-}  // namespace
-
-std::optional<double> find_unit_factor(Quantity quantity, const std::string& unit) {
-  const std::string name = normalize_name(unit);
-  if (name.empty()) return 1;
-  if (quantity == wind_x || quantity == wind_y) quantity = wind_speed;
-  if (quantity == predicted_elevation) quantity = elevation;
-  if (quantity > discharge) quantity = discharge;
-  if (quantity == date) quantity = time;
-  for (const Unit& candidate : units) {
-    if (candidate.quantity == quantity && contains_word(candidate.names, name)) return candidate.factor;
+/// The USGS names a column SERIES_PARAMETER, or SERIES_PARAMETER_00003 for daily means.
+Column identify_usgs_column(const std::string& title) {
+  if (title == "datetime" || title == "tz_cd") return {title, find_quantity(normalize_name(title))};
+  const std::vector<std::string> codes = absl::StrSplit(title, '_');
+  if (codes.size() == 2 || (codes.size() == 3 && codes[2] == "00003")) {
+    if (codes[1] == "00060") return {title, discharge, "ft3/s"};
+    if (codes[1] == "30208") return {title, discharge, "m3/s"};
+    if (contains_word("62619 62620 72279", codes[1])) return {title, elevation, "ft"};
   }
-  return std::nullopt;
-}
-
-bool has_ambiguous_unit(const Column& column) {
-  return normalize_name(column.unit).empty() &&
-         contains_word(" waterlevel prediction predicted verified ", normalize_name(column.title));
+  return {title, unused};
 }
 
 Column identify_column(const std::string& title) {
   constexpr std::size_t maximum_title_length = 100;
   if (title.size() > maximum_title_length) return {title};
+  if (title.size() == 8 && title.starts_with("ASLV")) return {title, elevation, "m"};  // A parameter code of the BODC.
   const std::size_t bracket = std::min(title.find_first_of("(["), title.size());
   const std::string name = normalize_name(title.substr(0, bracket));
-  if (const Quantity quantity = find_quantity(name); quantity != unknown)
-    return {title, quantity, title.substr(bracket)};
-  if (name.size() > 3 && name.ends_with('s') && find_unit_factor(time, name)) return {title, time, name};
-  for (std::size_t index = 0; index < bracket; ++index) {
-    if (absl::ascii_isalnum(title[index])) continue;
+  const std::string unit_text = strip_unit(title.substr(bracket));
+  if (const Quantity quantity = find_quantity(name); quantity != unknown) return {title, quantity, unit_text};
+  if (name == "localtime") return {title, time, unit_text.empty() ? "local" : unit_text};
+  if (contains_word("secs seconds mins minutes hours days", name))
+    return {title, time, strip_unit(name + ' ' + unit_text)};
+  for (std::size_t index = 1; index < bracket; ++index) {
+    if (absl::ascii_isalnum(title[index - 1]) || !absl::ascii_isalpha(title[index])) continue;
     const Quantity quantity = find_quantity(normalize_name(title.substr(0, index)));
-    if (quantity != unknown && find_unit_factor(quantity, title.substr(index))) {
-      return {title, quantity, title.substr(index)};
+    const std::string suffix = strip_unit(title.substr(index));
+    if (((quantity == time || quantity == date) && is_zone_name(suffix)) ||
+        (quantity >= time && find_unit_factor(get_dimension(quantity), suffix))) {
+      return {title, quantity, suffix};
     }
   }
-  return {title};
+  return {title, title.empty() ? unused : unknown};
+}
+
+}  // namespace
+
+Dimension get_dimension(Quantity quantity) {
+  if (quantity >= discharge) return Dimension::discharge;
+  if (quantity == wind_direction) return Dimension::angle;
+  if (quantity >= wind_x) return Dimension::speed;
+  return quantity >= elevation ? Dimension::length : Dimension::time;
+}
+
+std::vector<Column> identify_columns(const std::vector<std::string>& titles) {
+  std::vector<Column> columns(titles.size());
+  std::ranges::transform(titles, columns.begin(),
+                         std::ranges::count(titles, "agency_cd") != 0 ? identify_usgs_column : identify_column);
+  for (std::size_t first = 0; first < titles.size(); ++first) {
+    std::size_t count = 0;
+    while (count < date_part_names.size() && first + count < titles.size() &&
+           contains_word(date_part_names[count], normalize_name(titles[first + count]))) {
+      ++count;
+    }
+    for (std::size_t part = 0; count >= 3 && part < count; ++part) columns[first + part].quantity = date_part;
+  }
+  return columns;
+}
+
+bool has_ambiguous_unit(const Column& column) {
+  return column.unit.empty() &&
+         contains_word("waterlevel prediction predicted preliminary verified speed", normalize_name(column.title));
+}
+
+std::string strip_unit(std::string text) {
+  std::erase_if(text,
+                [](char character) { return std::string_view("()[]").find(character) != std::string_view::npos; });
+  absl::StripAsciiWhitespace(&text);
+  return text.find_first_not_of('-') == std::string::npos ? "" : text;
 }
 
 }  // namespace coastal::io

@@ -1,17 +1,26 @@
-// The column names and units of a forcing file.
+// The column names of a forcing file.
 #pragma once
 
 #include <optional>
 #include <string>
+#include <vector>
+
+#include "io/table.hpp"
+#include "io/units.hpp"
 
 namespace coastal::io {
 
 /// The values from `discharge` upwards stand for the first river, the second, and so on.
 enum class Quantity {
   unknown,
-  time,
+  unused,  ///< Known to be no forcing, such as a quality flag or the air temperature.
+  unit,
+  time_zone,
+  date_part,  ///< The year, month, day, hour, minute and second, in consecutive columns.
   date,
+  time,
   elevation,
+  preliminary_elevation,
   predicted_elevation,
   wind_x,
   wind_y,
@@ -20,18 +29,21 @@ enum class Quantity {
   discharge
 };
 inline Quantity get_discharge_quantity(int river) { return Quantity{static_cast<int>(Quantity::discharge) + river}; }
+/// `quantity` is `time` or a later one.
+Dimension get_dimension(Quantity quantity);
 
 struct Column {
   std::string title;  ///< As in the file.
   Quantity quantity = Quantity::unknown;
-  std::string unit{};  ///< Empty if the title has none.
+  std::string unit{};  ///< Empty if the file names none. For dates, their zone or format.
+  std::vector<Entry> entries{};
 };
 
 /// Ignores case and punctuation. A unit is in brackets or is the last part of the name: "Level (ft)", "time_h".
-Column identify_column(const std::string& title);
-/// Whether `column` has no unit, and a title under which NOAA CO-OPS serves either feet or metres.
+std::vector<Column> identify_columns(const std::vector<std::string>& titles);
+/// Whether `column` has no unit, and a title under which NOAA CO-OPS serves either metric or English units.
 bool has_ambiguous_unit(const Column& column);
-/// The factor to SI units or degrees, or nothing if `unit` is not a unit of `quantity`.
-std::optional<double> find_unit_factor(Quantity quantity, const std::string& unit);
+/// Removes the brackets and the blanks around a unit, and a placeholder such as "-".
+std::string strip_unit(std::string text);
 
 }  // namespace coastal::io

@@ -1,17 +1,18 @@
 #include "io/forcing_file.hpp"
 
 #include <absl/strings/ascii.h>
-#include <fmt/format.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
-#include <map>
+#include <limits>
 #include <numbers>
 #include <utility>
 
-#include "common/record_reader.hpp"
-#include "io/forcing_columns.hpp"
-#include "io/table.hpp"
+#include "io/dates.hpp"
+#include "io/fill_values.hpp"
+#include "io/forcing_table.hpp"
 
 namespace coastal::io {
 namespace {
@@ -23,264 +24,229 @@ constexpr double maximum_elevation = 20;
 /// Below 99, which buoy records use as a fill value.
 constexpr double maximum_wind_speed = 95;
 constexpr double maximum_discharge = 5e5;
-constexpr std::string_view expected_columns =
-    "the columns are time, elevation and, optionally, wind_x and wind_y or wind_speed and wind_direction, and "
-    "discharge_1, discharge_2, ...";
-
-bool is_number(const std::string& text) { return parse_decimal(text, '.') || parse_decimal(text, ','); }
-
-/// A comment starts the line or follows a blank, so that a spreadsheet's #N/A is a value.
-std::string remove_comment(const std::string& line) {
-  if (line.starts_with('#') || line.starts_with('!')) return "";
-  const std::size_t last_quote = line.rfind('"');
-  const std::size_t begin = last_quote == std::string::npos ? 0 : last_quote;
-  return line.substr(0, std::min(line.find(" #", begin), line.find(" !", begin)));
-}
-
-/// Such as -9.99, which is within the range of elevations.
-bool has_only_nines(const std::string& text) {
-  return std::ranges::count(text, '9') >= 3 && text.find_first_of("12345678") == std::string::npos;
-}
+constexpr double missing_value = std::numeric_limits<double>::quiet_NaN();
 
 class ForcingParser {
  public:
-  ForcingParser(std::string_view text, const std::string& name) : name_(name), lines_(split_lines(text, name)) {}
+  ForcingParser(ForcingTable table, const ForcingFileOptions& options) : table_(std::move(table)), options_(options) {}
 
   ForcingFile parse_file() && {
-    find_header();
-    select_columns();
-    read_rows();
+    select_columns(table_);
+    fill_values_ = apply_notes(table_, !options_.time_zone.empty());
+    std::vector<Entry> numbers;
+    for (const Column& column : table_.columns)
+      std::ranges::copy_if(column.entries, std::back_inserter(numbers), is_number, &Entry::text);
+    decimal_separator_ = find_decimal_separator(numbers);
     read_times();
-    read_elevations();
+    file_.has_elevation = table_.find_column(elevation) != nullptr;
+    if (file_.has_elevation)
+      store_values(elevation, read_values(elevation, -maximum_elevation, maximum_elevation), &ForcingRecord::elevation);
     read_wind();
     read_discharges();
+    warn_of_gaps();
+    file_.name = table_.name + ": the forcing";
+    file_.warnings = std::move(table_.warnings);
     return std::move(file_);
   }
 
  private:
-  template <class... Values>
-  [[noreturn]] void throw_error(std::size_t line_number, fmt::format_string<Values...> format,
-                                Values&&... values) const {
-    throw InputError(name_, line_number, fmt::format(format, std::forward<Values>(values)...));
+  [[nodiscard]] double get_factor(const Column& column, const std::string& unit_text) const {
+    const std::optional<double> factor = find_unit_factor(get_dimension(column.quantity), unit_text);
+    if (!factor) {
+      table_.throw_error(table_.header_line_number, "column {} has an unknown unit: {} does not convert to {}",
+                         quote_text(column.title), quote_text(unit_text),
+                         get_model_unit(get_dimension(column.quantity)));
+    }
+    return *factor;
   }
 
-  /// A header names the time and another quantity. It may be a comment, as NumPy writes it.
-  void find_header() {
-    for (std::size_t index = 0; index < lines_.size(); ++index) {
-      for (const char delimiter : delimiters) {
-        const std::vector<std::string> values = split_fields(remove_comment(lines_[index]), delimiter);
-        if (values.size() >= 2 && std::ranges::all_of(values, is_number)) {
-          if (columns_.empty()) assume_column_order(index, delimiter, values.size());
-          delimiter_ = delimiter;
-          return;
-        }
-        std::vector<Column> columns;
-        for (const std::string& title : split_fields(lines_[index], delimiter)) {
-          if (title != "#" || delimiter != ' ') columns.push_back(identify_column(title));
-        }
-        const auto count = [&](Quantity quantity) { return std::ranges::count(columns, quantity, &Column::quantity); };
-        const auto time_count = count(time) + count(date);
-        if (time_count == 0 || time_count + count(unknown) == std::ssize(columns)) continue;
-        columns_ = std::move(columns);
-        delimiter_ = delimiter;
-        header_line_number_ = index + 1;
-        if (!values.empty()) return;
-        break;
-      }
+  [[nodiscard]] double parse_number(const Column& column, const Entry& entry) const {
+    const std::optional<double> value = parse_decimal(entry.text, decimal_separator_);
+    if (!value) {
+      table_.throw_error(entry.line_number, "{} {} {}", column.title, quote_text(entry.text),
+                         is_number(entry.text) ? "is ambiguous; write decimal points and no thousands separators"
+                                               : "is not a finite number");
     }
-    throw_error(1, "found neither a header nor a row of numbers; {}", expected_columns);
+    return *value;
   }
 
-  /// The first row of numbers has the index `first_index`, and no header precedes it.
-  void assume_column_order(std::size_t first_index, char delimiter, std::size_t column_count) {
-    for (std::size_t index = 0; index < first_index; ++index) {
-      const std::vector<std::string> fields = split_fields(remove_comment(lines_[index]), delimiter);
-      if (fields.size() == column_count || (fields.size() == 1 && is_number(fields[0]))) {
-        throw_error(index + 1, "{} is neither a header nor a row of numbers; {}", quote_text(lines_[index]),
-                    expected_columns);
+  /// The unit of a column of dates has their zone, and their format, such as "dd/mm/yyyy hh:mm".
+  [[nodiscard]] DateOptions get_date_options(const std::string& unit_text) const {
+    DateOptions options{.local_zone = options_.time_zone};
+    for (const auto word : absl::StrSplit(unit_text, absl::ByAnyChar(" ,"), absl::SkipEmpty())) {
+      const std::string name = normalize_name(std::string(word));
+      if (name.size() < 4 || name.find_first_not_of("ymdhst") != std::string::npos) {
+        options.declared_zone += std::string(word);
+      } else if (name.starts_with("ddmm") || name.starts_with("mmdd")) {
+        options.is_day_first = name.starts_with('d');
       }
     }
-    if (column_count != 2 && column_count != 4) {
-      throw_error(first_index + 1, "expected 2 or 4 columns in a file without a header, found {}", column_count);
-    }
-    for (const char* title : {"time", "elevation", "wind_x", "wind_y"}) columns_.push_back(identify_column(title));
-    columns_.resize(column_count);
-    header_line_number_ = first_index;
+    return options;
   }
 
-  void select_columns() {
-    for (const auto& [substitute, quantity] : {std::pair(predicted_elevation, elevation), std::pair(date, time)}) {
-      if (std::ranges::count(columns_, quantity, &Column::quantity) != 0) continue;
-      for (Column& column : columns_) column.quantity = column.quantity == substitute ? quantity : column.quantity;
+  /// Returns seconds since 1970 if `has_dates` is set, and else model time.
+  std::vector<double> parse_times(const Column& column, bool& has_dates) const {
+    std::vector<double> times = parse_dates(column.entries, table_.name, get_date_options(column.unit));
+    constexpr std::string_view separator = " since ";
+    const std::size_t offset = column.unit.find(separator);
+    has_dates = !times.empty() || offset != std::string::npos;
+    if (!times.empty()) return times;
+    std::vector<double> origin{0};
+    if (has_dates) {
+      const Entry entry{table_.header_line_number, column.unit.substr(offset + separator.size())};
+      origin = parse_dates(std::array{entry}, table_.name, {.local_zone = options_.time_zone});
+      // Before this date, the standard calendar of CF is the Julian one.
+      constexpr double gregorian_calendar_start = -12'219'292'800;
+      if (origin.empty() || origin[0] < gregorian_calendar_start)
+        table_.throw_error(entry.line_number, "the time origin {} is not a date after 1582", quote_text(entry.text));
     }
-    for (std::size_t index = 0; index < columns_.size(); ++index) {
-      const Column& column = columns_[index];
-      if (column.quantity == unknown || column.quantity == predicted_elevation) {
-        if (!column.title.empty()) file_.ignored_columns.push_back(column.title);
-      } else if (!indices_.emplace(column.quantity, index).second) {
-        throw_error(header_line_number_, "columns {} and {} hold the same quantity",
-                    quote_text(get_column(column.quantity).title), quote_text(column.title));
-      }
+    for (const Entry& entry : column.entries) times.push_back(parse_number(column, entry));
+    const double factor =
+        contains_word("utc gmt", normalize_name(column.unit)) ? 1 : get_factor(column, column.unit.substr(0, offset));
+    for (std::size_t row = 0; row < times.size(); ++row) {
+      times[row] = origin[0] + times[row] * factor;
+      if (std::abs(times[row]) > maximum_time)
+        table_.throw_error(column.entries[row].line_number, "time {} exceeds {} s", column.entries[row].text,
+                           maximum_time);
     }
-    const bool has_wind = has_column(wind_x) || has_column(wind_speed);
-    for (const std::string& title : file_.ignored_columns) {
-      const bool is_wind = absl::AsciiStrToLower(title).find("wind") != std::string::npos;
-      if (is_wind ? !has_wind : !has_column(elevation)) {
-        throw_error(header_line_number_, "unknown column {}; {}", quote_text(title), expected_columns);
-      }
-    }
-    if (has_column(wind_x) != has_column(wind_y) || has_column(wind_speed) != has_column(wind_direction)) {
-      throw_error(header_line_number_, "the wind needs two columns; {}", expected_columns);
-    }
-  }
-
-  /// Data servers write the units in a second header row.
-  bool read_unit_row(const std::vector<std::string>& fields) {
-    std::vector<Column> columns = columns_;
-    for (const auto& [quantity, index] : indices_) {
-      if (index >= fields.size() || std::ranges::none_of(fields[index], absl::ascii_isalnum)) continue;
-      if (!find_unit_factor(quantity, fields[index])) return false;
-      columns[index].unit = fields[index];
-    }
-    columns_ = std::move(columns);
-    return true;
-  }
-
-  void read_rows() {
-    std::vector<Entry> numbers;
-    for (std::size_t index = header_line_number_; index < lines_.size(); ++index) {
-      if (index == header_line_number_ && read_unit_row(split_fields(lines_[index], delimiter_))) continue;
-      const std::vector<std::string> fields = split_fields(remove_comment(lines_[index]), delimiter_);
-      if (fields.empty() || std::ranges::equal(fields, columns_, {}, {}, &Column::title)) continue;
-      if (fields.size() > columns_.size()) {
-        throw_error(index + 1, "expected {} columns, found {}", columns_.size(), fields.size());
-      }
-      for (const auto& [quantity, column] : indices_) {
-        if (column >= fields.size() || fields[column].empty())
-          throw_error(index + 1, "missing {}", columns_[column].title);
-        entries_[quantity].push_back({index + 1, fields[column]});
-        if (is_number(fields[column])) numbers.push_back(entries_[quantity].back());
-      }
-      // Between blanks, a missing value would shift the later ones into its column.
-      if (delimiter_ == ' ' && fields.size() < columns_.size()) {
-        throw_error(index + 1, "expected {} columns, found {}", columns_.size(), fields.size());
-      }
-    }
-    decimal_separator_ = find_decimal_separator(numbers);
-    file_.records.resize(entries_[time].size());
-    if (file_.records.size() < 2) {
-      throw_error(lines_.size(), "expected at least 2 records, found {}", file_.records.size());
-    }
-  }
-
-  /// Returns values in `unit`, to which `minimum` and `maximum` refer too.
-  std::vector<double> read_numbers(Quantity quantity, double minimum, double maximum, std::string_view unit) {
-    const Column& column = get_column(quantity);
-    const std::optional<double> factor = find_unit_factor(quantity, column.unit);
-    if (!factor) throw_error(header_line_number_, "column {} has an unknown unit", quote_text(column.title));
-    std::vector<double> values;
-    for (const auto& [line_number, text] : entries_[quantity]) {
-      const std::optional<double> value = parse_decimal(text, decimal_separator_);
-      if (!value) {
-        throw_error(line_number, "{} {} {}", column.title, quote_text(text),
-                    is_number(text) ? "is ambiguous; write decimal points and no thousands separators"
-                                    : "is not a finite number");
-      }
-      values.push_back(*value * *factor);
-      if (values.back() < minimum || values.back() > maximum) {
-        throw_error(line_number, "{} {} is outside the range {} to {} {}; remove the row if it is a fill value",
-                    column.title, text, minimum, maximum, unit);
-      }
-    }
-    return values;
+    return times;
   }
 
   void read_times() {
-    std::vector<Entry>& entries = entries_[time];
-    if (has_column(date) && entries[0].text.find(':') <= 2) {
-      for (std::size_t row = 0; row < entries.size(); ++row)
-        entries[row].text.insert(0, entries_[date][row].text + ' ');
+    const Column& column = *table_.find_column(time);
+    bool has_dates = false;
+    std::vector<double> times = parse_times(column, has_dates);
+    // Real-time feeds start with the newest row.
+    if (has_dates && std::ranges::is_sorted(times, std::greater()) && times.front() > times.back()) {
+      std::ranges::reverse(times);
+      for (Column& other : table_.columns) std::ranges::reverse(other.entries);
     }
-    std::vector<double> times = parse_dates(entries, name_);
-    if (times.empty()) {
-      times = read_numbers(time, -maximum_time, maximum_time, "s");
-    } else {
-      const double start_date = times[0];
-      file_.start_date = start_date;
-      for (double& value : times) value -= start_date;
-    }
+    if (has_dates) file_.start_date = times[0];
     for (std::size_t row = 0; row < times.size(); ++row) {
       if (row > 0 && times[row] <= times[row - 1]) {
-        throw_error(entries[row].line_number, "time {} does not follow time {}", entries[row].text,
-                    entries[row - 1].text);
+        table_.throw_error(column.entries[row].line_number, "time {} does not follow time {}", column.entries[row].text,
+                           column.entries[row - 1].text);
       }
-      file_.records[row].time = times[row];
+      file_.records.push_back({times[row] - file_.start_date.value_or(0)});
     }
   }
 
-  void read_elevations() {
-    if (!has_column(elevation)) return;
-    if (has_ambiguous_unit(get_column(elevation))) file_.ambiguous_column = get_column(elevation).title;
-    const std::vector<double> values = read_numbers(elevation, -maximum_elevation, maximum_elevation, "m");
-    for (std::size_t row = 0; row < values.size(); ++row) {
-      const auto& [line_number, text] = entries_[elevation][row];
-      constexpr double minimum_fill_jump = 5;
-      if (has_only_nines(text) && std::abs(values[row] - values[row == 0 ? 1 : row - 1]) > minimum_fill_jump) {
-        throw_error(line_number, "{} {} is a fill value; remove the row", get_column(elevation).title, text);
-      }
-      file_.records[row].elevation = values[row];
+  /// Returns values in the model's unit, to which `minimum` and `maximum` refer too, and NaN for missing ones.
+  std::vector<double> read_values(Quantity quantity, double minimum, double maximum) {
+    const Column& column = *table_.find_column(quantity);
+    const char* model_unit = get_model_unit(get_dimension(quantity));
+    if (has_ambiguous_unit(column)) {
+      table_.warnings.push_back(
+          fmt::format("column '{0}' has no unit and is read as {1}, but NOAA also serves it in {2}; rename it to '{0} "
+                      "({3})' or '{0} ({2})'",
+                      column.title, quantity == elevation ? "metres" : model_unit,
+                      quantity == elevation ? "feet" : "knots", model_unit));
     }
+    const double factor = get_factor(column, column.unit);
+    std::vector<double> values;
+    for (const Entry& entry : column.entries) {
+      const double value =
+          std::ranges::any_of(entry.text, absl::ascii_isdigit) ? parse_number(column, entry) : missing_value;
+      const bool is_declared_fill = std::ranges::count(fill_values_, value) != 0;
+      const bool is_out_of_range = value * factor < minimum || value * factor > maximum;
+      if (is_out_of_range && !is_declared_fill && !has_fill_form(value)) {
+        table_.throw_error(entry.line_number,
+                           "{} {} is outside the range {} to {} {}; remove the row if it is a fill value", column.title,
+                           entry.text, minimum, maximum, model_unit);
+      }
+      values.push_back(is_out_of_range || is_declared_fill ? missing_value : value);
+    }
+    if (quantity != wind_direction) remove_fill_values(values);
+    for (double& value : values) value *= factor;
+    return values;
+  }
+
+  /// Interpolates short gaps, and marks the records in the others. `get_member` selects the value of a record.
+  void store_values(Quantity quantity, const std::vector<double>& values, const auto& get_member) {
+    std::vector<ForcingRecord>& records = file_.records;
+    for (std::size_t begin = 0, end = 0; begin < values.size(); begin = ++end) {
+      while (end < values.size() && std::isnan(values[end])) ++end;
+      if (end < values.size()) std::invoke(get_member, records[end]) = values[end];
+      const double duration = begin > 0 && end < values.size() ? records[end].time - records[begin - 1].time : INFINITY;
+      for (std::size_t row = begin; row < end; ++row) {
+        if (duration <= options_.maximum_gap) {
+          std::invoke(get_member, records[row]) =
+              std::lerp(values[begin - 1], values[end], (records[row].time - records[begin - 1].time) / duration);
+        } else {
+          mark_gap(quantity, row, duration);
+        }
+      }
+    }
+  }
+
+  void mark_gap(Quantity quantity, std::size_t row, double duration) {
+    if (!file_.records[row].gap.empty()) return;
+    if (quantity == wind_speed && !std::isnan(speeds_[row])) quantity = wind_direction;
+    const Column& column = *table_.find_column(quantity);
+    const auto& [line_number, text] = column.entries[row];
+    std::string cause =
+        text.empty() ? "missing " + column.title
+                     : fmt::format("{} {} is a {} value", column.title, text, is_number(text) ? "fill" : "missing");
+    if (std::isfinite(duration)) cause += fmt::format("; --maximum-forcing-gap {} interpolates across it", duration);
+    file_.records[row].gap = InputError(table_.name, line_number, cause).what();
+  }
+
+  void warn_of_gaps() {
+    const auto has_gap = [](const ForcingRecord& record) { return !record.gap.empty(); };
+    const auto first = std::ranges::find_if(file_.records, has_gap);
+    if (first == file_.records.end()) return;
+    table_.warnings.push_back(fmt::format(
+        "rows with a missing or fill value: {}, the first on line {}; the run ends with an error if it reaches one",
+        std::ranges::count_if(file_.records, has_gap),
+        table_.columns[0].entries[first - file_.records.begin()].line_number));
   }
 
   void read_wind() {
-    if (has_column(wind_x)) {
-      const std::vector<double> eastward = read_numbers(wind_x, -maximum_wind_speed, maximum_wind_speed, "m/s");
-      const std::vector<double> northward = read_numbers(wind_y, -maximum_wind_speed, maximum_wind_speed, "m/s");
-      for (std::size_t row = 0; row < eastward.size(); ++row) {
-        file_.records[row].wind_x = eastward[row];
-        file_.records[row].wind_y = northward[row];
+    const bool has_components = table_.find_column(wind_x) != nullptr;
+    file_.has_wind = has_components || table_.find_column(wind_speed) != nullptr;
+    if (has_components) {
+      store_values(wind_x, read_values(wind_x, -maximum_wind_speed, maximum_wind_speed), &ForcingRecord::wind_x);
+      store_values(wind_y, read_values(wind_y, -maximum_wind_speed, maximum_wind_speed), &ForcingRecord::wind_y);
+    } else if (file_.has_wind) {
+      speeds_ = read_values(wind_speed, 0, maximum_wind_speed);
+      const std::vector<double> directions = read_values(wind_direction, 0, 360);
+      std::vector<double> eastward;
+      std::vector<double> northward;
+      for (std::size_t row = 0; row < speeds_.size(); ++row) {
+        // The direction from which the wind blows, clockwise from north. A calm may have none.
+        const double angle =
+            speeds_[row] == 0 && std::isnan(directions[row]) ? 0 : directions[row] * std::numbers::pi / 180;
+        eastward.push_back(-speeds_[row] * compute_sine(angle));
+        northward.push_back(-speeds_[row] * compute_sine(angle + std::numbers::pi / 2));
       }
-    } else if (has_column(wind_speed)) {
-      const std::vector<double> speeds = read_numbers(wind_speed, 0, maximum_wind_speed, "m/s");
-      const std::vector<double> directions = read_numbers(wind_direction, 0, 360, "degrees");
-      for (std::size_t row = 0; row < speeds.size(); ++row) {
-        // The direction from which the wind blows, clockwise from north.
-        const double angle = directions[row] * std::numbers::pi / 180;
-        file_.records[row].wind_x = -speeds[row] * compute_sine(angle);
-        file_.records[row].wind_y = -speeds[row] * compute_sine(angle + std::numbers::pi / 2);
-      }
+      store_values(wind_speed, eastward, &ForcingRecord::wind_x);
+      store_values(wind_speed, northward, &ForcingRecord::wind_y);
     }
   }
 
   void read_discharges() {
     int river = 0;
-    for (; has_column(get_discharge_quantity(river)); ++river) {
-      const std::vector<double> values = read_numbers(get_discharge_quantity(river), 0, maximum_discharge, "m3/s");
-      for (std::size_t row = 0; row < values.size(); ++row) file_.records[row].discharges.push_back(values[row]);
+    for (; table_.find_column(get_discharge_quantity(river)) != nullptr; ++river) {
+      for (ForcingRecord& record : file_.records) record.discharges.push_back(0);
+      store_values(get_discharge_quantity(river), read_values(get_discharge_quantity(river), 0, maximum_discharge),
+                   [](ForcingRecord& record) -> double& { return record.discharges.back(); });
     }
-    if (indices_.rbegin()->first > get_discharge_quantity(river)) {
-      throw_error(header_line_number_, "missing column discharge_{}", river + 1);
-    }
+    if (table_.columns.back().quantity > get_discharge_quantity(river))
+      table_.throw_error(table_.header_line_number, "missing column discharge_{}", river + 1);
   }
 
-  [[nodiscard]] bool has_column(Quantity quantity) const { return indices_.contains(quantity); }
-  [[nodiscard]] const Column& get_column(Quantity quantity) const { return columns_[indices_.at(quantity)]; }
-
-  const std::string& name_;
-  std::vector<std::string> lines_;
-  std::size_t header_line_number_ = 0;  ///< Also the index of the line that follows the header.
-  char delimiter_ = ',';
+  ForcingTable table_;
+  const ForcingFileOptions& options_;
+  std::vector<double> fill_values_;
+  std::vector<double> speeds_;
   char decimal_separator_ = 0;
-  std::vector<Column> columns_;
-  std::map<Quantity, std::size_t> indices_;  ///< Into `columns_`.
-  std::map<Quantity, std::vector<Entry>> entries_;
   ForcingFile file_;
 };
 
 }  // namespace
 
-ForcingFile parse_forcing(std::string_view text, const std::string& name) {
-  return ForcingParser(text, name).parse_file();
+ForcingFile parse_forcing(std::string_view text, const std::string& name, const ForcingFileOptions& options) {
+  return ForcingParser(read_forcing_table(text, name), options).parse_file();
 }
 
 }  // namespace coastal::io

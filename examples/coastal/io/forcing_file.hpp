@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -9,15 +8,18 @@
 
 namespace coastal::io {
 
-struct ForcingFile {
-  std::vector<ForcingRecord> records;
-  std::optional<double> start_date;  ///< Of time 0, in seconds since 1970.
-  std::vector<std::string> ignored_columns;
-  std::string ambiguous_column;  ///< The title of an elevation column that was read as metres and may be in feet.
+struct ForcingFileOptions {
+  std::string time_zone{};  ///< See DateOptions::local_zone.
+  double maximum_gap = 0;  ///< Missing values are interpolated between values that are at most this many seconds apart.
 };
 
-/// Matches columns by the header. Without one they are time, elevation and, optionally, two wind components. Dates
-/// count from the first row. Throws InputError with the line number.
-ForcingFile parse_forcing(std::string_view text, const std::string& name);
+struct ForcingFile : ForcingSeries {
+  bool has_elevation = false;
+  bool has_wind = false;
+  std::vector<std::string> warnings;
+};
+
+/// Dates count from the earliest one. Throws InputError with the line number.
+ForcingFile parse_forcing(std::string_view text, const std::string& name, const ForcingFileOptions& options = {});
 
 }  // namespace coastal::io

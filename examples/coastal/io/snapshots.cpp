@@ -1,6 +1,6 @@
 #include "io/snapshots.hpp"
 
-#include "io/table.hpp"
+#include "io/dates.hpp"
 
 namespace coastal::io {
 

@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
-#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -21,27 +20,6 @@ bool has_digit_groups(const std::string& text, char separator) {
   const std::vector<std::string> groups = absl::StrSplit(integer, separator);
   return groups.size() > 1 && !groups[0].empty() && groups[0].size() <= 3 && groups[0][0] != '0' &&
          std::all_of(groups.begin() + 1, groups.end(), [](const std::string& group) { return group.size() == 3; });
-}
-
-/// Stops before the first entry that is no date. `slash_format` is that of a date that ends with the year.
-std::vector<double> parse_leading_dates(std::span<const Entry> entries, const char* slash_format) {
-  std::vector<std::string> formats;
-  for (const char* day : {"%E4Y-%m-%d", "%E4Y/%m/%d", "%d.%m.%E4Y", "%d-%b-%E4Y", "%d %b %E4Y", slash_format}) {
-    for (const char* time : {" %H:%M", " %H:%M:%E*S", "T%H:%M", "T%H:%M:%E*S", " %I:%M %p", " %I:%M:%S %p"}) {
-      for (const char* zone : {"", " %Ez", " UTC", " GMT"}) formats.push_back(fmt::format("{}{}{}", day, time, zone));
-    }
-    formats.emplace_back(day);
-  }
-  std::vector<double> dates;
-  for (const Entry& entry : entries) {
-    absl::Time time;
-    const auto format = std::ranges::find_if(
-        formats, [&](const std::string& candidate) { return absl::ParseTime(candidate, entry.text, &time, nullptr); });
-    if (format == formats.end() || time == absl::InfiniteFuture() || time == absl::InfinitePast()) break;
-    std::iter_swap(formats.begin(), format);
-    dates.push_back(absl::ToDoubleSeconds(time - absl::UnixEpoch()));
-  }
-  return dates;
 }
 
 }  // namespace
@@ -84,25 +62,16 @@ std::optional<double> parse_decimal(std::string text, char decimal_separator) {
   return parse_real(text);
 }
 
-std::vector<double> parse_dates(std::span<const Entry> entries, const std::string& file_name) {
-  const std::vector<double> month_first = parse_leading_dates(entries, "%m/%d/%E4Y");
-  const std::vector<double> day_first = parse_leading_dates(entries, "%d/%m/%E4Y");
-  const std::vector<double>& dates = month_first.size() > day_first.size() ? month_first : day_first;
-  if (!dates.empty() && dates.size() < entries.size()) {
-    const Entry& entry = entries[dates.size()];
-    throw InputError(file_name, entry.line_number, fmt::format("time {} is not a date", quote_text(entry.text)));
-  }
-  if (month_first.size() == day_first.size() && month_first != day_first) {
-    const Entry& entry = entries[std::ranges::mismatch(month_first, day_first).in1 - month_first.begin()];
-    throw InputError(
-        file_name, entry.line_number,
-        fmt::format("the order of day and month in {} is ambiguous; write YYYY-MM-DD", quote_text(entry.text)));
-  }
-  return dates;
+bool is_number(const std::string& text) { return parse_decimal(text, '.') || parse_decimal(text, ','); }
+
+std::string normalize_name(std::string name) {
+  absl::StrReplaceAll({{"\u00b3", "3"}}, &name);
+  std::erase_if(name, [](char character) { return !absl::ascii_isalnum(character); });
+  return absl::AsciiStrToLower(name);
 }
 
-std::string format_date(double seconds) {
-  return absl::FormatTime("%E4Y-%m-%d %H:%M:%E*S", absl::UnixEpoch() + absl::Seconds(seconds), absl::UTCTimeZone());
+bool contains_word(std::string_view words, const std::string& word) {
+  return word.find(' ') == std::string::npos && fmt::format(" {} ", words).find(' ' + word + ' ') != std::string::npos;
 }
 
 }  // namespace coastal::io

@@ -28,11 +28,12 @@ std::vector<std::string> split_fields(const std::string& line, char delimiter);
 char find_decimal_separator(std::span<const Entry> entries);
 /// Accepts Fortran exponents, and thousands separators unless `decimal_separator` is 0.
 std::optional<double> parse_decimal(std::string text, char decimal_separator);
+/// Whether `text` is a number with either decimal separator.
+bool is_number(const std::string& text);
 
-/// Returns seconds since 1970, or nothing if the first entry is no date. Dates without an offset are UTC. Throws
-/// InputError if a later entry is no date, or if the order of day and month is ambiguous.
-std::vector<double> parse_dates(std::span<const Entry> entries, const std::string& file_name);
-/// Formats seconds since 1970 as YYYY-MM-DD hh:mm:ss.
-std::string format_date(double seconds);
+/// Keeps only the letters, in lower case, and the digits.
+std::string normalize_name(std::string name);
+/// `words` are separated by blanks.
+bool contains_word(std::string_view words, const std::string& word);
 
 }  // namespace coastal::io

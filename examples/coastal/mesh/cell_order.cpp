@@ -66,10 +66,10 @@ std::size_t count_differences(const Readers& first, const Readers& second) {
 }
 
 void count_sides(const TileTopology& topology, TileLayout& layout) {
-  for (std::uint32_t entry = 0; entry < topology.neighbors.size(); ++entry) {
-    for (const Neighbor neighbor : topology.neighbors[entry]) {
+  for (const Neighbors& neighbors : topology.neighbors) {
+    for (const Neighbor neighbor : neighbors) {
       if (neighbor.triangle == Neighbor::open_boundary) ++layout.open_side_count;
-      if (neighbor.is_structure && entry < topology.cell_count) ++layout.structure_side_count;
+      if (neighbor.is_structure) ++layout.structure_side_count;
     }
   }
 }

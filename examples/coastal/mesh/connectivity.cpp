@@ -1,3 +1,4 @@
+#include <absl/container/flat_hash_set.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -89,12 +90,21 @@ class Connector {
     }
     SideIndex sides = join_sides();
     for (const SourceSegment& segment : source_.open_segments) mark_open_segment(sides, segment);
+    std::erase_if(source_.structure_segments, [](const SourceSegment& segment) { return segment.nodes.empty(); });
+    std::ranges::stable_partition(source_.structure_segments, [](const SourceStructureSegment& segment) {
+      return segment.structures[0].kind == StructureKind::river;
+    });
     for (const SourceStructureSegment& segment : source_.structure_segments) mark_structure_segment(sides, segment);
+    for (const SourceSegment& segment : source_.wall_segments) check_wall_segment(sides, segment);
+    for (const SourceSegment& segment : source_.open_segments) close_open_segment(sides, segment.nodes);
     std::ranges::sort(mesh_.structures, {}, &SourceStructure::side);
+    mesh_.warnings = std::move(source_.warnings);
     return std::move(mesh_);
   }
 
  private:
+  using Edge = std::pair<std::uint32_t, std::uint32_t>;  ///< The lower node and the higher one.
+
   void add_elements() {
     std::size_t triangle_count = 0;
     for (const SourceElement& element : source_.elements) triangle_count += element.node_count - 2;
@@ -170,71 +180,110 @@ class Connector {
 
   Neighbor& get_neighbor(Neighbor owner) { return mesh_.neighbors[owner.triangle][owner.side]; }
 
-  /// Returns false if no boundary edge joins the nodes.
-  bool mark_open_edge(SideIndex& sides, std::uint32_t start, std::uint32_t end) {
-    const std::optional<Neighbor> owner = sides.find_side(start, end);
-    if (!owner || !get_neighbor(*owner).is_boundary()) return false;
-    get_neighbor(*owner).triangle = Neighbor::open_boundary;
-    return true;
+  /// Returns the owner of the boundary edge between the nodes `index - 1` and `index` of `nodes`.
+  Neighbor find_boundary_edge(SideIndex& sides, const SourceSegment& segment, std::span<const std::uint32_t> nodes,
+                              std::size_t index, std::string_view description) {
+    const std::optional<Neighbor> owner = sides.find_side(nodes[index - 1], nodes[index]);
+    if (owner && (get_neighbor(*owner).is_boundary() || get_neighbor(*owner).is_structure)) return *owner;
+    throw InputError(source_.name, segment.line_numbers[index],
+                     fmt::format("no boundary edge joins this {} node to the previous one: {}", description,
+                                 owner ? "their edge is interior" : "they share no edge, so a node may be missing"));
+  }
+
+  void require_edge(const SourceSegment& segment) const {
+    const bool has_edge = std::ranges::adjacent_find(segment.nodes, std::not_equal_to()) != segment.nodes.end();
+    if (!has_edge && !segment.nodes.empty())
+      throw InputError(source_.name, segment.line_numbers[0],
+                       "the segment has no edge; it needs at least 2 different nodes");
   }
 
   void mark_open_segment(SideIndex& sides, const SourceSegment& segment) {
     const std::vector<std::uint32_t>& nodes = segment.nodes;
+    require_edge(segment);
     for (std::size_t index = 1; index < nodes.size(); ++index) {
-      if (nodes[index - 1] != nodes[index] && !mark_open_edge(sides, nodes[index - 1], nodes[index])) {
-        throw InputError(source_.name, segment.line_numbers[index],
-                         "no boundary edge joins this open boundary node to the previous one");
-      }
+      if (nodes[index - 1] == nodes[index]) continue;
+      get_neighbor(find_boundary_edge(sides, segment, nodes, index, "open boundary")).triangle =
+          Neighbor::open_boundary;
     }
-    // A segment that surrounds the domain does not always repeat its first node.
-    if (nodes.size() > 3) mark_open_edge(sides, nodes.back(), nodes.front());
   }
 
-  /// Returns the owner of the wall between the nodes `index - 1` and `index` of `nodes`.
-  Neighbor mark_structure_edge(SideIndex& sides, const SourceSegment& segment, std::span<const std::uint32_t> nodes,
-                               std::size_t index) {
-    const std::optional<Neighbor> owner = sides.find_side(nodes[index - 1], nodes[index]);
-    if (!owner || get_neighbor(*owner).triangle != Neighbor::wall || get_neighbor(*owner).is_structure) {
-      throw InputError(source_.name, segment.line_numbers[index],
-                       "no unused boundary edge joins this river or weir node to the previous one");
-    }
-    get_neighbor(*owner).is_structure = 1;
-    return *owner;
+  /// A segment that surrounds the domain does not always repeat its first node.
+  void close_open_segment(SideIndex& sides, const std::vector<std::uint32_t>& nodes) {
+    if (nodes.size() <= 3 || wall_edges_.contains(std::minmax(nodes.back(), nodes.front()))) return;
+    const std::optional<Neighbor> owner = sides.find_side(nodes.back(), nodes.front());
+    if (owner && get_neighbor(*owner).is_boundary() && !get_neighbor(*owner).is_structure)
+      get_neighbor(*owner).triangle = Neighbor::open_boundary;
   }
 
-  /// An edge has the mean of the values at its nodes. The two edges of an internal weir become neighbours.
+  void check_wall_segment(SideIndex& sides, const SourceSegment& segment) {
+    for (std::size_t index = 1; index < segment.nodes.size(); ++index) {
+      wall_edges_.emplace(std::minmax(segment.nodes[index - 1], segment.nodes[index]));
+      const std::optional<Neighbor> owner = sides.find_side(segment.nodes[index - 1], segment.nodes[index]);
+      if (owner && !get_neighbor(*owner).is_boundary() && !get_neighbor(*owner).is_structure)
+        source_.add_warning(segment.line_numbers[index],
+                            "a land boundary follows an interior edge, which stays open to the flow");
+    }
+  }
+
+  void mark_structure_edge(Neighbor owner, std::size_t line_number) {
+    Neighbor& neighbor = get_neighbor(owner);
+    if (neighbor.is_structure || neighbor.triangle != Neighbor::wall) {
+      throw InputError(source_.name, line_number,
+                       fmt::format("the edge from the previous node is also part of {}",
+                                   neighbor.is_structure ? "another river or weir" : "an open boundary"));
+    }
+    neighbor.is_structure = 1;
+  }
+
+  /// Adds the edge before the node `index`, with the mean of the values at its nodes. The two edges of an internal weir
+  /// become neighbours.
+  void add_structure_edge(SideIndex& sides, const SourceStructureSegment& segment, std::size_t index) {
+    Structure structure = segment.structures[index];
+    const std::size_t line_number = segment.line_numbers[index];
+    const std::vector<std::uint32_t>& partner_nodes = structure.has_partner() ? segment.partner_nodes : segment.nodes;
+    const Edge front_edge = std::minmax(segment.nodes[index - 1], segment.nodes[index]);
+    const Edge back_edge = std::minmax(partner_nodes[index - 1], partner_nodes[index]);
+    const bool has_front = front_edge.first != front_edge.second;
+    const bool has_back = back_edge.first != back_edge.second;
+    if (has_front != has_back) source_.add_warning(line_number, "an edge of a weir faces a single node, and is a wall");
+    if (!has_front || !has_back) return;
+    if (structure.kind == StructureKind::river) {
+      river_edges_.insert(front_edge);
+    } else if (river_edges_.contains(front_edge) || river_edges_.contains(back_edge)) {
+      return source_.add_warning(line_number, "a river enters through an edge of a weir, so that edge has no overflow");
+    }
+    for (const auto member :
+         {&Structure::crest, &Structure::subcritical_coefficient, &Structure::supercritical_coefficient}) {
+      structure.*member = std::midpoint(structure.*member, segment.structures[index - 1].*member);
+    }
+    const auto compute_length = [&](Edge edge) {
+      return surface_.compute_distance(mesh_.vertices[edge.first], mesh_.vertices[edge.second]);
+    };
+    structure.width = static_cast<float>((compute_length(front_edge) + compute_length(back_edge)) / 2);
+    const Neighbor front = find_boundary_edge(sides, segment, segment.nodes, index, "river or weir");
+    const Neighbor back = find_boundary_edge(sides, segment, partner_nodes, index, "river or weir");
+    for (const auto& [owner, partner] : {std::pair(front, back), std::pair(back, front)}) {
+      mark_structure_edge(owner, line_number);
+      structure.index = structure.has_partner() ? partner.side : mesh_.structure_counts.river_count;
+      mesh_.structures.push_back({3U * owner.triangle + owner.side, structure});
+      if (!structure.has_partner()) break;
+      get_neighbor(owner) = {partner.triangle, partner.side, 1};
+    }
+  }
+
+  /// Rivers come first.
   void mark_structure_segment(SideIndex& sides, const SourceStructureSegment& segment) {
     const std::size_t first_structure = mesh_.structures.size();
-    double total_width = 0;
-    for (std::size_t index = 1; index < segment.nodes.size(); ++index) {
-      const std::vector<std::uint32_t>& partner_nodes =
-          segment.partner_nodes.empty() ? segment.nodes : segment.partner_nodes;
-      if (segment.nodes[index - 1] == segment.nodes[index] || partner_nodes[index - 1] == partner_nodes[index])
-        continue;
-      const auto compute_length = [&](const std::vector<std::uint32_t>& nodes) {
-        return surface_.compute_distance(mesh_.vertices[nodes[index - 1]], mesh_.vertices[nodes[index]]);
-      };
-      Structure structure = segment.structures[index];
-      for (const auto member :
-           {&Structure::crest, &Structure::subcritical_coefficient, &Structure::supercritical_coefficient}) {
-        structure.*member = std::midpoint(structure.*member, segment.structures[index - 1].*member);
-      }
-      structure.river = mesh_.structure_counts.river_count;
-      structure.width = static_cast<float>((compute_length(segment.nodes) + compute_length(partner_nodes)) / 2);
-      total_width += structure.width;
-      const Neighbor front = mark_structure_edge(sides, segment, segment.nodes, index);
-      mesh_.structures.push_back({3U * front.triangle + front.side, structure});
-      if (structure.kind != StructureKind::internal_weir) continue;
-      const Neighbor back = mark_structure_edge(sides, segment, partner_nodes, index);
-      mesh_.structures.push_back({3U * back.triangle + back.side, structure});
-      get_neighbor(front) = {back.triangle, back.side, 1};
-      get_neighbor(back) = {front.triangle, front.side, 1};
-    }
+    for (std::size_t index = 1; index < segment.nodes.size(); ++index) add_structure_edge(sides, segment, index);
     const std::span added = std::span(mesh_.structures).subspan(first_structure);
-    if (added.empty()) return;
     StructureCounts& counts = mesh_.structure_counts;
-    if (added[0].structure.kind == StructureKind::internal_weir) ++counts.internal_weir_count;
-    if (added[0].structure.kind != StructureKind::river) return;
+    require_edge(segment);
+    if (segment.structures[0].kind != StructureKind::river) {
+      ++counts.weir_count;
+      return;
+    }
+    double total_width = 0;
+    for (const SourceStructure& side : added) total_width += side.structure.width;
     ++counts.river_count;
     counts.minimum_river_width = std::min(counts.minimum_river_width, total_width);
     for (SourceStructure& side : added) side.structure.width = static_cast<float>(side.structure.width / total_width);
@@ -244,6 +293,7 @@ class Connector {
   const Surface& surface_;
   TriangleMesh mesh_;
   std::vector<std::size_t> line_numbers_;
+  absl::flat_hash_set<Edge> wall_edges_, river_edges_;
 };
 
 }  // namespace

@@ -15,6 +15,7 @@ struct Mesh {
   MeshFields fields;
   std::vector<Probe> stations;
   std::vector<Probe> transect;  ///< Along the diagonal of the bounding box.
+  std::vector<std::string> warnings;
 };
 
 /// A few nodes load and partition the coarse mesh, and send each tile's triangles to its home, where a task refines
@@ -24,14 +25,5 @@ Mesh create_mesh(reprise::Runtime& runtime, const MeshInput& input, const Option
 /// Advances MeshFields::dry_step_counts, which the solver resets where water enters. The other libraries skip the
 /// arithmetic of dry tiles.
 void update_wet_tiles(reprise::Runtime& runtime, const MeshFields& mesh, reprise::Field<Flow> flow);
-
-struct Summary {
-  std::size_t node_count = 0;
-  std::size_t triangle_count = 0;
-  double maximum_depth = 0;
-};
-
-/// Validates `source` and describes its refinement. The coordinate system may be ambiguous.
-Summary check_mesh(SourceMesh source, std::uint32_t refinement_level);
 
 }  // namespace coastal::mesh

@@ -25,9 +25,35 @@ std::uint64_t hash_stream(std::istream&& input) {
   return digest;
 }
 
+/// SCHISM lists rivers as open segments, and distinguishes them from the sea in another file.
+void assign_open_boundaries(SourceMesh& source, const std::vector<OpenBoundary>& kinds) {
+  const std::size_t segment_count = source.open_segments.size();
+  if (kinds.empty() && segment_count > 1) {
+    source.warnings.push_back(
+        fmt::format("{}: all {} open boundaries get the tide, although SCHISM also lists rivers as open; say what each "
+                    "is, as in --open-boundaries tide,river",
+                    source.name, segment_count));
+  }
+  if (kinds.empty()) return;
+  if (kinds.size() != segment_count) {
+    throw InputError(fmt::format("{}: the mesh has {} open boundaries, but --open-boundaries names {}", source.name,
+                                 segment_count, kinds.size()));
+  }
+  std::vector<SourceSegment> segments = std::exchange(source.open_segments, {});
+  std::vector<SourceStructureSegment> rivers;
+  for (std::size_t index = 0; index < segment_count; ++index) {
+    if (kinds[index] == OpenBoundary::tide) {
+      source.open_segments.push_back(std::move(segments[index]));
+    } else {
+      rivers.push_back({segments[index], {}, std::vector<Structure>(segments[index].nodes.size())});
+    }
+  }
+  source.structure_segments.insert(source.structure_segments.begin(), rivers.begin(), rivers.end());
+}
+
 }  // namespace
 
-MeshInput open_mesh_file(const std::string& path, Coordinates coordinates, bool should_close_flux_boundaries) {
+MeshInput open_mesh_file(const std::string& path, const FileOptions& options) {
   std::optional<std::string> piped_text;
   if (!std::filesystem::is_regular_file(path)) piped_text = read_text_file(path);
   const std::uint64_t file_digest =
@@ -38,26 +64,27 @@ MeshInput open_mesh_file(const std::string& path, Coordinates coordinates, bool 
     if (!piped_text && hash_stream(open_file(path)) != file_digest) {
       throw InputError(fmt::format("{}: the file changed while it was being read", path));
     }
-    if (source.unsupported_segment_count > 0 && !should_close_flux_boundaries) {
-      throw InputError(fmt::format(
-          "{}: {} boundary segments are radiation boundaries or weirs with pipes, which this model does not "
-          "simulate; pass --close-flux-boundaries to treat them as walls",
-          path, source.unsupported_segment_count));
+    if (!source.unsupported_segment_error.empty() && !options.should_close_flux_boundaries) {
+      throw InputError(source.unsupported_segment_error +
+                       "; --close-flux-boundaries makes walls of it and of all rivers and weirs");
     }
-    if (should_close_flux_boundaries) source.structure_segments.clear();
-    source.coordinates = coordinates;
+    assign_open_boundaries(source, options.open_boundaries);
+    if (options.should_close_flux_boundaries) source.structure_segments.clear();
+    source.coordinates = options.coordinates;
     return source;
   };
-  return {path,
-          extend_digest(file_digest,
-                        std::array{static_cast<int>(coordinates), static_cast<int>(should_close_flux_boundaries)}),
-          std::move(load), is_small};
+  std::vector settings{static_cast<int>(options.coordinates), static_cast<int>(options.should_close_flux_boundaries)};
+  for (int index = 0; index < std::ssize(options.open_boundaries); ++index) {
+    if (options.open_boundaries[index] == OpenBoundary::river) settings.push_back(index);
+  }
+  return {path, extend_digest(file_digest, settings), std::move(load), is_small};
 }
 
 MeshInput create_mesh_input(SourceMesh source) {
   std::uint64_t digest = extend_digest(0, std::array{source.coordinates});
   digest = extend_digest(extend_digest(digest, source.nodes), source.elements);
   for (const SourceSegment& segment : source.open_segments) digest = extend_digest(digest, segment.nodes);
+  for (const SourceSegment& segment : source.wall_segments) digest = extend_digest(digest, segment.nodes);
   for (const SourceStructureSegment& segment : source.structure_segments) {
     digest =
         extend_digest(extend_digest(extend_digest(digest, segment.nodes), segment.partner_nodes), segment.structures);

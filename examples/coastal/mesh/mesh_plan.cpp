@@ -42,8 +42,6 @@ DepthRange find_depth_range(const TriangleMesh& mesh) {
   return depths;
 }
 
-}  // namespace
-
 std::size_t count_refined_triangles(std::size_t triangle_count, std::uint32_t refinement_level) {
   std::size_t refined_count = triangle_count;
   for (std::uint32_t level = 0; level < refinement_level && refined_count <= maximum_triangle_count; ++level) {
@@ -56,17 +54,33 @@ std::size_t count_refined_triangles(std::size_t triangle_count, std::uint32_t re
   return refined_count;
 }
 
+Summary summarize_refinement(const TriangleMesh& mesh, std::uint32_t refinement_level, double maximum_depth) {
+  const std::size_t triangle_count = count_refined_triangles(mesh.get_triangle_count(), refinement_level);
+  std::size_t boundary_count = 0;
+  for (const Neighbors& neighbors : mesh.neighbors) {
+    boundary_count += std::ranges::count_if(
+        neighbors, [](Neighbor neighbor) { return neighbor.is_boundary() || neighbor.is_structure; });
+  }
+  // Refinement preserves nodes - edges + triangles, and 2 * edges = 3 * triangles + boundary edges.
+  const std::size_t added_node_count =
+      (triangle_count - mesh.get_triangle_count() + (boundary_count << refinement_level) - boundary_count) / 2;
+  return {mesh.vertices.size() + added_node_count, triangle_count, maximum_depth};
+}
+
+}  // namespace
+
 MeshPlan::MeshPlan(SourceMesh source, const Options& options) {
   header_.surface = Surface(source);
   const Bounds bounds = compute_bounds(source);
   TriangleMesh triangles = connect_triangles(std::move(source), header_.surface);
-  const std::size_t cell_count = count_refined_triangles(triangles.get_triangle_count(), options.refinement_level);
+  summary_ = summarize_refinement(triangles, options.refinement_level, bounds.maximum_depth);
+  warnings_ = std::exchange(triangles.warnings, {});
   header_.depths = find_depth_range(triangles);
   header_.structure_counts = triangles.structure_counts;
   structures_ = std::exchange(triangles.structures, {});
   for (SourceStructure& side : structures_) side.structure.width /= static_cast<float>(1U << options.refinement_level);
-  tiling_ =
-      create_tiling(std::move(triangles), options.refinement_level, select_tile_count(options.tile_count, cell_count));
+  tiling_ = create_tiling(std::move(triangles), options.refinement_level,
+                          select_tile_count(options.tile_count, summary_.triangle_count));
   header_.level = tiling_.remaining_level;
   header_.patch_level = options.refinement_level - header_.level;
   find_probes(bounds, options.stations);
@@ -125,10 +139,10 @@ std::vector<PatchGeometry> MeshPlan::list_geometry(std::size_t tile) const {
 
 std::vector<SourceStructure> MeshPlan::list_structures(std::size_t tile) const {
   std::vector<SourceStructure> structures;
-  for (std::uint32_t index = tiling_.offsets[tile]; index < tiling_.offsets[tile + 1]; ++index) {
-    const std::uint32_t triangle = Subdivision(header_.patch_level).get_parent(tiling_.patch_ids[index]);
+  for (const Patch& patch : list_patches(tile)) {
+    const std::uint32_t triangle = Subdivision(header_.patch_level).get_parent(patch.id);
     for (std::uint32_t side = 0; side < 3; ++side) {
-      if (!tiling_.patches.neighbors[index][side].is_structure) continue;
+      if (!patch.neighbors[side].is_structure) continue;
       structures.push_back(*std::ranges::lower_bound(structures_, 3 * triangle + side, {}, &SourceStructure::side));
     }
   }

@@ -10,8 +10,12 @@
 
 namespace coastal::mesh {
 
-/// Throws InputError above `maximum_triangle_count`.
-std::size_t count_refined_triangles(std::size_t triangle_count, std::uint32_t refinement_level);
+/// Of the refined mesh.
+struct Summary {
+  std::size_t node_count = 0;
+  std::size_t triangle_count = 0;
+  double maximum_depth = 0;
+};
 
 struct PlanHeader {
   Surface surface;
@@ -40,6 +44,8 @@ class MeshPlan {
   MeshPlan(SourceMesh source, const Options& options);
 
   [[nodiscard]] const PlanHeader& get_header() const { return header_; }
+  [[nodiscard]] const Summary& get_summary() const { return summary_; }
+  [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
   /// For each tile.
   [[nodiscard]] std::vector<std::uint32_t> count_patches() const;
   [[nodiscard]] const std::vector<Probe>& get_stations() const { return stations_; }
@@ -48,13 +54,15 @@ class MeshPlan {
   [[nodiscard]] std::vector<Patch> list_patches(std::size_t tile) const;
   /// The same patches with their corners.
   [[nodiscard]] std::vector<PatchGeometry> list_geometry(std::size_t tile) const;
-  /// Those on the patches of `tile`, ordered by side, with the width of one cell's side.
+  /// Those on the same patches, ordered by side, with the width of one cell's side.
   [[nodiscard]] std::vector<SourceStructure> list_structures(std::size_t tile) const;
 
  private:
   void find_probes(const Bounds& bounds, const std::vector<Location>& stations);
 
   PlanHeader header_;
+  Summary summary_;
+  std::vector<std::string> warnings_;
   Tiling tiling_;
   std::vector<SourceStructure> structures_;
   std::vector<Probe> stations_;

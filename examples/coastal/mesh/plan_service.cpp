@@ -28,22 +28,33 @@ PlanService::PlanService(reprise::Runtime& runtime, const MeshInput& input, cons
                             std::array<std::uint64_t, 2>{options.refinement_level, options.tile_count})),
       planner_count_(count_planners(input, options)) {}
 
-void PlanService::validate_input() {
-  const auto find_error = [](const reprise::TaskContext& context) {
-    std::string error;
+std::vector<std::string> PlanService::validate_input() {
+  // A warning ends with a newline, and an error with a null character.
+  const auto list_messages = [](const reprise::TaskContext& context) {
+    std::string text;
     try {
-      get_service(context).get_plan();
+      for (const std::string& warning : get_service(context).get_plan().get_warnings()) text += warning + '\n';
     } catch (const InputError& exception) {
-      error = std::string(exception.what()) + '\0';
+      text = std::string(exception.what()) + '\0';
     }
-    context.set_result(std::as_bytes(std::span(error)));
+    context.set_result(std::as_bytes(std::span(text)));
   };
   std::vector<reprise::Future<std::vector<char>>> results;
   for (std::uint32_t planner = 0; planner < planner_count_; ++planner) {
-    results.emplace_back(launch_task("plan_mesh", find_error, {}, 0, planner, reprise::CallSite::get_current()));
+    results.emplace_back(launch_task("plan_mesh", list_messages, {}, 0, planner, reprise::CallSite::get_current()));
   }
-  const std::vector<char> errors = runtime_.wait(runtime_.gather(results));
-  if (!errors.empty()) throw InputError(errors.data());
+  std::vector<std::string> warnings;
+  std::string message;
+  for (const char character : runtime_.wait(runtime_.gather(results))) {
+    if (character == '\0') throw InputError(message);
+    if (character != '\n') {
+      message += character;
+      continue;
+    }
+    if (std::ranges::count(warnings, message) == 0) warnings.push_back(message);
+    message.clear();
+  }
+  return warnings;
 }
 
 const MeshPlan& PlanService::get_plan() {

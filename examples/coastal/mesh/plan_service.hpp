@@ -28,7 +28,8 @@ class PlanService {
   PlanService(reprise::Runtime& runtime, const MeshInput& input, const Options& options);
 
   /// Call it before any query. Blocks, and throws InputError on every node if the mesh or the options are invalid.
-  void validate_input();
+  /// Returns the warnings.
+  std::vector<std::string> validate_input();
 
   /// Issues `Method`, on the planner of `tile`, with `tile` as its argument if it has one. `name` appears in reports.
   template <auto Method>

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "common/record_reader.hpp"
+#include "mesh/boundary_types.hpp"
 #include "mesh/source_mesh.hpp"
 
 namespace coastal::mesh {
@@ -14,18 +15,6 @@ namespace {
 constexpr double maximum_absolute_depth = 20'000;
 constexpr double maximum_absolute_coordinate = 1e9;
 constexpr double maximum_weir_coefficient = 10;
-
-bool is_internal_weir(std::int64_t type) { return type % 10 == 4 || type % 10 == 5; }
-/// SCHISM marks the exterior and islands with 0 and 1, or -1 in some tools; ADCIRC adds 10 or 20 for the slip
-/// condition.
-bool is_wall(std::int64_t type) { return type < 30 && type % 10 <= 1; }
-
-std::optional<StructureKind> find_structure_kind(std::int64_t type) {
-  if (type % 10 == 2) return StructureKind::river;
-  if (type % 10 == 3) return StructureKind::external_weir;
-  if (type % 10 == 4) return StructureKind::internal_weir;
-  return std::nullopt;
-}
 
 class MeshParser {
  public:
@@ -40,6 +29,7 @@ class MeshParser {
     for (std::size_t index = 0; index < element_count; ++index) parse_element(element_count);
     parse_boundary_section("open", &MeshParser::parse_open_segment);
     parse_boundary_section("land", &MeshParser::parse_land_segment);
+    reject_further_segment();
     return std::move(mesh_);
   }
 
@@ -112,7 +102,7 @@ class MeshParser {
   void parse_boundary_section(std::string_view kind, void (MeshParser::*parse_segment)(std::size_t)) {
     if (!reader_.find_record()) return;
     const std::size_t segment_count = read_count(fmt::format("{} segment count", kind), 0);
-    reject_element_record();
+    reject_other_record(kind);
     if (reader_.find_record()) read_count(fmt::format("{} node total", kind), 0);
     for (std::size_t index = 0; index < segment_count; ++index) {
       require_row(fmt::format("{} segment", kind), index, segment_count);
@@ -120,37 +110,79 @@ class MeshParser {
     }
   }
 
-  void reject_element_record() {
+  /// Follows the segment count of the section `kind`.
+  void reject_other_record(std::string_view kind) {
     int number_count = 0;
     for (; number_count < 4 && reader_.has_number(); ++number_count) reader_.read_real("value");
     if (number_count == 4) {
       reader_.throw_error(fmt::format(
           "expected a boundary segment count, found an element; element count {} is too low", mesh_.elements.size()));
     }
+    if (number_count > 0 && kind == "land")
+      reader_.throw_error("expected the land segment count, found a segment; the open segment count is too low");
+  }
+
+  /// A single count may follow: it starts the generic boundaries of SMS, which have no boundary condition.
+  void reject_further_segment() {
+    if (!reader_.find_record() || !reader_.has_number()) return;
+    reader_.read_real("value");
+    if (reader_.has_number())
+      reader_.throw_error(
+          "found a row after the last land segment; the land segment count or its node count is too low");
+  }
+
+  void read_segment_node(SourceSegment& segment, std::string_view description, std::size_t node_count) {
+    require_row(description, segment.nodes.size(), node_count);
+    segment.nodes.push_back(read_node_reference());
+    segment.line_numbers.push_back(reader_.get_line_number());
+  }
+
+  /// Some tools fill every row with zeros up to the length of a weir's.
+  void reject_further_values(std::string_view description) {
+    while (reader_.has_number()) {
+      if (const double value = reader_.read_real("value"); value != 0)
+        reader_.throw_error(fmt::format("the value {} is one more than the row of {} has", value, description));
+    }
   }
 
   void parse_open_segment(std::size_t node_count) {
+    if (const std::int64_t number = reader_.has_number() ? reader_.read_integer("open segment type") : 0; number > 0)
+      reader_.throw_error(
+          fmt::format("open boundary type {} is unknown; the only one is 0, a specified elevation", number));
     SourceSegment& segment = mesh_.open_segments.emplace_back();
     for (std::size_t index = 0; index < node_count; ++index) {
-      require_row("open boundary node", index, node_count);
-      segment.nodes.push_back(read_node_reference());
-      segment.line_numbers.push_back(reader_.get_line_number());
+      read_segment_node(segment, "open boundary node", node_count);
+      reject_further_values("an open boundary");
     }
   }
 
   void parse_land_segment(std::size_t node_count) {
-    const std::int64_t type = reader_.has_number() ? reader_.read_integer("land segment type") : 0;
-    const std::optional<StructureKind> kind = find_structure_kind(type);
-    if (!kind && !is_wall(type)) ++mesh_.unsupported_segment_count;
+    const std::int64_t number = reader_.has_number() ? reader_.read_integer("land segment type") : 0;
+    const std::optional<BoundaryType> type = find_boundary_type(number);
+    const std::string description = fmt::format("boundary type {}", number);
+    if (!type) reader_.throw_error(description + " is unknown");
+    if (type->is_no_slip)
+      mesh_.add_warning(
+          reader_.get_line_number(),
+          description + " has no slip, but this model has no lateral viscosity, so the flow slips along it");
+    if (type->unsupported_name != nullptr && mesh_.unsupported_segment_error.empty()) {
+      mesh_.unsupported_segment_error =
+          InputError(mesh_.name, reader_.get_line_number(),
+                     fmt::format("{} is {}, which this model does not simulate", description, type->unsupported_name))
+              .what();
+    }
     SourceStructureSegment segment;
     for (std::size_t index = 0; index < node_count; ++index) {
-      require_row("land boundary node", index, node_count);
-      segment.nodes.push_back(read_node_reference());
-      segment.line_numbers.push_back(reader_.get_line_number());
-      if (is_internal_weir(type)) segment.partner_nodes.push_back(read_node_reference());
-      if (kind) segment.structures.push_back(parse_structure(*kind));
+      read_segment_node(segment, "land boundary node", node_count);
+      if (type->kind && Structure{*type->kind}.has_partner()) segment.partner_nodes.push_back(read_node_reference());
+      if (type->kind) segment.structures.push_back(parse_structure(*type->kind));
+      if (type->unsupported_name == nullptr) reject_further_values(description);
     }
-    if (kind) mesh_.structure_segments.push_back(std::move(segment));
+    if (type->kind) {
+      mesh_.structure_segments.push_back(std::move(segment));
+    } else if (type->unsupported_name == nullptr) {
+      mesh_.wall_segments.push_back(std::move(segment));
+    }
   }
 
   Structure parse_structure(StructureKind kind) {
@@ -162,7 +194,7 @@ class MeshParser {
     Structure structure{kind};
     if (kind == StructureKind::river) return structure;
     structure.crest = static_cast<float>(read_bounded_real("weir height", maximum_absolute_depth));
-    if (kind == StructureKind::internal_weir) structure.subcritical_coefficient = read_coefficient();
+    if (structure.has_partner()) structure.subcritical_coefficient = read_coefficient();
     structure.supercritical_coefficient = read_coefficient();
     return structure;
   }
@@ -174,6 +206,11 @@ class MeshParser {
 };
 
 }  // namespace
+
+void SourceMesh::add_warning(std::size_t line_number, const std::string& cause) {
+  if (std::ranges::none_of(warnings, [&](const std::string& warning) { return warning.ends_with(cause); }))
+    warnings.emplace_back(InputError(name, line_number, cause).what());
+}
 
 SourceMesh parse_mesh(std::string_view text, const std::string& name) {
   std::istringstream input{std::string(text)};

@@ -35,7 +35,7 @@ struct SourceSegment {
 
 struct SourceStructureSegment : SourceSegment {
   std::vector<std::uint32_t> partner_nodes;  ///< Behind an internal weir.
-  std::vector<Structure> structures;         ///< The values at each node, without `river` and `width`.
+  std::vector<Structure> structures;         ///< The values at each node, without `index` and `width`.
 };
 
 struct SourceMesh {
@@ -45,7 +45,12 @@ struct SourceMesh {
   std::vector<SourceElement> elements;
   std::vector<SourceSegment> open_segments;  ///< A boundary edge of no segment is a wall.
   std::vector<SourceStructureSegment> structure_segments;
-  std::size_t unsupported_segment_count = 0;  ///< Radiation boundaries, and weirs with pipes.
+  std::vector<SourceSegment> wall_segments;
+  std::string unsupported_segment_error;  ///< About the first segment that can be simulated only as a wall.
+  std::vector<std::string> warnings;
+
+  /// Keeps the first warning for each `cause`.
+  void add_warning(std::size_t line_number, const std::string& cause);
 };
 
 /// Parses an ADCIRC fort.14 or SCHISM hgrid.gr3 file. Throws InputError with the line number and the cause.

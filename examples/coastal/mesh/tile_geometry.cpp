@@ -51,7 +51,7 @@ struct SideWriter {
       if (neighbor.triangle == Neighbor::open_boundary) {
         get_side(neighbors, cell, side) = local_indices.size() + open_side_count;
         open_sides[open_side_count++] = {cell, shape};
-      } else if (neighbor.is_structure && entry < topology.cell_count) {
+      } else if (neighbor.is_structure) {
         structure_sides[structure_side_count++] = {cell, side, outside, 3 * source_triangle + side, shape};
       }
     }
@@ -99,6 +99,7 @@ std::uint64_t attach_structures(reprise::ReadWrite<StructureSide> sides, std::sp
   for (StructureSide& side : sides) {
     side.structure = std::ranges::lower_bound(structures, side.source_side, {}, &SourceStructure::side)->structure;
   }
+  std::ranges::stable_sort(sides, {}, &StructureSide::cell);
   return sides.size();
 }
 

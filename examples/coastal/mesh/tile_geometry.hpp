@@ -17,8 +17,8 @@ std::uint64_t build_tile(reprise::Write<std::uint32_t> thin_halo_sizes, reprise:
                          reprise::Read<std::uint32_t> halo_origins, std::uint32_t thin_halo_size,
                          std::span<const PatchGeometry> geometry, const PlanHeader& header);
 
-/// The task that completes the structure sides of a tile from the result of MeshPlan::list_structures(). Returns their
-/// count.
+/// The task that completes the structure sides of a tile from the result of MeshPlan::list_structures(), and orders
+/// them by cell. Returns their count.
 std::uint64_t attach_structures(reprise::ReadWrite<StructureSide> sides, std::span<const SourceStructure> structures);
 /// The task that fills a tile of MeshFields::donor_neighbors.
 void connect_structures(reprise::Write<NeighborBlock> donor_neighbors, reprise::Read<NeighborBlock> neighbors,

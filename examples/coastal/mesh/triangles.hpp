@@ -38,6 +38,7 @@ struct TriangleMesh {
   std::vector<Neighbors> neighbors;
   std::vector<SourceStructure> structures;  ///< Ordered by side. Only the unrefined mesh has them.
   StructureCounts structure_counts;
+  std::vector<std::string> warnings;
 
   [[nodiscard]] std::uint32_t get_triangle_count() const { return static_cast<std::uint32_t>(corners.size()); }
   [[nodiscard]] Corners get_corners(const NodeTriple& nodes) const {

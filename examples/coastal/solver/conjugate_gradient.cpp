@@ -180,7 +180,7 @@ ConjugateGradient::ConjugateGradient(reprise::Runtime& runtime, const MeshFields
   scalars_ = runtime.create_field<KrylovScalars>("krylov_scalars", mesh.tile_elements);
 }
 
-void ConjugateGradient::solve_system(reprise::Field<Equation> equations,
+void ConjugateGradient::solve_system(reprise::Field<Equation> equations, reprise::Field<NeighborBlock> neighbors,
                                      const std::function<void()>& on_first_iteration) {
   const reprise::Partition& cells = mesh_.cell_tiles;
   const reprise::Partition& blocks = mesh_.local_block_tiles;
@@ -193,7 +193,7 @@ void ConjugateGradient::solve_system(reprise::Field<Equation> equations,
                           mesh_.tile_count, scalars_[tiles], products_[0][cells], solution_[local], residuals_[local],
                           preconditioned_[local], directions_[local], direction_products_[local],
                           inverse_diagonal_[local], conductances_[blocks], equations[padded], mesh_.cells[cells],
-                          mesh_.neighbors[blocks], mesh_.thin_halo_sizes[tiles]));
+                          neighbors[blocks], mesh_.thin_halo_sizes[tiles]));
   on_first_iteration();
   for (int iteration = 0;; ++iteration) {
     if (iteration >= expected_iteration_count_) {
@@ -212,7 +212,7 @@ void ConjugateGradient::solve_system(reprise::Field<Equation> equations,
     const auto tile_sums = runtime_.launch_index_if<advance_iteration>(
         reprise::Predicate(sums, 1), mesh_.tile_count, scalars_[tiles], products_[1 - iteration % 2][cells],
         solution_[local], residuals_[local], preconditioned_[local], directions_[local], direction_products_[local],
-        inverse_diagonal_[local], conductances_[blocks], products[padded], mesh_.cells[cells], mesh_.neighbors[blocks],
+        inverse_diagonal_[local], conductances_[blocks], products[padded], mesh_.cells[cells], neighbors[blocks],
         mesh_.thin_halo_sizes[tiles], sums);
     sums = runtime_.reduce(reprise::Reduction::sum, tile_sums);
   }

@@ -32,7 +32,8 @@ class ConjugateGradient {
 
   /// Issues as many predicated iterations as the last system needed, and blocks only then. Throws std::runtime_error
   /// if it does not converge.
-  void solve_system(reprise::Field<Equation> equations, const std::function<void()>& on_first_iteration);
+  void solve_system(reprise::Field<Equation> equations, reprise::Field<NeighborBlock> neighbors,
+                    const std::function<void()>& on_first_iteration);
   /// For an index launch. A view is addressed by local index, and is valid in the tile and the first halo layer.
   [[nodiscard]] reprise::Access<double> get_solution() const { return solution_[local_tiles_]; }
 

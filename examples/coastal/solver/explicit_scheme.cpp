@@ -12,6 +12,7 @@
 #include "common/neighborhood.hpp"
 #include "solver/explicit_kernel.hpp"
 #include "solver/scheme.hpp"
+#include "solver/weirs.hpp"
 
 namespace coastal::solver {
 namespace {
@@ -45,11 +46,33 @@ bool has_wet_surroundings(std::size_t cell_count, Read<Flow> flow, Read<Cell> ce
   return std::ranges::any_of(open_sides, [&](const OpenSide& side) { return may_be_wet(boundary, cells[side.cell]); });
 }
 
+/// Corrects a substep that has treated `side` as a wall. `inside` is the cell's state before it. The face of a weir
+/// reflects only the water that does not pass.
+State apply_overflow(WorkBlock& block, const StructureSide& side, const State& inside, double volume) {
+  const std::size_t lane = side.cell % block_size;
+  const SideShape& shape = side.shape;
+  const double fall = volume * block.inverse_area[lane];
+  const double old_depth = get_edge_depth(block.elevation[lane], inside.bed);
+  const double depth = get_edge_depth(block.elevation[lane] -= fall, inside.bed);
+  const double normal = fall * (std::sqrt(gravity * get_edge_depth(inside.elevation, inside.bed)) +
+                                std::abs(get_normal_velocity(inside, shape)));
+  const double tangential =
+      std::max(fall, 0.0) * (inside.velocity_y * shape.normal_x - inside.velocity_x * shape.normal_y);
+  const double scale = depth > dry_depth ? 1 / depth : 0;
+  double& velocity_x = block.velocity_x[lane];
+  double& velocity_y = block.velocity_y[lane];
+  velocity_x = scale * (old_depth * velocity_x + normal * shape.normal_x + tangential * shape.normal_y) + 0.0;
+  velocity_y = scale * (old_depth * velocity_y + normal * shape.normal_y - tangential * shape.normal_x) + 0.0;
+  return {static_cast<float>(block.elevation[lane]), static_cast<float>(velocity_x), static_cast<float>(velocity_y),
+          inside.bed};
+}
+
 /// `flow` and `cells` are padded tiles.
-void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports,
-                      ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Cell> cells,
-                      Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<std::uint32_t> thin_halo_size,
-                      Read<OpenSide> open_sides, const Sources& step) {
+void advance_substeps_with_weirs(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports,
+                                 ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Cell> cells,
+                                 Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes,
+                                 Read<std::uint32_t> thin_halo_size, Read<OpenSide> open_sides, const Sources& step,
+                                 Read<StructureSide> structure_sides) {
   const std::size_t cell_count = next_flow.size();
   if (dry_step_count[0] != 0 && !has_wet_surroundings(cell_count, flow, cells, open_sides, step.forcing)) {
     if (dry_step_count[0] < settled_step_count) std::ranges::copy(flow.first(cell_count), next_flow.begin());
@@ -71,6 +94,13 @@ void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transp
       *ghost++ = create_open_ghost(states[side.cell], side.shape, boundary_elevation);
     advance_blocks({blocks.data(), count_blocks(counts[substep])}, neighbors.data(), shapes.data(), states, next,
                    transports, substep == 0, sources);
+    for (const StructureSide& side : structure_sides) {
+      if (side.cell >= counts[substep] || !is_active_weir(side)) continue;
+      const double volume = sources.duration * compute_explicit_overflow(Weir(side, states, cells, shapes));
+      if (volume == 0) continue;
+      next[side.cell] = apply_overflow(blocks[side.cell / block_size], side, states[side.cell], volume);
+      if (side.cell < cell_count) get_side(transports, side.cell, side.side) += volume;
+    }
     std::swap(states, next);
   }
   store_blocks(blocks.data(), next_flow);
@@ -79,6 +109,14 @@ void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transp
   }
   const auto has_transport = [](const SideBlock<double>& block) { return block != SideBlock<double>{}; };
   if (dry_step_count[0] != 0) dry_step_count[0] = std::ranges::any_of(transports, has_transport) ? 0 : 1;
+}
+
+void advance_substeps(Write<Flow> next_flow, ReadWrite<SideBlock<double>> transports,
+                      ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<Cell> cells,
+                      Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, Read<std::uint32_t> thin_halo_size,
+                      Read<OpenSide> open_sides, const Sources& step) {
+  advance_substeps_with_weirs(next_flow, transports, dry_step_count, flow, cells, neighbors, shapes, thin_halo_size,
+                              open_sides, step, {});
 }
 
 class ExplicitScheme final : public Scheme {
@@ -91,11 +129,11 @@ class ExplicitScheme final : public Scheme {
                     const std::function<void()>& on_first_iteration) override {
     const reprise::Partition& blocks = mesh_.local_block_tiles;
     const reprise::Partition& tiles = mesh_.tile_elements;
-    runtime_.launch_index<advance_substeps>(mesh_.tile_count, next_flow[mesh_.cell_tiles],
-                                            fields.transports[mesh_.block_tiles], mesh_.dry_step_counts[tiles],
-                                            fields.flow[fields.padded_tiles], mesh_.get_padded_cells(),
-                                            mesh_.neighbors[blocks], mesh_.shapes[blocks], mesh_.thin_halo_sizes[tiles],
-                                            mesh_.open_sides[mesh_.open_side_tiles], sources);
+    launch_with_weirs<advance_substeps, advance_substeps_with_weirs>(
+        runtime_, mesh_, next_flow[mesh_.cell_tiles], fields.transports[mesh_.block_tiles],
+        mesh_.dry_step_counts[tiles], fields.flow[fields.padded_tiles], mesh_.get_padded_cells(),
+        mesh_.neighbors[blocks], mesh_.shapes[blocks], mesh_.thin_halo_sizes[tiles],
+        mesh_.open_sides[mesh_.open_side_tiles], sources);
     on_first_iteration();
     std::swap(fields.flow, next_flow);
   }

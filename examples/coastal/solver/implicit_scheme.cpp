@@ -10,6 +10,7 @@
 #include "common/vectorize.hpp"
 #include "solver/conjugate_gradient.hpp"
 #include "solver/scheme.hpp"
+#include "solver/weirs.hpp"
 
 namespace coastal::solver {
 namespace {
@@ -133,6 +134,27 @@ void assemble_system(Write<Equation> equations, Write<SideBlock<double>> transpo
   }
 }
 
+void assemble_system_with_weirs(Write<Equation> equations, Write<SideBlock<double>> transports, Read<Flow> flow,
+                                Read<Cell> cells, Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes,
+                                const Sources& sources, Read<StructureSide> sides) {
+  assemble_system(equations, transports, flow, cells, neighbors, shapes, sources);
+  for (const StructureSide& side : sides) {
+    if (side.cell >= equations.size() || !is_active_weir(side)) continue;
+    const auto [discharge, conductance] = compute_implicit_overflow(Weir(side, flow, cells, shapes), sources.duration);
+    equations[side.cell].right_side -= get_side(transports, side.cell, side.side) = discharge * sources.duration;
+    equations[side.cell].conductances[side.side] = static_cast<float>(conductance * sources.duration);
+  }
+}
+
+/// In the linear system, an internal weir joins its cells, and an external one is like the open boundary.
+void connect_weirs(Write<NeighborBlock> coupled_neighbors, Read<NeighborBlock> neighbors, Read<StructureSide> sides) {
+  std::ranges::copy(neighbors, coupled_neighbors.begin());
+  for (const StructureSide& side : sides) {
+    get_side(coupled_neighbors, side.cell, side.side) =
+        side.structure.kind == StructureKind::external_weir ? UINT32_MAX : side.partner;
+  }
+}
+
 /// Adds the implicit part to the transports, and finds the fraction of its outflow that each cell can supply.
 void correct_transports(Write<double> supply_fractions, ReadWrite<SideBlock<double>> transports,
                         Read<double> increments, Read<Equation> equations, Read<Flow> flow, Read<Cell> cells,
@@ -194,16 +216,31 @@ COASTAL_VECTORIZED void update_block(const Stencil& __restrict stencil, const Si
   }
 }
 
-void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, ReadWrite<std::uint32_t> dry_step_count,
-                 Read<Flow> flow, Read<double> increments, Read<double> fractions, Read<Cell> cells, Read<float> sizes,
-                 Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, const Sources& sources) {
+/// The stencil has a weir as a wall, which damps the normal velocity towards zero. Returns the difference of elevation
+/// whose pressure makes that the velocity of `transport` instead.
+double compute_face_difference(double transport, double depth, double length, double cell_size, double duration) {
+  if (depth <= dry_depth) return 0;
+  const double celerity = std::sqrt(gravity * depth);
+  const double velocity = std::clamp(transport / (duration * length * depth), -celerity, celerity);
+  return -4 * velocity * compute_damping(cell_size, depth, duration) / (gravity * duration * depth);
+}
+
+/// `sides` are ordered by cell.
+void update_flow_with_weirs(Write<Flow> next, ReadWrite<SideBlock<double>> transports,
+                            ReadWrite<std::uint32_t> dry_step_count, Read<Flow> flow, Read<double> increments,
+                            Read<double> fractions, Read<Cell> cells, Read<float> sizes, Read<NeighborBlock> neighbors,
+                            Read<ShapeBlock> shapes, const Sources& sources, Read<StructureSide> sides) {
+  auto weir = sides.begin();
   const Neighborhood<double> all_increments{increments};
   const Neighborhood<double> all_fractions{fractions, 1};
   Stencil stencil;
   alignas(64) SideBlock<double> differences;
+  SideBlock<double> unlimited_transports;
   for (std::size_t block = 0; block < transports.size(); ++block) {
     stencil.load_block(block, next.size(), {flow, {sources.forcing.end_elevation}}, {cells, open_boundary_cell},
                        neighbors, shapes);
+    const auto has_weir = [&] { return weir != sides.end() && weir->cell < stencil.first_cell + stencil.cell_count; };
+    if (has_weir()) unlimited_transports = transports[block];
     stencil.visit_sides([&](std::size_t lane, std::size_t side, std::uint32_t neighbor) {
       const std::uint32_t cell = block * block_size + lane;
       differences[side][lane] = all_increments[neighbor] - increments[cell];
@@ -211,9 +248,29 @@ void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, Read
       transport *= all_fractions[get_donor(cell, neighbor, transport)];
       if (neighbor >= next.size() && transport != 0) dry_step_count[0] = 0;
     });
+    for (; has_weir(); ++weir) {
+      const auto& [cell, side, partner, source_side, shape, structure] = *weir;
+      const std::size_t lane = cell % block_size;
+      const std::uint32_t donor = get_donor(cell, partner, unlimited_transports[side][lane]);
+      // The linearized flow may have reversed.
+      const bool is_possible = (partner != cell || unlimited_transports[side][lane] > 0) &&
+                               flow[donor].elevation > Weir(*weir, flow, cells, shapes).crest;
+      const double transport = transports[block][side][lane] =
+          is_possible ? unlimited_transports[side][lane] * fractions[donor] : 0;
+      differences[side][lane] = compute_face_difference(transport, get_depth(flow[cell], cells[cell]), shape.length,
+                                                        sizes[cell], sources.duration);
+      if (transport != 0) dry_step_count[0] = 0;
+    }
     update_block(stencil, differences, transports[block], &sizes[stencil.first_cell], sources,
                  &next[stencil.first_cell]);
   }
+}
+
+void update_flow(Write<Flow> next, ReadWrite<SideBlock<double>> transports, ReadWrite<std::uint32_t> dry_step_count,
+                 Read<Flow> flow, Read<double> increments, Read<double> fractions, Read<Cell> cells, Read<float> sizes,
+                 Read<NeighborBlock> neighbors, Read<ShapeBlock> shapes, const Sources& sources) {
+  update_flow_with_weirs(next, transports, dry_step_count, flow, increments, fractions, cells, sizes, neighbors, shapes,
+                         sources, {});
 }
 
 class ImplicitScheme final : public Scheme {
@@ -223,7 +280,14 @@ class ImplicitScheme final : public Scheme {
         mesh_(mesh),
         linear_solver_(runtime, mesh),
         equations_(runtime.create_field<Equation>("equations", mesh.deep_ghost_tiles)),
-        supply_fractions_(runtime.create_field<double>("supply_fractions", mesh.thin_ghost_tiles)) {}
+        supply_fractions_(runtime.create_field<double>("supply_fractions", mesh.thin_ghost_tiles)),
+        coupled_neighbors_(mesh.neighbors) {
+    if (mesh.structure_counts.weir_count == 0) return;
+    const reprise::Partition& blocks = mesh.local_block_tiles;
+    coupled_neighbors_ = runtime.create_field<NeighborBlock>("coupled_neighbors", blocks);
+    runtime.launch_index<connect_weirs>(mesh.tile_count, coupled_neighbors_[blocks], mesh.neighbors[blocks],
+                                        mesh.structure_sides[mesh.structure_tiles]);
+  }
 
   [[nodiscard]] double get_wave_courant_number() const override { return wave_courant_number; }
 
@@ -235,16 +299,17 @@ class ImplicitScheme final : public Scheme {
     const auto flow = fields.flow[fields.padded_tiles];
     const auto neighbors = mesh_.neighbors[mesh_.local_block_tiles];
     const auto shapes = mesh_.shapes[mesh_.local_block_tiles];
-    runtime_.launch_index<assemble_system>(mesh_.tile_count, equations_[cells], fields.transports[blocks], flow,
-                                           mesh_.get_padded_cells(), neighbors, shapes, sources);
-    linear_solver_.solve_system(equations_, on_first_iteration);
+    launch_with_weirs<assemble_system, assemble_system_with_weirs>(
+        runtime_, mesh_, equations_[cells], fields.transports[blocks], flow, mesh_.get_padded_cells(), neighbors,
+        shapes, sources);
+    linear_solver_.solve_system(equations_, coupled_neighbors_, on_first_iteration);
     runtime_.launch_index<correct_transports>(mesh_.tile_count, supply_fractions_[cells], fields.transports[blocks],
                                               linear_solver_.get_solution(), equations_[cells], fields.flow[cells],
-                                              mesh_.cells[cells], neighbors);
-    runtime_.launch_index<update_flow>(mesh_.tile_count, next_flow[cells], fields.transports[blocks],
-                                       mesh_.dry_step_counts[tiles], flow, linear_solver_.get_solution(),
-                                       supply_fractions_[fields.padded_tiles], mesh_.get_padded_cells(),
-                                       mesh_.cell_sizes[cells], neighbors, shapes, sources);
+                                              mesh_.cells[cells], coupled_neighbors_[mesh_.local_block_tiles]);
+    launch_with_weirs<update_flow, update_flow_with_weirs>(
+        runtime_, mesh_, next_flow[cells], fields.transports[blocks], mesh_.dry_step_counts[tiles], flow,
+        linear_solver_.get_solution(), supply_fractions_[fields.padded_tiles], mesh_.get_padded_cells(),
+        mesh_.cell_sizes[cells], neighbors, shapes, sources);
     std::swap(fields.flow, next_flow);
   }
 
@@ -254,6 +319,7 @@ class ImplicitScheme final : public Scheme {
   ConjugateGradient linear_solver_;
   reprise::Field<Equation> equations_;
   reprise::Field<double> supply_fractions_;
+  reprise::Field<NeighborBlock> coupled_neighbors_;
 };
 
 }  // namespace

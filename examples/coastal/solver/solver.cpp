@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "solver/rivers.hpp"
 #include "solver/scheme.hpp"
 
 namespace coastal::solver {
@@ -22,7 +23,8 @@ const reprise::Partition& get_flow_tiles(const MeshFields& mesh, Method method) 
 }  // namespace
 
 Solver::Solver(reprise::Runtime& runtime, const MeshFields& mesh, const Options& options)
-    : mesh_(mesh),
+    : runtime_(runtime),
+      mesh_(mesh),
       friction_(options.friction),
       fields_{runtime.create_field<Flow>("flow_0", get_flow_tiles(mesh, options.method)),
               runtime.create_field<SideBlock<double>>("transports", mesh.block_tiles),
@@ -33,7 +35,6 @@ Solver::Solver(reprise::Runtime& runtime, const MeshFields& mesh, const Options&
       step_control_(runtime, mesh, scheme_->get_wave_courant_number(), options.cfl_interval) {
   runtime.launch_index<initialize_flow>(mesh.tile_count, mesh.cells[mesh.cell_tiles], fields_.flow[mesh.cell_tiles],
                                         options.initial_elevation);
-  if (mesh.structure_tiles.get_element_count() > 0) structures_.emplace(runtime, mesh);
 }
 
 Solver::~Solver() = default;
@@ -48,7 +49,7 @@ double Solver::choose_step_duration(std::uint64_t step, double boundary_elevatio
 void Solver::advance_step(double duration, const Forcing& forcing, std::span<const double> discharges,
                           const std::function<void()>& on_first_iteration) {
   scheme_->advance_flow(fields_, next_flow_, {duration, friction_, forcing}, on_first_iteration);
-  if (structures_) structures_->exchange_water(fields_, duration, discharges);
+  if (!discharges.empty()) add_river_water(runtime_, mesh_, fields_, duration, discharges);
   fields_.time += duration;
 }
 

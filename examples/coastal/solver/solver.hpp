@@ -4,11 +4,10 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
-#include <optional>
+#include <span>
 
 #include "common/fields.hpp"
 #include "solver/step_control.hpp"
-#include "solver/structures.hpp"
 
 namespace coastal::solver {
 
@@ -50,13 +49,13 @@ class Solver {
   void set_time(double time) { fields_.time = time; }
 
  private:
+  reprise::Runtime& runtime_;
   const MeshFields& mesh_;
   Friction friction_;
   FlowFields fields_;
   reprise::Field<Flow> next_flow_;
   std::unique_ptr<Scheme> scheme_;
   StepControl step_control_;
-  std::optional<Structures> structures_;
 };
 
 }  // namespace coastal::solver

@@ -102,6 +102,8 @@ struct RunDescription {
   Progress progress;
   std::uint64_t cell_count = 0;  ///< 0 for a Zarr store.
   std::uint64_t needs_tracer_step = 0;
+  std::uint64_t series_column_count = 0;
+  std::uint64_t first_series_step = 0;
 };
 
 RunDescription describe_run(std::string_view path) {
@@ -113,8 +115,22 @@ RunDescription describe_run(std::string_view path) {
     throw InputError(fmt::format("{} is neither a Zarr store nor a usable run directory: {}", path, error.what()));
   }
   const auto& sizes = opened_run->cells->tile_sizes;
+  const std::vector<double> rows = opened_run->read_series();
   return {opened_run->progress, std::accumulate(sizes.begin(), sizes.end(), std::uint64_t{0}) / sizeof(Cell),
-          opened_run->transports != nullptr ? 1U : 0U};
+          opened_run->transports != nullptr ? 1U : 0U, rows.empty() ? 0 : opened_run->get_series_column_count(),
+          rows.empty() ? 0 : static_cast<std::uint64_t>(rows[0])};
+}
+
+/// Requires `opened_run_mutex`. `time` is that of the state which describe_run() found.
+void reopen_run(std::string_view path, double time) {
+  if (!opened_run || opened_run->path != path) opened_run = std::make_unique<OpenedRun>(path);
+  if (opened_run->progress.time != time) throw InputError(fmt::format("{} changed while it was read", path));
+}
+
+std::vector<double> import_series(std::string_view path, double time) {
+  const std::scoped_lock lock(opened_run_mutex);
+  reopen_run(path, time);
+  return opened_run->read_series();
 }
 
 /// A tile of the new run.
@@ -164,8 +180,7 @@ std::uint64_t import_tile(Write<Flow> flow, Write<TracerMasses> masses, Write<Si
   const TriangleIndex index(destination.triangles);
   const Box box(nodes);
   const std::scoped_lock lock(opened_run_mutex);
-  if (!opened_run || opened_run->path != path) opened_run = std::make_unique<OpenedRun>(path);
-  if (opened_run->progress.time != time) throw InputError(fmt::format("{} changed while it was read", path));
+  reopen_run(path, time);
   std::size_t count = 0;
   for (std::size_t tile = 0; tile < opened_run->tile_count; ++tile) {
     if (box.overlaps_box(opened_run->boxes[tile])) count += copy_cells(*opened_run, tile, index, destination);
@@ -192,9 +207,10 @@ std::optional<LoadedRun> load_run(reprise::Runtime& runtime, const MeshFields& m
         fields.flow.transports[mesh.block_tiles[tile]], mesh.cells[cells], mesh.nodes[mesh.node_tiles[tile]],
         mesh.patch_corners[mesh.all_patch_corners], mesh.cell_origins[cells], path, run.progress.time));
   }
+  const auto series = runtime.launch_at<import_series>(reprise::Placement{}, path, run.progress.time);
   runtime.wait(runtime.reduce(reprise::Reduction::sum, counts));
   runtime.request_checkpoint();  // A recovery then does not need the directory.
-  return LoadedRun{run.progress, run.needs_tracer_step != 0};
+  return LoadedRun{run.progress, run.needs_tracer_step != 0, series, run.series_column_count, run.first_series_step};
 }
 
 }  // namespace coastal::state

@@ -36,7 +36,7 @@ struct Sample {
 
 /// The row length depends on the stations, and there are 1,001 rows that start with step, time and volume.
 Sample find_last_sample(const std::vector<double>& series) {
-  constexpr std::size_t row_count = 1001;
+  constexpr std::size_t row_count = diagnostics::series_row_count;
   if (series.size() % row_count != 0 || series.size() < 3 * row_count) throw_no_state();
   Sample sample;
   for (std::size_t index = 0; index < series.size(); index += series.size() / row_count) {
@@ -96,6 +96,9 @@ void SavedRun::find_state() {
   origins = get_field("cell_origins");
   flow = get_field("flow_" + std::to_string(record.flow_level));
   masses = get_field("tracer_masses_" + std::to_string(record.mass_level));
+  next_flow_ = get_field("flow_" + std::to_string(1 - record.flow_level));
+  next_masses_ = get_field("tracer_masses_" + std::to_string(1 - record.mass_level));
+  series_ = get_field("time_series");
   tile_count = cells->tile_sizes.size();
   if (std::exchange(control.is_next_pending, 0) == 0) return;
   control.next.duration = std::numeric_limits<double>::infinity();
@@ -123,7 +126,8 @@ void SavedRun::find_state_of_version_0_2() {
   tile_count = clocks->tile_sizes.size();
 
   const Clock clock = read_tile<Clock>(clocks, 0).at(0);
-  const Sample sample = find_last_sample(read_tile<double>(get_field(field_count - 1), 0));
+  series_ = get_field(field_count - 1);
+  const Sample sample = find_last_sample(read_tile<double>(series_, 0));
   progress.time = clock.time;
   progress.step = count_steps_by_position(checkpoint_, field_count, tile_count, sample.step);
   const double elapsed_steps = (clock.time - sample.time) / clock.step_duration;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "diagnostics/diagnostics.hpp"
 #include "state/state.hpp"
 
 namespace coastal::state {
@@ -23,6 +24,10 @@ class SavedRun {
     return values;
   }
 
+  /// The rows of the current file of the time series that precede `progress.step`.
+  [[nodiscard]] std::vector<double> read_series() const;
+  [[nodiscard]] std::size_t get_series_column_count() const;
+
   Progress progress;
   std::size_t tile_count = 0;
   const reprise::SavedField *cells = nullptr, *nodes = nullptr, *patch_corners = nullptr, *flow = nullptr,
@@ -34,8 +39,12 @@ class SavedRun {
  private:
   void find_state();
   void find_state_of_version_0_2();
+  /// The totals of the newest samples, which are still futures, oldest first.
+  [[nodiscard]] std::vector<diagnostics::Totals> read_pending_totals() const;
+  [[nodiscard]] bool are_totals_of_next_step(const diagnostics::Totals& totals) const;
 
   reprise::SavedCheckpoint checkpoint_;
+  const reprise::SavedField *series_ = nullptr, *next_flow_ = nullptr, *next_masses_ = nullptr;
 };
 
 }  // namespace coastal::state

@@ -43,6 +43,11 @@ struct LoadedRun {
   Progress progress;
   /// The masses are those before the last step, and the transports are loaded too.
   bool needs_tracer_step = false;
+  /// The rows of the time series from `first_series_step` to before `progress.step`, which the run may not have
+  /// written.
+  reprise::Future<std::vector<double>> series{};
+  std::uint64_t series_column_count = 0;  ///< 0 if there is no such row.
+  std::uint64_t first_series_step = 0;
 };
 /// As load_store(), for the newest checkpoint of a run directory. Returns nothing if `path` is a Zarr store.
 std::optional<LoadedRun> load_run(reprise::Runtime& runtime, const MeshFields& mesh, const StateFields& fields,

@@ -1,0 +1,153 @@
+// A note declares something if it is a key with a value, such as "Units: feet". Any other note can only mention it.
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+
+#include "io/dates.hpp"
+#include "io/forcing_table.hpp"
+
+namespace coastal::io {
+namespace {
+
+std::vector<std::string> split_words(const std::string& text) {
+  std::vector<std::string> words =
+      absl::StrSplit(join_unit_words(text), absl::ByAnyChar(" \t,;|=\"'#!()[]"), absl::SkipEmpty());
+  for (std::string& word : words) word.erase(word.find_last_not_of(".:") + 1);
+  std::erase(words, "");
+  return words;
+}
+
+class NoteReader {
+ public:
+  NoteReader(ForcingTable& table, bool has_local_zone)
+      : table_(table),
+        times_(*table.find_column(Quantity::time)),
+        has_dates_(!is_number(times_.entries[0].text)),
+        has_local_zone_(has_local_zone) {}
+
+  void apply_declaration(const Entry& note) {
+    const std::size_t separator = note.text.find_first_of(":=,;\t");
+    if (separator == std::string::npos) return;
+    const std::string key = normalize_name(note.text.substr(0, separator));
+    std::string value = note.text.substr(separator + 1);
+    std::erase(value, '"');
+    for (const auto part : absl::StrSplit(value, absl::ByAnyChar(",;\t"))) {
+      const std::string text = strip_unit(std::string(part));
+      if (text.empty()) continue;
+      if (key == "unit" || key == "units") declare_unit(note, text);
+      if ((key == "timezone" || key == "tz") && has_dates_) declare_zone(note, text);
+    }
+  }
+
+  void refuse_mentions(const Entry& note) const {
+    std::string previous_word;
+    for (const std::string& word : split_words(note.text)) {
+      const std::string phrase = normalize_name(previous_word + word);
+      // A measure such as "6 minute" or "33 ft" says nothing about the columns.
+      if (!is_number(previous_word) && normalize_name(word) != "in") {
+        refuse_unit(note, word, contains_word("englishunits imperialunits", phrase));
+        if (const std::size_t index = word.find_last_of("_:"); index < word.size() - 1)
+          refuse_unit(note, word.substr(index + 1), false);
+      }
+      if (has_dates_ && times_.unit.empty() && !has_local_zone_ && is_zone_name(word) &&
+          !contains_word("utc gmt z", normalize_name(word)) && absl::ascii_isalpha(word[0]) &&
+          !has_own_zone(times_.entries[0].text)) {
+        table_.throw_error(note.line_number,
+                           "the text mentions the time zone {}, but column {} has none; add it in brackets, or pass "
+                           "--time-zone",
+                           quote_text(word), quote_text(times_.title));
+      }
+      previous_word = word;
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_numeric(const Column& column) const { return &column != &times_ || !has_dates_; }
+
+  void declare_unit(const Entry& note, const std::string& unit) {
+    if (has_dates_ && is_zone_name(unit)) return declare_zone(note, unit);
+    bool is_used = false;
+    bool is_needed = false;
+    for (Column& column : table_.columns) {
+      if (!is_numeric(column)) continue;
+      is_needed |= column.unit.empty() && &column != &times_;
+      const Dimension dimension = get_dimension(column.quantity);
+      const std::optional<double> factor = find_unit_factor(dimension, unit);
+      if (!factor) continue;
+      is_used = true;
+      if (column.unit.empty()) column.unit = unit;
+      if (factor != find_unit_factor(dimension, column.unit)) {
+        table_.throw_error(note.line_number, "the unit {} contradicts the unit {} of column {}", quote_text(unit),
+                           quote_text(column.unit), quote_text(column.title));
+      }
+    }
+    if (is_needed && !is_used) {
+      table_.throw_error(note.line_number,
+                         "{} is not a unit of any column; write each unit in brackets after its column's name",
+                         quote_text(unit));
+    }
+  }
+
+  void declare_zone(const Entry& note, const std::string& zone) {
+    if (is_zone_name(times_.unit)) {
+      const auto convert_date = [&](const std::string& name) {
+        return parse_dates(std::span(times_.entries).first(1), table_.name, {name});
+      };
+      if (zone == times_.unit ||
+          (is_complete_zone(zone) && is_complete_zone(times_.unit) && convert_date(zone) == convert_date(times_.unit)))
+        return;
+      table_.throw_error(note.line_number, "the time zone {} differs from that of column {}", quote_text(zone),
+                         quote_text(times_.title));
+    }
+    if (!is_zone_name(zone)) table_.throw_error(note.line_number, "unknown time zone {}", quote_text(zone));
+    times_.unit = strip_unit(times_.unit + ' ' + zone);
+  }
+
+  void refuse_unit(const Entry& note, const std::string& word, bool is_unit_system) const {
+    for (const Column& column : table_.columns) {
+      if (!is_numeric(column) || !column.unit.empty()) continue;
+      const Dimension dimension = get_dimension(column.quantity);
+      if (is_unit_system ? dimension == Dimension::time || dimension == Dimension::angle
+                         : find_unit_factor(dimension, word).value_or(1) == 1 || !absl::ascii_isalpha(word[0]))
+        continue;
+      table_.throw_error(
+          note.line_number,
+          "the text mentions the unit {}, but column {} has none; name it in a header, as in \"{} ({})\"",
+          quote_text(word), quote_text(column.title), column.title, get_model_unit(dimension));
+    }
+  }
+
+  ForcingTable& table_;
+  Column& times_;
+  bool has_dates_;
+  bool has_local_zone_;
+};
+
+}  // namespace
+
+std::vector<double> apply_notes(ForcingTable& table, bool has_local_zone) {
+  NoteReader reader(table, has_local_zone);
+  for (const Entry& note : table.notes) reader.apply_declaration(note);
+  std::vector<double> fill_values;
+  bool needs_datum_warning = table.find_column(Quantity::elevation) != nullptr;
+  for (const Entry& note : table.notes) {
+    reader.refuse_mentions(note);
+    bool is_about_fill = false;
+    for (const std::string& word : split_words(note.text)) {
+      const std::string name = normalize_name(word);
+      const std::optional<double> number = parse_real(word);
+      if (number && is_about_fill) fill_values.push_back(*number);
+      is_about_fill = contains_word("missing missingvalue fill fillvalue nodata nodatavalue null", name) ||
+                      (is_about_fill && (number || contains_word("value values data code flag is are as or", name)));
+      if (name == "datum" && std::exchange(needs_datum_warning, false)) {
+        table.warnings.push_back(fmt::format(
+            "line {} names a datum; the levels are used unchanged, so the mesh's depths must refer to the same one",
+            note.line_number));
+      }
+    }
+  }
+  return fill_values;
+}
+
+}  // namespace coastal::io

@@ -1,0 +1,183 @@
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <utility>
+
+#include "io/forcing_table.hpp"
+
+namespace coastal::io {
+namespace {
+
+using enum Quantity;
+
+bool has_title(const ForcingTable& table, std::string_view title) {
+  return std::ranges::count(table.columns, title, &Column::title) != 0;
+}
+
+bool has_number(const Column& column) { return std::ranges::any_of(column.entries, is_number, &Entry::text); }
+
+/// Times are UTC, and years before 1999 have two digits. Every station has a TIDE column, in feet, and few measure it.
+void apply_ndbc_conventions(ForcingTable& table) {
+  Column& years = *table.find_column(date_part);
+  years.unit = "UTC";
+  for (Entry& year : years.entries) year.text.insert(0, year.text.size() == 2 ? "19" : "");
+  for (Column& column : table.columns) {
+    if (column.quantity == unknown) column.quantity = unused;
+    if (column.title != "TIDE") continue;
+    if (column.unit.empty()) column.unit = "ft";
+    const auto is_missing = [](const Entry& entry) { return entry.text == "MM" || parse_real(entry.text) == 99; };
+    if (std::ranges::all_of(column.entries, is_missing)) column.quantity = unused;
+  }
+}
+
+/// Zone codes are those of the United States. A daily mean belongs to the noon of the site's local day.
+void apply_usgs_conventions(ForcingTable& table) {
+  static const std::map<std::string, int> offsets{{"AST", -4}, {"EST", -5},  {"EDT", -4},  {"CST", -6},
+                                                  {"CDT", -5}, {"MST", -7},  {"MDT", -6},  {"PST", -8},
+                                                  {"PDT", -7}, {"AKST", -9}, {"AKDT", -8}, {"HST", -10}};
+  if (Column* zones = table.find_column(time_zone)) {
+    for (Entry& zone : zones->entries) {
+      if (offsets.contains(zone.text)) zone.text = fmt::format("UTC{}", offsets.at(zone.text));
+    }
+  } else if (Column* times = table.find_column(time)) {
+    times->unit = "local time";
+    for (Entry& entry : times->entries) entry.text += entry.text.find(':') == std::string::npos ? " 12:00" : "";
+  }
+}
+
+/// Times are UTC. A flag may follow a value: M for improbable, N for null and T for interpolated.
+void apply_bodc_conventions(ForcingTable& table) {
+  for (Column& column : table.columns) {
+    if (column.quantity == time && column.unit.empty()) column.unit = "UTC";
+    if (column.quantity != elevation) continue;
+    for (auto& [line_number, text] : column.entries) {
+      if (text.ends_with('T')) text.pop_back();
+      if (text.ends_with('M') || text.ends_with('N')) text = fmt::format("with flag {}", text.back());
+    }
+  }
+}
+
+void join_date_parts(ForcingTable& table) {
+  Column* joined = table.find_column(date_part);
+  if (joined == nullptr) return;
+  constexpr std::string_view separators = "-- ::";
+  joined->quantity = date;
+  std::size_t count = 0;
+  for (Column* part = nullptr; count < separators.size() && (part = table.find_column(date_part)) != nullptr; ++count) {
+    for (std::size_t row = 0; row < part->entries.size(); ++row)
+      joined->entries[row].text += separators[count] + part->entries[row].text;
+    *part = {"", unused};
+  }
+  for (Entry& entry : joined->entries) entry.text += count == 3 ? ":00" : "";
+}
+
+void join_date_and_time(ForcingTable& table) {
+  Column* dates = table.find_column(date);
+  Column* times = table.find_column(time);
+  if (dates == nullptr) return;
+  if (times == nullptr) {
+    dates->quantity = time;
+    return;
+  }
+  if (is_number(times->entries[0].text)) {
+    table.throw_error(
+        table.header_line_number,
+        "column {} may count from midnight or from the start of the run; write it as hh:mm, or remove column {}",
+        quote_text(times->title), quote_text(dates->title));
+  }
+  dates->quantity = unused;
+  if (times->entries[0].text.find(':') > 2) return;
+  for (std::size_t row = 0; row < times->entries.size(); ++row)
+    times->entries[row].text.insert(0, dates->entries[row].text + ' ');
+  if (dates->unit != times->unit) times->unit = strip_unit(dates->unit + ' ' + times->unit);
+  dates->title.clear();
+}
+
+/// Moves a column of zones into the times, and one of units into the notes.
+void join_annotations(ForcingTable& table) {
+  if (Column* zones = table.find_column(time_zone)) {
+    for (std::size_t row = 0; Entry & entry : table.find_column(time)->entries) {
+      if (zones->entries[row].text.empty()) table.throw_error(entry.line_number, "missing {}", zones->title);
+      entry.text += ' ' + zones->entries[row++].text;
+    }
+    *zones = {"", unused};
+  }
+  while (Column* units = table.find_column(unit)) {
+    const auto repetitions = std::ranges::unique(units->entries, {}, &Entry::text);
+    for (const Entry& entry : std::span(units->entries.begin(), repetitions.begin()))
+      table.notes.push_back({entry.line_number, "unit: " + entry.text});
+    *units = {"", unused};
+  }
+}
+
+/// CO-OPS replaces preliminary levels with verified ones some weeks later. Predictions count only without either.
+void select_elevation(ForcingTable& table) {
+  Column* levels = table.find_column(elevation);
+  if (Column* preliminary = table.find_column(preliminary_elevation); levels != nullptr && preliminary != nullptr) {
+    for (std::size_t row = 0; row < levels->entries.size(); ++row) {
+      if (!is_number(levels->entries[row].text) && levels->unit == preliminary->unit) {
+        levels->entries[row] = preliminary->entries[row];
+        preliminary->title.clear();
+      }
+    }
+  }
+  for (const Quantity substitute : {preliminary_elevation, predicted_elevation}) {
+    const Quantity quantity = table.find_column(elevation) == nullptr ? elevation : unused;
+    for (Column& column : table.columns) column.quantity = column.quantity == substitute ? quantity : column.quantity;
+  }
+}
+
+/// CO-OPS repeats the direction as a compass point. Components take precedence over speed and direction.
+void select_wind(ForcingTable& table) {
+  const bool has_components = table.find_column(wind_x) != nullptr && table.find_column(wind_y) != nullptr;
+  const bool is_repeated = std::ranges::count(table.columns, wind_direction, &Column::quantity) > 1;
+  for (Column& column : table.columns) {
+    if (column.quantity != wind_speed && column.quantity != wind_direction) continue;
+    if (has_components || (column.quantity == wind_direction && is_repeated && !has_number(column)))
+      column.quantity = unused;
+  }
+}
+
+/// An unknown column is refused where it may be the misspelled name of an absent one.
+void remove_other_columns(ForcingTable& table) {
+  const bool has_wind = table.find_column(wind_x) != nullptr || table.find_column(wind_speed) != nullptr;
+  const bool has_elevation = table.find_column(elevation) != nullptr;
+  std::vector<std::string> titles;
+  for (const Column& column : table.columns) {
+    const bool is_wind = absl::AsciiStrToLower(column.title).find("wind") != std::string::npos;
+    if (column.quantity == unknown && (is_wind ? !has_wind : !has_elevation))
+      table.throw_error(table.header_line_number, "unknown column {}; {}", quote_text(column.title), expected_columns);
+    if (column.quantity < time && !column.title.empty()) titles.push_back(column.title);
+  }
+  if (!titles.empty()) table.warnings.push_back(fmt::format("ignoring the columns {}", titles));
+  std::erase_if(table.columns, [](const Column& column) { return column.quantity < time; });
+}
+
+}  // namespace
+
+void select_columns(ForcingTable& table) {
+  if (table.find_column(date_part) != nullptr && has_title(table, "WSPD")) apply_ndbc_conventions(table);
+  if (has_title(table, "agency_cd")) apply_usgs_conventions(table);
+  if (const Column* levels = table.find_column(elevation); levels != nullptr && levels->title.starts_with("ASLV"))
+    apply_bodc_conventions(table);
+  join_date_parts(table);
+  join_date_and_time(table);
+  if (Column* other_dates = table.find_column(date)) other_dates->quantity = time;
+  join_annotations(table);
+  select_elevation(table);
+  select_wind(table);
+  remove_other_columns(table);
+  std::ranges::stable_sort(table.columns, {}, &Column::quantity);
+  if (const auto pair = std::ranges::adjacent_find(table.columns, {}, &Column::quantity); pair != table.columns.end()) {
+    table.throw_error(table.header_line_number, "columns {} and {} hold the same quantity", quote_text(pair[0].title),
+                      quote_text(pair[1].title));
+  }
+  const auto has_column = [&](Quantity quantity) { return table.find_column(quantity) != nullptr; };
+  if (has_column(wind_x) != has_column(wind_y) || has_column(wind_speed) != has_column(wind_direction))
+    table.throw_error(table.header_line_number, "the wind needs two columns; {}", expected_columns);
+}
+
+}  // namespace coastal::io

@@ -1,0 +1,206 @@
+#include "io/forcing_table.hpp"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace coastal::io {
+namespace {
+
+using enum Quantity;
+
+/// A comment starts the line or follows a blank, so that a spreadsheet's #N/A is a value.
+std::size_t find_comment(const std::string& line) {
+  if (line.starts_with('#') || line.starts_with('!')) return 0;
+  const std::size_t last_quote = line.rfind('"');
+  const std::size_t begin = last_quote == std::string::npos ? 0 : last_quote;
+  return std::min({line.find(" #", begin), line.find(" !", begin), line.size()});
+}
+
+std::vector<std::string> split_values(const std::string& line, char delimiter) {
+  return split_fields(line.substr(0, find_comment(line)), delimiter);
+}
+
+/// A header may be a comment, as NumPy writes it. Between blanks, a unit in brackets belongs to the name before it.
+std::vector<std::string> split_titles(const std::string& line, char delimiter) {
+  std::vector<std::string> fields = split_values(line, delimiter);
+  if (fields.empty() && find_comment(line) < line.size())
+    fields = split_values(line.substr(line.find_first_of("#!") + 1), delimiter);
+  if (delimiter != ' ') return fields;
+  std::vector<std::string> titles;
+  bool is_in_brackets = false;
+  bool has_unit = true;
+  for (const std::string& field : fields) {
+    if (is_in_brackets || (!has_unit && field.find_first_of("([") == 0)) {
+      titles.back() += ' ' + field;
+    } else {
+      titles.push_back(field);
+    }
+    const std::size_t bracket = field.find_last_of("()[]");
+    has_unit = bracket != std::string::npos;
+    if (has_unit) is_in_brackets = field[bracket] == '(' || field[bracket] == '[';
+  }
+  return titles;
+}
+
+bool starts_with_digit(const std::string& text) {
+  const std::size_t index = text.find_first_not_of("+-.");
+  return index != std::string::npos && absl::ascii_isdigit(text[index]);
+}
+
+/// The second header row of the USGS, such as "5s 20d 14n", or that of the BODC.
+bool is_format_row(const std::vector<std::string>& fields) {
+  const auto is_width_and_type = [](const std::string& field) {
+    return field.size() > 1 && field.find_first_not_of("0123456789") == field.size() - 1 &&
+           field.find_first_of("sdn") != std::string::npos;
+  };
+  return std::ranges::all_of(fields, is_width_and_type) ||
+         (fields.size() > 1 && fields[0] == "Number" && fields[1] == "yyyy");
+}
+
+class TableReader {
+ public:
+  TableReader(std::string_view text, const std::string& name) : lines_(split_lines(text, name)), table_{name} {}
+
+  ForcingTable read_table() && {
+    std::size_t index = 0;
+    for (; !find_columns(index); ++index) {
+      if (index + 1 == lines_.size())
+        table_.throw_error(1, "found neither a header nor a row of numbers; {}", expected_columns);
+    }
+    const std::size_t first_row = table_.header_line_number;
+    for (index = 0; index < lines_.size(); ++index) {
+      const std::string& line = lines_[index];
+      const bool is_header = has_header_ && (index + 1 == first_row || (index == first_row && read_unit_row(index)));
+      if (is_header) header_lines_.push_back(line);
+      if (is_header && split_values(line, delimiter_).empty()) continue;
+      const std::size_t note_offset = index < first_row && !is_header ? 0 : find_comment(line);
+      if (note_offset < line.size()) table_.notes.push_back({index + 1, line.substr(note_offset)});
+      // Files that were concatenated repeat their header.
+      if (index >= first_row && std::ranges::count(header_lines_, line) == 0) read_row(index);
+    }
+    if (const std::size_t row_count = table_.columns[0].entries.size(); row_count < 2)
+      table_.throw_error(lines_.size(), "expected at least 2 records, found {}", row_count);
+    return std::move(table_);
+  }
+
+ private:
+  /// A header names the time and another quantity. Returns false while a later line may still be the header.
+  bool find_columns(std::size_t index) {
+    for (const char delimiter : delimiters) {
+      const std::vector<std::string> values = split_values(lines_[index], delimiter);
+      if (has_header_ && delimiter == delimiter_ && values.size() >= 2 && starts_with_digit(values[0])) return true;
+      if (values.size() >= 2 && std::ranges::all_of(values, is_number)) {
+        delimiter_ = delimiter;
+        if (!has_header_) assume_column_order(index, values.size());
+        return true;
+      }
+      std::vector<Column> columns = identify_columns(split_titles(lines_[index], delimiter));
+      const auto is_time = [](Quantity quantity) { return quantity >= date_part && quantity <= time; };
+      if (std::ranges::none_of(columns, is_time, &Column::quantity) ||
+          std::ranges::max(columns, {}, &Column::quantity).quantity <= time) {
+        continue;
+      }
+      table_.columns = std::move(columns);
+      table_.header_line_number = index + 1;
+      delimiter_ = delimiter;
+      has_header_ = true;
+      return !values.empty();
+    }
+    return false;
+  }
+
+  /// The first row of numbers has the index `first_index`, and no header precedes it.
+  void assume_column_order(std::size_t first_index, std::size_t column_count) {
+    bool has_title = false;
+    for (std::size_t index = 0; index < first_index; ++index) {
+      const std::vector<std::string> titles = split_titles(lines_[index], delimiter_);
+      has_title |= !titles.empty();
+      if (titles.size() == column_count || (titles.size() == 1 && is_number(titles[0])) ||
+          starts_with_time(lines_[index])) {
+        table_.throw_error(index + 1, "{} is neither a header nor a row of numbers; {}", quote_text(lines_[index]),
+                           expected_columns);
+      }
+    }
+    if (column_count != 2 && column_count != 4) {
+      table_.throw_error(first_index + 1, "expected 2 or 4 columns in a file without a header, found {}", column_count);
+    }
+    if (has_title)
+      table_.warnings.emplace_back(
+          "no line names the columns, so the first two are read as time (s) and elevation (m)");
+    table_.columns = identify_columns({"time", "elevation", "wind_x", "wind_y"});
+    table_.columns.resize(column_count);
+    table_.header_line_number = first_index;
+  }
+
+  static bool starts_with_time(const std::string& line) {
+    return std::ranges::any_of(delimiters, [&](char delimiter) {
+      const std::vector<std::string> titles = split_titles(line, delimiter);
+      return titles.size() >= 2 && identify_columns({titles[0]})[0].quantity == time;
+    });
+  }
+
+  /// Data servers write the units in a second header row. Returns false if the line `index` is none.
+  bool read_unit_row(std::size_t index) {
+    std::vector<std::string> units = split_titles(lines_[index], delimiter_);
+    if (units.empty()) return false;
+    if (is_format_row(units)) return true;
+    if (std::ranges::any_of(units, starts_with_digit)) return false;
+    std::vector<Column>& columns = table_.columns;
+    if (units.size() > columns.size() || (delimiter_ == ' ' && units.size() < columns.size())) return false;
+    std::ranges::transform(units, units.begin(), strip_unit);
+    bool has_unit = !split_values(lines_[index], delimiter_).empty();  // A comment may be any text.
+    for (std::size_t column = 0; column < units.size() && !has_unit; ++column) {
+      has_unit = columns[column].quantity >= time && !units[column].empty() &&
+                 find_unit_factor(get_dimension(columns[column].quantity), units[column]);
+    }
+    for (std::size_t column = 0; column < units.size() && has_unit; ++column)
+      assign_unit(columns[column], units[column], index + 1);
+    return has_unit;
+  }
+
+  void assign_unit(Column& column, const std::string& text, std::size_t line_number) const {
+    if (text.empty() || column.quantity < date) return;
+    if (!column.unit.empty() && column.unit != text) {
+      const std::optional<double> factor = find_unit_factor(get_dimension(column.quantity), text);
+      if (!factor || factor != find_unit_factor(get_dimension(column.quantity), column.unit))
+        table_.throw_error(line_number, "the unit {} contradicts column {}", quote_text(text),
+                           quote_text(column.title));
+    }
+    column.unit = text;
+  }
+
+  void read_row(std::size_t index) {
+    std::vector<std::string> fields = split_values(lines_[index], delimiter_);
+    if (fields.empty()) return;
+    const std::size_t column_count = table_.columns.size();
+    // Between blanks, a missing value would shift the later ones into its column.
+    if (fields.size() > column_count || (delimiter_ == ' ' && fields.size() < column_count))
+      table_.throw_error(index + 1, "expected {} columns, found {}", column_count, fields.size());
+    fields.resize(column_count);
+    for (std::size_t column = 0; column < column_count; ++column) {
+      if (column == 0 || table_.columns[column].quantity > unused)
+        table_.columns[column].entries.push_back({index + 1, std::move(fields[column])});
+    }
+  }
+
+  std::vector<std::string> lines_;
+  std::vector<std::string> header_lines_;
+  bool has_header_ = false;
+  char delimiter_ = ',';
+  ForcingTable table_;
+};
+
+}  // namespace
+
+Column* ForcingTable::find_column(Quantity quantity) {
+  const auto found = std::ranges::find(columns, quantity, &Column::quantity);
+  return found == columns.end() ? nullptr : &*found;
+}
+
+ForcingTable read_forcing_table(std::string_view text, const std::string& name) {
+  return TableReader(text, name).read_table();
+}
+
+}  // namespace coastal::io

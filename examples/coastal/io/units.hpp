@@ -1,0 +1,18 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+namespace coastal::io {
+
+enum class Dimension { time, length, speed, angle, discharge };
+
+/// The model's unit: an SI unit, or the degree.
+const char* get_model_unit(Dimension dimension);
+/// The factor from `unit` to the model's unit, or nothing if `unit` is no customary one of `dimension`. Any unit but
+/// the model's needs the database of UDUNITS, without which this throws InputError.
+std::optional<double> find_unit_factor(Dimension dimension, const std::string& unit);
+/// Rewrites a unit of several words, such as "cubic feet per second", as one word.
+std::string join_unit_words(const std::string& text);
+
+}  // namespace coastal::io
