@@ -1,23 +1,23 @@
 #include "checkpoint/format.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
 
 #include <algorithm>
 
+#include "platform/vector_hash.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::storage {
 
 Checksum compute_checksum(std::string_view bytes) {
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
-  return {hash.high64, hash.low64};
+  return {clear_upper_registers(hash.high64), hash.low64};
 }
 
 ChecksumBuilder::ChecksumBuilder() : state_(XXH3_createState(), XXH3_freeState) { XXH3_128bits_reset(state_.get()); }
 
 void ChecksumBuilder::append_bytes(std::string_view bytes) {
-  XXH3_128bits_update(state_.get(), bytes.data(), bytes.size());
+  clear_upper_registers(XXH3_128bits_update(state_.get(), bytes.data(), bytes.size()));
 }
 
 Checksum ChecksumBuilder::get_checksum() const {

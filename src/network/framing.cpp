@@ -1,10 +1,6 @@
 #include "network/framing.hpp"
 
 #include <fmt/format.h>
-#include <xxhash.h>
-#if defined(__x86_64__) && __has_include(<xxh_x86dispatch.h>)
-#include <xxh_x86dispatch.h>  // Redirects the calls to the widest vector instructions of the CPU.
-#endif
 
 #include <algorithm>
 #include <bit>
@@ -12,6 +8,7 @@
 #include <stdexcept>
 
 #include "network/transport.hpp"
+#include "platform/vector_hash.hpp"
 
 namespace reprise {
 namespace {
@@ -21,22 +18,6 @@ constexpr std::uint32_t size_mask = (1U << type_shift) - 1;
 constexpr std::size_t read_ahead_bytes = std::size_t{64} << 10;
 static_assert(max_frame_bytes <= size_mask);
 static_assert(std::endian::native == std::endian::little, "The wire format is little-endian");
-
-/// libxxhash 0.8.1 returns from its AVX code with the upper halves of the vector registers in use, which makes later
-/// SSE code on the thread, such as a task's, up to 3 times slower. See journal/porting-examples.md.
-std::uint64_t clear_upper_registers(std::uint64_t hash) {
-#ifdef __x86_64__
-  // The operand orders the instruction after the library call, which is declared pure.
-  if (__builtin_cpu_supports("avx")) {
-    __asm__ volatile("vzeroupper"
-                     : "+r"(hash)
-                     :
-                     : "memory", "xmm0", "xmm1", "xmm2", "xmm3", "xmm4", "xmm5", "xmm6", "xmm7", "xmm8", "xmm9",
-                       "xmm10", "xmm11", "xmm12", "xmm13", "xmm14", "xmm15");
-  }
-#endif
-  return hash;
-}
 
 /// The low half is the header's checksum, and the whole is the seed of the data's.
 std::uint64_t hash_header(std::uint32_t size_and_type, std::uint64_t seed) {
