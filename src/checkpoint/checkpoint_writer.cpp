@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "checkpoint/referenced_packs.hpp"
 #include "checkpoint/replica_placement.hpp"
 #include "checkpoint/report_tree.hpp"
 #include "reprise/error.hpp"
@@ -213,6 +214,7 @@ bool CheckpointWriter::commit_manifest(Manifest manifest) {
   PackWriter writer(replicator_, id_.position);
   ManifestLocation location;
   location.manifest = writer.append_blob(encode(manifest));
+  location.references = writer.append_blob(encode(list_pack_references(manifest)));
   location.packs = writer.finish_packs();
   if (replicator_.is_degraded()) return false;
   record.manifest_location = nlohmann::json(location).dump();

@@ -17,7 +17,7 @@
 #include <vector>
 
 #include "checkpoint/storage.hpp"
-#include "encoding/document.hpp"
+#include "checkpoint/structure_codec.hpp"
 
 struct XXH3_state_s;
 
@@ -156,71 +156,26 @@ struct Manifest {
   }
 };
 
+/// What garbage collection needs of a Manifest. Every node reads it after every checkpoint.
+struct PackReferences {
+  /// hash_file_name() of each of Manifest::packs, ascending. A collision merely keeps a file for longer.
+  std::vector<std::uint32_t> name_hashes;
+  std::vector<Blob> output_pack_lists;  ///< OutputSegment::packs of each segment.
+  std::vector<Pack> packs;              ///< Those that hold `output_pack_lists`.
+  static auto get_fields(auto& self) { return std::tie(self.name_hashes, self.output_pack_lists, self.packs); }
+};
+
 /// The content of CommitRecord::manifest_location.
 struct ManifestLocation {
+  static constexpr std::size_t required_field_count = 2;
+
   std::vector<Pack> packs;
   Blob manifest;
-  static auto get_fields(auto& self) { return std::tie(self.packs, self.manifest); }
+  Blob references{};  ///< An encoded PackReferences. Empty in a checkpoint of 0.3.0 or earlier.
+  static auto get_fields(auto& self) { return std::tie(self.packs, self.manifest, self.references); }
 };
 
 /// Throws Error if the location is malformed.
 ManifestLocation get_manifest_location(const CommitRecord& record);
-
-// A structure with get_fields() is encoded as the array of those fields. If it has a required_field_count, the
-// array may end after that many, and the other fields keep their defaults.
-
-template <class T>
-concept Structure = requires(T& value) {
-  T::get_fields(value);
-};
-
-template <Structure T>
-void to_json(nlohmann::json& json, const T& value) {
-  json = nlohmann::json::array();
-  std::apply([&](const auto&... fields) { (json.emplace_back(fields), ...); }, T::get_fields(value));
-}
-
-template <Structure T>
-void from_json(const nlohmann::json& json, T& value) {
-  std::size_t index = 0;
-  const auto read_field = [&](auto& field) {
-    if constexpr (requires { T::required_field_count; }) {
-      if (index >= T::required_field_count && index >= json.size()) return;
-    }
-    json.at(index++).get_to(field);
-  };
-  std::apply([&](auto&... fields) { (read_field(fields), ...); }, T::get_fields(value));
-}
-
-/// Appends the MessagePack of `value`. A JSON document of all of it would take 15 times as much memory.
-template <class T>
-void append_encoded(std::string& bytes, const T& value) {
-  if constexpr (Structure<T>) {
-    std::apply(
-        [&](const auto&... fields) {
-          append_array_header(bytes, sizeof...(fields));
-          (append_encoded(bytes, fields), ...);
-        },
-        T::get_fields(value));
-  } else if constexpr (requires { requires Structure<typename T::value_type>; }) {
-    append_array_header(bytes, value.size());
-    for (const auto& element : value) append_encoded(bytes, element);
-  } else {
-    nlohmann::json::to_msgpack(value, bytes);
-  }
-}
-
-template <class T>
-std::string encode(const T& value) {
-  std::string bytes;
-  append_encoded(bytes, value);
-  return bytes;
-}
-
-/// Throws nlohmann::json::exception if `bytes` is malformed.
-template <class T>
-T decode(std::string_view bytes) {
-  return decode_message_pack(bytes).get<T>();
-}
 
 }  // namespace reprise::storage

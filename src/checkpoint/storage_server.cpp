@@ -11,18 +11,14 @@
 #include "checkpoint/block_relay.hpp"
 #include "checkpoint/job_queue.hpp"
 #include "checkpoint/mailbox.hpp"
-#include "checkpoint/output_pack_set.hpp"
 #include "checkpoint/pack_file.hpp"
 #include "checkpoint/protocol.hpp"
+#include "checkpoint/referenced_packs.hpp"
 #include "checkpoint/storage.hpp"
 #include "checkpoint/temporary_files.hpp"
 
 namespace reprise::storage {
 namespace {
-
-/// Fetching and decoding a larger manifest takes every node milliseconds, so frequent checkpoints share one collection.
-constexpr std::uint64_t max_small_manifest_bytes = std::uint64_t{32} << 10;
-constexpr Duration large_manifest_collection_interval = std::chrono::seconds(10);
 
 class Server final : public StorageServer {
  public:
@@ -254,32 +250,14 @@ class Server final : public StorageServer {
     if (is_superseded(record)) return;
     if (options_.is_directory_shared && (peers->empty() || peers->front().id != options_.id)) return;
     const ManifestLocation location = get_manifest_location(record);
-    if (record.id.kind == CheckpointKind::automatic && get_total_size(location.manifest) > max_small_manifest_bytes &&
-        clock_.get_time() < next_collection_time_)
-      return;
-    next_collection_time_ = clock_.get_time() + large_manifest_collection_interval;
+    if (location.references.empty()) return;  // The resumed checkpoint is about to be committed again, with them.
     relay_.clear_cache();
-
-    PackTable packs;
-    insert_packs(packs, location.packs);
-    const auto fetch_blob = [&](const Blob& blob) {
-      std::string content;
-      for (const Block& block : blob) {
-        const Reply reply = relay_.fetch_block(*peers, get_pack(packs, block.pack), block);
-        if (!reply.is_success) throw std::runtime_error(reply.data);
-        content += reply.data;
-      }
-      return content;
-    };
-    const auto manifest = decode<Manifest>(fetch_blob(location.manifest));
-    insert_packs(packs, manifest.packs);
-    std::set<std::string> referenced_names;
-    for (const auto& [id, pack] : packs) referenced_names.insert(format_file_name(pack));
-    output_packs_.set_segments(manifest.output_segments, fetch_blob);
-
-    const auto is_referenced = [&](const std::string& name) {
-      return referenced_names.contains(name) || output_packs_.has_file_name(name);
-    };
+    referenced_packs_.set_checkpoint(location, [&](const Pack& pack, const Block& block) {
+      Reply reply = relay_.fetch_block(*peers, pack, block);
+      if (!reply.is_success) throw std::runtime_error(reply.data);
+      return std::move(reply.data);
+    });
+    const auto is_referenced = std::bind_front(&ReferencedPacks::has_file_name, &referenced_packs_);
     remove_superseded_packs(disk_, options_.directory, record, is_referenced);
     for (const Path& directory : options_.extra_directories) {
       remove_superseded_packs(disk_, directory, record, is_referenced);
@@ -308,8 +286,8 @@ class Server final : public StorageServer {
   std::optional<CommitRecord> acknowledged_record_;
   std::vector<std::pair<ConnectionId, Reply>> relayed_replies_;
 
-  OutputPackSet output_packs_;
-  Duration next_collection_time_{0};  ///< Used by the relay thread.
+  // Used by the relay thread.
+  ReferencedPacks referenced_packs_;
   BlockRelay relay_;
   JobQueue relay_jobs_;
   std::unique_ptr<Thread> thread_;

@@ -9,10 +9,6 @@ using Json = nlohmann::json;
 
 constexpr std::size_t max_nesting_depth = 64;
 
-[[noreturn]] void throw_parse_error(const std::string& cause) {
-  throw Json::parse_error::create(101, 0, cause, nullptr);
-}
-
 /// Implements the interface of nlohmann::json_sax.
 class RestrictedBuilder {
  public:
@@ -81,14 +77,6 @@ std::string encode_message_pack(const Json& document) {
   return bytes;
 }
 
-void append_array_header(std::string& bytes, std::size_t element_count) {
-  if (element_count < 16) {
-    bytes += static_cast<char>(0x90 | element_count);
-    return;
-  }
-  const bool is_short = element_count <= 0xffff;
-  bytes += is_short ? '\xdc' : '\xdd';
-  for (int shift = is_short ? 8 : 24; shift >= 0; shift -= 8) bytes += static_cast<char>(element_count >> shift);
-}
+void throw_parse_error(const std::string& cause) { throw Json::parse_error::create(101, 0, cause, nullptr); }
 
 }  // namespace reprise

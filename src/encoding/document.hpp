@@ -12,7 +12,6 @@ namespace reprise {
 nlohmann::json decode_json(std::string_view text);
 nlohmann::json decode_message_pack(std::string_view bytes);
 std::string encode_message_pack(const nlohmann::json& document);
-/// Starts a MessagePack array, whose `element_count` elements the caller appends.
-void append_array_header(std::string& bytes, std::size_t element_count);
+[[noreturn]] void throw_parse_error(const std::string& cause);
 
 }  // namespace reprise

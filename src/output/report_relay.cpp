@@ -28,11 +28,7 @@ ReportRelay::ReportRelay(OutputContext& context, OutputPublisher* publisher, std
   if (children_.empty()) return;
   receiving_store_.emplace(context.platform, context.options);
   receiving_thread_.emplace(context.platform, context.handle_failure).submit_job([this] {
-    while (true) {
-      Message message;
-      storage::from_json(decode_message_pack(receiving_store_->receive_message(report_topic)), message);
-      handle_message(std::move(message));
-    }
+    while (true) handle_message(decode<Message>(receiving_store_->receive_message(report_topic)));
   });
 }
 
