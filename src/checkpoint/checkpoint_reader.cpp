@@ -110,9 +110,11 @@ void CheckpointReader::load_tiles(std::span<const TileKey> keys,
   for (const Block& block : blocks) {
     if (block.size < min_reusable_block_bytes || !loaded_contents_.blocks.emplace(block.checksum, block).second)
       continue;
-    loaded_contents_.referenced_bytes[block.pack] += block.size;
-    loaded_contents_.packs.try_emplace(block.pack, get_pack(packs_, block.pack));
+    ShardContents::PackUse& use = loaded_contents_.packs[block.pack];
+    use.pack = get_pack(packs_, block.pack);
+    use.referenced_bytes += block.size;
   }
+  loaded_contents_.own_directory = store_.get_own_directory();
 
   auto tile = tiles.begin();
   for (; tile != tiles.end() && tile->content.empty(); ++tile) get_destination(tile->key, 0);  // These sort first.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 #include <set>
 
 #include "checkpoint/referenced_packs.hpp"
@@ -26,14 +27,30 @@ void append_all(std::vector<T>& target, const std::vector<T>& source) {
 }  // namespace
 
 CheckpointWriter::CheckpointWriter(Platform& platform, const StorageClientOptions& options)
-    : options_(options),
+    : platform_(platform),
+      options_(options),
       outputs_(*options.outputs),
       progress_(platform, *options.observer, "saving a checkpoint"),
       store_(platform, options),
-      replicator_(store_, options),
+      replicator_(platform, store_, options),
       id_(options.resume_record ? options.resume_record->id : CheckpointId{}),
+      monitor_(platform.create_monitor()),
       log_(platform, options, replicator_),
-      retention_(options) {}
+      retention_(options) {
+  for (const StoragePeer& member : options.members) member_indices_.emplace(member.id, member_indices_.size());
+}
+
+void CheckpointWriter::set_reusable_contents(ShardContents contents) {
+  const std::scoped_lock lock(*monitor_);
+  reusable_contents_ = std::move(contents);
+}
+
+std::unique_ptr<ShardWriter> CheckpointWriter::create_shard_writer(std::uint64_t position) {
+  std::unique_lock lock(*monitor_);
+  ShardContents contents = std::exchange(reusable_contents_, {});
+  lock.unlock();
+  return std::make_unique<ShardWriter>(platform_, options_, replicator_, position, std::move(contents));
+}
 
 CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position) {
   Report merged;
@@ -59,16 +76,14 @@ void CheckpointWriter::send_report(const Report& report) {
 
 // A holder has the pack on its own disk, and already exchanges copies with the other holders.
 bool CheckpointWriter::is_repaired_here(const Pack& pack) const {
-  const auto& members = options_.members;
   for (const NodeId holder : pack.holders) {
-    const auto member = std::ranges::find(members, holder, &StoragePeer::id);
-    if (member != members.end()) return member - members.begin() == options_.node_index;
+    const auto member = member_indices_.find(holder);
+    if (member != member_indices_.end()) return member->second == options_.node_index;
   }
-  return pack.checksum[0] % members.size() == options_.node_index;
+  return pack.checksum[0] % options_.members.size() == options_.node_index;
 }
 
-void CheckpointWriter::repair_checkpoint(Manifest manifest, ShardContents loaded_contents) {
-  previous_contents_ = std::move(loaded_contents);
+void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (is_root()) outputs_.resume_catalog(store_, manifest);
   // One attempt is enough: the next checkpoint rewrites the tiles, and waits for the inherited packs.
   Report own_report;
@@ -101,9 +116,7 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest, ShardContents loaded
 void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& report) {
   PackTable packs;
   insert_packs(packs, manifest.packs);
-  std::set<NodeId> member_ids;
-  for (const StoragePeer& member : options_.members) member_ids.insert(member.id);
-  const auto is_member = [&](NodeId id) { return member_ids.contains(id); };
+  const auto is_member = [this](NodeId id) { return member_indices_.contains(id); };
   const bool are_members_sufficient = count_required_copies(options_.members) == replication_factor;
   for (const OutputSegment& segment : manifest.output_segments) {
     for (Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, segment.packs))) {
@@ -120,52 +133,46 @@ void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& rep
   }
 }
 
-void CheckpointWriter::begin_checkpoint(const CheckpointId& id, TileSpool& spool) {
+void CheckpointWriter::begin_checkpoint(const CheckpointId& id) {
   id_ = id;
   log_.flush_blocks(id.position);
   insert_packs(inherited_packs_, log_.take_packs());
   covered_log_blocks_ = log_.get_blocks();
   covered_log_gap_ = log_.get_gap();
-  shard_writer_.emplace(store_, replicator_, id.position, std::exchange(previous_contents_, {}));
-  covered_log_tail_ = shard_writer_->append_blob(*log_.get_tail(), {nullptr, 0, log_.get_tail()});
-  spool.set_reusable_blocks(shard_writer_->list_reusable_blocks());
+  log_tail_ = log_.get_tail();
+  covered_log_tail_bytes_ = log_tail_->size();
 }
 
-bool CheckpointWriter::finish_checkpoint(TileSpool& spool, std::string_view metadata) {
-  progress_.add_pending_bytes(spool.get_changed_bytes());
-  spool.drain_blocks([this](const SpooledBlock& block) {
-    shard_writer_->save_block(block);
-    progress_.add_finished_bytes(block.bytes.size());
-  });
+bool CheckpointWriter::finish_checkpoint(ShardWriter& shard_writer, std::string_view metadata) {
   Manifest manifest;
-  Report report;
+  Blob log_tail;
   if (is_root()) {
-    report = gather_reports(id_.position);
-    report.is_complete &= outputs_.save_outputs(store_);
-    PackWriter segment_writer(replicator_, id_.position);
-    manifest.output_segments = outputs_.write_catalog(id_.position, store_, replicator_, segment_writer);
-    insert_packs(inherited_packs_, segment_writer.finish_packs());
-    manifest.log = std::exchange(covered_log_blocks_, {});
-    manifest.log_gap = covered_log_gap_;
-    inherit_packs(manifest, report);
-    append_all(manifest.log, covered_log_tail_);
-    manifest.metadata = shard_writer_->append_blob(metadata);
+    log_tail =
+        shard_writer.append_blob(std::string_view(*std::exchange(log_tail_, {})).substr(0, covered_log_tail_bytes_));
+    manifest.metadata = shard_writer.append_blob(metadata);
   }
-  const Shard shard = shard_writer_->finish_shard();
-  previous_contents_ = std::move(shard_writer_->get_contents());
-  shard_writer_.reset();
+  const Shard shard = shard_writer.finish_shard(progress_);
+  ShardContents contents = shard_writer.take_contents();
+  contents.own_directory = store_.get_own_directory();
 
-  if (!is_root()) {
-    report = gather_reports(id_.position);
-    report.is_complete &= outputs_.save_outputs(store_);
-  }
-  report.is_complete &= !replicator_.is_degraded();
+  Report report = gather_reports(id_.position);
+  report.is_complete &= outputs_.save_outputs(store_);
   report.shards.push_back(shard);
-  for (const auto& [id, pack] : previous_contents_.packs) report.packs.push_back(pack);
+  for (const auto& [id, use] : contents.packs) report.packs.push_back(use.pack);
+  set_reusable_contents(std::move(contents));
+  report.is_complete &= !replicator_.is_degraded();
   if (!is_root()) {
     send_report(report);
     return false;
   }
+
+  PackWriter segment_writer(replicator_, id_.position);
+  manifest.output_segments = outputs_.write_catalog(id_.position, store_, replicator_, segment_writer);
+  insert_packs(inherited_packs_, segment_writer.finish_packs());
+  manifest.log = std::exchange(covered_log_blocks_, {});
+  manifest.log_gap = covered_log_gap_;
+  inherit_packs(manifest, report);
+  append_all(manifest.log, log_tail);
   manifest.packs = std::move(report.packs);
   manifest.shards = std::move(report.shards);
   return report.is_complete && commit_manifest(std::move(manifest));
@@ -187,20 +194,22 @@ void CheckpointWriter::inherit_packs(const Manifest& manifest, Report& report) {
 
   if (scrub_cursor_ >= referenced_ids.size()) scrub_cursor_ = 0;
   std::size_t index = 0;
+  std::vector<Pack> verified_packs;
   for (const PackId& id : referenced_ids) {
-    Pack& pack = inherited_packs_.at(id);
+    const Pack& pack = inherited_packs_.at(id);
     const bool is_scrubbed = index >= scrub_cursor_ && index < scrub_cursor_ + scrubbed_packs_per_checkpoint;
-    if (is_scrubbed || may_lack_copies(pack)) replicator_.repair_pack(pack);
-    report.packs.push_back(pack);
+    (is_scrubbed || may_lack_copies(pack) ? verified_packs : report.packs).push_back(pack);
     ++index;
   }
+  replicator_.repair_packs(verified_packs);
+  insert_packs(inherited_packs_, verified_packs);
+  append_all(report.packs, verified_packs);
   scrub_cursor_ += scrubbed_packs_per_checkpoint;
 }
 
 bool CheckpointWriter::may_lack_copies(const Pack& pack) const {
-  const std::size_t member_copy_count = std::ranges::count_if(pack.holders, [this](NodeId holder) {
-    return std::ranges::count(options_.members, holder, &StoragePeer::id) != 0;
-  });
+  const std::size_t member_copy_count =
+      std::ranges::count_if(pack.holders, [this](NodeId holder) { return member_indices_.contains(holder); });
   return member_copy_count < store_.get_required_copy_count() || !are_inherited_packs_verified_;
 }
 

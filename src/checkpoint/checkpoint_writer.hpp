@@ -22,18 +22,21 @@ class CheckpointWriter {
   CheckpointWriter(Platform& platform, const StorageClientOptions& options);
 
   /// Replaces the lost copies of the checkpoint that the epoch resumed from, and commits it again with the new holders.
-  void repair_checkpoint(Manifest manifest, ShardContents loaded_contents);
+  void repair_checkpoint(Manifest manifest);
 
   /// `bytes` must not extend past the end of a block.
   void append_log(std::string_view bytes) { log_.append_bytes(bytes, id_.position + 1); }
   void discard_log(std::uint64_t begin, std::uint64_t end) { log_.discard_range(begin, end); }
-  void begin_checkpoint(const CheckpointId& id, TileSpool& spool);
+  void begin_checkpoint(const CheckpointId& id);
   /// Returns whether it has submitted a commit record.
-  bool finish_checkpoint(TileSpool& spool, std::string_view metadata);
+  bool finish_checkpoint(ShardWriter& shard_writer, std::string_view metadata);
 
   // Thread-safe.
   void stop_waiting() { replicator_.stop_waiting(); }
-  void set_upload_rate(std::uint64_t bytes_per_second) { store_.set_upload_rate(bytes_per_second); }
+  /// The next checkpoint may reuse `contents`.
+  void set_reusable_contents(ShardContents contents);
+  /// Call once for each checkpoint, and pass the result to finish_checkpoint().
+  std::unique_ptr<ShardWriter> create_shard_writer(std::uint64_t position);
   void cancel() { store_.cancel(); }
 
  private:
@@ -58,21 +61,24 @@ class CheckpointWriter {
   [[nodiscard]] bool may_lack_copies(const Pack& pack) const;
   bool commit_manifest(Manifest manifest);
 
+  Platform& platform_;
   const StorageClientOptions& options_;
   CheckpointParticipant& outputs_;
   ProgressMeter progress_;
   ReplicatedStore store_;
   PackReplicator replicator_;
   CheckpointId id_;  ///< The checkpoint that began last, or else the resumed one.
-  std::optional<ShardWriter> shard_writer_;
-  ShardContents previous_contents_;
+  absl::flat_hash_map<NodeId, std::uint32_t> member_indices_;
+  std::unique_ptr<Monitor> monitor_;
+  ShardContents reusable_contents_;  ///< Guarded by monitor_.
 
   // Node 0 only.
   LogWriter log_;
   Retention retention_;
   Blob covered_log_blocks_;
   LogGap covered_log_gap_;
-  Blob covered_log_tail_;
+  std::shared_ptr<const std::string> log_tail_;
+  std::size_t covered_log_tail_bytes_ = 0;
   PackTable inherited_packs_;  ///< Those of the log and the output segments, which outlive checkpoints and epochs.
   bool are_inherited_packs_verified_ = true;
   std::size_t scrub_cursor_ = 0;

@@ -34,8 +34,11 @@ void LogWriter::append_bytes(std::string_view bytes, std::uint64_t position) {
 bool LogWriter::spool_block(std::string_view bytes) {
   try {
     const std::size_t block_limit = std::max(min_blocks_per_file, spooled_blocks_.size() / file_size_divisor);
-    if (!spool_end_.file || spool_end_.offset >= block_limit * log_block_bytes)
-      spool_end_ = {create_unlinked_file(platform_, staging_directory_), 0};
+    if (!spool_end_.file || spool_end_.offset >= block_limit * log_block_bytes) {
+      const Path path = generate_spool_path(platform_, staging_directory_);
+      spool_end_ = {create_spool_file(platform_.get_disk(), path), 0};
+      platform_.get_disk().remove(path);
+    }
     if (spool_end_.file) spool_end_.file->write(spool_end_.offset, bytes);
   } catch (const std::system_error&) {
     spool_end_ = {};
@@ -67,7 +70,8 @@ void LogWriter::flush_blocks(std::uint64_t position) {
       throw Error(fmt::format("cannot save the wait log: its temporary copy in {} has a wrong checksum",
                               staging_directory_.string()));
     }
-    blocks_.push_back(writer.append_block(location.file ? file_bytes : *location.buffer, checksum, location));
+    blocks_.push_back(writer.append_block(location.file ? file_bytes : *location.buffer, checksum));
+    writer.replicate_full_packs();
   }
   std::ranges::move(writer.finish_packs(), std::back_inserter(packs_));
 }

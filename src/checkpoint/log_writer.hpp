@@ -37,6 +37,11 @@ class LogWriter {
   std::vector<Pack> take_packs() { return std::exchange(packs_, {}); }
 
  private:
+  struct FileLocation {
+    std::shared_ptr<File> file;
+    std::uint64_t offset = 0;
+    std::shared_ptr<const std::string> buffer{};  ///< Stands in for `file`.
+  };
   struct SpooledBlock {
     FileLocation location;
     Checksum checksum;

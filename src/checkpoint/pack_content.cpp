@@ -2,38 +2,91 @@
 
 #include <algorithm>
 
-namespace reprise::storage {
+#include "checkpoint/pack_file.hpp"
+#include "checkpoint/temporary_files.hpp"
 
-void PackContent::append_bytes(std::string_view bytes, const FileLocation& location) {
-  size_ += bytes.size();
-  if (!location.file && !location.buffer) {
-    extents_.push_back({{nullptr, 0, std::make_shared<const std::string>(bytes)}, bytes.size()});
-  } else if (location.file && !extents_.empty() && extents_.back().location.file == location.file &&
-             extents_.back().location.offset + extents_.back().size == location.offset) {
-    extents_.back().size += bytes.size();
-  } else {
-    extents_.push_back({location, bytes.size()});
+namespace reprise::storage {
+namespace {
+
+/// Small blocks are collected up to this size, which costs less than a system call for each.
+constexpr std::size_t max_buffered_bytes = std::size_t{128} << 10;
+constexpr std::size_t min_unbuffered_bytes = max_buffered_bytes / 2;
+
+}  // namespace
+
+PackContent::~PackContent() {
+  writer_.reset();  // NFS cannot remove an open file.
+  reader_.reset();
+  if (!path_.empty()) try_remove(platform_.get_disk(), path_);
+}
+
+void PackContent::append_bytes(std::string_view bytes) {
+  checksum_builder_.append_bytes(bytes);
+  if (tail_.size() + bytes.size() > max_buffered_bytes && spool_bytes(tail_)) {
+    tail_.clear();
+    if (bytes.size() >= min_unbuffered_bytes && spool_bytes(bytes)) return;
+  }
+  tail_ += bytes;
+}
+
+bool PackContent::spool_bytes(std::string_view bytes) {
+  try {
+    if (path_.empty()) {
+      path_ = generate_spool_path(platform_, spool_directory_);
+      writer_ = create_spool_file(platform_.get_disk(), path_);
+      if (writer_) reader_ = platform_.get_disk().open_file(path_, OpenMode::read);
+    }
+    if (writer_ && !bytes.empty()) writer_->write(pack_header_bytes + spooled_bytes_, bytes);
+  } catch (const std::system_error&) {  // Another node takes the copy if the failure persists.
+    writer_.reset();
+  }
+  if (writer_) spooled_bytes_ += bytes.size();
+  return writer_ != nullptr;
+}
+
+std::string_view PackContent::read_range(std::uint64_t offset, std::span<char> buffer) const {
+  if (offset >= spooled_bytes_) return std::string_view(tail_).substr(offset - spooled_bytes_, buffer.size());
+  const std::string_view bytes =
+      reader_->read_into(pack_header_bytes + offset, buffer.first(std::min(buffer.size(), spooled_bytes_ - offset)));
+  if (bytes.empty()) throw_corruption_error();
+  return bytes;
+}
+
+void PackContent::verify_content(std::span<char> buffer) const {
+  ChecksumBuilder builder;
+  for (std::uint64_t offset = 0; offset < get_size();) {
+    const std::string_view bytes = read_range(offset, buffer);
+    builder.append_bytes(bytes);
+    offset += bytes.size();
+  }
+  if (builder.get_checksum() != get_checksum()) throw_corruption_error();
+}
+
+bool PackContent::finish_file(const Pack& pack) {
+  if (!writer_ || !spool_bytes(tail_)) return false;
+  tail_.clear();
+  try {
+    writer_->write(0, format_pack_header(pack));
+    writer_->start_sync();
+  } catch (const std::system_error&) {
+    writer_.reset();
+  }
+  return writer_ != nullptr;
+}
+
+std::optional<Path> PackContent::sync_file() {
+  const std::unique_ptr<File> file = std::move(writer_);
+  try {
+    file->sync();
+    file->close();
+    return path_;
+  } catch (const std::system_error&) {
+    return std::nullopt;
   }
 }
 
-std::string PackContent::read_range(std::uint64_t offset, std::size_t size) const {
-  std::string bytes;
-  size = std::min<std::uint64_t>(size, size_ - std::min(offset, size_));
-  for (auto extent = extents_.begin(); extent != extents_.end() && size != 0; ++extent) {
-    if (offset >= extent->size) {
-      offset -= extent->size;
-      continue;
-    }
-    const std::size_t part_size = std::min<std::uint64_t>(size, extent->size - offset);
-    const auto& [file, start, buffer] = extent->location;
-    std::string part = file ? file->read(start + offset, part_size) : buffer->substr(start + offset, part_size);
-    if (bytes.empty() && part_size == size) return part;
-    bytes.reserve(bytes.size() + size);
-    bytes += part;
-    offset = 0;
-    size -= part_size;
-  }
-  return bytes;
+void PackContent::throw_corruption_error() const {
+  throw Error(fmt::format("cannot save data: the temporary file {} has a wrong checksum", path_.string()));
 }
 
 }  // namespace reprise::storage

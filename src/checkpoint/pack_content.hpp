@@ -2,38 +2,54 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "platform/disk.hpp"
+#include "checkpoint/format.hpp"
 
 namespace reprise::storage {
 
-/// Where bytes can be read again. With neither `file` nor `buffer`, whoever needs them must copy them.
-struct FileLocation {
-  std::shared_ptr<File> file;
-  std::uint64_t offset = 0;
-  std::shared_ptr<const std::string> buffer{};  ///< Stands in for `file`. Its owner may only append to it.
-};
-
-/// The content of a pack until it is replicated: a concatenation of strings and of ranges of open files.
+/// The content of a pack until it is replicated. It is spooled in a file with the layout of a pack file, which becomes
+/// the node's own copy. A small pack stays in memory, and so does whatever the disk refuses.
 class PackContent {
  public:
-  /// Copies `bytes` only if `location` has no file and no buffer.
-  void append_bytes(std::string_view bytes, const FileLocation& location = {});
-  /// Returns fewer than `size` bytes only at the end of the content, or of a truncated file.
-  [[nodiscard]] std::string read_range(std::uint64_t offset, std::size_t size) const;
-  [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  /// `spool_directory` is created if it is missing. Its parent must exist.
+  PackContent(Platform& platform, Path spool_directory)
+      : platform_(platform), spool_directory_(std::move(spool_directory)) {}
+  PackContent(const PackContent&) = delete;
+  PackContent& operator=(const PackContent&) = delete;
+  ~PackContent();
+
+  void append_bytes(std::string_view bytes);
+  [[nodiscard]] std::uint64_t get_size() const { return spooled_bytes_ + tail_.size(); }
+  [[nodiscard]] Checksum get_checksum() const { return checksum_builder_.get_checksum(); }
+
+  /// Returns between 1 and `buffer.size()` bytes from `offset`, which is less than get_size(). They need not be in
+  /// `buffer`. Throws Error if the spool file is truncated.
+  [[nodiscard]] std::string_view read_range(std::uint64_t offset, std::span<char> buffer) const;
+  /// Throws Error if the spool file does not return what was appended.
+  void verify_content(std::span<char> buffer) const;
+
+  /// Completes the spool file as the file of `pack`, and starts its write-back. Returns false if there is no such file.
+  bool finish_file(const Pack& pack);
+  /// Makes the file of a successful finish_file() durable, and returns its path unless that fails.
+  std::optional<Path> sync_file();
 
  private:
-  struct Extent {
-    FileLocation location;
-    std::uint64_t size = 0;
-  };
+  /// Returns false if the disk is full or failing.
+  bool spool_bytes(std::string_view bytes);
+  [[noreturn]] void throw_corruption_error() const;
 
-  std::vector<Extent> extents_;
-  std::uint64_t size_ = 0;
+  Platform& platform_;
+  Path spool_directory_;
+  Path path_;                     ///< Set by the first attempt to create the file.
+  std::unique_ptr<File> writer_;  ///< Null after a failure, and once the file is synced.
+  std::unique_ptr<File> reader_;
+  std::uint64_t spooled_bytes_ = 0;
+  std::string tail_;  ///< The content after the spooled bytes.
+  ChecksumBuilder checksum_builder_;
 };
 
 }  // namespace reprise::storage

@@ -11,12 +11,7 @@
 namespace reprise::storage {
 namespace {
 
-constexpr std::size_t header_bytes = 64;
 constexpr std::string_view release_marker_prefix = "released-outputs-";  ///< The epoch follows.
-
-std::string format_header(const Pack& pack) {
-  return fmt::format("reprise-pack {:04} {:012} {}\n", format_version, pack.size, format_checksum(pack.checksum));
-}
 
 /// Returns the epoch and the position in the name of a pack or of an upload.
 std::optional<CommitRecord> parse_file_name(const std::string& name, const std::regex& pattern) {
@@ -26,7 +21,21 @@ std::optional<CommitRecord> parse_file_name(const std::string& name, const std::
       std::strtoull(match[1].str().c_str(), nullptr, 10), {std::strtoull(match[2].str().c_str(), nullptr, 10), 0}, {}};
 }
 
+std::unique_ptr<File> open_pack_file(Disk& disk, const Path& path, const Pack& pack) {
+  auto file = disk.open_file(path, OpenMode::read);
+  if (const auto size = file->get_size(); size != pack_header_bytes + pack.size) {
+    throw std::runtime_error(fmt::format("the file has {} bytes, expected {}", size, pack_header_bytes + pack.size));
+  }
+  if (file->read(0, pack_header_bytes) != format_pack_header(pack))
+    throw std::runtime_error("the file header is corrupt");
+  return file;
+}
+
 }  // namespace
+
+std::string format_pack_header(const Pack& pack) {
+  return fmt::format("reprise-pack {:04} {:012} {}\n", format_version, pack.size, format_checksum(pack.checksum));
+}
 
 PackUpload::PackUpload(Disk& disk, const Path& directory, Pack pack, std::string_view token)
     : disk_(disk),
@@ -44,12 +53,14 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
   if (offset != received_bytes_) {
     throw std::runtime_error(fmt::format("chunk at offset {}, expected offset {}", offset, received_bytes_));
   }
-  if (offset == 0) file_->write(0, format_header(pack_));
-  file_->write(header_bytes + offset, bytes);
+  if (offset == 0) file_->write(0, format_pack_header(pack_));
+  file_->write(pack_header_bytes + offset, bytes);
   checksum_builder_.append_bytes(bytes);
   received_bytes_ += bytes.size();
-  if (received_bytes_ / max_block_bytes != offset / max_block_bytes) file_->start_sync();
-  if (received_bytes_ < pack_.size) return false;
+  if (received_bytes_ < pack_.size) {
+    file_->start_sync();
+    return false;
+  }
 
   if (checksum_builder_.get_checksum() != pack_.checksum) throw std::runtime_error("checksum mismatch in upload");
   file_->sync();
@@ -60,37 +71,44 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
   return true;
 }
 
+void adopt_pack(Disk& disk, const Path& directory, const Pack& pack, const Path& source, std::uint32_t default_mode) {
+  open_pack_file(disk, source, pack);
+  if (!pack.id.is_output()) disk.set_mode(source, default_mode);
+  disk.rename(source, directory / format_file_name(pack));
+  disk.sync_directory(directory);
+}
+
 std::unique_ptr<File> open_pack(Disk& disk, const Path& directory, const Pack& pack) {
-  auto file = disk.open_file(directory / format_file_name(pack), OpenMode::read);
-  if (const auto size = file->get_size(); size != header_bytes + pack.size) {
-    throw std::runtime_error(fmt::format("the file has {} bytes, expected {}", size, header_bytes + pack.size));
-  }
-  if (file->read(0, header_bytes) != format_header(pack)) throw std::runtime_error("the file header is corrupt");
-  return file;
+  return open_pack_file(disk, directory / format_file_name(pack), pack);
 }
 
 void verify_pack(File& file, const Pack& pack) {
   ChecksumBuilder builder;
+  std::string buffer(std::min(pack.size, max_block_bytes), '\0');
   for (std::uint64_t offset = 0; offset < pack.size; offset += max_block_bytes) {
-    builder.append_bytes(read_chunk(file, offset));
+    builder.append_bytes(file.read_into(pack_header_bytes + offset, buffer));
   }
   if (builder.get_checksum() != pack.checksum) throw std::runtime_error("checksum mismatch");
 }
 
 std::string read_blocks(File& file, std::span<const Block> blocks) {
   if (get_total_size(blocks) > max_block_bytes) throw std::runtime_error("the request exceeds max_block_bytes");
-  std::string bytes;
+  std::string bytes(get_total_size(blocks), '\0');
+  std::span<char> remainder = bytes;
   for (std::size_t index = 0; index < blocks.size();) {
     const std::uint64_t begin = blocks[index].offset;
     std::uint64_t end = begin;
     for (; index < blocks.size() && blocks[index].offset == end; ++index) end += blocks[index].size;
-    bytes += file.read(header_bytes + begin, end - begin);
+    file.read_into(pack_header_bytes + begin, remainder.first(end - begin));
+    remainder = remainder.subspan(end - begin);
   }
   if (!matches_blocks(bytes, blocks)) throw std::runtime_error("checksum mismatch");
   return bytes;
 }
 
-std::string read_chunk(File& file, std::uint64_t offset) { return file.read(header_bytes + offset, max_block_bytes); }
+std::string read_chunk(File& file, std::uint64_t offset) {
+  return file.read(pack_header_bytes + offset, max_block_bytes);
+}
 
 void remove_superseded_packs(Disk& disk, const Path& directory, const CommitRecord& record,
                              const std::function<bool(const std::string& name)>& is_referenced) {

@@ -12,6 +12,10 @@
 
 namespace reprise::storage {
 
+inline constexpr std::size_t pack_header_bytes = 64;
+
+std::string format_pack_header(const Pack& pack);
+
 /// Receives one pack in a temporary file. Destroying an incomplete upload removes that file.
 class PackUpload {
  public:
@@ -33,6 +37,9 @@ class PackUpload {
   ChecksumBuilder checksum_builder_;
   std::uint64_t received_bytes_ = 0;
 };
+
+/// Makes the complete, synced and private file `source` the durable copy of `pack` in `directory`.
+void adopt_pack(Disk& disk, const Path& directory, const Pack& pack, const Path& source, std::uint32_t default_mode);
 
 /// Opens `pack`, and checks its header and size.
 std::unique_ptr<File> open_pack(Disk& disk, const Path& directory, const Pack& pack);

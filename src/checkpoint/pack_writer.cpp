@@ -1,19 +1,35 @@
 #include "checkpoint/pack_writer.hpp"
 
 namespace reprise::storage {
+namespace {
 
-PackId PackReplicator::allocate_id() {
-  ++next_id_.sequence;
-  return next_id_;
+/// A holder may read every pack of a request, and must do so within the request timeout.
+constexpr std::size_t max_verified_pack_count = 16;
+
+}  // namespace
+
+PendingPack PackReplicator::create_pack() {
+  return {{options_.epoch, writer_index_, ++pack_count_},
+          std::make_unique<PackContent>(platform_, options_.staging_directory)};
 }
 
-void PackReplicator::replicate_pack(Pack& pack, const PackContent& content, std::size_t minimum_copy_count) {
+void PackReplicator::replicate_pack(Pack& pack, PackContent& content, std::size_t minimum_copy_count) {
   retry_while_waiting([&] { return store_.add_copies(pack, content); },
                       [&] { return pack.holders.size() >= minimum_copy_count; });
 }
 
 void PackReplicator::repair_pack(Pack& pack) {
   retry_while_waiting([&] { return store_.repair_copies(pack); }, [] { return true; });
+}
+
+void PackReplicator::repair_packs(std::span<Pack> packs, bool are_own_copies_verified) {
+  while (!packs.empty()) {
+    const std::span<Pack> batch = packs.first(std::min(packs.size(), max_verified_pack_count));
+    if (!store_.are_copies_intact(batch, are_own_copies_verified)) {
+      for (Pack& pack : batch) repair_pack(pack);
+    }
+    packs = packs.subspan(batch.size());
+  }
 }
 
 void PackReplicator::repair_surviving_pack(Pack& pack) {
@@ -35,38 +51,38 @@ void PackReplicator::retry_while_waiting(const std::function<Reply()>& attempt,
   });
 }
 
-Block PackWriter::append_block(std::string_view bytes, const Checksum& checksum, const FileLocation& location) {
-  if (content_.get_size() + bytes.size() > max_pack_bytes) flush_pack();
-  if (content_.get_size() == 0) id_ = replicator_.allocate_id();
-  const Block block{id_, static_cast<std::uint32_t>(content_.get_size()), static_cast<std::uint32_t>(bytes.size()),
+Block PackWriter::append_block(std::string_view bytes, const Checksum& checksum) {
+  if (pending_packs_.empty() || pending_packs_.back().content->get_size() + bytes.size() > max_pack_bytes)
+    pending_packs_.push_back(replicator_.create_pack());
+  const auto& [id, content] = pending_packs_.back();
+  const Block block{id, static_cast<std::uint32_t>(content->get_size()), static_cast<std::uint32_t>(bytes.size()),
                     checksum};
-  content_.append_bytes(bytes, location);
-  checksum_builder_.append_bytes(bytes);
+  content->append_bytes(bytes);
   return block;
 }
 
-Blob PackWriter::append_blob(std::string_view bytes, FileLocation location) {
+Blob PackWriter::append_blob(std::string_view bytes) {
   Blob blob;
   for (std::size_t offset = 0; offset < bytes.size(); offset += max_block_bytes) {
     const auto block_bytes = bytes.substr(offset, max_block_bytes);
-    blob.push_back(append_block(block_bytes, compute_checksum(block_bytes), location));
-    location.offset += block_bytes.size();
+    blob.push_back(append_block(block_bytes, compute_checksum(block_bytes)));
   }
   return blob;
 }
 
-std::vector<Pack> PackWriter::finish_packs() {
-  flush_pack();
+std::vector<Pack> PackWriter::finish_packs(const ProgressHandler& on_progress) {
+  replicate_packs(0, on_progress);
   return std::exchange(packs_, {});
 }
 
-void PackWriter::flush_pack() {
-  if (content_.get_size() == 0) return;
-  Pack pack{id_, position_, content_.get_size(), checksum_builder_.get_checksum(), {}};
-  replicator_.replicate_pack(pack, content_, minimum_copy_count_);
-  packs_.push_back(std::move(pack));
-  content_ = {};
-  checksum_builder_ = {};
+void PackWriter::replicate_packs(std::size_t kept_count, const ProgressHandler& on_progress) {
+  for (; pending_packs_.size() > kept_count; pending_packs_.pop_front()) {
+    const auto& [id, content] = pending_packs_.front();
+    Pack pack{id, position_, content->get_size(), content->get_checksum(), {}};
+    replicator_.replicate_pack(pack, *content, minimum_copy_count_);
+    if (on_progress) on_progress(pack.size);
+    packs_.push_back(std::move(pack));
+  }
 }
 
 }  // namespace reprise::storage

@@ -11,9 +11,9 @@ Credentials get_storage_credentials(const Credentials& run_credentials, NodeId i
 }
 
 // A request is the decimal length of the encoded Request, a space, the encoded Request and the data.
-std::string encode_request(const Request& request, std::string_view data) {
+std::string encode_request(const Request& request) {
   const std::string header = encode(request);
-  return fmt::format("{} {}", header.size(), header).append(data);
+  return fmt::format("{} {}", header.size(), header);
 }
 
 Request decode_request(std::string_view& frame) {

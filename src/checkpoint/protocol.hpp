@@ -17,13 +17,15 @@ enum class Operation : std::uint8_t {
   read_chunk,     ///< Returns the content of `pack` from offset `index`, for rebuilding a copy.
   relay_block,    ///< Like read_blocks for one block that all nodes need, from wherever it is stored.
   list_peers,     ///< Returns the live agents.
+  get_directory,  ///< Returns the absolute path of the server's directory.
   forward,        ///< Sends the data, which is an encoded request, to node `index`, and returns its reply.
   find_file,      ///< Returns "1" if the path in the data exists on the server's machine, and else "0".
   check_release,  ///< Succeeds if the server has released the output files of the epoch of `pack`.
   // Refused if `epoch` is stale.
   check_epoch,
   write_chunk,     ///< Appends the data at offset `index` of `pack`. The reply to the last chunk follows the fsync.
-  verify_pack,     ///< Succeeds if the server's own directory has an intact, durable copy of `pack`.
+  adopt_pack,      ///< Moves the synced file of `pack`, whose path is the data, into the server's directory.
+  verify_packs,    ///< Succeeds if the server has an intact, durable copy of each Pack in the data that it should hold.
   post_message,    ///< Appends the data to the queue `topic`, unless `sender` has already used the sequence `index`.
   receive_message  ///< Waits for message number `index` of the queue `topic`, and discards the earlier ones.
 };
@@ -52,7 +54,8 @@ struct PeerEntry : StoragePeer {
 
 Credentials get_storage_credentials(const Credentials& run_credentials, NodeId id);
 
-std::string encode_request(const Request& request, std::string_view data);
+/// The request's data follows the result in its frame.
+std::string encode_request(const Request& request);
 /// Leaves the request's data in `frame`. Throws if the frame is malformed.
 Request decode_request(std::string_view& frame);
 std::string encode_reply(Reply reply);

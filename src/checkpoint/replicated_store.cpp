@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "checkpoint/pack_file.hpp"
 #include "checkpoint/replica_placement.hpp"
 
 namespace reprise::storage {
@@ -13,9 +14,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t max_blocks_per_request = 4096;
-/// Both ends buffer a chunk. Large ones save round trips, and still fit the 256 KiB that a connection's buffers retain.
-constexpr std::size_t small_chunk_bytes = std::size_t{32} << 10;
-constexpr std::size_t large_chunk_bytes = std::size_t{240} << 10;
+/// One chunk is in flight to each holder, so halo frames wait behind no more. Its frame fits a buffer of 1 MiB.
+constexpr std::size_t chunk_bytes = std::size_t{1020} << 10;
 constexpr std::size_t max_reported_failures = 4;
 constexpr Duration first_retry_pause = 10ms;
 constexpr Duration max_retry_pause = 2s;
@@ -35,12 +35,21 @@ std::span<const Block> get_first_batch(std::span<const Block> blocks) {
 
 ReplicatedStore::ReplicatedStore(Platform& platform, const StorageClientOptions& options)
     : options_(options),
+      platform_(platform),
       clock_(platform.get_clock()),
       channel_(platform, options.credentials, options.request_timeout),
       required_copy_count_(options.is_directory_shared ? 1 : replication_factor),
       are_spares_required_(count_required_copies(options.members) < replication_factor),
       peers_(options.is_directory_shared ? std::vector{get_self()}
-                                         : order_replica_candidates(options.members, options.node_index)) {}
+                                         : order_replica_candidates(options.members, options.node_index)),
+      chunk_buffer_(std::make_unique_for_overwrite<char[]>(chunk_bytes)) {
+  index_peers();
+}
+
+void ReplicatedStore::index_peers() {
+  peer_indices_.clear();
+  for (std::size_t index = 0; index < peers_.size(); ++index) peer_indices_.emplace(peers_[index].id, index);
+}
 
 const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
   if (are_peers_current_ || options_.is_directory_shared) return peers_;
@@ -52,6 +61,7 @@ const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
   for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(reply.data)) {
     if (!member_ids.contains(peer.id)) peers_.push_back(peer);
   }
+  index_peers();
   required_copy_count_ = count_required_copies(peers_);
   are_peers_current_ = true;
   return peers_;
@@ -65,15 +75,27 @@ std::vector<StoragePeer> ReplicatedStore::list_agents() {
   return agents;
 }
 
+std::vector<StoragePeer> ReplicatedStore::list_holders(std::span<const Pack> packs) {
+  const std::vector<StoragePeer>& peers = get_peers();
+  std::set<std::size_t> indices;
+  for (const Pack& pack : packs) {
+    for (const NodeId holder : pack.holders) {
+      const auto entry = peer_indices_.find(options_.is_directory_shared ? get_self().id : holder);
+      if (entry != peer_indices_.end()) indices.insert(entry->second);
+    }
+  }
+  std::vector<StoragePeer> holders(indices.size());
+  std::ranges::transform(indices, holders.begin(), [&](std::size_t index) { return peers[index]; });
+  return holders;
+}
+
 std::set<std::string> ReplicatedStore::get_holder_machines(const Pack& pack) {
   std::set<std::string> machines;
-  for (const StoragePeer& peer : get_peers()) {
-    if (is_holder(pack, peer.id)) machines.insert(peer.machine);
-  }
+  for (const StoragePeer& holder : list_holders({&pack, 1})) machines.insert(holder.machine);
   return machines;
 }
 
-Reply ReplicatedStore::add_copies(Pack& pack, const PackContent& content) {
+Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
   if (are_spares_required_) are_peers_current_ = false;
   std::map<NodeId, std::string> failures;
   bool is_forwarding = false;
@@ -109,38 +131,62 @@ Reply ReplicatedStore::add_copies(Pack& pack, const PackContent& content) {
   return {false, message};
 }
 
-std::vector<Reply> ReplicatedStore::upload_pack(const std::vector<StoragePeer>& servers, const Pack& pack,
-                                                const PackContent& content) {
+std::vector<Reply> ReplicatedStore::upload_pack(std::span<const StoragePeer> servers, const Pack& pack,
+                                                PackContent& content) {
+  if (options_.is_directory_shared || servers.front().id != get_self().id || !content.finish_file(pack))
+    return upload_chunks(servers, pack, content);
+  std::vector<Reply> replies = upload_chunks(servers.subspan(1), pack, content);
+  Reply own_reply;
+  if (const std::optional<Path> path = content.sync_file()) {
+    own_reply = channel_.call(get_self(), {.operation = Operation::adopt_pack, .epoch = options_.epoch, .pack = pack},
+                              path->native());
+  }
+  if (!own_reply.is_success) own_reply = upload_chunks(servers.first(1), pack, content).front();
+  replies.insert(replies.begin(), std::move(own_reply));
+  return replies;
+}
+
+std::vector<Reply> ReplicatedStore::upload_chunks(std::span<const StoragePeer> servers, const Pack& pack,
+                                                  const PackContent& content) {
+  const std::span buffer(chunk_buffer_.get(), chunk_bytes);
   std::vector<Reply> replies(servers.size(), Reply{true, {}});
-  const bool is_large = pack.size >= 2 * large_chunk_bytes;
-  const std::size_t chunk_bytes = is_large ? large_chunk_bytes : small_chunk_bytes;
   Request request{.operation = Operation::write_chunk, .epoch = options_.epoch, .pack = pack};
-  for (; request.index < content.get_size(); request.index += chunk_bytes) {
-    const Duration start_time = clock_.get_time();
+  while (request.index < pack.size && std::ranges::any_of(replies, &Reply::is_success)) {
     std::vector<StoragePeer> remaining_servers;
     for (std::size_t index = 0; index < servers.size(); ++index) {
       if (replies[index].is_success) remaining_servers.push_back(servers[index]);
     }
-    auto chunk_replies = channel_.call_all(remaining_servers, request, content.read_range(request.index, chunk_bytes));
+    const std::string_view chunk = content.read_range(request.index, buffer);
+    auto chunk_replies = channel_.call_all(remaining_servers, request, chunk);
     auto chunk_reply = chunk_replies.begin();
     for (Reply& reply : replies) {
       if (reply.is_success) reply = std::move(*chunk_reply++);
     }
-    if (const std::uint64_t rate = upload_rate_; is_large && rate != 0) {
-      channel_.sleep_for(start_time + Duration(Duration(1s).count() * chunk_bytes / rate) - clock_.get_time());
-    }
+    request.index += chunk.size();
   }
+  // The holders verify the checksum, so only their refusal can mean that the spool file is corrupt.
+  if (!std::ranges::all_of(replies, &Reply::is_success)) content.verify_content(buffer);
   return replies;
+}
+
+bool ReplicatedStore::are_copies_intact(std::span<const Pack> packs, bool are_own_copies_verified) {
+  if (are_spares_required_) are_peers_current_ = false;
+  std::vector<StoragePeer> servers = list_holders(packs);
+  if (are_own_copies_verified)
+    std::erase_if(servers, [this](const StoragePeer& peer) { return peer.id == get_self().id; });
+  const auto has_enough_holders = [this](const Pack& pack) {
+    return get_holder_machines(pack).size() >= required_copy_count_;
+  };
+  return std::ranges::all_of(packs, has_enough_holders) &&
+         std::ranges::all_of(
+             call_servers(servers, Operation::verify_packs, encode(std::vector(packs.begin(), packs.end()))),
+             &Reply::is_success);
 }
 
 bool ReplicatedStore::verify_copies(Pack& pack) {
   if (are_spares_required_) are_peers_current_ = false;
-  std::vector<StoragePeer> servers;
-  for (const StoragePeer& peer : get_peers()) {
-    if (options_.is_directory_shared || is_holder(pack, peer.id)) servers.push_back(peer);
-  }
-  const auto replies =
-      channel_.call_all(servers, {.operation = Operation::verify_pack, .epoch = options_.epoch, .pack = pack});
+  const std::vector<StoragePeer> servers = list_holders({&pack, 1});
+  const auto replies = call_servers(servers, Operation::verify_packs, encode(std::vector{pack}));
   pack.holders.clear();
   for (std::size_t index = 0; index < servers.size(); ++index) {
     if (replies[index].is_success) pack.holders.push_back(servers[index].id);
@@ -154,7 +200,7 @@ Reply ReplicatedStore::repair_copies(Pack& pack) {
   if (!verify_copies(repaired)) {
     Reply download = download_pack(pack);
     if (!download.is_success) return download;
-    PackContent content;
+    PackContent content(platform_, options_.staging_directory);
     content.append_bytes(std::exchange(download.data, {}));
     if (Reply reply = add_copies(repaired, content); !reply.is_success) return reply;
   }
@@ -191,6 +237,23 @@ Reply ReplicatedStore::download_pack(const Pack& pack) {
   return reply;
 }
 
+const Path& ReplicatedStore::get_own_directory() {
+  if (own_directory_.empty()) {
+    const Reply reply = channel_.call(get_self(), {.operation = Operation::get_directory});
+    if (reply.is_success) own_directory_ = reply.data;
+  }
+  return own_directory_;
+}
+
+std::optional<std::string> ReplicatedStore::read_own_copy(const Pack& pack, std::span<const Block> blocks) {
+  if (!options_.is_directory_shared && !is_holder(pack, get_self().id)) return std::nullopt;
+  try {
+    return storage::read_blocks(*open_pack(platform_.get_disk(), get_own_directory(), pack), blocks);
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 void ReplicatedStore::read_blocks(const PackTable& packs, std::span<const Block> blocks,
                                   const std::function<void(std::string_view)>& consume,
                                   const std::function<void()>& before_attempt) {
@@ -201,6 +264,7 @@ void ReplicatedStore::read_blocks(const PackTable& packs, std::span<const Block>
                           .blocks = {batch.begin(), batch.end()}};
     const std::string bytes = retry_until_success("restoring data", [&] {
       if (before_attempt) before_attempt();
+      if (auto own_bytes = read_own_copy(request.pack, batch)) return Reply{true, std::move(*own_bytes)};
       return channel_.search_copies(
           get_peers(), get_self().id, request,
           [&](const StoragePeer&, std::string_view data) { return matches_blocks(data, batch); });

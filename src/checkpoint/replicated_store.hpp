@@ -1,6 +1,7 @@
 #pragma once
 
-#include <atomic>
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <map>
 #include <set>
@@ -15,22 +16,27 @@
 namespace reprise::storage {
 
 /// The storage servers of a run, as one thread of one node's program sees them. Calls that return a Reply make one
-/// attempt; the others retry until they succeed. Only cancel() and set_upload_rate() are thread-safe.
+/// attempt; the others retry until they succeed. Only cancel() is thread-safe.
 class ReplicatedStore {
  public:
   /// `options` must outlive this object.
   ReplicatedStore(Platform& platform, const StorageClientOptions& options);
 
   /// Copies `content` to further nodes, and adds them to `pack.holders`, until the pack has the required copies.
-  Reply add_copies(Pack& pack, const PackContent& content);
+  Reply add_copies(Pack& pack, PackContent& content);
   /// Reduces `pack.holders` to those with an intact copy, and returns whether they are enough.
   bool verify_copies(Pack& pack);
+  /// Whether all recorded copies of `packs` are intact and enough, with one request to each holder. The caller has
+  /// checked this node's copies if `are_own_copies_verified`.
+  bool are_copies_intact(std::span<const Pack> packs, bool are_own_copies_verified);
   /// Verifies the copies of `pack`, and replaces the lost ones from an intact one.
   Reply repair_copies(Pack& pack);
 
   /// Whether release_output_copies() has removed the copies of `pack`.
   bool is_released(const Pack& pack);
 
+  /// The directory of this node's server, or an empty path while that does not answer.
+  const Path& get_own_directory();
   /// The live agents, beginning with this node.
   std::vector<StoragePeer> list_agents();
   std::vector<Reply> call_servers(std::span<const StoragePeer> servers, Operation operation,
@@ -56,8 +62,6 @@ class ReplicatedStore {
   /// Calls `attempt` with increasing pauses until it succeeds, and returns its data. Tells the observer that
   /// `activity` is waiting if that takes long.
   std::string retry_until_success(std::string_view activity, const std::function<Reply()>& attempt);
-  /// Limits the uploads of packs with several large chunks. 0 means no limit.
-  void set_upload_rate(std::uint64_t bytes_per_second) { upload_rate_ = bytes_per_second; }
   void cancel() { channel_.cancel(); }
 
  private:
@@ -65,19 +69,28 @@ class ReplicatedStore {
   [[nodiscard]] const StoragePeer& get_self() const { return options_.members[options_.node_index]; }
   /// Members in order of preference, then the other live agents.
   const std::vector<StoragePeer>& get_peers();
+  void index_peers();
+  /// The live holders of any of `packs`, in order of preference.
+  std::vector<StoragePeer> list_holders(std::span<const Pack> packs);
   std::set<std::string> get_holder_machines(const Pack& pack);
-  std::vector<Reply> upload_pack(const std::vector<StoragePeer>& servers, const Pack& pack, const PackContent& content);
+  std::vector<Reply> upload_pack(std::span<const StoragePeer> servers, const Pack& pack, PackContent& content);
+  std::vector<Reply> upload_chunks(std::span<const StoragePeer> servers, const Pack& pack, const PackContent& content);
+  /// Returns nothing unless this node's own copy has `blocks` intact.
+  std::optional<std::string> read_own_copy(const Pack& pack, std::span<const Block> blocks);
   Reply download_pack(const Pack& pack);
 
   const StorageClientOptions& options_;
+  Platform& platform_;
   Clock& clock_;
   StorageChannel channel_;
   std::size_t required_copy_count_;
   /// The members are too few for all copies, so the requirement changes as spares come and go.
   bool are_spares_required_;
   std::vector<StoragePeer> peers_;
+  absl::flat_hash_map<NodeId, std::size_t> peer_indices_;  ///< Into `peers_`.
   bool are_peers_current_ = false;
-  std::atomic<std::uint64_t> upload_rate_ = 0;
+  Path own_directory_;
+  std::unique_ptr<char[]> chunk_buffer_;  ///< Uninitialized, so that unused pages cost no memory.
   std::map<std::uint64_t, bool> are_epochs_released_;
   std::uint64_t posted_message_count_ = 0;
   std::map<std::string, std::uint64_t> received_message_counts_;

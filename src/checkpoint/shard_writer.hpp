@@ -2,14 +2,14 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <list>
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 #include <string_view>
 
 #include "checkpoint/pack_writer.hpp"
-#include "checkpoint/tile_spool.hpp"
+#include "checkpoint/progress_meter.hpp"
 
 namespace reprise::storage {
 
@@ -18,43 +18,69 @@ inline constexpr std::size_t min_reusable_block_bytes = 512;
 
 /// What one node's part of a checkpoint references, which its next checkpoint can reuse.
 struct ShardContents {
+  struct PackUse {
+    Pack pack;
+    std::uint64_t referenced_bytes = 0;
+    /// When the content of the node's own copy was written or verified. Nothing for a pack of a resumed checkpoint.
+    std::optional<Duration> verification_time;
+  };
+
   absl::flat_hash_map<Checksum, Block> blocks;
-  std::map<PackId, std::uint64_t> referenced_bytes;
-  PackTable packs;
+  std::map<PackId, PackUse> packs;
+  Path own_directory;  ///< That of the node's StorageServer.
 };
 
-/// Writes one node's tiles for one checkpoint. Blocks that the previous checkpoint contains are referenced instead of
-/// written, unless they are very small, or their pack has lost a copy or needs compaction.
+/// Writes one node's tiles for one checkpoint. A snapshot copies each changed block once, into the file that becomes
+/// the node's own copy of its pack. A block of the previous checkpoint is referenced instead, provided that the node's
+/// own copy of its pack is intact: the other copies are verified later, and can be rebuilt from that one.
 class ShardWriter {
  public:
-  ShardWriter(ReplicatedStore& store, PackReplicator& replicator, std::uint64_t position, ShardContents previous);
+  ShardWriter(Platform& platform, const StorageClientOptions& options, PackReplicator& replicator,
+              std::uint64_t position, ShardContents previous);
 
-  /// The blocks whose content save_block() does not need.
-  [[nodiscard]] ChecksumSet list_reusable_blocks() const;
-  /// The blocks of a tile must be consecutive.
-  void save_block(const SpooledBlock& spooled);
+  /// Thread-safe. Uses only the local disk.
+  void save_tile(TileKey key, std::string_view bytes);
+
+  // For the thread of the replicator's store, after the last save_tile().
+
   /// Stores content that changes in every checkpoint beside the changed tiles.
-  Blob append_blob(std::string_view bytes, const FileLocation& location = {}) {
-    return changed_writer_.append_blob(bytes, location);
-  }
+  Blob append_blob(std::string_view bytes) { return idle_writers_.front().changed.append_blob(bytes); }
   /// Makes everything durable.
-  Shard finish_shard();
-  /// Complete after finish_shard().
-  ShardContents& get_contents() { return current_; }
+  Shard finish_shard(ProgressMeter& progress);
+  /// Call after finish_shard(). `own_directory` is not set.
+  ShardContents take_contents() { return std::move(current_); }
 
  private:
-  void select_reusable_packs(ReplicatedStore& store);
-  Block store_block(const SpooledBlock& spooled);
-  void finish_tile();
+  /// Concurrent snapshots write to different files, since the kernel serializes the writes to one.
+  struct Writer {
+    Writer(PackReplicator& replicator, std::uint64_t position)
+        : changed(replicator, position), unchanged(replicator, position) {}
+    PackWriter changed;
+    /// Unchanged blocks get packs of their own. Among changing blocks, compaction would move them again and again.
+    PackWriter unchanged;
+  };
 
+  void select_reusable_packs(const StorageClientOptions& options);
+  /// Verifies the content too if that is due, and `scrub_budget_bytes` allows it.
+  bool has_own_copy(ShardContents::PackUse& use, std::uint64_t& scrub_budget_bytes);
+  Block store_block(std::string_view bytes);
+  Block write_block(PackWriter Writer::*pack_writer, std::string_view bytes, const Checksum& checksum);
+  /// Requires the lock.
+  void add_reference(const Block& block);
+  void add_index_entry(const TileEntry& entry);
+
+  Platform& platform_;
+  PackReplicator& replicator_;
+  std::uint64_t position_;
   ShardContents previous_;  ///< `packs` has only the reusable ones.
-  ShardContents current_;
-  PackWriter changed_writer_;
-  /// Unchanged blocks get packs of their own. Among changing blocks, compaction would move them again and again.
-  PackWriter unchanged_writer_;
 
+  // Guarded by monitor_.
+  std::unique_ptr<Monitor> monitor_;
+  ShardContents current_;
+  std::list<Writer> idle_writers_;
+  std::size_t writer_count_ = 1;
+  std::uint64_t written_bytes_ = 0;
   // The index is encoded as the tiles arrive, since a node may have many small ones.
-  std::optional<TileEntry> open_tile_;
   std::size_t tile_count_ = 0;
   std::set<std::uint32_t> tile_indices_;
   Blob stored_entries_;

@@ -29,6 +29,9 @@ struct StoragePeer {
   Address address;      ///< The listener of its StorageServer.
 };
 
+/// How long the verification of the content of a stored copy stays valid.
+inline constexpr Duration scrub_interval = std::chrono::minutes(10);
+
 struct StorageServerOptions {
   NodeId id = 0;
   Credentials credentials;  ///< Only `secret` and `run_id` are used.
@@ -38,7 +41,6 @@ struct StorageServerOptions {
   /// The `directory` of nodes that no agent represents, as after resuming a local run on fewer nodes. They receive no
   /// new copies. Pass them to every server of the machine.
   std::vector<Path> extra_directories;
-  Duration scrub_interval = std::chrono::minutes(10);  ///< How long the verification of a stored copy stays valid.
 };
 
 /// Serves copies on background threads until it is destroyed. Thread-safe, and no call blocks.

@@ -22,7 +22,7 @@ StorageChannel::StorageChannel(Platform& platform, const Credentials& credential
 std::vector<Reply> StorageChannel::call_all(std::span<const StoragePeer> servers, const Request& request,
                                             std::string_view data) {
   const bool is_about_copies =
-      request.operation == Operation::write_chunk || request.operation == Operation::verify_pack;
+      request.operation == Operation::write_chunk || request.operation == Operation::verify_packs;
   const auto is_forwarded = [&](const StoragePeer& server) {
     return is_about_copies && forwarders_.contains(server.id);
   };
@@ -34,7 +34,8 @@ std::vector<Reply> StorageChannel::call_all(std::span<const StoragePeer> servers
       continue;
     }
     const Request envelope{.operation = Operation::forward, .index = server.id};
-    replies.push_back(call_directly({&forwarders_.at(server.id), 1}, envelope, encode_request(request, data)).front());
+    replies.push_back(
+        call_directly({&forwarders_.at(server.id), 1}, envelope, encode_request(request).append(data)).front());
     if (!replies.back().is_success) forwarders_.erase(server.id);
   }
   return replies;
@@ -45,11 +46,11 @@ std::vector<Reply> StorageChannel::call_directly(std::span<const StoragePeer> se
   sleep_for(Duration::zero());  // Forgets the connections that were closed while idle.
   while (connections_.size() > max_idle_connections) close_connection(connections_.begin()->second);
 
-  const std::string frame = encode_request(request, data);
+  const std::string header = encode_request(request);
   std::map<ConnectionId, std::size_t> pending;
   for (std::size_t index = 0; index < servers.size(); ++index) {
     const ConnectionId connection = get_connection(servers[index]);
-    endpoint_.send(connection, frame);
+    endpoint_.send_parts(connection, std::array<std::string_view, 2>{header, data});
     pending[connection] = index;
   }
 
@@ -89,9 +90,9 @@ Reply StorageChannel::search_copies(std::span<const StoragePeer> peers, NodeId s
   std::map<NodeId, std::string> holder_states;
   for (const NodeId holder : request.pack.holders) holder_states[holder] = "not running";
   const auto get_rank = [&](NodeId id) {
-    if (id == self) return 0;
+    if (id == self && (last_source_.value_or(self) == self || holder_states.contains(id))) return 0;
     if (holder_states.contains(id)) return 1;
-    return id == last_source_ ? 2 : 3;
+    return id == last_source_ || id == self ? 2 : 3;
   };
   for (int rank = 0; rank < 4; ++rank) {
     for (std::size_t index = 0; index < peers.size(); ++index) {

@@ -27,8 +27,8 @@ class StorageChannel {
   std::vector<Reply> call_all(std::span<const StoragePeer> servers, const Request& request, std::string_view data = {});
   Reply call(const StoragePeer& server, const Request& request, std::string_view data = {});
   /// Sends a read of `request.pack` to one of `peers` after another, until a reply passes `is_valid`: first the node
-  /// `self`, then the pack's holders, then all others, since directories may have moved between nodes. A failed reply
-  /// names the pack and the state of each holder.
+  /// `self` if it is a likely source, then the pack's holders, then all others, since directories may have moved
+  /// between nodes. A failed reply names the pack and the state of each holder.
   Reply search_copies(std::span<const StoragePeer> peers, NodeId self, const Request& request,
                       const ReplyValidator& is_valid);
   void sleep_for(Duration duration);
@@ -51,7 +51,7 @@ class StorageChannel {
   Endpoint endpoint_;
   std::map<NodeId, StoragePeer> forwarders_;
   std::map<std::pair<NodeId, Address>, ConnectionId> connections_;
-  NodeId last_source_ = 0;  ///< The node at which search_copies() last succeeded.
+  std::optional<NodeId> last_source_;  ///< The node at which search_copies() last succeeded.
   std::atomic<bool> is_cancelled_ = false;
   std::atomic<bool> is_interrupted_ = false;
 };

@@ -8,7 +8,6 @@
 #include "checkpoint/checkpoint_reader.hpp"
 #include "checkpoint/checkpoint_writer.hpp"
 #include "checkpoint/job_queue.hpp"
-#include "checkpoint/preemption_meter.hpp"
 #include "checkpoint/storage.hpp"
 #include "reprise/error.hpp"
 
@@ -17,8 +16,6 @@ namespace {
 
 /// Issuing blocks while this many log blocks wait for replication.
 constexpr std::size_t max_bounded_job_count = 128;
-/// In bytes per second. Sending and storing three copies at this rate takes about a fifth of a core.
-constexpr std::uint64_t upload_rate_per_worker = std::uint64_t{40} << 20;
 constexpr Duration max_snapshot_time_per_byte(2);
 constexpr std::size_t min_snapshot_bytes = std::size_t{128} << 10;  ///< A small tile may complete a batch of the spool.
 /// The log goes to the writer in pieces that end at multiples of this, so that only the writer buffers a whole block.
@@ -69,7 +66,7 @@ class Client final : public StorageClient {
     const Duration snapshot_time(snapshot_nanoseconds_.exchange(0));
     const std::scoped_lock lock(*monitor_);
     const Duration previous_cpu_time = std::exchange(cpu_time_, jobs_.get_cpu_time());
-    return {snapshot_time + cpu_time_ - previous_cpu_time, snapshot_time + preemption_meter_.end_save()};
+    return {snapshot_time + cpu_time_ - previous_cpu_time, snapshot_time};
   }
 
   Request poll_request() override {
@@ -84,14 +81,14 @@ class Client final : public StorageClient {
   void begin_checkpoint(CheckpointId id) override {
     begun_position_ = id.position;
     ++unfinished_checkpoint_count_;
-    spool_ = std::make_shared<TileSpool>(platform_, options_.staging_directory);
+    shard_writer_ = writer_.create_shard_writer(id.position);
     submit_pending_log();
-    submit_job([this, id, spool = spool_] { writer_.begin_checkpoint(id, *spool); });
+    submit_job([this, id] { writer_.begin_checkpoint(id); });
   }
 
   void save_tile(TileKey key, std::string_view bytes) override {
     const Duration start_time = platform_.get_clock().get_time();
-    spool_->add_tile(key, bytes);
+    shard_writer_->save_tile(key, bytes);
     // The bound leaves out the time for which the thread was preempted.
     snapshot_nanoseconds_ += std::min<Duration>(platform_.get_clock().get_time() - start_time,
                                                 max_snapshot_time_per_byte * std::max(bytes.size(), min_snapshot_bytes))
@@ -100,17 +97,12 @@ class Client final : public StorageClient {
 
   void finish_checkpoint(std::string metadata) override {
     options_.outputs->mark_checkpoint();
-    update_state([this] { preemption_meter_.begin_save(); });
-    submit_job([this, spool = std::move(spool_), metadata = std::move(metadata), position = begun_position_] {
-      if (writer_.finish_checkpoint(*spool, metadata)) committed_position_ = position;
-      --unfinished_checkpoint_count_;
-      wake_runtime();
-    });
-  }
-
-  void set_busy_worker_count(std::uint32_t count) override {
-    // Until its first checkpoint, which includes all constant fields, the run has no protection.
-    writer_.set_upload_rate(acknowledged_position_ == 0 ? 0 : count * upload_rate_per_worker);
+    submit_job(
+        [this, shard_writer = std::move(shard_writer_), metadata = std::move(metadata), position = begun_position_] {
+          if (writer_.finish_checkpoint(*shard_writer, metadata)) committed_position_ = position;
+          --unfinished_checkpoint_count_;
+          wake_runtime();
+        });
   }
 
   std::uint64_t get_acknowledged_position() override {
@@ -157,16 +149,14 @@ class Client final : public StorageClient {
   void finish_resume() override {
     if (!options_.resume_record) return;
     Manifest manifest = get_reader().get_manifest();
-    ShardContents contents = get_reader().take_loaded_contents();
+    writer_.set_reusable_contents(get_reader().take_loaded_contents());
     if (options_.node_index == 0) {
       log_size_ = get_reader().get_log_size();
       pending_log_ = read_log(log_size_ - log_size_ % log_block_bytes, log_size_ % log_block_bytes);
     }
     reader_.reset();
     interval_start_ = platform_.get_clock().get_time();
-    submit_job([this, manifest = std::move(manifest), contents = std::move(contents)]() mutable {
-      writer_.repair_checkpoint(std::move(manifest), std::move(contents));
-    });
+    submit_job([this, manifest = std::move(manifest)]() mutable { writer_.repair_checkpoint(std::move(manifest)); });
   }
 
  private:
@@ -207,7 +197,6 @@ class Client final : public StorageClient {
 
   void wait_until(const std::function<bool()>& is_ready) {
     std::unique_lock lock(*monitor_);
-    if (!is_ready()) set_busy_worker_count(0);
     monitor_->wait([&] { return has_failed_ || is_ready(); });
     lock.unlock();
     throw_if_failed();
@@ -250,16 +239,15 @@ class Client final : public StorageClient {
   std::uint64_t begun_position_ = 0;
   std::uint64_t log_size_ = 0;
   std::optional<std::uint64_t> discarded_block_end_;
-  std::string pending_log_;           ///< The end of the log, which the writer does not have yet.
-  std::shared_ptr<TileSpool> spool_;  ///< Workers use it too, between begin_checkpoint() and finish_checkpoint().
+  std::string pending_log_;  ///< The end of the log, which the writer does not have yet.
 
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;
   std::size_t bounded_job_count_ = 0;
   Duration cpu_time_{0};
-  PreemptionMeter preemption_meter_{platform_.get_clock()};
 
   CheckpointWriter writer_;
+  std::shared_ptr<ShardWriter> shard_writer_;  ///< Between begin_checkpoint() and finish_checkpoint().
   JobQueue jobs_;
 };
 

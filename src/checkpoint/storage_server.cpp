@@ -109,6 +109,8 @@ class Server final : public StorageServer {
         for (const StoragePeer& peer : *peers) entries.push_back({peer});
         return encode(entries);
       }
+      case Operation::get_directory:
+        return disk_.resolve_path(options_.directory);
       case Operation::find_file:
         return disk_.exists(data) ? "1" : "0";
       case Operation::check_release:
@@ -119,8 +121,15 @@ class Server final : public StorageServer {
       case Operation::write_chunk:
         write_chunk(connection, request, data);
         return "";
-      case Operation::verify_pack:
-        verify_own_copy(request.pack);
+      case Operation::adopt_pack:
+        prepare_directory();
+        adopt_pack(disk_, options_.directory, request.pack, data, default_mode_);
+        record_verification(request.pack);
+        return "";
+      case Operation::verify_packs:
+        for (const Pack& pack : decode<std::vector<Pack>>(data)) {
+          if (options_.is_directory_shared || is_holder(pack, options_.id)) verify_own_copy(pack);
+        }
         return "";
       case Operation::post_message:
         mailboxes_[request.topic].post_message(request.sender, request.index, data);
@@ -184,7 +193,7 @@ class Server final : public StorageServer {
   void verify_own_copy(const Pack& pack) {
     const auto file = open_pack(disk_, options_.directory, pack);
     const auto entry = verification_times_.find(format_file_name(pack));
-    if (entry != verification_times_.end() && clock_.get_time() < entry->second + options_.scrub_interval) return;
+    if (entry != verification_times_.end() && clock_.get_time() < entry->second + scrub_interval) return;
     verify_pack(*file, pack);
     // The upload may have failed, or its process may have crashed, between the rename and this call.
     prepare_directory();
@@ -201,7 +210,7 @@ class Server final : public StorageServer {
 
   void record_verification(const Pack& pack) {
     const Duration now = clock_.get_time();
-    if (now > last_pruning_time_ + options_.scrub_interval) {
+    if (now > last_pruning_time_ + scrub_interval) {
       std::erase_if(verification_times_, [&](const auto& entry) { return entry.second <= last_pruning_time_; });
       last_pruning_time_ = now;
     }
@@ -268,6 +277,7 @@ class Server final : public StorageServer {
   Clock& clock_;
   const StorageServerOptions options_;
   const std::string upload_token_;
+  const std::uint32_t default_mode_ = disk_.get_default_mode();
   std::atomic<bool> is_stopping_ = false;
 
   // Used by the serving thread.

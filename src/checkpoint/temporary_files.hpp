@@ -42,15 +42,15 @@ inline bool is_out_of_space(const std::system_error& error) {
   return error.code().value() == ENOSPC || error.code().value() == EDQUOT;
 }
 
-/// Returns null if the disk is nearly full. `directory` is created if it is missing.
-inline std::shared_ptr<File> create_unlinked_file(Platform& platform, const Path& directory) {
-  Disk& disk = platform.get_disk();
-  disk.create_directory(directory);
-  if (disk.get_free_bytes(directory) < reserved_disk_bytes) return nullptr;
-  const Path path = directory / ("spool-" + generate_token(platform) + ".tmp");
-  std::shared_ptr<File> file = disk.open_file(path, OpenMode::replace_private);
-  disk.remove(path);
-  return file;
+inline Path generate_spool_path(Platform& platform, const Path& directory) {
+  return directory / ("spool-" + generate_token(platform) + ".tmp");
+}
+
+/// Returns null if the disk is nearly full. The parent of `path` is created if it is missing.
+inline std::unique_ptr<File> create_spool_file(Disk& disk, const Path& path) {
+  disk.create_directory(path.parent_path());
+  if (disk.get_free_bytes(path.parent_path()) < reserved_disk_bytes) return nullptr;
+  return disk.open_file(path, OpenMode::replace_private);
 }
 
 }  // namespace reprise::storage

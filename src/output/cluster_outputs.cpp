@@ -21,8 +21,6 @@ using namespace storage;
 constexpr std::uint64_t max_unsaved_bytes = std::uint64_t{256} << 20;
 constexpr std::uint64_t min_output_bytes = std::uint64_t{16} << 10;  ///< What a smaller file counts as.
 constexpr std::uint64_t max_group_bytes = std::uint64_t{4} << 20;
-/// In bytes per second, until the program waits. It takes about a fifth of a core.
-constexpr std::uint64_t background_upload_rate = std::uint64_t{40} << 20;
 
 /// Small outputs that were confirmed while the writer was busy. They share their packs, fsyncs and messages.
 struct OutputGroup {
@@ -71,7 +69,6 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     std::vector<StagedOutput> outputs = staging_area_.take_outputs(position);
     if (outputs.empty()) return;
     block_issuing_until([this] { return confirmed_bytes_ - saved_bytes_ < max_unsaved_bytes; });
-    if (!is_finishing_) writer_.set_upload_rate(background_upload_rate);
     const std::scoped_lock lock(*monitor_);
     for (StagedOutput& output : outputs) {
       if (!open_group_ || open_group_->size >= max_group_bytes) {
@@ -89,7 +86,6 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   void start_flush() override {
     is_flushed_ = false;
-    writer_.set_upload_rate(0);
     jobs_.submit_job([this] { relay_.start_flush(); });
   }
 
@@ -109,8 +105,6 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   }
 
   bool try_stop_waiting() override {
-    is_finishing_ = true;
-    writer_.set_upload_rate(0);
     if (context_.location == OutputLocation::local) return false;
     writer_.stop_waiting();
     return true;
@@ -192,7 +186,6 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   void block_issuing_until(const std::function<bool()>& is_ready) {
     std::unique_lock lock(*monitor_);
-    if (!is_ready()) writer_.set_upload_rate(0);
     monitor_->wait([&] { return has_failed_ || is_ready(); });
     lock.unlock();
     throw_if_failed();
@@ -204,7 +197,6 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   OutputContext context_;
   std::atomic<bool> is_flushed_ = true;
-  std::atomic<bool> is_finishing_ = false;
   std::atomic<bool> has_failed_ = false;
   std::string failure_;  ///< Constant once has_failed_ is set.
 

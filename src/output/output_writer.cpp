@@ -15,8 +15,6 @@ namespace {
 using namespace storage;
 using Location = StagedOutput::Location;
 
-/// A smaller file is copied into memory. A larger one stays open until its pack is replicated.
-constexpr std::uint64_t min_referenced_file_bytes = std::uint64_t{64} << 10;
 /// What the writer of a later version renames a staged file to.
 constexpr const char* superseded_name = ".superseded";
 
@@ -39,13 +37,13 @@ Blob add_pack_ids(Blob blob, OutputRecord& record) {
   return blob;
 }
 
-Blob append_file(PackWriter& writer, const std::shared_ptr<File>& file) {
+Blob append_file(PackWriter& writer, File& file) {
   Blob content;
-  const std::uint64_t size = file->get_size();
+  const std::uint64_t size = file.get_size();
   for (std::uint64_t offset = 0; offset < size; offset += max_block_bytes) {
-    const std::string bytes = file->read(offset, max_block_bytes);
-    content.push_back(writer.append_block(bytes, compute_checksum(bytes),
-                                          {size < min_referenced_file_bytes ? nullptr : file, offset}));
+    const std::string bytes = file.read(offset, max_block_bytes);
+    content.push_back(writer.append_block(bytes, compute_checksum(bytes)));
+    writer.replicate_full_packs();
   }
   return content;
 }
@@ -55,7 +53,7 @@ Blob append_file(PackWriter& writer, const std::shared_ptr<File>& file) {
 OutputWriter::OutputWriter(OutputContext& context)
     : context_(context),
       store_(context.platform, context.options),
-      replicator_(store_, context.options, output_writer_flag) {}
+      replicator_(context.platform, store_, context.options, output_writer_flag) {}
 
 std::vector<OutputReport> OutputWriter::save_outputs(std::span<const StagedOutput> outputs, std::uint64_t position) {
   for (const StagedOutput& output : outputs) {
@@ -103,11 +101,11 @@ OutputReport OutputWriter::save_output(PackWriter& writer, const StagedOutput& o
 }
 
 void OutputWriter::replicate_output(PackWriter& writer, const StagedOutput& output, OutputRecord& record) {
-  if (!record.is_directory()) record.content = add_pack_ids(append_file(writer, open_staged_file(output)), record);
+  if (!record.is_directory()) record.content = add_pack_ids(append_file(writer, *open_staged_file(output)), record);
   std::vector<MemberEntry> members;
   std::uint64_t part_bytes = 0;
   for (const std::string& name : output.member_names) {
-    const Blob content = append_file(writer, context_.disk.open_file(output.staging_path / name, OpenMode::read));
+    const Blob content = append_file(writer, *context_.disk.open_file(output.staging_path / name, OpenMode::read));
     members.push_back({name, add_pack_ids(content, record)});
     part_bytes += get_total_size(content);
     // A part is the unit of delivery.

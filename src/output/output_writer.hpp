@@ -22,7 +22,6 @@ class OutputWriter {
 
   // Thread-safe.
   void stop_waiting() { replicator_.stop_waiting(); }
-  void set_upload_rate(std::uint64_t bytes_per_second) { store_.set_upload_rate(bytes_per_second); }
   void cancel() { store_.cancel(); }
 
  private:

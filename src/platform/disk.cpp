@@ -1,5 +1,6 @@
 #include "platform/disk.hpp"
 
+#include <algorithm>
 #include <system_error>
 
 namespace reprise {
@@ -8,6 +9,13 @@ namespace {
 Path get_parent_directory(const Path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
 }  // namespace
+
+std::string File::read(std::uint64_t offset, std::size_t size) {
+  const std::uint64_t file_size = get_size();
+  std::string bytes(std::min(size, file_size - std::min(offset, file_size)), '\0');
+  bytes.resize(read_into(offset, bytes).size());
+  return bytes;
+}
 
 std::string read_file(Disk& disk, const Path& path) {
   const auto file = disk.open_file(path, OpenMode::read);

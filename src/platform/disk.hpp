@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,8 +19,10 @@ using Path = std::filesystem::path;
 class File {
  public:
   virtual ~File() = default;
+  /// Returns the filled prefix of `buffer`, which is shorter only at the end of the file.
+  virtual std::string_view read_into(std::uint64_t offset, std::span<char> buffer) = 0;
   /// Returns fewer than `size` bytes only at the end of the file.
-  virtual std::string read(std::uint64_t offset, std::size_t size) = 0;
+  std::string read(std::uint64_t offset, std::size_t size);
   /// A failure may leave a prefix of `bytes` written.
   virtual void write(std::uint64_t offset, std::string_view bytes) = 0;
   virtual void truncate(std::uint64_t size) = 0;

@@ -21,16 +21,14 @@ class SystemFile final : public File {
       : path_(path.string()),
         descriptor_(check(TEMP_FAILURE_RETRY(::open(path.c_str(), flags | O_CLOEXEC, permissions)), "cannot open")) {}
 
-  std::string read(std::uint64_t offset, std::size_t size) override {
-    const std::uint64_t file_size = get_size();
-    std::string bytes(std::min(size, file_size - std::min(offset, file_size)), '\0');
-    for (std::size_t done = 0; done < bytes.size();) {
+  std::string_view read_into(std::uint64_t offset, std::span<char> buffer) override {
+    for (std::size_t done = 0; done < buffer.size();) {
       const auto start = static_cast<off_t>(offset + done);
-      const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), &bytes[done], bytes.size() - done, start));
-      if (check(count, "cannot read") == 0) bytes.resize(done);
+      const ssize_t count = TEMP_FAILURE_RETRY(::pread(descriptor_.get(), &buffer[done], buffer.size() - done, start));
+      if (check(count, "cannot read") == 0) buffer = buffer.first(done);
       done += count;
     }
-    return bytes;
+    return {buffer.data(), buffer.size()};
   }
 
   void write(std::uint64_t offset, std::string_view bytes) override {

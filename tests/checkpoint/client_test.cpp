@@ -146,7 +146,6 @@ TEST_F(ClientTest, WorkersSaveTilesConcurrently) {
       });
     }
     workers.clear();
-    client->set_busy_worker_count(worker_count);
     client->finish_checkpoint("metadata");
     ASSERT_TRUE(wait_until([&] { return observer->get_record().value_or(CommitRecord{}).id.position == position; }));
   }

@@ -246,7 +246,7 @@ TEST(DiskFaultTest, CopiesOfUnchangedDataLostWithinAnEpochAreRebuilt) {
   ASSERT_TRUE(run.run_to_step(3));
 
   change_files(run, 2, [](const Path&, std::string& content) { content.back() = static_cast<char>(~content.back()); });
-  run.simulation.run_for(StorageServerOptions{}.scrub_interval);
+  run.simulation.run_for(scrub_interval);
   ASSERT_TRUE(run.run_to_step(4));
 }
 

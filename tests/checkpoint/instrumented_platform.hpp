@@ -34,8 +34,8 @@ class InstrumentedPlatform final : public Platform, private Disk {
   class InstrumentedFile final : public File {
    public:
     InstrumentedFile(InstrumentedPlatform& owner, std::unique_ptr<File> file) : owner_(owner), file_(std::move(file)) {}
-    std::string read(std::uint64_t offset, std::size_t size) override {
-      std::string bytes = file_->read(offset, size);
+    std::string_view read_into(std::uint64_t offset, std::span<char> buffer) override {
+      const std::string_view bytes = file_->read_into(offset, buffer);
       owner_.counters_.read_bytes += bytes.size();
       return bytes;
     }

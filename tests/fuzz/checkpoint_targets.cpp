@@ -146,7 +146,7 @@ std::vector<std::string> create_structures() {
           cluster::encode(create_state()),
           encode_metadata(metadata),
           create_record().manifest_location,
-          encode_request({Operation::read_blocks, 1, create_pack(), blob}, "data")};
+          encode_request({Operation::read_blocks, 1, create_pack(), blob}) + "data"};
 }
 
 }  // namespace

@@ -35,10 +35,10 @@ class SimulatedDisk::OpenFile final : public File {
   OpenFile(SimulatedDisk& disk, Path path, std::shared_ptr<Inode> inode, OpenMode mode)
       : disk_(disk), path_(std::move(path)), inode_(std::move(inode)), mode_(mode) {}
 
-  std::string read(std::uint64_t offset, std::size_t size) override {
+  std::string_view read_into(std::uint64_t offset, std::span<char> buffer) override {
     disk_.wait_for_device();
     if (inode_->is_directory) throw_error(std::errc::is_a_directory, path_);
-    return inode_->content.substr(std::min(offset, get_size()), size);
+    return {buffer.data(), inode_->content.copy(buffer.data(), buffer.size(), std::min(offset, get_size()))};
   }
 
   void write(std::uint64_t offset, std::string_view bytes) override {
