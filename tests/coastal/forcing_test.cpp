@@ -99,7 +99,7 @@ TEST(Forcing, EquivalentFormsGiveTheSameRecords) {
 
 TEST(Forcing, WindIsMatchedByNameAndConverted) {
   for (const char* text : {"time,wind_y,wind_x,elevation\n0,0,10,1\n60,-5,0,2\n",
-                           "time,elevation,wind_speed,wind_direction\n0,1,10,270\n60,2,5,0\n",
+                           "time,elevation,wind_speed,wind_direction,wind remarks\n0,1,10,270,gusty\n60,2,5,0\n",
                            "time,elevation,Wind Direction (deg),Wind Speed (km/h)\n0,1,270,36\n60,2,360,18\n"}) {
     expect_records(text, {{0, 1, 10, 0}, {60, 2, 0, -5}});
   }
@@ -234,6 +234,10 @@ TEST(Forcing, MalformedFileGivesLineAndCause) {
       {"time,level (ft)\n0,0\n9,-9.99\n10,-9.99\n11,1\n", "line 3: level (ft) -9.99 is a fill value"},
       {"time,wspd (kn),wdir\n0,12,0\n9,99.9,0\n10,13,0\n", "line 3: wspd (kn) 99.9 is a fill value"},
       {"time,river\n0,40\n9,9999\n10,45\n", "line 3: river 9999 is a fill value"},
+      {"# -88 marks missing data\ntime,level (mm)\n0,0\n9,-88\n", "line 4: level (mm) -88 is a fill value"},
+      {"Direction: towards\ntime,wspd,wdir\n0,1,0\n9,1,0\n", "line 1: \"towards\" suggests a convention"},
+      {"# positive: down\ntime,level\n0,0\n9,1\n", "line 1: \"down\" suggests a convention"},
+      {"Times in UTC -5\ntime,level\n2024-01-01,0\n2024-01-02,1\n", "line 1: the text mentions the time zone"},
       {"Missing value: -5\ntime,level\n0,0\n9,-5.0\n", "line 4: level -5.0 is a fill value"},
       {"# time_s abfluss\n0 0\n9 1\n", "line 1: \"# time_s abfluss\" is neither a header"},
       {"# time [s], Pegel [m NN]\n0 0\n9 1\n", "is neither a header"},

@@ -34,7 +34,7 @@ bool is_outlier(double value, std::span<const double> measurements, std::size_t 
 
 bool has_fill_form(double value) {
   const double magnitude = std::abs(value);
-  return magnitude >= 1e9 || magnitude == 32767 || magnitude == 32768 ||
+  return magnitude >= 1e9 || magnitude == 7777 || magnitude == 8888 || magnitude == 32767 || magnitude == 32768 ||
          (magnitude >= 9.99 && fmt::format("{}", magnitude).find_first_not_of("9.") == std::string::npos);
 }
 

@@ -145,8 +145,8 @@ class ForcingParser {
     const double factor = get_factor(column, column.unit);
     std::vector<double> values;
     for (const Entry& entry : column.entries) {
-      const double value =
-          std::ranges::any_of(entry.text, absl::ascii_isdigit) ? parse_number(column, entry) : missing_value;
+      const bool is_placeholder = std::ranges::none_of(entry.text, absl::ascii_isdigit) || entry.text.starts_with('#');
+      const double value = is_placeholder ? missing_value : parse_number(column, entry);
       const bool is_declared_fill = std::ranges::count(fill_values_, value) != 0;
       const bool is_out_of_range = value * factor < minimum || value * factor > maximum;
       if (is_out_of_range && !is_declared_fill && !has_fill_form(value)) {

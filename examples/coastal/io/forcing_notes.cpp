@@ -1,8 +1,10 @@
 // A note declares something if it is a key with a value, such as "Units: feet". Any other note can only mention it.
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <array>
 
 #include "io/dates.hpp"
 #include "io/forcing_table.hpp"
@@ -17,6 +19,21 @@ std::vector<std::string> split_words(const std::string& text) {
   std::erase(words, "");
   return words;
 }
+
+bool mentions_other_zone(const std::string& previous_word, const std::string& word) {
+  if (contains_word("standardtime daylighttime summertime daylightsaving", normalize_name(previous_word + word)))
+    return true;
+  if (!absl::ascii_isalpha(word[0]))
+    return contains_word("utc gmt", normalize_name(previous_word)) && is_zone_name(word);
+  return is_zone_name(word) && !contains_word("utc gmt z", normalize_name(word));
+}
+
+/// Conventions that change the meaning of a quantity, and that the model does not convert.
+constexpr auto other_conventions = std::to_array<std::pair<Quantity, std::string_view>>(
+    {{Quantity::time, "noleap allleap 360day 365day scalefactor addoffset"},
+     {Quantity::elevation, "positivedown positivedownward positivedownwards"},
+     {Quantity::wind_direction,
+      "toward towards blowingto oceanographicconvention counterclockwise anticlockwise magnetic"}});
 
 class NoteReader {
  public:
@@ -36,7 +53,7 @@ class NoteReader {
       const std::string text = strip_unit(std::string(part));
       if (text.empty()) continue;
       if (key == "unit" || key == "units") declare_unit(note, text);
-      if ((key == "timezone" || key == "tz") && has_dates_) declare_zone(note, text);
+      if (contains_word("timezone tz utcoffset gmtoffset", key) && has_dates_) declare_zone(note, text);
     }
   }
 
@@ -50,8 +67,8 @@ class NoteReader {
         if (const std::size_t index = word.find_last_of("_:"); index < word.size() - 1)
           refuse_unit(note, word.substr(index + 1), false);
       }
-      if (has_dates_ && times_.unit.empty() && !has_local_zone_ && is_zone_name(word) &&
-          !contains_word("utc gmt z", normalize_name(word)) && absl::ascii_isalpha(word[0]) &&
+      refuse_convention(note, word, phrase);
+      if (has_dates_ && times_.unit.empty() && !has_local_zone_ && mentions_other_zone(previous_word, word) &&
           !has_own_zone(times_.entries[0].text)) {
         table_.throw_error(note.line_number,
                            "the text mentions the time zone {}, but column {} has none; add it in brackets, or pass "
@@ -104,6 +121,17 @@ class NoteReader {
     times_.unit = strip_unit(times_.unit + ' ' + zone);
   }
 
+  /// `phrase` is `word` with the word before it.
+  void refuse_convention(const Entry& note, const std::string& word, const std::string& phrase) const {
+    for (const auto& [quantity, names] : other_conventions) {
+      if (table_.find_column(quantity) != nullptr &&
+          (contains_word(names, normalize_name(word)) || contains_word(names, phrase)))
+        table_.throw_error(note.line_number,
+                           "{} suggests a convention that is not applied; convert the values, and remove this text",
+                           quote_text(word));
+    }
+  }
+
   void refuse_unit(const Entry& note, const std::string& word, bool is_unit_system) const {
     for (const Column& column : table_.columns) {
       if (!is_numeric(column) || !column.unit.empty()) continue;
@@ -133,13 +161,19 @@ std::vector<double> apply_notes(ForcingTable& table, bool has_local_zone) {
   bool needs_datum_warning = table.find_column(Quantity::elevation) != nullptr;
   for (const Entry& note : table.notes) {
     reader.refuse_mentions(note);
-    bool is_about_fill = false;
-    for (const std::string& word : split_words(note.text)) {
+    const std::vector<std::string> words = split_words(note.text);
+    const auto names_fill = [](const std::string& word) {
+      return contains_word("missing missingvalue fill fillvalue nodata nodatavalue null", normalize_name(word));
+    };
+    const bool is_about_fill =
+        std::ranges::any_of(words, names_fill) || absl::StrContains(normalize_name(note.text), "nodata");
+    bool follows_key = false;
+    for (const std::string& word : words) {
       const std::string name = normalize_name(word);
       const std::optional<double> number = parse_real(word);
-      if (number && is_about_fill) fill_values.push_back(*number);
-      is_about_fill = contains_word("missing missingvalue fill fillvalue nodata nodatavalue null", name) ||
-                      (is_about_fill && (number || contains_word("value values data code flag is are as or", name)));
+      if (number && (follows_key || (is_about_fill && *number < 0))) fill_values.push_back(*number);
+      follows_key = names_fill(word) ||
+                    (follows_key && (number || contains_word("value values data code flag is are as or", name)));
       if (name == "datum" && std::exchange(needs_datum_warning, false)) {
         table.warnings.push_back(fmt::format(
             "line {} names a datum; the levels are used unchanged, so the mesh's depths must refer to the same one",

@@ -141,14 +141,14 @@ void select_wind(ForcingTable& table) {
   }
 }
 
-/// An unknown column is refused where it may be the misspelled name of an absent one.
+/// An unknown column of numbers is refused where it may be the misspelled name of an absent one.
 void remove_other_columns(ForcingTable& table) {
   const bool has_wind = table.find_column(wind_x) != nullptr || table.find_column(wind_speed) != nullptr;
   const bool has_elevation = table.find_column(elevation) != nullptr;
   std::vector<std::string> titles;
   for (const Column& column : table.columns) {
     const bool is_wind = absl::AsciiStrToLower(column.title).find("wind") != std::string::npos;
-    if (column.quantity == unknown && (is_wind ? !has_wind : !has_elevation))
+    if (column.quantity == unknown && has_number(column) && (is_wind ? !has_wind : !has_elevation))
       table.throw_error(table.header_line_number, "unknown column {}; {}", quote_text(column.title), expected_columns);
     if (column.quantity < time && !column.title.empty()) titles.push_back(column.title);
   }

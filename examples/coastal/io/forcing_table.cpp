@@ -180,7 +180,7 @@ class TableReader {
       table_.throw_error(index + 1, "expected {} columns, found {}", column_count, fields.size());
     fields.resize(column_count);
     for (std::size_t column = 0; column < column_count; ++column) {
-      if (column == 0 || table_.columns[column].quantity > unused)
+      if (column == 0 || table_.columns[column].quantity != unused)
         table_.columns[column].entries.push_back({index + 1, std::move(fields[column])});
     }
   }
