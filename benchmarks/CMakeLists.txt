@@ -28,6 +28,8 @@ if(MPI_CXX_FOUND)
   target_link_libraries(reprise-bench-mpi PRIVATE bench_commands MPI::MPI_CXX)
 endif()
 
+add_subdirectory(ocean)
+
 add_executable(reprise-triad triad.cpp)
 target_link_libraries(reprise-triad PRIVATE bench_common)
 

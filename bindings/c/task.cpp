@@ -19,7 +19,7 @@ void call_task_function(const TaskContext& context) {
 
 const reprise_task_type* define_task(std::string_view operation, const char* name, reprise_task_function function,
                                      std::optional<reprise_type> result_type, std::size_t result_length,
-                                     std::uint8_t first_point = 0) {
+                                     std::uint8_t first_point = 0, std::optional<RowRadius> radius = std::nullopt) {
   return report_errors(operation, [&] {
     BindingState& state = get_binding_state();
     if (name == nullptr || function == nullptr) throw UsageError("name and function must not be null");
@@ -28,9 +28,22 @@ const reprise_task_type* define_task(std::string_view operation, const char* nam
                         .user_data = reinterpret_cast<void*>(function),
                         .has_result = result_type.has_value(),
                         .result_type = result_type ? create_element_type(*result_type, result_length) : ElementType{},
-                        .first_point = first_point};
+                        .first_point = first_point,
+                        .radius = radius};
     return reinterpret_cast<const reprise_task_type*>(&state.frontend.define_task(name, task));
   });
+}
+
+const reprise_task_type* define_splittable_task(const char* name, reprise_task_function function, int radius_before,
+                                                int radius_after, std::uint8_t first_point) {
+  constexpr std::string_view operation = "reprise_define_splittable_task";
+  report_errors(operation, [=] {
+    if (radius_before >= 0 && radius_after >= 0) return;
+    throw UsageError(fmt::format("radius_before is {} and radius_after is {}, but neither may be negative",
+                                 radius_before, radius_after));
+  });
+  return define_task(operation, name, function, std::nullopt, 0, first_point,
+                     RowRadius{static_cast<std::uint32_t>(radius_before), static_cast<std::uint32_t>(radius_after)});
 }
 
 const DynamicView& get_view(const reprise_task& task, std::size_t index) {
@@ -83,6 +96,21 @@ extern "C" const reprise_task_type* reprise_fortran_define_task(const char* name
                                                                 const reprise_type* result_type, size_t result_length) {
   return define_task("reprise_define_task", name, function,
                      result_type != nullptr ? std::optional(*result_type) : std::nullopt, result_length, 1);
+}
+
+const reprise_task_type* reprise_define_splittable_task(const char* name, reprise_task_function function,
+                                                        int radius_before, int radius_after) {
+  return define_splittable_task(name, function, radius_before, radius_after, 0);
+}
+
+extern "C" const reprise_task_type* reprise_fortran_define_splittable_task(const char* name,
+                                                                           reprise_task_function function,
+                                                                           int radius_before, int radius_after) {
+  return define_splittable_task(name, function, radius_before, radius_after, 1);
+}
+
+reprise_strip reprise_get_strip(const reprise_task* task) {
+  return {task->context->strip.begin, task->context->strip.end};
 }
 
 size_t reprise_get_view_count(const reprise_task* task) { return task->context->views.size(); }

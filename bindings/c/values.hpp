@@ -15,7 +15,7 @@
 namespace reprise::bindings {
 
 static_assert(REPRISE_UINT64 == static_cast<int>(ScalarType::uint64));
-static_assert(REPRISE_MAX == static_cast<int>(Privilege::max));
+static_assert(REPRISE_WRITE_DISCARD == static_cast<int>(Privilege::write_discard));
 
 /// Misuse that the bindings detect. The message does not name the call site yet.
 class UsageError : public Error {

@@ -57,6 +57,19 @@ void store_bounds(const ViewShape& shape, const ViewShape::Coordinates& coordina
   packer.copy_back();
 }
 
+/// A variable of 32 bits gets the nearest value that it can hold.
+void store_row(std::int64_t row, const CFI_cdesc_t& variable) {
+  ArrayPacker packer;
+  const reprise_value destination = packer.pack_value(variable);
+  const auto narrow = static_cast<std::int32_t>(std::clamp<std::int64_t>(row, -INT32_MAX, INT32_MAX));
+  if (destination.type == REPRISE_INT32) {
+    copy_values("a row", REPRISE_INT32, std::as_bytes(std::span(&narrow, 1)), destination);
+  } else {
+    copy_values("a row", REPRISE_INT64, std::as_bytes(std::span(&row, 1)), destination);
+  }
+  packer.copy_back();
+}
+
 }  // namespace
 
 extern "C" {
@@ -66,6 +79,13 @@ void reprise_fortran_get_bounds(const reprise_task* task, int index, Descriptor 
     const ViewShape& shape = get_view_shape(*task, index - 1);
     store_bounds(shape, shape.begin, 1, *first);
     store_bounds(shape, shape.end, 0, *last);
+  });
+}
+
+void reprise_fortran_get_strip(const reprise_task* task, Descriptor first, Descriptor last) {
+  report_errors("reprise_get_strip", [&] {
+    store_row(task->context->strip.begin + 1, *first);
+    store_row(task->context->strip.end, *last);
   });
 }
 

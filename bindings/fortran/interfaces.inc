@@ -107,6 +107,14 @@ interface
     type(*), intent(inout) :: first(..), last(..)
   end subroutine
 
+  ! The first and the last row, ghost rows included, that this call may assign, as integers of 32 or 64 bits. For a
+  ! call on a whole tile, they lie beyond every row.
+  subroutine reprise_get_strip(task, first, last) bind(c, name='reprise_fortran_get_strip')
+    import
+    type(reprise_task), intent(in) :: task
+    type(*), intent(inout) :: first(..), last(..)
+  end subroutine
+
   ! Copies argument `index` to `variable`, which must have the argument's type and size.
   subroutine reprise_get_argument(task, index, variable) bind(c, name='reprise_fortran_get_argument')
     import
@@ -256,6 +264,14 @@ interface
     type(c_ptr), value :: tiles
     integer(c_int), value :: value_type
     integer(c_size_t), value :: component_count
+  end function
+
+  type(c_ptr) function c_define_splittable_task(name, task_procedure, radius_before, radius_after) &
+    bind(c, name='reprise_fortran_define_splittable_task')
+    import
+    character(kind=c_char), intent(in) :: name(*)
+    type(c_funptr), value :: task_procedure
+    integer(c_int), value :: radius_before, radius_after
   end function
 
   type(c_ptr) function c_define_task(name, task_procedure, result_type, result_length) &

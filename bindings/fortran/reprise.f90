@@ -18,9 +18,9 @@ module reprise
   public :: reprise_destroy_partition, reprise_destroy_subset, reprise_destroy_subset_list, reprise_destroy_field
   public :: reprise_read_field, reprise_write_field, reprise_compute_checksum
   public :: reprise_save_fields, reprise_load_fields, reprise_load_attribute, reprise_call_python
-  public :: reprise_task_procedure, reprise_define_task, reprise_launch
+  public :: reprise_task_procedure, reprise_define_task, reprise_define_splittable_task, reprise_launch
   public :: reprise_get_view, reprise_get_view_count, reprise_get_argument, reprise_get_argument_length
-  public :: reprise_get_point, reprise_get_staging_path, reprise_set_result, reprise_fail_task
+  public :: reprise_get_point, reprise_get_strip, reprise_get_staging_path, reprise_set_result, reprise_fail_task
   public :: reprise_wait, reprise_get_future_length, reprise_reduce, reprise_gather
   public :: reprise_minimum, reprise_maximum
   public :: reprise_copy_future, reprise_destroy_future
@@ -32,11 +32,12 @@ module reprise
   ! Types of field elements and results.
   integer(c_int), parameter, public :: reprise_byte = 0, reprise_real32 = 1, reprise_real64 = 2
   integer(c_int), parameter, public :: reprise_int32 = 3, reprise_int64 = 4
-  ! Privileges. The last three also name the operator of reprise_reduce.
+  ! Privileges. Sum, min and max also name the operator of reprise_reduce.
   integer(c_int), parameter, public :: reprise_read = 0, reprise_write = 1, reprise_read_write = 2
-  integer(c_int), parameter, public :: reprise_sum = 3, reprise_min = 4, reprise_max = 5
-  ! With a star, the ghost cells diagonal to a tile are zero, which saves their messages.
-  integer(c_int), parameter, public :: reprise_box_stencil = 0, reprise_star_stencil = 1
+  integer(c_int), parameter, public :: reprise_sum = 3, reprise_min = 4, reprise_max = 5, reprise_write_discard = 6
+  ! With a star, the ghost cells diagonal to a tile are zero, which saves their messages. The local stencil is for
+  ! work arrays: their ghost cells are never copied, and keep what tasks assign to them.
+  integer(c_int), parameter, public :: reprise_box_stencil = 0, reprise_star_stencil = 1, reprise_local_stencil = 2
 
   type, bind(c), public :: reprise_field
     integer(c_int32_t), private :: slot = 0, generation = 0
@@ -340,6 +341,18 @@ contains
     type(reprise_task_type) :: task_type
     task_type%address = c_define_task(trim(name)//c_null_char, c_funloc(task_procedure), result_type, &
                                       get_count(result_length))
+  end function
+
+  ! Declares that calls of the task on consecutive strips of its tile, in ascending order, give the result of one call.
+  ! Each view of a grid then looks like a tile that owns only the rows of the strip. The task assigns no other row, and
+  ! reads at most `radius_before` and `radius_after` rows beyond the strip in its padded tiles.
+  function reprise_define_splittable_task(name, task_procedure, radius_before, radius_after) result(task_type)
+    character(*), intent(in) :: name
+    procedure(reprise_task_procedure) :: task_procedure
+    integer, intent(in) :: radius_before, radius_after
+    type(reprise_task_type) :: task_type
+    task_type%address = c_define_splittable_task(trim(name)//c_null_char, c_funloc(task_procedure), radius_before, &
+                                                 radius_after)
   end function
 
   ! The path at which the task creates its output file. The runtime then publishes the file atomically.

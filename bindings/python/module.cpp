@@ -110,8 +110,9 @@ void define_grid_calls(py::module_& module, RuntimeClass& type) {
            "ghost_width"_a = 0, "is_periodic"_a = false);
   // NumPy's last axis varies fastest, and the runtime's first.
   using Axes = const std::vector<GridAxis>&;
-  type.def("_create_grid", wrap_call<Axes, bool>([](Runtime& runtime, CallSite site, Axes axes, bool is_star) {
-             return runtime.create_grid({axes.rbegin(), axes.rend()}, is_star ? Stencil::star : Stencil::box, site);
+  type.def("_create_grid",
+           wrap_call<Axes, std::uint8_t>([](Runtime& runtime, CallSite site, Axes axes, std::uint8_t stencil) {
+             return runtime.create_grid({axes.rbegin(), axes.rend()}, Stencil{stencil}, site);
            }));
   using Cell = const std::vector<std::size_t>&;
   type.def("create_box",

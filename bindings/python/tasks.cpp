@@ -23,7 +23,24 @@ constexpr std::chrono::microseconds max_short_duration{200};
 constexpr std::chrono::microseconds turn_poll_interval{20};
 
 /// As in _signature.py. The first six are the values of Privilege.
-enum class Parameter : std::uint8_t { max_privilege = 5, value, point_index, output_file, future, future_list };
+enum class Parameter : std::uint8_t {
+  max_privilege = 5,
+  value,
+  point_index,
+  output_file,
+  future,
+  future_list,
+  write_discard,
+  splittable
+};
+
+/// Empty unless the parameter receives a view.
+std::optional<Privilege> find_privilege(Parameter kind) {
+  if (kind == Parameter::write_discard) return Privilege::write_discard;
+  return kind <= Parameter::max_privilege ? std::optional(static_cast<Privilege>(kind)) : std::nullopt;
+}
+
+bool takes_argument(Parameter kind) { return kind != Parameter::point_index && kind != Parameter::splittable; }
 
 /// What the functions with one name and signature share. A `def` in a loop creates a new function each time.
 struct Task {
@@ -31,9 +48,10 @@ struct Task {
   std::vector<Parameter> parameters;
   const ValueType* result_type = nullptr;
   bool is_result_list = false;
+  std::optional<std::pair<std::uint32_t, std::uint32_t>> radius{};
   mutable bool is_long = false;  ///< At its last call. Such a task may gain from releasing the GIL.
 
-  [[nodiscard]] auto get_key() const { return std::tie(name, parameters, result_type, is_result_list); }
+  [[nodiscard]] auto get_key() const { return std::tie(name, parameters, result_type, is_result_list, radius); }
   bool operator<(const Task& other) const { return get_key() < other.get_key(); }
 };
 
@@ -59,12 +77,29 @@ const Task& get_task(py::handle function) {
     task.parameters.push_back(Parameter{kind.cast<std::uint8_t>()});
   if (const py::object dtype = signature.attr("result_dtype"); !dtype.is_none())
     task.result_type = &ValueType::get(dtype);
+  if (const py::object radius = signature.attr("radius"); !radius.is_none())
+    task.radius = radius.cast<std::pair<std::uint32_t, std::uint32_t>>();
   const Task& stored_task = *tasks.insert(std::move(task)).first;
   if (PyType_SUPPORTS_WEAKREFS(Py_TYPE(key)) != 0) {
     const py::cpp_function remove_entry([key](py::handle) { known_functions.extract(key); });
     known_functions[key] = {&stored_task, py::weakref(function, remove_entry)};
   }
   return stored_task;
+}
+
+/// The rows of `context.strip` within the padded tiles, counted from the first row that the views own.
+py::object create_row_range(const TaskContext& context) {
+  Strip rows{0, 0};
+  std::int64_t origin = 0;
+  for (const AccessType& type : std::span(context.access_types, context.views.size())) {
+    if (type.shape == nullptr) continue;
+    const std::size_t axis = type.shape->axis_count - 1;
+    origin = type.shape->begin[axis];
+    rows = {std::min(rows.begin, type.shape->padded_begin[axis] - origin),
+            std::max(rows.end, type.shape->padded_end[axis] - origin)};
+  }
+  return py::handle(reinterpret_cast<PyObject*>(&PyRange_Type))(rows.clamp_row(context.strip.begin - origin),
+                                                                rows.clamp_row(context.strip.end - origin));
 }
 
 py::tuple decode_arguments(const Task& task, const TaskContext& context) {
@@ -86,14 +121,16 @@ py::tuple decode_arguments(const Task& task, const TaskContext& context) {
   };
   for (std::size_t index = 0; index < task.parameters.size(); ++index) {
     const auto kind = static_cast<Parameter>(kinds[index]);
-    if (kind <= Parameter::max_privilege) {
+    if (const auto privilege = find_privilege(kind)) {
       const ViewShape* cells = context.access_types[view_index].shape;
       const DynamicView view = context.views[view_index++];
-      const bool is_writable = static_cast<Privilege>(kind) != Privilege::read;
+      const bool is_writable = privilege != Privilege::read;
       arguments[index] = cells != nullptr ? take_type().create_grid_view(view.data, *cells, is_writable)
                                           : take_type().create_view(view.data, view.size, is_writable);
     } else if (kind == Parameter::value) {
       arguments[index] = py::handle(PyList_GET_ITEM(values.ptr(), value_index++));
+    } else if (kind == Parameter::splittable) {
+      arguments[index] = create_row_range(context);
     } else if (kind == Parameter::point_index) {
       arguments[index] = py::int_(context.point);
     } else if (kind == Parameter::output_file) {
@@ -121,7 +158,7 @@ void set_result(const Task& task, const TaskContext& context, const py::object& 
 void check_views_released(const Task& task, const py::tuple& arguments) {
   for (std::size_t index = 0; index < task.parameters.size(); ++index) {
     PyObject* argument = PyTuple_GET_ITEM(arguments.ptr(), index);
-    if (task.parameters[index] > Parameter::max_privilege || Py_REFCNT(argument) == 1) continue;
+    if (!find_privilege(task.parameters[index]) || Py_REFCNT(argument) == 1) continue;
     if (call_package("reprise._values", "is_referenced", py::make_tuple(arguments, index)).cast<bool>()) {
       throw Error("it keeps a reference to the view in its parameter " + std::to_string(index) +
                   "; keep a copy instead");
@@ -182,15 +219,14 @@ bool is_plain_value(PyObject* value) {
 class LaunchEncoder {
  public:
   LaunchEncoder(const Task& task, const py::args& arguments) : task_(task), bytes(task.parameters.size() + 1, '\0') {
-    const auto expected_count = task.parameters.size() - std::ranges::count(task.parameters, Parameter::point_index);
+    const std::size_t expected_count = std::ranges::count_if(task.parameters, takes_argument);
     if (arguments.size() != expected_count) {
       throw py::type_error("a launch of " + task.name + " takes " + std::to_string(expected_count) +
                            " arguments, not " + std::to_string(arguments.size()));
     }
     for (std::size_t index = 0, argument_index = 0; index < task.parameters.size(); ++index) {
       Parameter kind = task.parameters[index];
-      if (kind != Parameter::point_index)
-        kind = add_argument(index, PyTuple_GET_ITEM(arguments.ptr(), argument_index++));
+      if (takes_argument(kind)) kind = add_argument(index, PyTuple_GET_ITEM(arguments.ptr(), argument_index++));
       bytes[index] = static_cast<char>(kind);
     }
     if (values_.empty()) return;
@@ -206,14 +242,14 @@ class LaunchEncoder {
     if (kind == Parameter::output_file) {
       output_path = call_package("os", "fsencode", argument).cast<std::string>();
       if (output_path.empty()) throw py::value_error("the output path of " + task_.name + " is empty");
-    } else if (kind <= Parameter::max_privilege) {
+    } else if (const auto privilege = find_privilege(kind)) {
       py::detail::make_caster<PythonAccess> caster;
       if (!caster.load(argument, false)) {
         throw py::type_error("parameter " + std::to_string(index) + " of " + task_.name + " takes field[subset], not " +
                              Py_TYPE(argument.ptr())->tp_name);
       }
       const PythonAccess& access = caster;
-      accesses.push_back({access.field.handle, access.subset, static_cast<Privilege>(kind)});
+      accesses.push_back({access.field.handle, access.subset, *privilege});
       append_id(*access.field.type);
     } else if (is_plain_value(argument.ptr())) {
       values_.append(argument);
@@ -288,8 +324,12 @@ py::object launch_task(py::handle function, const py::args& arguments, DynamicLa
     launch.output_path = encoder.output_path;
     if (condition.future != nullptr) launch.predicate.emplace(condition.future->future, condition.threshold);
     launch.default_result = condition.default_result;
-    return runtime.launch_dynamic(runtime.define_task(task.name, invoke_task, const_cast<Task*>(&task), result_type),
-                                  launch, site);
+    void* user_data = const_cast<Task*>(&task);
+    return runtime.launch_dynamic(
+        task.radius ? runtime.define_splittable_task(task.name, invoke_task, {task.radius->first, task.radius->second},
+                                                     user_data)
+                    : runtime.define_task(task.name, invoke_task, user_data, result_type),
+        launch, site);
   });
   if (task.result_type == nullptr) return py::none();
   return py::cast(PythonFuture(std::move(result), *task.result_type, task.is_result_list));

@@ -11,7 +11,7 @@
 namespace reprise {
 
 enum class Reduction : std::uint8_t { sum, min, max };
-enum class Privilege : std::uint8_t { read, write, read_write, sum, min, max };
+enum class Privilege : std::uint8_t { read, write, read_write, sum, min, max, write_discard };
 /// The types up to `uint64` can be reduced. The later ones only give a field its type in stores and in Python.
 enum class ScalarType : std::uint8_t {
   none,

@@ -1,6 +1,7 @@
 // Structured grids, and the task parameters that index their tiles by coordinates.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -23,7 +24,25 @@ struct GridAxis {
 
 enum class Stencil : std::uint8_t {
   box,
-  star  ///< Ghost cells diagonal to a tile are zero, which saves their messages.
+  star,  ///< Ghost cells diagonal to a tile are zero, which saves their messages.
+  local  ///< For work arrays: ghost cells are elements of their tile. They are never copied, and keep their values.
+};
+
+/// The rows [begin, end). A row is all cells with one coordinate on a grid's last axis. The default is every row.
+struct Strip {
+  std::int64_t begin = -(std::int64_t{1} << 62);
+  std::int64_t end = std::int64_t{1} << 62;
+
+  /// Limits a bound of a loop over rows to the strip.
+  [[nodiscard]] std::int64_t clamp_row(std::int64_t row) const { return std::clamp(row, begin, end); }
+  bool operator==(const Strip&) const = default;
+};
+
+/// How many rows before and after those that it assigns a splittable task reads from its padded tiles.
+struct RowRadius {
+  std::uint32_t before = 0;
+  std::uint32_t after = before;
+  bool operator==(const RowRadius&) const = default;
 };
 
 /// The coordinates of a padded tile or of its interior. The memory is that of the padded tile in both cases.
@@ -34,7 +53,8 @@ struct ViewShape {
   Coordinates padded_begin{0, 0, 0};
   Coordinates padded_end{1, 1, 1};
   std::uint32_t axis_count = 1;
-  bool has_ghost_cells = true;  ///< If not, the task must access only the owned cells.
+  bool has_ghost_cells = true;     ///< If not, the task must access only the owned cells.
+  bool keeps_ghost_cells = false;  ///< The grid has Stencil::local.
 
   /// The distance in elements between neighbours along `axis`.
   [[nodiscard]] std::int64_t get_stride(std::size_t axis) const {
@@ -85,5 +105,7 @@ template <class T>
 using WriteGrid = GridView<T, Privilege::write>;
 template <class T>
 using ReadWriteGrid = GridView<T, Privilege::read_write>;
+template <class T>
+using WriteDiscardGrid = GridView<T, Privilege::write_discard>;
 
 }  // namespace reprise

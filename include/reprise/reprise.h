@@ -24,14 +24,15 @@ typedef enum reprise_type {
   REPRISE_FUTURE  ///< Only in the arguments of a launch and in loop state.
 } reprise_type;
 
-/// The last three also name the operator of reprise_reduce().
+/// REPRISE_SUM, REPRISE_MIN and REPRISE_MAX also name the operator of reprise_reduce().
 typedef enum reprise_privilege {
   REPRISE_READ,
   REPRISE_WRITE,  ///< Elements that the task does not assign keep their values.
   REPRISE_READ_WRITE,
   REPRISE_SUM,  ///< The task accumulates into a private buffer, which is folded into the field in program order.
   REPRISE_MIN,
-  REPRISE_MAX
+  REPRISE_MAX,
+  REPRISE_WRITE_DISCARD  ///< The task assigns every element, and reads none before it has assigned it.
 } reprise_privilege;
 
 // Handles are plain values. A zeroed handle is never valid.
@@ -70,8 +71,9 @@ typedef struct reprise_grid_axis {
   bool is_periodic;  ///< If not, the ghost cells outside the grid are zero.
 } reprise_grid_axis;
 
-/// With a star, the ghost cells diagonal to a tile are zero, which saves their messages.
-typedef enum reprise_stencil { REPRISE_BOX_STENCIL, REPRISE_STAR_STENCIL } reprise_stencil;
+/// With a star, the ghost cells diagonal to a tile are zero, which saves their messages. The local stencil is for
+/// work arrays: their ghost cells are never copied, and keep what tasks assign to them.
+typedef enum reprise_stencil { REPRISE_BOX_STENCIL, REPRISE_STAR_STENCIL, REPRISE_LOCAL_STENCIL } reprise_stencil;
 
 /// A padded tile or an interior. It owns the cells from `begin` to before `end`, in the coordinates of the whole grid.
 typedef struct reprise_grid_view {
@@ -79,6 +81,11 @@ typedef struct reprise_grid_view {
   int64_t begin[3], end[3];
   int64_t strides[3];  ///< In values: the first is the field's component count.
 } reprise_grid_view;
+
+/// The rows [begin, end). A row is all cells with one coordinate on a grid's last axis.
+typedef struct reprise_strip {
+  int64_t begin, end;
+} reprise_strip;
 
 /// The address of a cell of a reprise_grid_view, as a pointer to `type`.
 #define REPRISE_CELL(type, view, x, y, z)                                                                            \
@@ -201,6 +208,11 @@ const reprise_task_type* reprise_define_task(const char* name, reprise_task_func
 /// As above, for a task that returns `result_length` values, or any number of them if `result_length` is 0.
 const reprise_task_type* reprise_define_task_with_result(const char* name, reprise_task_function function,
                                                          reprise_type result_type, size_t result_length);
+/// Declares that calls of the task on consecutive strips of its tile, in ascending order, give the result of one call.
+/// Each view of a grid then looks like a tile that owns only the rows of the strip. The task assigns no other row, and
+/// reads at most `radius_before` and `radius_after` rows beyond the strip in its padded tiles.
+const reprise_task_type* reprise_define_splittable_task(const char* name, reprise_task_function function,
+                                                        int radius_before, int radius_after);
 /// See REPRISE_LAUNCH.
 void reprise_launch(const reprise_launch_options* options);
 
@@ -212,6 +224,8 @@ void* reprise_get_view(const reprise_task* task, size_t index, reprise_privilege
 /// As reprise_get_view(), for a padded tile or an interior.
 reprise_grid_view reprise_get_grid_view(const reprise_task* task, size_t index, reprise_privilege privilege,
                                         reprise_type type);
+/// The rows, ghost rows included, that this call may assign. For a call on a whole tile, that is every row.
+reprise_strip reprise_get_strip(const reprise_task* task);
 /// The number of elements of access `index`.
 size_t reprise_get_view_size(const reprise_task* task, size_t index);
 /// Copies argument `index` to `value`, which must have the argument's type and length.

@@ -122,10 +122,11 @@ class Runtime {
   //
   //   Task parameter                          Launch argument
   //   Read<T>, Write<T>, ReadWrite<T>,        field[subset]; in an index launch also field[list] or field[partition]
-  //   Sum<T>, Min<T>, Max<T>
+  //   WriteDiscard<T>, Sum<T>, Min<T>, Max<T>
   //   a trivially copyable T, or const T&     a value or a Future<T>
   //   std::span<const T>, std::string_view    a contiguous range (copied) or a Future<std::vector<T>>
   //   PointIndex                              reprise::point_index
+  //   Splittable<Before, After>               reprise::splittable
   //   OutputFile                              the final path, as a string
   //
   // A task returns void, a trivially copyable type or a std::vector of one. Its launch returns void or a Future.
@@ -252,6 +253,9 @@ class Runtime {
   /// as long as the runtime.
   const TaskType& define_task(std::string_view name, void (*function)(const TaskContext&), void* user_data = nullptr,
                               std::optional<ElementType> result_type = std::nullopt);
+  /// As above, for a task that is Splittable. It finds its rows in TaskContext::strip.
+  const TaskType& define_splittable_task(std::string_view name, void (*function)(const TaskContext&), RowRadius radius,
+                                         void* user_data = nullptr);
   /// Returns an empty future if `task` has no result.
   DynamicFuture launch_dynamic(const TaskType& task, const DynamicLaunch& launch,
                                CallSite site = CallSite::get_current());

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -26,6 +27,12 @@ struct Write : std::span<T> {
 
 template <class T>
 struct ReadWrite : std::span<T> {
+  using std::span<T>::span;
+};
+
+/// The task assigns every element, and reads none before it has assigned it. That does not include ghost cells.
+template <class T>
+struct WriteDiscard : std::span<T> {
   using std::span<T>::span;
 };
 
@@ -61,6 +68,14 @@ struct PointIndex {
 };
 inline constexpr PointIndex point_index{};
 
+/// Declares that calls of the task on consecutive strips of its tile, in ascending order, give the result of one call.
+/// Each view of a grid then looks like a tile that owns only the rows of the strip. The task assigns no other row, and
+/// reads its padded tiles within RowRadius{Before, After}. Pass `reprise::splittable`.
+template <std::uint32_t Before = 0, std::uint32_t After = Before>
+struct Splittable : Strip {};
+inline constexpr struct SplittableTag {
+} splittable{};
+
 /// Declares the one file that a task writes. Pass its final path as a string. The task creates `staging_path`, and the
 /// runtime publishes that file atomically. In an index launch, `{}` in the final path stands for the point.
 struct OutputFile {
@@ -92,6 +107,7 @@ struct TaskContext {
   const char* staging_path = nullptr;  ///< Set if the launch declares an output file.
   std::string* result = nullptr;
   void* user_data = nullptr;
+  Strip strip{};  ///< The rows, ghost rows included, that this call of a splittable task may assign.
 
   [[nodiscard]] std::span<const std::byte> get_arguments() const;
   /// If the launch has a DynamicLaunch::closure, the arguments end with its address.
@@ -112,7 +128,8 @@ struct TaskType {
   bool is_internal = false;                    ///< Issued by the runtime itself, and left out of the task counts.
   const ElementType* element_types = nullptr;  ///< One for each access, if the signature fixes them.
   std::uint64_t grid_access_mask = 0;          ///< With `element_types`: bit `i` is set if access `i` is a GridView.
-  std::uint8_t first_point = 0;  ///< The number that messages give to the first point: 1 for a Fortran task.
+  std::uint8_t first_point = 0;       ///< The number that messages give to the first point: 1 for a Fortran task.
+  std::optional<RowRadius> radius{};  ///< Set if the task is splittable.
 };
 
 }  // namespace reprise

@@ -1,6 +1,7 @@
 #include "analysis/analyzer.hpp"
 
 #include "data/reduction.hpp"
+#include "data/strip.hpp"
 
 namespace reprise {
 namespace {
@@ -9,6 +10,12 @@ namespace {
 constexpr std::size_t max_snapshot_group_bytes = std::size_t{16} << 10;
 /// Testing each point of a smaller index launch costs less than looking up the relevant ones.
 constexpr std::uint64_t min_looked_up_point_count = 8;
+/// A tile of fewer strips stays in the cache from one task to the next.
+constexpr std::size_t min_large_tile_strip_count = 4;
+
+const TileView& get_tile_view(const Registry& registry, AccessWord access, std::uint32_t point) {
+  return registry.get_subset(registry.resolve_point(access.get_subset_key(), point)).view;
+}
 
 }  // namespace
 
@@ -19,6 +26,7 @@ void Analyzer::reset() {
   draft_.coherence.watch_version = local_data_.get_watch_version();
   draft_.operations.clear();
   draft_.views.clear();
+  draft_.ghost_fills.clear();
   draft_.access_types.clear();
   draft_.coherence.written_ranges.resize(0);
   draft_.task_count = 0;
@@ -210,7 +218,8 @@ bool Analyzer::find_ghost_plans(LaunchView launch, std::uint64_t point, bool is_
     const AccessWord access = launch.get_access(index);
     const SubsetEntry& subset = registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point));
     const TileView& view = subset.view;
-    if (view.kind != TileView::Kind::padded || access.get_privilege() == Privilege::write) continue;
+    const bool is_read = access.is_read_only() || access.get_privilege() == Privilege::read_write;
+    if (view.kind != TileView::Kind::padded || !is_read || view.layout->keeps_ghost_cells()) continue;
     LocalField& field = local_data_.get_field(access.get_field_key());
     if (!is_local_task && !view.layout->get_neighborhood(view.tile).intersects_any(field.local_elements)) continue;
     ghost_plans_[index].sources = &local_data_.get_plan(field, subset.members[0]);
@@ -275,49 +284,110 @@ void Analyzer::fetch_slices(const Point& point, std::size_t access_index, Access
   }
 }
 
-bool Analyzer::add_padded_view(const TileView& view, std::size_t access_index, Privilege privilege) {
+bool Analyzer::find_padded_views(LaunchView launch, const Point& point) {
+  bool is_chained = launch.get_task().radius.has_value();
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    AccessPlan& plan = *point_plans_[index];
+    if (const TileView& view = get_tile_view(registry_, launch.get_access(index), point.index); view.layout) {
+      ghost_plans_[index].padded = &LocalData::get_padded_view(plan, view);
+      is_chained = is_chained && plan.is_local;
+    } else {
+      // No chained task writes such a field, so a wavefront can pass the same view to every strip.
+      is_chained = is_chained && !plan.field->has_ghost_cells && LocalData::get_view_segments(plan).is_contiguous();
+    }
+  }
+  // A task on small fields, such as those of the surface, must not end the chain of its tile.
+  return is_chained && (chains_.contains(detail::encode_placement(point.placement)) ||
+                        std::ranges::any_of(ghost_plans_, [&](const GhostPlan& plan) { return is_large_tile(plan); }));
+}
+
+bool Analyzer::is_large_tile(const GhostPlan& plan) const {
+  return plan.padded != nullptr && plan.padded->memory.size() / min_large_tile_strip_count >= strip_bytes_;
+}
+
+GhostFill* Analyzer::find_ghost_fill(const TileView& view, std::size_t access_index, Privilege privilege) {
   AccessPlan& plan = *point_plans_[access_index];
-  const auto [sources, is_fetched] = ghost_plans_[access_index];
-  const PaddedView& padded = LocalData::get_padded_view(plan, view);
-  bool should_fill = padded.has_ghost_cells && (sources == nullptr || is_fetched || !padded.private_memory.empty());
+  AccessPlan* sources = ghost_plans_[access_index].sources;
+  PaddedView& padded = *ghost_plans_[access_index].padded;
+  if (privilege != Privilege::read) padded.has_writer.store(true, std::memory_order_relaxed);
+  if (privilege == Privilege::write_discard) return nullptr;
   if (sources != nullptr && padded.private_memory.empty()) {
+    bool is_valid = !ghost_plans_[access_index].is_fetched;
     // The tile's own slice counts too, because a task that wrote the tile may have changed its ghost cells.
     for (AccessPlan* copied : {&plan, sources}) {
       for (TileSlice& slice : copied->slices) {
         if (slice.tile->home == layout_.node_index)
-          should_fill |= !use_copy(local_data_.get_copy(slice, layout_.node_index));
+          is_valid &= use_copy(local_data_.get_copy(slice, layout_.node_index));
       }
     }
+    if (is_valid) return nullptr;
   }
-  if (sources != nullptr && should_fill && !sources->slices.empty()) {
-    LocalData::get_view_segments(*sources);
-    links_.add_uses(sources->slices, false);
+  if (std::exchange(padded.share_version, plan.share_version) != plan.share_version) padded.source_fill.reset();
+  std::shared_ptr<GhostFill>& fill = sources != nullptr ? padded.source_fill : padded.zero_fill;
+  if (!fill) {
+    fill = std::make_shared<GhostFill>(padded, view.layout->list_ghost_cells(view.tile), plan.field->type.size,
+                                       sources != nullptr ? &LocalData::get_view_segments(*sources) : nullptr);
   }
+  return draft_.ghost_fills.emplace_back(fill).get();
+}
+
+void Analyzer::plan_ghost_fills(LaunchView launch, const Point& point, bool is_chained) {
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    GhostPlan& plan = ghost_plans_[index];
+    if (plan.padded == nullptr || !plan.padded->has_filled_cells()) continue;
+    const AccessWord access = launch.get_access(index);
+    plan.fill = find_ghost_fill(get_tile_view(registry_, access, point.index), index, access.get_privilege());
+    // The next writers of local sources wait for the fill. As a part of the task, it would make them wait for all that
+    // precedes the task on its tile, and their own data would leave the cache.
+    const auto is_local = [](const TileSlice& slice) { return slice.resource == slice.tile; };
+    const bool has_local_source = plan.sources != nullptr && std::ranges::any_of(plan.sources->slices, is_local);
+    if (plan.fill == nullptr || !(is_chained || (has_local_source && is_large_tile(plan)))) continue;
+    if (plan.sources != nullptr) links_.add_uses(plan.sources->slices, false);
+    links_.add_uses(point_plans_[index]->slices, false);  // A migration overwrites the ghost cells with the tile.
+    links_.add_use(plan.padded->ghost_slice, true);
+    links_.finish_operation();
+    draft_.operations.push_back({.kind = OperationKind::fill,
+                                 .worker = choose_worker(point.placement),
+                                 .position_offset = point.position_offset,
+                                 .placement = point.placement,
+                                 .peer = layout_.node_index,
+                                 .slice = &plan.padded->ghost_slice,
+                                 .ghost_fill = std::exchange(plan.fill, nullptr)});
+  }
+}
+
+void Analyzer::add_padded_view(std::size_t access_index, Privilege privilege) {
+  AccessPlan& plan = *point_plans_[access_index];
+  const auto [sources, is_fetched, padded, fill] = ghost_plans_[access_index];
+  if (sources != nullptr && fill != nullptr) links_.add_uses(sources->slices, false);
   links_.add_uses(plan.slices, privilege != Privilege::read);
-  if (padded.has_ghost_cells) links_.add_use(padded.ghost_slice, should_fill || privilege != Privilege::read);
-  const std::size_t size = padded.get_stride(max_axis_count);
-  draft_.views.push_back(should_fill
-                             ? DynamicView{sources != nullptr ? sources : &plan, size | OperationPlan::staged_flag}
-                             : DynamicView{padded.memory.data(), size});
+  if (padded->has_filled_cells()) links_.add_use(padded->ghost_slice, fill != nullptr || privilege != Privilege::read);
+  const std::size_t size = padded->get_stride(max_axis_count);
+  draft_.views.push_back(fill != nullptr ? DynamicView{fill, size | OperationPlan::staged_flag}
+                                         : DynamicView{padded->memory.data(), size});
   if (layout_.node_count > 1) plan_views_.push_back({sources != nullptr && plan.is_local ? sources : &plan, 0});
-  draft_.access_types.push_back({plan.field->type, privilege, &padded});
-  return should_fill;
+  draft_.access_types.push_back({plan.field->type, privilege, padded});
 }
 
 void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t record_index) {
   const TaskType& task = launch.get_task();
+  const bool is_chained = registry_.has_ghost_cells() && find_padded_views(launch, point);
+  if (registry_.has_ghost_cells()) plan_ghost_fills(launch, point, is_chained);
+  if (is_chained) links_.add_use(chains_[detail::encode_placement(point.placement)].slice, true);
   const std::size_t first_type = draft_.access_types.size();
-  bool is_plain = !task.has_result && !launch.has_output();
+  bool is_plain = !task.has_result && !launch.has_output() && !is_chained;
+  bool has_discarded_ghost_cells = false;
+  bool has_flat_grid_view = false;
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
     const Privilege privilege = launch.get_access(index).get_privilege();
     AccessPlan& plan = *point_plans_[index];
-    if (plan.field->has_ghost_cells) {
-      const std::uint32_t key = registry_.resolve_point(launch.get_access(index).get_subset_key(), point.index);
-      if (const TileView& view = registry_.get_subset(key).view; view.layout) {
-        is_plain &= !add_padded_view(view, index, privilege);
-        continue;
-      }
+    if (plan.field->has_ghost_cells && ghost_plans_[index].padded != nullptr) {
+      add_padded_view(index, privilege);
+      has_discarded_ghost_cells |= discards_ghost_cells(draft_.access_types.back());
+      is_plain = is_plain && ghost_plans_[index].fill == nullptr && !has_discarded_ghost_cells;
+      continue;
     }
+    has_flat_grid_view |= plan.field->has_ghost_cells;
     std::byte* direct_memory = nullptr;
     if (is_reduction(privilege)) {
       draft_.transfer_bytes += plan.element_count * plan.field->type.size;
@@ -338,6 +408,9 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
   draft_.operations.push_back({.is_index = launch.is_index(),
                                .is_plain = is_plain,
                                .has_output = launch.has_output(),
+                               .is_chained = is_chained,
+                               .discards_ghost_cells = has_discarded_ghost_cells,
+                               .has_flat_grid_view = has_flat_grid_view,
                                .worker = choose_worker(point.placement),
                                .access_count = static_cast<std::uint16_t>(launch.get_access_count()),
                                .point = point.index,

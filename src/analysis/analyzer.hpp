@@ -13,11 +13,12 @@ namespace reprise {
 class Analyzer {
  public:
   Analyzer(const Registry& registry, LocalData& local_data, NodeLayout layout, std::uint32_t worker_count,
-           std::uint32_t window_size)
+           std::uint32_t window_size, std::size_t strip_bytes = 32 << 10)
       : registry_(registry),
         local_data_(local_data),
         layout_(layout),
         worker_count_(worker_count),
+        strip_bytes_(strip_bytes),
         links_(DependenceGraphBuilder::Scope::fragment, window_size) {}
 
   /// Analyzes the launches of `words` for the current validity of copies.
@@ -40,6 +41,12 @@ class Analyzer {
   struct GhostPlan {
     AccessPlan* sources = nullptr;  ///< Null unless the access reads ghost cells that are in this node's share.
     bool is_fetched = false;        ///< A message for it precedes the task.
+    PaddedView* padded = nullptr;   ///< For a padded tile or an interior of a local task.
+    GhostFill* fill = nullptr;      ///< Set if that task fills the ghost cells itself.
+  };
+  /// Every chained task of one tile writes this.
+  struct Chain : Resource {
+    TileSlice slice{.resource = this};
   };
   struct CopyUse {
     Copy* copy;
@@ -61,8 +68,15 @@ class Analyzer {
   bool find_ghost_plans(LaunchView launch, std::uint64_t point, bool is_local_task);
   /// The messages are numbered from `first_slice_index`.
   void fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan, std::size_t first_slice_index = 0);
-  /// Adds the view of a padded tile or an interior to the current task. Returns whether the task fills ghost cells.
-  bool add_padded_view(const TileView& view, std::size_t access_index, Privilege privilege);
+  /// Sets GhostPlan::padded, and returns whether the task is chained.
+  bool find_padded_views(LaunchView launch, const Point& point);
+  [[nodiscard]] bool is_large_tile(const GhostPlan& plan) const;
+  /// Notes that the ghost cells of the access are valid from here on. Returns null if they were before.
+  GhostFill* find_ghost_fill(const TileView& view, std::size_t access_index, Privilege privilege);
+  /// Adds a fill operation, or sets GhostPlan::fill, for each access whose ghost cells are invalid.
+  void plan_ghost_fills(LaunchView launch, const Point& point, bool is_chained);
+  /// Adds the view of a padded tile or an interior to the current task.
+  void add_padded_view(std::size_t access_index, Privilege privilege);
   void add_task(LaunchView launch, const Point& point, std::uint32_t record_index);
   /// The current task's access types start at `first`. Replaces them with those of the previous task if they are equal.
   void share_access_types(std::size_t first);
@@ -86,6 +100,8 @@ class Analyzer {
   LocalData& local_data_;
   NodeLayout layout_;
   std::uint32_t worker_count_;
+  std::size_t strip_bytes_;
+  std::map<std::uint64_t, Chain> chains_;  ///< By encoded placement.
   std::uint64_t recording_count_ = 0;
 
   // State of the analysis in progress.

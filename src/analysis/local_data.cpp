@@ -226,12 +226,13 @@ void LocalData::create_view_segments(AccessPlan& plan) {
   plan.view_segments = create_segments(blocks);
 }
 
-const PaddedView& LocalData::get_padded_view(AccessPlan& plan, const TileView& view) {
+PaddedView& LocalData::get_padded_view(AccessPlan& plan, const TileView& view) {
   if (plan.padded_view) return *plan.padded_view;
   PaddedView& padded = *(plan.padded_view = std::make_unique<PaddedView>());
   static_cast<ViewShape&>(padded) = view.layout->get_shape(view.tile);
   padded.has_ghost_cells = view.kind == TileView::Kind::padded;
   const std::size_t element_size = plan.field->type.size;
+  if (!plan.slices.empty()) padded.ghost_slice.tile = plan.slices[0].tile;
   if (plan.is_local && !plan.slices.empty()) {
     Tile& tile = *plan.slices[0].tile;
     if (!tile.ghost_cells) tile.ghost_cells = std::make_unique<Resource>();
@@ -244,11 +245,6 @@ const PaddedView& LocalData::get_padded_view(AccessPlan& plan, const TileView& v
     Blocks blocks;
     append_owned_blocks(padded, padded.memory, element_size, {0, plan.element_count}, blocks);
     for (TileSlice& slice : plan.slices) slice.segments = create_segments(blocks);
-  }
-  if (padded.has_ghost_cells) {
-    const GhostCells cells = view.layout->list_ghost_cells(view.tile);
-    padded.copied_cells = select_elements(padded.memory, element_size, cells.offsets);
-    padded.zero_cells = select_elements(padded.memory, element_size, cells.zero_offsets);
   }
   return padded;
 }

@@ -113,7 +113,7 @@ class LocalData {
     return plan.view_segments;
   }
   /// The same for the plan of `view`. If its tile is remote, the first call allocates a copy with room for ghost cells.
-  static const PaddedView& get_padded_view(AccessPlan& plan, const TileView& view);
+  static PaddedView& get_padded_view(AccessPlan& plan, const TileView& view);
   /// Sets the segments of `slice`, whose home is this node, unless it has them.
   static void prepare_home_slice(const AccessPlan& plan, TileSlice& slice);
   /// Ascending ranges.

@@ -7,45 +7,48 @@ std::span<std::byte> get_block(std::span<std::byte> memory, std::size_t element_
   return memory.subspan(offsets.begin * element_size, offsets.get_size() * element_size);
 }
 
-std::size_t count_bytes(const Segments& segments) {
-  if (segments.is_contiguous()) return segments.get_block().size();
-  std::size_t size = 0;
-  for (const Segment& segment : segments.get_list()) size += segment.size * segment.count;
-  return size;
-}
-
-/// Scattering is specialized for the small blocks of a column, for which a call of memset would cost far more.
-void zero_segments(const Segments& segments, std::string& buffer) {
-  if (!segments.is_empty()) scatter_segments(segments, buffer.assign(count_bytes(segments), '\0').data());
-}
-
 }  // namespace
 
-void PaddedView::fill_ghost_cells(const Segments* sources, std::string& buffer) const {
-  zero_segments(zero_cells, buffer);
+GhostFill::GhostFill(const PaddedView& view, const GhostCells& cells, std::size_t element_size, const Segments* sources)
+    : view_(view) {
+  const auto add_zeros = [&](IndexRange offsets) {
+    const std::span<std::byte> block = get_block(view.memory, element_size, offsets);
+    append_copy(zeros_, {block.data(), nullptr, std::ssize(block)});
+  };
+  std::ranges::for_each(cells.zero_offsets, add_zeros);
   if (sources == nullptr) {
-    zero_segments(copied_cells, buffer);
-  } else if (copied_cells.is_contiguous()) {
-    gather_segments(*sources, copied_cells.get_block().data());
-  } else if (sources->is_contiguous()) {
-    scatter_segments(copied_cells, sources->get_block().data());
+    std::ranges::for_each(cells.offsets, add_zeros);
+  } else if (cells.offsets.size() == 1) {
+    gathered_sources_ = sources;
+    gather_destination_ = get_block(view.memory, element_size, cells.offsets[0]).data();
   } else {
-    buffer.resize(std::max(buffer.size(), count_bytes(copied_cells)));
-    gather_segments(*sources, buffer.data());
-    scatter_segments(copied_cells, buffer.data());
+    auto next_offsets = cells.offsets.begin();
+    std::span<std::byte> destination;
+    for_each_block(*sources, [&](std::span<std::byte> source) {
+      while (!source.empty()) {
+        if (destination.empty()) destination = get_block(view.memory, element_size, *next_offsets++);
+        const std::ptrdiff_t size = std::min(std::ssize(source), std::ssize(destination));
+        append_copy(copies_, {destination.data(), source.data(), size});
+        source = source.subspan(size);
+        destination = destination.subspan(size);
+      }
+    });
   }
+}
+
+void GhostFill::fill_ghost_cells() {
+  if (!has_zeroed_ || view_.has_writer.load(std::memory_order_relaxed)) {
+    for (const StridedCopy& zeros : zeros_) zeros.copy_blocks();
+    has_zeroed_ = true;
+  }
+  if (gathered_sources_ != nullptr) gather_segments(*gathered_sources_, gather_destination_);
+  for (const StridedCopy& copy : copies_) copy.copy_blocks();
 }
 
 void append_owned_blocks(const ViewShape& shape, std::span<std::byte> memory, std::size_t element_size,
                          IndexRange ordinals, Blocks& blocks) {
   for_each_padded_run(shape, ordinals,
                       [&](IndexRange offsets) { blocks.push_back(get_block(memory, element_size, offsets)); });
-}
-
-Segments select_elements(std::span<std::byte> memory, std::size_t element_size, std::span<const IndexRange> offsets) {
-  Blocks blocks;
-  for (const IndexRange run : offsets) blocks.push_back(get_block(memory, element_size, run));
-  return create_segments(blocks);
 }
 
 }  // namespace reprise

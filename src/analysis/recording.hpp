@@ -24,6 +24,7 @@ enum class OperationKind : std::uint8_t {
   receive,   ///< Overwrites `slice` with a message from `peer`.
   fold,      ///< Folds a message from `peer`, which may be this node, into `slice`.
   snapshot,  ///< Saves each segment of `slice` as one tile, from `slice->tile` on; a padded tile as a whole.
+  fill,      ///< Fills the ghost cells of the tile of `slice`.
 };
 
 struct OperationPlan {
@@ -32,6 +33,10 @@ struct OperationPlan {
   bool is_index : 1 = false;
   bool is_plain : 1 = false;  ///< A task with no staged access, result or output file.
   bool has_output : 1 = false;
+  /// A splittable task that may join a wavefront. It depends on the previous such task with its placement.
+  bool is_chained : 1 = false;
+  bool discards_ghost_cells : 1 = false;
+  bool has_flat_grid_view : 1 = false;   ///< It uses a field with ghost cells through an ordinary subset.
   bool has_following_views : 1 = false;  ///< `views` continues with at least twice as many of later tasks.
   std::uint16_t worker = 0;
   std::uint16_t access_count = 0;
@@ -50,9 +55,11 @@ struct OperationPlan {
     const TileSlice* slice;
   };
   union {
-    /// One for each access. A staged one has `staged_flag` in its size, and its AccessPlan as its data.
+    /// One for each access. A staged one has `staged_flag` in its size, and as its data its AccessPlan, or the
+    /// GhostFill of a padded tile.
     const DynamicView* views = nullptr;
     std::uint64_t tag;
+    GhostFill* ghost_fill;
   };
   const AccessType* access_types = nullptr;  ///< Of a task; one for each access.
 
@@ -61,9 +68,12 @@ struct OperationPlan {
   [[nodiscard]] const AccessPlan& get_access_plan(std::size_t access) const {
     return *static_cast<const AccessPlan*>(views[plan_offset + access].data);
   }
-  /// Null if the view points to the elements directly.
+  [[nodiscard]] bool is_staged(std::size_t access) const { return (views[access].size & staged_flag) != 0; }
+  /// Null unless the task works on a private buffer.
   [[nodiscard]] const AccessPlan* get_staged_plan(std::size_t access) const {
-    return (views[access].size & staged_flag) != 0 ? static_cast<const AccessPlan*>(views[access].data) : nullptr;
+    return is_staged(access) && access_types[access].shape == nullptr
+               ? static_cast<const AccessPlan*>(views[access].data)
+               : nullptr;
   }
 };
 
@@ -113,6 +123,7 @@ struct Recording {
   DependenceGraph links;
   std::vector<DynamicView> views;
   std::vector<AccessType> access_types;  ///< Consecutive tasks share equal ones.
+  std::vector<std::shared_ptr<GhostFill>> ghost_fills;
 
   /// Approximate heap size, leaving out the list of invalidations, which can grow later.
   [[nodiscard]] std::size_t get_bytes() const {

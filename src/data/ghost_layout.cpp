@@ -46,6 +46,7 @@ std::vector<GhostLayout::Interval> GhostLayout::list_intervals(const ViewShape& 
 
 template <class Visitor>
 void GhostLayout::for_each_ghost_box(const ViewShape& shape, const Visitor& visit) const {
+  if (keeps_ghost_cells()) return;
   const std::array intervals{list_intervals(shape, 0), list_intervals(shape, 1), list_intervals(shape, 2)};
   for (const Interval& z : intervals[2]) {
     for (const Interval& y : intervals[1]) {
@@ -78,7 +79,7 @@ GhostLayout::GhostLayout(std::span<const GridAxis> axes, Stencil stencil)
     const ViewShape shape = get_shape(tile);
     std::size_t owned_count = 1;
     for (std::size_t axis = 0; axis < max_axis_count; ++axis) owned_count *= shape.end[axis] - shape.begin[axis];
-    offsets_.push_back(offsets_.back() + owned_count);
+    offsets_.push_back(offsets_.back() + (keeps_ghost_cells() ? shape.get_stride(max_axis_count) : owned_count));
     padded_offsets_.push_back(padded_offsets_.back() + shape.get_stride(max_axis_count));
   }
   for (std::uint32_t tile = 0; tile < tile_count; ++tile) {
@@ -99,6 +100,7 @@ ViewShape GhostLayout::get_shape(std::uint32_t tile) const {
     shape.padded_end[0] = static_cast<std::int64_t>(padded_offsets_[tile + 1] - padded_offsets_[tile]);
     return shape;
   }
+  shape.keeps_ghost_cells = keeps_ghost_cells();
   shape.axis_count = static_cast<std::uint32_t>(axis_count_);
   for (std::size_t axis = 0, rest = tile; axis < axis_count_; rest /= axes_[axis++].tile_count) {
     const std::size_t coordinate = rest % axes_[axis].tile_count;
@@ -124,18 +126,22 @@ void GhostLayout::spread_tile(std::uint32_t tile, std::span<std::byte> memory, s
 
 void GhostLayout::append_box(ViewShape::Coordinates begin, ViewShape::Coordinates end,
                              std::vector<IndexRange>& elements) const {
+  ViewShape::Coordinates padding{};
+  for (std::size_t axis = 0; axis < max_axis_count && keeps_ghost_cells(); ++axis)
+    padding[axis] = static_cast<std::int64_t>(axes_[axis].ghost_width);
   const std::size_t first_tile_x = find_tile_coordinate(0, begin[0]);
   for (std::int64_t z = begin[2]; z < end[2]; ++z) {
     const std::size_t tile_z = find_tile_coordinate(2, z);
     for (std::int64_t y = begin[1]; y < end[1]; ++y) {
       const std::size_t tile_y = find_tile_coordinate(1, y);
-      const std::int64_t row =
-          y - cuts_[1][tile_y] + (z - cuts_[2][tile_z]) * (cuts_[1][tile_y + 1] - cuts_[1][tile_y]);
+      const std::int64_t height = cuts_[1][tile_y + 1] - cuts_[1][tile_y] + 2 * padding[1];
+      const std::int64_t row = y - cuts_[1][tile_y] + padding[1] + (z - cuts_[2][tile_z] + padding[2]) * height;
       const std::size_t first_tile = axes_[0].tile_count * (tile_y + axes_[1].tile_count * tile_z);
       for (std::size_t tile_x = first_tile_x; cuts_[0][tile_x] < end[0]; ++tile_x) {
         const std::int64_t left = cuts_[0][tile_x];
         const std::int64_t right = cuts_[0][tile_x + 1];
-        const std::size_t origin = offsets_[first_tile + tile_x] + row * (right - left) - left;
+        const std::size_t origin =
+            offsets_[first_tile + tile_x] + row * (right - left + 2 * padding[0]) + padding[0] - left;
         append_run(elements, {origin + std::max(left, begin[0]), origin + std::min(right, end[0])});
       }
     }

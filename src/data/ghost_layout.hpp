@@ -30,6 +30,8 @@ class GhostLayout {
   [[nodiscard]] const std::vector<std::size_t>& get_offsets() const { return offsets_; }
   /// As get_offsets(), with the ghost cells counted too.
   [[nodiscard]] const std::vector<std::size_t>& get_padded_offsets() const { return padded_offsets_; }
+  /// Whether the ghost cells are elements of their tiles, and not copies.
+  [[nodiscard]] bool keeps_ghost_cells() const { return stencil_ == Stencil::local; }
   [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
 
   [[nodiscard]] ViewShape get_shape(std::uint32_t tile) const;
@@ -63,9 +65,10 @@ class GhostLayout {
   std::vector<IndexSet> neighborhoods_;  ///< Unless this is a grid, the halos.
 };
 
-/// `ordinals` count the owned cells of a tile. Calls `visit(IndexRange)` with their offsets in the padded tile.
+/// `ordinals` count the elements of a tile. Calls `visit(IndexRange)` with their offsets in the padded tile.
 template <class Visitor>
 void for_each_padded_run(const ViewShape& shape, IndexRange ordinals, const Visitor& visit) {
+  if (shape.keeps_ghost_cells) return visit(ordinals);
   const std::int64_t width = shape.end[0] - shape.begin[0];
   const std::int64_t height = shape.end[1] - shape.begin[1];
   while (ordinals.begin < ordinals.end) {

@@ -4,6 +4,7 @@
 
 #include "data/bytes.hpp"
 #include "data/reduction.hpp"
+#include "data/strip.hpp"
 
 namespace reprise {
 namespace {
@@ -27,10 +28,16 @@ class Validator {
              max_point_count);
     }
     for (std::size_t index = 0; index < accesses.size(); ++index) validate_handles(index, accesses[index]);
+    if (launch_.get_task().radius) {
+      if (launch_.has_output()) refuse("a splittable task cannot declare an output file");
+      if (std::ranges::count(accesses, Privilege::read, &DynamicAccess::privilege) == std::ssize(accesses))
+        refuse("a splittable task must write a padded tile or an interior of a grid");
+    }
     if (launch_.is_index() && registry_.is_validated(view_elements(launch_.get_words()))) return;
     for (std::uint64_t point = 0; point < launch_.get_point_count() && !accesses.empty(); ++point) {
       if (launch_.is_index()) point_ = point;
       for (std::size_t index = 0; index < accesses.size(); ++index) validate_indices(index);
+      if (launch_.get_task().radius) validate_rows();
     }
     if (launch_.is_index()) registry_.add_validated_launch(view_elements(launch_.get_words()));
   }
@@ -45,7 +52,7 @@ class Validator {
 
   void validate_handles(std::size_t index, const DynamicAccess& handles) const {
     const AccessWord access = launch_.get_access(index);
-    if (handles.privilege > Privilege::max) {
+    if (handles.privilege > Privilege::write_discard) {
       refuse("access {} has the unknown privilege {}", index, static_cast<int>(handles.privilege));
     }
     if (access.get_field_key() == 0) {
@@ -101,6 +108,29 @@ class Validator {
     if (view.kind == TileView::Kind::interior && task.element_types != nullptr && !is_grid_parameter) {
       refuse("access {} to field \"{}\" is an interior, which needs a ReadGrid, WriteGrid or ReadWriteGrid parameter",
              index, field.name);
+    }
+  }
+
+  void validate_rows() const {
+    std::optional<Strip> common_rows;
+    for (std::size_t index = 0; index < launch_.get_access_count(); ++index) {
+      const AccessWord access = launch_.get_access(index);
+      const std::string& name = registry_.get_field(access.get_field_key()).name;
+      const TileView& view =
+          registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point_.value_or(0))).view;
+      if (!view.layout || view.layout->get_axes().empty()) {
+        if (access.is_read_only() && !view.layout) continue;
+        refuse("the task is splittable, so access {} to field \"{}\" must be a padded tile or an interior of a grid",
+               index, name);
+      }
+      const Strip rows = get_owned_rows(view.layout->get_shape(view.tile));
+      if (common_rows && rows != *common_rows) {
+        refuse(
+            "the task is splittable, but access {} to field \"{}\" has the rows [{}, {}) of its grid's last axis, and "
+            "an earlier access has [{}, {})",
+            index, name, rows.begin, rows.end, common_rows->begin, common_rows->end);
+      }
+      common_rows = rows;
     }
   }
 

@@ -13,7 +13,7 @@ namespace reprise {
 
 /// `privilege` is a Privilege, or an integer from C that may be out of range.
 inline std::string_view get_privilege_name(auto privilege) {
-  static constexpr std::array names{"read", "write", "read_write", "sum", "min", "max"};
+  static constexpr std::array names{"read", "write", "read_write", "sum", "min", "max", "write_discard"};
   const auto index = static_cast<std::size_t>(privilege);
   return index < names.size() ? names[index] : "invalid";
 }

@@ -7,7 +7,7 @@
 
 namespace reprise {
 
-inline bool is_reduction(Privilege privilege) { return privilege >= Privilege::sum; }
+inline bool is_reduction(Privilege privilege) { return privilege >= Privilege::sum && privilege <= Privilege::max; }
 inline Reduction get_reduction(Privilege privilege) {
   return static_cast<Reduction>(static_cast<int>(privilege) - static_cast<int>(Privilege::sum));
 }

@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "data/names.hpp"
+#include "diagnostics/declaration_check.hpp"
 #include "platform/descriptor.hpp"
 #include "reprise/error.hpp"
 
@@ -196,7 +197,9 @@ void invoke_checked(const TaskType& task, const TaskContext& context) {
   static thread_local struct CachedChecker : ViewChecker {
     ~CachedChecker() { is_destroyed = true; }
   } checker;
-  is_destroyed ? ViewChecker().invoke(task, context) : checker.invoke(task, context);
+  invoke_with_checked_declarations(task, context, [&](const TaskContext& call) {
+    is_destroyed ? ViewChecker().invoke(task, call) : checker.invoke(task, call);
+  });
 }
 
 }  // namespace reprise

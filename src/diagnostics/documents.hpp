@@ -109,7 +109,8 @@ enum class EventKind : std::uint8_t {
   message_arrived,
   flush,
   wait,
-  checkpoint
+  checkpoint,
+  ghost_fill  ///< An operation.
 };
 
 struct ProfileEvent {
@@ -128,7 +129,7 @@ struct ProfileEvent {
   std::uint16_t worker = 0;
   EventKind kind = EventKind::task;
 
-  [[nodiscard]] bool is_operation() const { return kind <= EventKind::snapshot; }
+  [[nodiscard]] bool is_operation() const { return kind <= EventKind::snapshot || kind == EventKind::ghost_fill; }
 };
 
 struct ProfileDocument {

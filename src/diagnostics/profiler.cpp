@@ -17,6 +17,8 @@ EventKind get_event_kind(OperationKind kind) {
       return EventKind::receive;
     case OperationKind::fold:
       return EventKind::fold;
+    case OperationKind::fill:
+      return EventKind::ghost_fill;
     case OperationKind::snapshot:
       break;
   }
@@ -36,7 +38,7 @@ void Profiler::record_issue(std::uint64_t index, const OperationPlan& plan, cons
   if (plan.kind == OperationKind::task) {
     slot.event.site = sites_.find_or_add(plan.task->name, {record->file, record->line});
     slot.event.point = plan.point;
-  } else {
+  } else if (plan.kind != OperationKind::fill) {
     slot.event.tag = plan.tag;
     slot.event.peer = plan.peer;
     slot.event.byte_count = saturate_size(plan.slice->byte_count);

@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "data/float_environment.hpp"
+#include "data/strip.hpp"
 #include "diagnostics/checked_call.hpp"
 #include "execution/predicate.hpp"
 #include "execution/running_task.hpp"
@@ -33,9 +34,12 @@ void store_atomically(T& variable, std::type_identity_t<T> value) {
 void check_result_size(const TaskType& task, const TaskContext& context);
 
 /// Changes the thread's floating-point environment; the program's thread needs a FloatEnvironmentScope.
-inline void invoke_task(const TaskType& task, TaskContext& context, bool is_index, bool is_checked = false) {
+/// `may_discard` can be false if discards_ghost_cells() holds for no access.
+inline void invoke_task(const TaskType& task, TaskContext& context, bool is_index, bool is_checked = false,
+                        bool may_discard = true) {
   if (skip_task(task, context)) [[unlikely]]
     return;
+  if (may_discard) zero_discarded_ghost_cells(context);
   context.user_data = task.user_data;
   store_atomically(active_task.start_count, active_task.start_count + 1);
   store_atomically(active_task.site.file, context.record->file);

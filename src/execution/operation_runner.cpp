@@ -28,8 +28,7 @@ bool stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
   const auto add_padding = [](std::size_t size) { return (size + staging_alignment - 1) & ~(staging_alignment - 1); };
   std::size_t total_bytes = 0;
   for (std::size_t access = 0; access < plan.access_count; ++access) {
-    if (plan.get_staged_plan(access) != nullptr && plan.access_types[access].shape == nullptr)
-      total_bytes += add_padding(get_view_bytes(plan, access));
+    if (plan.get_staged_plan(access) != nullptr) total_bytes += add_padding(get_view_bytes(plan, access));
   }
   if (scratch.staging.size() < total_bytes) scratch.staging = std::vector<std::byte>(total_bytes);
   if (scratch.views.size() < plan.access_count) scratch.views.resize(plan.access_count);
@@ -37,13 +36,11 @@ bool stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
   bool has_staged_output = false;
   for (std::size_t access = 0; access < plan.access_count; ++access) {
     DynamicView& view = scratch.views[access] = plan.views[access];
-    const AccessPlan* staged_plan = plan.get_staged_plan(access);
-    if (staged_plan == nullptr) continue;
+    if (!plan.is_staged(access)) continue;
     view = {buffer, view.size & ~OperationPlan::staged_flag};
     const AccessType& type = plan.access_types[access];
     if (const auto* padded = static_cast<const PaddedView*>(type.shape)) {
-      padded->fill_ghost_cells(type.privilege == Privilege::write ? nullptr : &staged_plan->view_segments,
-                               scratch.bytes);
+      static_cast<GhostFill*>(plan.views[access].data)->fill_ghost_cells();
       view.data = padded->memory.data();
       continue;
     }
@@ -52,7 +49,7 @@ bool stage_views(const OperationPlan& plan, WorkerScratch& scratch) {
       fill_identity(get_reduction(type.privilege), type.element.scalar, {buffer, size});
     } else {
       prefetch_following_plans(plan, access);
-      gather_segments(staged_plan->view_segments, buffer);
+      gather_segments(plan.get_staged_plan(access)->view_segments, buffer);
     }
     has_staged_output = has_staged_output || type.privilege != Privilege::read;
     buffer += add_padding(size);
@@ -71,6 +68,8 @@ void OperationRunner::run_operation(const OperationInput& input, std::string& me
     case OperationKind::send:
     case OperationKind::receive:
       return;  // The TransferRunner performs these.
+    case OperationKind::fill:
+      return plan.ghost_fill->fill_ghost_cells();
     case OperationKind::snapshot: {
       TileKey key{plan.slice->tile->field->slot, plan.slice->tile->index};
       if (plan.slice->tile->field->has_ghost_cells && !plan.slice->segments.is_contiguous()) {
@@ -107,13 +106,12 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
   if (plan.has_output) {
     invoke_output_task(*plan.task, context, plan.is_index, options_.outputs, input.position, options_.is_checked);
   } else {
-    invoke_task(*plan.task, context, plan.is_index, options_.is_checked);
+    invoke_task(*plan.task, context, plan.is_index, options_.is_checked, plan.discards_ghost_cells);
   }
   if (plan.task->has_result) post_result({input.record->result, 0, {input.position, 0}}, scratch);
   for (std::size_t access = 0; has_staged_output && access < plan.access_count; ++access) {
     const Privilege privilege = plan.access_types[access].privilege;
     if (plan.get_staged_plan(access) == nullptr || privilege == Privilege::read) continue;
-    if (plan.access_types[access].shape != nullptr) continue;
     if (is_reduction(privilege)) {
       send_reduction(input, access, scratch);
     } else {

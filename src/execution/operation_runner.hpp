@@ -23,6 +23,7 @@ struct ExecutionOptions {
   CheckpointService* checkpoints = nullptr;
   Profiler* profiler = nullptr;  ///< Optional.
   bool is_checked = false;
+  std::size_t strip_bytes = 0;
 };
 
 /// What one instance of an operation adds to its plan.
@@ -48,9 +49,16 @@ class OperationRunner {
   OperationRunner(const ExecutionOptions& options, Messenger& messenger, std::function<void()> notify_issuer)
       : options_(options), messenger_(messenger), notify_issuer_(std::move(notify_issuer)) {}
 
+  static TaskContext create_context(const OperationInput& input) {
+    const OperationPlan& plan = *input.plan;
+    return {.views = {plan.views, plan.access_count},
+            .access_types = plan.access_types,
+            .record = input.record,
+            .point = plan.point};
+  }
   static void run_plain_task(const OperationInput& input) {
     TaskContext context = create_context(input);
-    invoke_task(*input.plan->task, context, input.plan->is_index);
+    invoke_task(*input.plan->task, context, input.plan->is_index, false, false);
   }
   /// Consumes `message` if the operation is a fold.
   void run_operation(const OperationInput& input, std::string& message, WorkerScratch& scratch);
@@ -76,14 +84,6 @@ class OperationRunner {
     std::atomic<bool> has_results = false;
     std::vector<std::pair<Result, std::string>> results;
   };
-
-  static TaskContext create_context(const OperationInput& input) {
-    const OperationPlan& plan = *input.plan;
-    return {.views = {plan.views, plan.access_count},
-            .access_types = plan.access_types,
-            .record = input.record,
-            .point = plan.point};
-  }
 
   void run_task(const OperationInput& input, WorkerScratch& scratch);
   void send_reduction(const OperationInput& input, std::size_t access, WorkerScratch& scratch);

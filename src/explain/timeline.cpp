@@ -93,9 +93,9 @@ class TimelineWriter {
     // In the order of EventKind.
     static constexpr std::array names{"",         "pack for node {}", "unpack from node {}",  "fold from node {}",
                                       "snapshot", "send to node {}",  "arrival from node {}", "flush to node {}",
-                                      "",         "checkpoint"};
-    static constexpr std::array categories{"task",    "transfer", "transfer", "transfer", "checkpoint",
-                                           "message", "message",  "message",  "wait",     "checkpoint"};
+                                      "",         "checkpoint",       "ghost cells"};
+    static constexpr std::array categories{"task",    "transfer", "transfer", "transfer",   "checkpoint", "message",
+                                           "message", "message",  "wait",     "checkpoint", "transfer"};
     const auto kind = static_cast<std::size_t>(event.kind);
     std::string name = fmt::format(fmt::runtime(names.at(kind)), event.peer);
     std::string members = fmt::format(R"("args":{{"position":{},)", event.position);

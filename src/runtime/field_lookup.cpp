@@ -14,8 +14,9 @@ ViewShape::Coordinates find_cell(const GhostLayout& grid, std::size_t element) {
   ViewShape::Coordinates cell = shape.begin;
   auto ordinal = static_cast<std::int64_t>(element - grid.get_offsets()[tile]);
   for (std::size_t axis = 0; axis < max_axis_count; ++axis) {
-    const std::int64_t length = shape.end[axis] - shape.begin[axis];
-    cell[axis] += ordinal % length;
+    const std::int64_t padding = shape.keeps_ghost_cells ? shape.begin[axis] - shape.padded_begin[axis] : 0;
+    const std::int64_t length = shape.end[axis] - shape.begin[axis] + 2 * padding;
+    cell[axis] = std::clamp(cell[axis] + ordinal % length - padding, shape.begin[axis], shape.end[axis] - 1);
     ordinal /= length;
   }
   return cell;

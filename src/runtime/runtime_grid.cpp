@@ -1,4 +1,4 @@
-// The calls of Runtime that create partitions with ghost cells.
+// The calls of Runtime for partitions with ghost cells, and for tasks on their rows.
 #include <fmt/format.h>
 
 #include <numeric>
@@ -82,7 +82,7 @@ Partition Runtime::create_padded_partition(GhostLayout layout, CallSite site) {
 
 Partition Runtime::create_grid(const std::vector<GridAxis>& axes, Stencil stencil, CallSite site) {
   validate_axes(axes, site);
-  if (stencil > Stencil::star) throw_usage_error("create_grid", site, "the stencil is neither box nor star");
+  if (stencil > Stencil::local) throw_usage_error("create_grid", site, "the stencil is not box, star or local");
   return create_padded_partition({axes, stencil}, site);
 }
 
@@ -108,6 +108,13 @@ Partition Runtime::add_ghost_cells(const Partition& tiles, SubsetList halos, Cal
                     format_ordinal(end - 1), tiles.get_element_count()));
   }
   return create_padded_partition({tiles.offsets_, std::move(indices)}, site);
+}
+
+const TaskType& Runtime::define_splittable_task(std::string_view name, void (*function)(const TaskContext&),
+                                                RowRadius radius, void* user_data) {
+  if (function == nullptr) throw Error(fmt::format("define_splittable_task: the function of task {} is null", name));
+  return frontend_->define_task(
+      name, {.name = name, .invoke = function, .user_data = user_data, .result_type = {}, .radius = radius});
 }
 
 Subset Runtime::create_box(const Partition& grid, const std::vector<std::size_t>& begin,

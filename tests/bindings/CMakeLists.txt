@@ -21,9 +21,11 @@ endforeach()
 reprise_add_test(bindings_predicate_test SOURCES predicate_test.cpp
                  DEPENDS reprise_cli predicate_program_c predicate_program_f90)
 
-foreach(extension c f90)
-  add_executable(grid_program_${extension} grid_program.${extension})
-  target_link_libraries(grid_program_${extension} PRIVATE reprise::reprise)
-  set_target_properties(grid_program_${extension} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+foreach(source grid_program.c grid_program.f90 strip_program.c strip_program.f90)
+  string(REPLACE . _ program ${source})
+  add_executable(${program} ${source})
+  target_link_libraries(${program} PRIVATE reprise::reprise)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
-reprise_add_test(bindings_grid_test SOURCES grid_test.cpp DEPENDS reprise_cli grid_program_c grid_program_f90)
+reprise_add_test(bindings_grid_test SOURCES grid_test.cpp
+                 DEPENDS reprise_cli grid_program_c grid_program_f90 strip_program_c strip_program_f90)

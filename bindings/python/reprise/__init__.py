@@ -2,10 +2,11 @@
 
 from ._reprise import Access, Error, Field, Future, GridAxis, Partition, Placement, Subset, SubsetList
 from ._runtime import Runtime, StoredField
-from ._signature import Max, Min, OutputFile, PointIndex, Read, ReadWrite, Sum, Write, declare_input_file
+from ._signature import (Max, Min, OutputFile, PointIndex, Read, ReadWrite, Splittable, Sum, Write, WriteDiscard,
+                         declare_input_file)
 
 __all__ = [
     "Access", "Error", "Field", "Future", "GridAxis", "Max", "Min", "OutputFile", "Partition", "Placement",
-    "PointIndex", "Read", "ReadWrite", "Runtime", "StoredField", "Subset", "SubsetList", "Sum", "Write",
-    "declare_input_file",
+    "PointIndex", "Read", "ReadWrite", "Runtime", "Splittable", "StoredField", "Subset", "SubsetList", "Sum", "Write",
+    "WriteDiscard", "declare_input_file",
 ]

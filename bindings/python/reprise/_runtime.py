@@ -19,6 +19,7 @@ from ._values import SCALAR_DTYPES, decode_dtype, decode_value, encode_dtype, en
 
 Attributes = Mapping[str, str | int | float]
 
+STENCILS = ("box", "star", "local")
 REDUCTIONS = ("sum", "min", "max")
 INDEX_DTYPE = np.dtype(np.uintp)
 
@@ -99,11 +100,11 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
             return self._create_partition(sizes, tile_count)
         return self._create_partition(convert_values(sizes, INDEX_DTYPE))
 
-    def create_grid(self, axes: Sequence[GridAxis], stencil: Literal["box", "star"] = "box") -> Partition:
+    def create_grid(self, axes: Sequence[GridAxis], stencil: Literal["box", "star", "local"] = "box") -> Partition:
         """A grid with ghost cells. The axes are in NumPy's order, so the last varies fastest."""
-        if stencil not in ("box", "star"):
-            raise ValueError(f"stencil is {stencil!r}, expected 'box' or 'star'")
-        return self._create_grid(axes, stencil == "star")
+        if stencil not in STENCILS:
+            raise ValueError(f"stencil is {stencil!r}, expected one of {STENCILS}")
+        return self._create_grid(axes, STENCILS.index(stencil))
 
     def create_subset(self, indices: ArrayLike) -> Subset:
         if np.asarray(indices).dtype == bool:

@@ -16,11 +16,33 @@ class Parameter(enum.IntEnum):
     """As in tasks.cpp."""
 
     READ, WRITE, READ_WRITE, SUM, MIN, MAX, VALUE, POINT_INDEX, OUTPUT_FILE = range(9)
+    WRITE_DISCARD, SPLITTABLE = range(11, 13)
+
+
+class RowRadius(NamedTuple):
+    before: int
+    after: int
+
+
+class Splittable:
+    """Declares that a task may run on strips of its tile: Splittable, Splittable[radius] or Splittable[before, after].
+
+    The task receives the range of the rows that it may assign, counted from the first row that its views own.
+    """
+
+    __metadata__ = (Parameter.SPLITTABLE, RowRadius(0, 0))
+
+    def __class_getitem__(cls, radius: int | tuple[int, int]) -> Any:
+        counts = radius if isinstance(radius, tuple) else (radius, radius)
+        if len(counts) != 2 or not all(isinstance(count, int) and 0 <= count < 2**32 for count in counts):
+            raise TypeError(f"the radius of Splittable is {radius!r}, expected one or two integers of at least 0")
+        return Annotated[range, Parameter.SPLITTABLE, RowRadius(*counts)]
 
 
 Read = Annotated[NDArray[Any], Parameter.READ]
 Write = Annotated[NDArray[Any], Parameter.WRITE]
 ReadWrite = Annotated[NDArray[Any], Parameter.READ_WRITE]
+WriteDiscard = Annotated[NDArray[Any], Parameter.WRITE_DISCARD]
 Sum = Annotated[NDArray[Any], Parameter.SUM]
 Min = Annotated[NDArray[Any], Parameter.MIN]
 Max = Annotated[NDArray[Any], Parameter.MAX]
@@ -33,6 +55,7 @@ class Signature(NamedTuple):
     parameters: list[Parameter]
     result_dtype: np.dtype[Any] | None
     is_result_list: bool
+    radius: RowRadius | None
 
 
 def declare_input_file(path: str | os.PathLike[str]) -> None:
@@ -56,12 +79,16 @@ def parse_signature(function: Callable[..., Any]) -> Signature:
 
     annotations = inspect.get_annotations(unwrapped, eval_str=True)
     parameters = []
+    radii: list[RowRadius] = []
     for parameter in code.co_varnames[:code.co_argcount]:
         metadata = getattr(annotations.get(parameter), "__metadata__", ())
         parameters.append(next((kind for kind in metadata if isinstance(kind, Parameter)), Parameter.VALUE))
+        radii += [radius for radius in metadata if isinstance(radius, RowRadius)]
     result = annotations.get("return")
+    if len(radii) > (1 if result is None else 0):
+        raise TypeError(f"the splittable task {name} must have one Splittable parameter and no result")
     is_list = get_origin(result) is list
     dtype = None if result is None else np.dtype(get_args(result)[0] if is_list else result)
     if dtype is not None and (dtype.hasobject or dtype.itemsize == 0):
         raise TypeError(f"the return annotation of {name} must be float, int, a NumPy dtype or list[one of these]")
-    return Signature(name, parameters, dtype, is_list)
+    return Signature(name, parameters, dtype, is_list, radii[0] if radii else None)

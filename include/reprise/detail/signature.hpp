@@ -40,6 +40,7 @@ struct ParameterReader {
 struct ArgumentBase {
   static constexpr bool is_access = false, is_output = false, is_grid = false;
   static constexpr ElementType element_type{};
+  static constexpr std::optional<RowRadius> radius{};
   bool is_future = false;
   FutureHeader* future = nullptr;
 
@@ -138,6 +139,14 @@ struct PointArgument : ArgumentBase {
   static PointIndex read(ParameterReader& reader) { return {reader.context.point}; }
 };
 
+template <std::uint32_t Before, std::uint32_t After>
+struct SplittableArgument : ArgumentBase {
+  static constexpr std::optional<RowRadius> radius = RowRadius{Before, After};
+
+  explicit SplittableArgument(SplittableTag /*tag*/) {}
+  static Splittable<Before, After> read(ParameterReader& reader) { return {reader.context.strip}; }
+};
+
 struct OutputArgument : ArgumentBase {
   static constexpr bool is_output = true;
   std::string_view path;
@@ -181,6 +190,9 @@ template <class T>
 struct SelectArgument<Write<T>> : std::type_identity<AccessArgument<Write<T>, T, Privilege::write>> {};
 template <class T>
 struct SelectArgument<ReadWrite<T>> : std::type_identity<AccessArgument<ReadWrite<T>, T, Privilege::read_write>> {};
+template <class T>
+struct SelectArgument<WriteDiscard<T>>
+    : std::type_identity<AccessArgument<WriteDiscard<T>, T, Privilege::write_discard>> {};
 template <class T, Privilege AccessPrivilege>
 struct SelectArgument<GridView<T, AccessPrivilege>> : std::type_identity<GridArgument<T, AccessPrivilege>> {};
 template <class T, Reduction Operator>
@@ -194,6 +206,8 @@ template <>
 struct SelectArgument<std::string_view> : std::type_identity<ArrayArgument<std::string_view, char>> {};
 template <>
 struct SelectArgument<PointIndex> : std::type_identity<PointArgument> {};
+template <std::uint32_t Before, std::uint32_t After>
+struct SelectArgument<Splittable<Before, After>> : std::type_identity<SplittableArgument<Before, After>> {};
 template <>
 struct SelectArgument<OutputFile> : std::type_identity<OutputArgument> {};
 
@@ -290,6 +304,14 @@ struct SignatureOf {
     return mask;
   }();
 
+  static_assert((0 + ... + SelectArgument<Parameters>::type::radius.has_value()) <= (std::is_void_v<Result> ? 1 : 0),
+                "a splittable task has one Splittable parameter and returns void");
+  static constexpr std::optional<RowRadius> radius = [] {
+    std::optional<RowRadius> found;
+    ((found = found ? found : SelectArgument<Parameters>::type::radius), ...);
+    return found;
+  }();
+
   static constexpr TaskType task{get_task_name<Function>(),
                                  hash_name(get_task_name<Function>()),
                                  &invoke,
@@ -298,7 +320,9 @@ struct SignatureOf {
                                  get_result_type(),
                                  false,
                                  element_types.data(),
-                                 grid_access_mask};
+                                 grid_access_mask,
+                                 0,
+                                 radius};
 
   /// `predicate` is null for a launch that always runs.
   template <Form LaunchForm, class... Values>
@@ -325,7 +349,7 @@ struct SignatureOf {
       if constexpr (Type::is_output) {
         options.has_output = true;
         options.output_path = argument.path;
-      } else if constexpr (!Type::is_access && !std::is_same_v<Type, PointArgument>) {
+      } else if constexpr (!Type::is_access && !std::is_same_v<Type, PointArgument> && !Type::radius) {
         if (argument.is_future) futures[future_count++] = argument.future;
         options.future_mask |= std::uint64_t{argument.is_future} << value_index++;
       }

@@ -1,0 +1,168 @@
+#include "diagnostics/declaration_check.hpp"
+
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <vector>
+
+#include "data/ghost_layout.hpp"
+#include "data/names.hpp"
+#include "data/strip.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise {
+namespace {
+
+using Invoke = absl::FunctionRef<void(const TaskContext&)>;
+
+/// A NaN and a large number, since a minimum or a comparison can hide either one.
+constexpr std::byte first_poison{0xff}, second_poison{0x43};
+
+std::span<std::byte> get_view_bytes(const TaskContext& context, std::size_t index) {
+  return {static_cast<std::byte*>(context.views[index].data),
+          context.views[index].size * context.access_types[index].element.size};
+}
+
+/// Calls `visit(byte offset, byte count)` for the elements of a view. Those of a work array include its ghost cells
+/// if `includes_kept_cells`.
+template <class Visitor>
+void for_each_element_run(const TaskContext& context, std::size_t index, bool includes_kept_cells,
+                          const Visitor& visit) {
+  const AccessType& type = context.access_types[index];
+  if (type.shape == nullptr || (includes_kept_cells && type.shape->keeps_ghost_cells))
+    return visit(0, get_view_bytes(context, index).size());
+  ViewShape shape = *type.shape;
+  shape.keeps_ghost_cells = false;
+  std::size_t owned_count = 1;
+  for (std::size_t axis = 0; axis < max_axis_count; ++axis) owned_count *= shape.end[axis] - shape.begin[axis];
+  for_each_padded_run(shape, {0, owned_count}, [&](IndexRange run) {
+    visit(run.begin * type.element.size, run.get_size() * type.element.size);
+  });
+}
+
+void poison_discarded_elements(const TaskContext& context, std::byte poison) {
+  for (std::size_t index = 0; index < context.views.size(); ++index) {
+    const AccessType& type = context.access_types[index];
+    if (type.privilege != Privilege::write_discard) continue;
+    const std::span<std::byte> bytes = get_view_bytes(context, index);
+    if (type.shape != nullptr && type.shape->has_ghost_cells && !type.shape->keeps_ghost_cells) {
+      std::ranges::fill(bytes, poison);
+    } else {
+      for_each_element_run(context, index, false, [&](std::size_t offset, std::size_t size) {
+        std::ranges::fill(bytes.subspan(offset, size), poison);
+      });
+    }
+  }
+}
+
+/// A context whose views are private copies.
+struct CopiedContext : TaskContext {
+  explicit CopiedContext(const TaskContext& original) : TaskContext(original) {
+    for (std::size_t index = 0; index < original.views.size(); ++index) {
+      const std::span<const std::byte> bytes = get_view_bytes(original, index);
+      copied_views.push_back({buffers.emplace_back(bytes.begin(), bytes.end()).data(), original.views[index].size});
+    }
+    views = copied_views;
+    result = &copied_result;
+  }
+  CopiedContext(const CopiedContext&) = delete;
+
+  std::vector<std::vector<std::byte>> buffers;
+  std::vector<DynamicView> copied_views;
+  std::string copied_result;
+};
+
+/// Names the first written element that differs, or returns an empty string.
+std::string find_difference(const TaskContext& left, const TaskContext& right) {
+  std::string difference;
+  for (std::size_t index = 0; index < left.views.size(); ++index) {
+    if (left.access_types[index].privilege == Privilege::read) continue;
+    for_each_element_run(left, index, true, [&](std::size_t offset, std::size_t size) {
+      const std::span<const std::byte> bytes = get_view_bytes(left, index).subspan(offset, size);
+      const auto mismatch = std::ranges::mismatch(bytes, get_view_bytes(right, index).subspan(offset)).in1;
+      if (mismatch == bytes.end() || !difference.empty()) return;
+      const std::size_t element = (offset + (mismatch - bytes.begin())) / left.access_types[index].element.size;
+      difference = fmt::format("the {} element of its {} access", format_ordinal(element), format_ordinal(index));
+    });
+  }
+  return difference;
+}
+
+/// The memory of those of `rows` that the view has.
+std::span<std::byte> get_row_memory(const TaskContext& context, std::size_t index, Strip rows) {
+  const Strip padded = get_padded_rows(*context.access_types[index].shape);
+  const std::int64_t row_bytes = get_row_bytes(context.access_types[index]);
+  rows = intersect_rows(padded, rows);
+  return get_view_bytes(context, index)
+      .subspan((rows.begin - padded.begin) * row_bytes, (rows.end - rows.begin) * row_bytes);
+}
+
+/// Runs the task on `strip` of `whole`. The rows beyond its radius are poisoned.
+void invoke_strip(RowRadius radius, const TaskContext& whole, Strip strip, Invoke invoke) {
+  const std::size_t count = whole.views.size();
+  std::vector<AccessType> types(whole.access_types, whole.access_types + count);
+  std::vector<DynamicView> views(whole.views.begin(), whole.views.end());
+  std::vector<ViewShape> shapes(count);
+  std::vector<std::vector<std::byte>> buffers(count);
+  TaskContext context = whole;
+  context.views = views;
+  context.access_types = types.data();
+  context.strip = strip;
+  for (std::size_t index = 0; index < count; ++index) {
+    if (types[index].shape == nullptr) continue;
+    types[index].shape = &(shapes[index] = narrow_shape(*types[index].shape, strip));
+    views[index].size = shapes[index].get_stride(max_axis_count);
+    buffers[index].assign(views[index].size * types[index].element.size,
+                          strip.begin % 2 == 0 ? first_poison : second_poison);
+    views[index].data = buffers[index].data();
+    const Strip rows = intersect_rows(get_padded_rows(shapes[index]), find_read_rows(types[index], radius, strip));
+    std::ranges::copy(get_row_memory(whole, index, rows), get_row_memory(context, index, rows).begin());
+  }
+  const CopiedContext initial(context);
+  invoke(context);
+  for (std::size_t index = 0; index < count; ++index) {
+    if (types[index].privilege == Privilege::read) continue;
+    for (const Strip rows : {Strip{.end = strip.begin}, Strip{.begin = strip.end}}) {
+      if (std::ranges::equal(get_row_memory(context, index, rows), get_row_memory(initial, index, rows))) continue;
+      throw Error(fmt::format("it is declared splittable, but assigned a row outside its strip in its {} access",
+                              format_ordinal(index)));
+    }
+    std::ranges::copy(get_row_memory(context, index, strip), get_row_memory(whole, index, strip).begin());
+  }
+}
+
+}  // namespace
+
+void invoke_with_checked_declarations(const TaskType& task, const TaskContext& context, Invoke invoke) {
+  const bool has_discard = std::ranges::count(context.access_types, context.access_types + context.views.size(),
+                                              Privilege::write_discard, &AccessType::privilege) != 0;
+  std::optional<CopiedContext> repeated;
+  std::optional<CopiedContext> split;
+  poison_discarded_elements(context, second_poison);
+  if (task.radius) split.emplace(context);
+  if (has_discard) {
+    invoke(repeated.emplace(context));
+    if (context.staging_path != nullptr) std::remove(context.staging_path);
+    poison_discarded_elements(context, first_poison);
+  }
+  invoke(context);
+  if (repeated) {
+    std::string difference = find_difference(context, *repeated);
+    if (difference.empty() && task.has_result && *context.result != *repeated->result) difference = "its result";
+    if (!difference.empty()) {
+      throw Error(fmt::format(
+          "it read a write-discard view or left a part of it unassigned: {} depends on discarded values", difference));
+    }
+  }
+  if (!split || !task.radius) return;
+  const Strip rows = find_assignable_rows(context);
+  for (std::int64_t row = rows.begin; row < rows.end; ++row) invoke_strip(*task.radius, *split, {row, row + 1}, invoke);
+  if (const std::string difference = find_difference(context, *split); !difference.empty()) {
+    throw Error(
+        fmt::format("it is declared splittable with a radius of {} rows before and {} after, but {} differs when it "
+                    "runs a row at a time",
+                    task.radius->before, task.radius->after, difference));
+  }
+}
+
+}  // namespace reprise
