@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "analysis/range_index.hpp"
 #include "analysis/region.hpp"
 
 namespace reprise {
@@ -15,21 +16,20 @@ namespace reprise {
 /// lazily, and their regions, which may have been freed, are never dereferenced.
 class UseList {
  public:
-  struct Use {
-    const Region* elements;
-    std::uint64_t operation;
-  };
+  using Use = RegionUse;
   /// A list holds only reads or only writes. A write replaces the earlier ones of its region.
   enum class Kind : bool { reads, writes };
 
   /// Calls `visit(Use)`, in any order, for the uses from `first_operation` on that overlap `elements`, until that
-  /// returns true. `first_operation` must not be below `first_pending`.
+  /// returns true. `first_operation` must not be below `first_pending`. A use may come twice, and a write may be left
+  /// out if later ones have overwritten its part of `elements`. So may a use of all elements before
+  /// `first_whole_operation`.
   template <class Visitor>
   bool find_use(Kind kind, const Region* elements, std::uint64_t first_operation, std::uint64_t first_pending,
-                const Visitor& visit) const {
+                const Visitor& visit, std::uint64_t first_whole_operation = 0) const {
     if (elements != nullptr && uses_.size() > max_scanned_region_count &&
         uses_[uses_.size() - max_scanned_region_count - 1].operation >= first_operation &&
-        look_up_uses(kind, *elements, first_operation, first_pending)) [[unlikely]] {
+        look_up_uses(kind, *elements, first_operation, first_pending, first_whole_operation)) [[unlikely]] {
       return std::ranges::any_of(lookup_->found, visit);
     }
     for (auto use = uses_.rbegin(); use != uses_.rend() && use->operation >= first_operation; ++use) {
@@ -52,18 +52,36 @@ class UseList {
     lookup_.reset();
   }
   [[nodiscard]] bool is_empty() const { return uses_.empty(); }
+  /// Includes finished uses.
+  [[nodiscard]] std::span<const Use> get_uses() const { return uses_; }
+  /// For a list of writes: returns the last one of each element, or null if some are not found by their runs.
+  IntervalMap* find_last_writes(std::uint64_t first_pending) const;
+  /// The index in get_uses() of the first use from `operation` on.
+  [[nodiscard]] std::uint32_t find_index(std::uint64_t operation) const {
+    return std::ranges::lower_bound(uses_, operation, {}, &Use::operation) - uses_.begin();
+  }
 
  private:
-  /// Chains the uses of each region. It covers a prefix of `uses_`, and an index is 1 + that in `uses_`, or 0 for none.
+  /// Covers a prefix of `uses_`. Those of ranges and of short-lived regions are found by their runs, so that a finished
+  /// one costs nothing. The others are found through the OverlapIndex, which caches the overlaps of each region.
   struct Lookup {
+    IntervalMap last_writes;
+    IntervalTree reads;
+    std::uint64_t run_operation_end = 0;  ///< 1 + the last operation that has added runs to one of those two.
+    // These chain the uses of each region. An index is 1 + that in `uses_`, or 0 for none.
     absl::flat_hash_map<const Region*, std::uint32_t> last_indices;
     std::vector<std::uint32_t> previous_indices;
+    bool has_indexed_region = false;
     std::vector<Use> found;
   };
 
-  /// Fills Lookup::found, or returns false if a scan is cheaper.
-  bool look_up_uses(Kind kind, const Region& elements, std::uint64_t first_operation,
+  Lookup& update_lookup(Kind kind, std::uint64_t first_pending) const;
+  /// Appends to Lookup::found the uses that are found by their runs.
+  void look_up_runs(Kind kind, const Region& elements, std::uint64_t first_operation,
                     std::uint64_t first_pending) const;
+  /// Fills Lookup::found, or returns false if a scan is cheaper.
+  bool look_up_uses(Kind kind, const Region& elements, std::uint64_t first_operation, std::uint64_t first_pending,
+                    std::uint64_t first_whole_operation) const;
   /// Also makes room for at least one more.
   void remove_obsolete_uses(Kind kind, std::uint64_t first_pending);
 
@@ -71,8 +89,8 @@ class UseList {
   mutable std::unique_ptr<Lookup> lookup_;
 };
 
-/// The last write of all elements, and the accesses after it. Overlap is tested per element, so dependences are exact,
-/// and a new subset refines nothing.
+/// The last write of all elements, and the accesses after it. Overlap is tested per element, and a new subset refines
+/// nothing. Dependences are exact, except that one on an old reader may replace those on many writes before it.
 class History {
  public:
   using Use = UseList::Use;
@@ -87,12 +105,17 @@ class History {
         partial_writers_.is_empty() ? whole_write_end_ : find_partial_writers(elements, first_pending, depend_on);
     bool follows_reader = false;
     if (is_write) {
-      readers_.find_use(UseList::Kind::reads, elements, std::max(covering_end, first_pending), first_pending,
-                        [&](Use reader) {
-                          depend_on(reader.operation);
-                          follows_reader = true;
-                          return false;
-                        });
+      FirstReaders first{std::max(covering_end, first_pending)};
+      if (partial_writers_.get_uses().size() > max_scanned_region_count &&
+          readers_.get_uses().size() > max_scanned_region_count) [[unlikely]]
+        skip_followed_readers(elements, first_pending, first);
+      const auto add_reader = [&](Use reader) {
+        depend_on(reader.operation);
+        follows_reader = true;
+        return false;
+      };
+      readers_.find_use(UseList::Kind::reads, elements, first.operation, first_pending, add_reader,
+                        first.whole_operation);
     }
     if (!follows_reader && covering_end > first_pending) depend_on(covering_end - 1);
     return covering_end != 0;
@@ -118,9 +141,26 @@ class History {
   }
 
  private:
+  /// The first readers that a write must follow directly.
+  struct FirstReaders {
+    std::uint64_t operation = 0;
+    std::uint64_t whole_operation = 0;  ///< Among the reads of all elements.
+  };
+
+  /// Advances `first` past the readers that a write of `elements` follows through several partial writes.
+  void skip_followed_readers(const Region* elements, std::uint64_t first_pending, FirstReaders& first) const;
   /// Returns 1 + the last write that covers `elements`, or 0. Calls `depend_on` for the overlapping writes after it.
   std::uint64_t find_partial_writers(const Region* elements, std::uint64_t first_pending,
                                      absl::FunctionRef<void(std::uint64_t)> depend_on) const;
+
+  /// If `elements` is a range of which each has a pending partial write, returns the oldest of their last writes, and
+  /// otherwise 0. Those writes together follow all earlier readers.
+  [[nodiscard]] std::uint64_t find_oldest_last_write(const Region* elements, std::uint64_t first_pending) const;
+  /// A read of a growing prefix conflicts with every pending append. If an old reader follows many of the writes of
+  /// `elements`, calls `depend_on` for it and `visit` for the other writes, and returns true.
+  bool find_writers_through_reader(const Region* elements, std::uint64_t first_pending,
+                                   absl::FunctionRef<void(std::uint64_t)> depend_on,
+                                   absl::FunctionRef<bool(Use)> visit) const;
 
   std::uint64_t whole_write_end_ = 0;  ///< 1 + the operation, or 0.
   UseList readers_;

@@ -40,7 +40,7 @@ SubsetLayout::SubsetLayout(std::shared_ptr<PartitionLayout> partition, const Ind
   split_by_tile(indices, offsets, [&](TilePart&& part) {
     const bool is_whole_tile =
         !part.elements.get_duplicate() && part.elements.get_size() == offsets[part.tile + 1] - offsets[part.tile];
-    regions_.push_back({std::move(part), is_whole_tile, ++partition_->region_count_, &partition_->overlap_index_});
+    regions_.push_back({std::move(part), is_whole_tile, 0, ++partition_->region_count_, &partition_->overlap_index_});
   });
   if (regions_.size() > 2) regions_.shrink_to_fit();
 }

@@ -13,11 +13,13 @@ constexpr int level_shift = 56;
 
 std::uint64_t get_level(IndexRange run) { return (std::bit_width(run.get_size() - 1) + 1) / 2; }
 
+bool has_bounds_within(const IndexSet& inner, const IndexSet& outer) {
+  return outer.get_bounds().begin <= inner.get_bounds().begin && inner.get_bounds().end <= outer.get_bounds().end;
+}
+
 Region::Relation compare_elements(const IndexSet& outer, const IndexSet& inner) {
   if (!outer.find_common_index(inner)) return Region::Relation::disjoint;
-  const bool is_within_bounds =
-      outer.get_bounds().begin <= inner.get_bounds().begin && inner.get_bounds().end <= outer.get_bounds().end;
-  return is_within_bounds && (outer.get_sorted_runs().size() == 1 || outer.contains_all(inner))
+  return has_bounds_within(inner, outer) && (outer.get_sorted_runs().size() == 1 || outer.contains_all(inner))
              ? Region::Relation::covering
              : Region::Relation::overlapping;
 }
@@ -25,6 +27,8 @@ Region::Relation compare_elements(const IndexSet& outer, const IndexSet& inner) 
 }  // namespace
 
 Region::Relation Region::compute_relation(const Region& other) const {
+  if (elements.is_range() && other.elements.is_range())
+    return has_bounds_within(other.elements, elements) ? Relation::covering : Relation::overlapping;
   if (std::min(elements.get_sorted_runs().size(), other.elements.get_sorted_runs().size()) < min_cached_run_count)
     return compare_elements(elements, other.elements);
   auto& relations = get_cache().relations;
@@ -95,6 +99,11 @@ void OverlapIndex::remove_region(const Region& region) {
 }
 
 std::span<const Region* const> OverlapIndex::find_overlaps(const Region& region, std::size_t max_count) {
+  if (!region.is_recurring() && !(region.cache && region.cache->is_indexed)) {
+    if (!search_runs(region, max_count)) return {};
+    found_.push_back(&region);
+    return found_;
+  }
   add_region(region);
   if (const Region::Cache& cache = *region.cache; cache.version == version_) {
     if (cache.overlap_count > max_count) return {};

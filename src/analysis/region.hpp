@@ -30,11 +30,15 @@ struct Region : TilePart {
   };
 
   bool is_whole_tile = false;
-  std::uint64_t id = 0;  ///< Unique in the partition.
+  mutable std::uint8_t lookup_count = 0;  ///< Stops at max_single_use_lookup_count + 1.
+  std::uint64_t id = 0;                   ///< Unique in the partition.
   OverlapIndex* index = nullptr;
   mutable std::unique_ptr<Cache> cache{};
 
   [[nodiscard]] Cache& get_cache() const { return *(cache ? cache : cache = std::make_unique<Cache>()); }
+  /// Whether several launches have used the region in long histories, so that caching its overlaps pays.
+  [[nodiscard]] bool is_recurring() const { return lookup_count > max_single_use_lookup_count; }
+  void count_lookup() const { lookup_count += is_recurring() ? 0 : 1; }
   /// Relation::covering means that this region has every element of `other`.
   [[nodiscard]] Relation get_relation(const Region& other) const {
     const IndexRange bounds = elements.get_bounds();
@@ -44,6 +48,8 @@ struct Region : TilePart {
   }
 
  private:
+  static constexpr std::uint8_t max_single_use_lookup_count = 8;
+
   [[nodiscard]] Relation compute_relation(const Region& other) const;
 };
 
@@ -68,8 +74,8 @@ class OverlapIndex {
   }
   /// Does nothing if `region` was not added.
   void remove_region(const Region& region);
-  /// Adds `region`, and returns the added regions that overlap it, itself included. The result is valid until the next
-  /// call. It may be empty instead if there are more than `max_count`.
+  /// Returns `region` and the added regions that overlap it, and adds it if it recurs. The result is valid until the
+  /// next call. It may be empty instead if there are more than `max_count`.
   std::span<const Region* const> find_overlaps(const Region& region, std::size_t max_count);
 
  private:

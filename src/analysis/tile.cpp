@@ -32,7 +32,10 @@ void ValidCopies::invalidate_copies(const Region* written_elements) {
 
   auto& indexed = *copies_by_region_;
   std::span<const Region* const> regions;
-  if (written_elements != nullptr) regions = written_elements->index->find_overlaps(*written_elements, indexed.size());
+  if (written_elements != nullptr) {
+    written_elements->count_lookup();
+    regions = written_elements->index->find_overlaps(*written_elements, indexed.size());
+  }
   if (regions.empty()) {
     absl::erase_if(indexed, [&](auto& entry) { return invalidate_if(entry.second, is_written); });
     if (indexed.empty()) copies_by_region_.reset();

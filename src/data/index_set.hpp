@@ -69,6 +69,8 @@ class IndexSet {
     return packed_ ? get_first_packed_index() : get_runs().front().begin;
   }
   [[nodiscard]] std::size_t get_size() const { return size_; }
+  /// Whether the set has at most one run.
+  [[nodiscard]] bool is_range() const { return runs_.empty() && !packed_; }
   /// The smallest run that holds every index.
   [[nodiscard]] IndexRange get_bounds() const { return bounds_; }
   [[nodiscard]] std::optional<std::size_t> get_duplicate() const { return duplicate_; }
