@@ -11,8 +11,9 @@
 
 namespace reprise {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SiteRecord, name, file, line, tasks_replayed, tasks_analyzed, wait_count, wait_time,
-                                   max_wait_time, timed_task_count, task_time, wait_idle_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SiteRecord, name, file, line, tasks_replayed, tasks_analyzed,
+                                                wait_count, wait_time, max_wait_time, serializing_field,
+                                                timed_task_count, task_time, wait_idle_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MismatchRecord, site, expected_site, kind, difference, first_position, count,
                                    costly_count, tasks_analyzed, positions, costly_positions)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FragmentGroup, period, fragment_count, task_count, occurrence_count,

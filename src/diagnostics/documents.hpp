@@ -26,6 +26,8 @@ struct SiteRecord {
   std::uint64_t wait_count = 0;
   std::int64_t wait_time = 0;
   std::int64_t max_wait_time = 0;
+  /// Names a field of which neighbouring tasks take padded tiles for read-write, so that each waits for the previous.
+  std::string serializing_field{};
   // Measured only while profiling.
   std::uint64_t timed_task_count = 0;
   std::int64_t task_time = 0;

@@ -43,10 +43,29 @@ void StreamRecorder::record_abandoned_prediction(const Fragment& predicted, cons
   launch_sites_.resize(matched_count);
 }
 
+void StreamRecorder::record_padded_update(LaunchView launch, SiteId site) {
+  for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
+    const AccessWord access = launch.get_access(index);
+    if (access.get_privilege() != Privilege::read_write) continue;
+    const FieldEntry& field = registry_.get_field(access.get_field_key());
+    if (!field.ghost_layout || !sites_[site].serializing_field.empty()) continue;
+    for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) {
+      const SubsetEntry& subset = registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point));
+      if (!subset.view.layout || subset.view.kind != TileView::Kind::padded) break;
+      const IndexRange tile = subset.indices.get_bounds();
+      const IndexRange previous_tile = std::exchange(last_updated_tiles_[{site, field.slot}], tile);
+      if (previous_tile != tile &&
+          subset.view.layout->get_neighborhood(subset.view.tile).intersects_any({&previous_tile, 1}))
+        sites_[site].serializing_field = '"' + field.name + '"';
+    }
+  }
+}
+
 void StreamRecorder::record_launch(LaunchView launch, CallSite call_site) {
   next_irregular_position_ = 0;
   const std::size_t site_count = sites_.get_records().size();
   const SiteId site = launch_sites_.emplace_back(sites_.find_or_add(launch.get_task().name, call_site));
+  record_padded_update(launch, site);
   const bool is_first_new_site = site == site_count && !std::exchange(has_new_site_, true);
   if (const auto expectation = std::exchange(expectation_, std::nullopt); !expectation) {
     // It explains an analysis better than an earlier mismatch of this fragment, which may be a known branch.

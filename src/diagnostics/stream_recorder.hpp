@@ -77,6 +77,8 @@ class StreamRecorder {
   template <class Describe>
   MismatchRecord& find_mismatch(MismatchKey key, const Describe& describe);
   void record_irregular_fragment(Fragment& fragment, bool is_replayed, std::span<const OperationPlan> operations);
+  /// Sets SiteRecord::serializing_field if a tile's ghost cells come from the tile that `site` has updated last.
+  void record_padded_update(LaunchView launch, SiteId site);
   void record_analysis(const Fragment& fragment, const FragmentUsage& usage);
   void count_mismatch(MismatchRecord& mismatch, std::uint64_t position);
   /// Returns the usage of `fragment`, which is temporary if the fragment is not stored.
@@ -95,6 +97,7 @@ class StreamRecorder {
   Clock& clock_;
   SiteTable& sites_;
   SiteId wait_site_ = no_site;
+  absl::flat_hash_map<std::pair<SiteId, std::uint32_t>, IndexRange> last_updated_tiles_;  ///< By site and field slot.
 
   // The unreleased fragment.
   std::vector<SiteId> launch_sites_;

@@ -17,6 +17,7 @@ void add_site(SiteRecord& total, const SiteRecord& site) {
   total.timed_task_count += site.timed_task_count;
   total.task_time += site.task_time;
   total.max_wait_time = std::max(total.max_wait_time, site.max_wait_time);
+  if (!site.serializing_field.empty()) total.serializing_field = site.serializing_field;
   if (site.wait_time < total.wait_time) return;
   total.wait_count = site.wait_count;
   total.wait_time = site.wait_time;

@@ -61,6 +61,22 @@ Section create_node_section(const RunDocuments& documents) {
   return section;
 }
 
+Section create_serialization_section(const RunSummary& summary) {
+  Section section{
+      "Tiles that ghost cells serialize",
+      {"These launches take padded tiles with the read-write privilege. A tile's ghost cells then hold the "
+       "results of its earlier neighbours, so the tiles run one after the other. If the task uses no ghost cell "
+       "of the field, pass the interiors, or the padded tiles with the write privilege, which also keeps the "
+       "values. Otherwise read this field and write another."},
+      {"field", "call site", "task"},
+      0};
+  for (const SiteRecord& site : summary.sites) {
+    if (!site.serializing_field.empty())
+      section.add_row(site.serializing_field, summary.format_site(site), get_task_name(site));
+  }
+  return section;
+}
+
 Section create_task_time_section(const RunSummary& summary) {
   Section section{"Task time by call site", {}, {"total", "share", "mean", "call site", "task"}, 3};
   std::vector<SiteRecord> sites = summary.sites;
@@ -130,6 +146,8 @@ std::vector<Section> create_time_sections(const RunDocuments& documents, const R
   const StreamDocument& stream = documents.get_first_stream();
   if (stream.is_sequential) return {};
   std::vector sections{create_wait_section(stream, summary), create_node_section(documents)};
+  if (Section section = create_serialization_section(summary); !section.rows.empty())
+    sections.push_back(std::move(section));
   if (!stream.is_profiling) return sections;
   sections.push_back(create_task_time_section(summary));
   add_path_sections(sections, documents, summary);

@@ -5,6 +5,7 @@
 
 #include "explain/critical_path.hpp"
 #include "explain/explained_run.hpp"
+#include "explain/report.hpp"
 #include "explain/timeline.hpp"
 
 namespace reprise::testing {
@@ -62,6 +63,28 @@ TEST(Profile, HoldsEveryTaskMessageAndWaitAndChangesNoResult) {
     EXPECT_GE(counts["arrival"], 3 * step_count);
     EXPECT_GT(counts["path"], 0);
   }
+}
+
+TEST(Explanation, NamesTheSitesWhoseGhostCellsSerializeTheTiles) {
+  const ExplainedRun run(create_config(2), [](Node& node) {
+    Runtime& runtime = node.runtime;
+    const Partition grid = runtime.create_grid({{.cell_count = 24, .tile_count = tile_count, .ghost_width = 1}});
+    const Handle field = runtime.create_field<Word>("velocity", grid).handle;
+    const TaskType& task = runtime.define_task("update", ignore_views);
+    for (std::size_t tile = 0; tile < tile_count; ++tile) {
+      launch_at(runtime, 1, task, {field, grid.get_padded_tile(tile).handle, Privilege::read_write});
+      launch_at(runtime, 3, task, {field, grid.get_padded_tile(tile).handle, Privilege::write});
+      launch_at(runtime, 4, task, {field, grid.get_interior(tile).handle, Privilege::read_write});
+      launch_at(runtime, 5, task, {field, grid.get_padded_tile(tile / 2 * 2).handle, Privilege::read_write});
+    }
+    const DynamicAccess access{field, grid.get_padded_tiles().handle, Privilege::read_write};
+    runtime.launch_dynamic(task, {.accesses = {&access, 1}, .point_count = tile_count}, {"model.cpp", 2});
+  });
+  for (std::uint32_t line = 1; line <= 5; ++line)
+    EXPECT_EQ(run.find_site(line).serializing_field, line <= 2 ? "\"velocity\"" : "") << line;
+  const explain::Section section = explain::create_time_sections(run.documents, run.summary).back();
+  EXPECT_EQ(section.title, "Tiles that ghost cells serialize");
+  EXPECT_EQ(section.rows.size(), 2U);
 }
 
 TEST(Profile, KeepsOnlyTheLatestEventsButTimesAllTasks) {
