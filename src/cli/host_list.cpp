@@ -28,12 +28,13 @@ std::vector<std::string> read_host_file(const std::string& path) {
 std::vector<Address> parse_hosts(const std::vector<std::string>& entries, std::uint16_t default_port) {
   static const std::regex pattern(
       R"((?:(\w[\w.-]*)|\[([0-9A-Fa-f:.]+)\])(?::(\d{1,5}))?|([0-9A-Fa-f]*:[0-9A-Fa-f]*:[0-9A-Fa-f:.]*))");
+  constexpr std::size_t max_entry_length = 300;  // std::regex recurses for each character.
   std::vector<Address> nodes;
   std::map<std::string, std::uint32_t> block_counts;
   std::set<Address> used_ports;
   for (const std::string& entry : entries) {
     std::smatch match;
-    if (!std::regex_match(entry, match, pattern)) {
+    if (entry.size() > max_entry_length || !std::regex_match(entry, match, pattern)) {
       throw std::invalid_argument(fmt::format("invalid host \"{}\": expected HOST, HOST:PORT or [IPV6]:PORT", entry));
     }
     const std::string host = match.str(1) + match.str(2) + match.str(4);

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <array>
 #include <climits>
-#include <regex>
 
 #include "cli/host_list.hpp"
 #include "cli/launcher.hpp"
@@ -107,16 +106,6 @@ NodeLayout exchange_through_pmix(const NodeOptions& /*options*/) {
 }
 #endif
 
-/// Expands a list such as "2(x3),1" to 2, 2, 2, 1.
-std::vector<std::size_t> parse_task_counts(const std::string& text) {
-  static const std::regex pattern(R"((\d{1,5})(?:\(x(\d{1,5})\))?)");
-  std::vector<std::size_t> counts;
-  for (std::sregex_iterator match(text.begin(), text.end(), pattern), end; match != end; ++match) {
-    counts.insert(counts.end(), (*match)[2].matched ? std::stoul(match->str(2)) : 1, std::stoul(match->str(1)));
-  }
-  return counts;
-}
-
 /// The tasks cannot negotiate ports, so steps with nearby job and step ids get disjoint ranges.
 std::uint16_t compute_step_port(std::size_t tasks_per_host) {
   constexpr std::size_t first_port = 10000;
@@ -131,7 +120,8 @@ std::uint16_t compute_step_port(std::size_t tasks_per_host) {
 /// Nodes are numbered host by host, whichever way srun distributes its ranks.
 NodeLayout read_slurm_step(const std::string& host_list, const NodeOptions& options) {
   const std::vector<std::string> hosts = expand_slurm_hosts(host_list);
-  const std::vector<std::size_t> task_counts = parse_task_counts(get_variable("SLURM_STEP_TASKS_PER_NODE"));
+  const std::vector<std::size_t> task_counts =
+      parse_task_counts(get_variable("SLURM_STEP_TASKS_PER_NODE"), hosts.size());
   const auto host_index = get_integer_variable("SLURM_NODEID");
   const auto local_index = get_integer_variable("SLURM_LOCALID");
   if (task_counts.size() != hosts.size() || !host_index || !local_index) {

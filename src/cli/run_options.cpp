@@ -25,7 +25,9 @@ void apply_runtime_option(const std::string& assignment, NodeId id, RuntimeOptio
   settable_values.erase("node_index");
   settable_values.erase("node_count");
   std::smatch match;
-  if (!std::regex_match(assignment, match, pattern) || !settable_values.contains(match.str(2))) {
+  constexpr std::size_t max_length = 1000;  // std::regex recurses for each character.
+  if (assignment.size() > max_length || !std::regex_match(assignment, match, pattern) ||
+      !settable_values.contains(match.str(2))) {
     throw std::invalid_argument(fmt::format("--option {}: expected [NODE:]NAME=VALUE; the names and defaults are {}",
                                             assignment, settable_values.dump()));
   }

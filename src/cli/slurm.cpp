@@ -2,6 +2,8 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -43,6 +45,23 @@ std::vector<std::string> expand_slurm_hosts(const std::string& host_list) {
   std::vector<std::string> hosts = read_command_lines({"scontrol", "show", "hostnames", host_list});
   if (hosts.empty()) throw std::invalid_argument("scontrol cannot expand the Slurm host list " + host_list);
   return hosts;
+}
+
+std::vector<std::size_t> parse_task_counts(std::string_view text, std::size_t host_count) {
+  std::vector<std::size_t> counts;
+  for (auto entry : absl::StrSplit(std::string(text), ',')) {
+    const bool is_repeated = absl::ConsumeSuffix(&entry, ")");
+    const std::vector<std::string> numbers = absl::StrSplit(entry, "(x");
+    std::uint32_t task_count = 0;
+    std::uint32_t repeat_count = 1;
+    if (numbers.size() != (is_repeated ? 2U : 1U) || !absl::SimpleAtoi(numbers[0], &task_count) ||
+        task_count > UINT16_MAX || (is_repeated && !absl::SimpleAtoi(numbers[1], &repeat_count)) ||
+        repeat_count > host_count - counts.size()) {
+      return {};
+    }
+    counts.insert(counts.end(), repeat_count, task_count);
+  }
+  return counts.size() == host_count ? counts : std::vector<std::size_t>();
 }
 
 std::map<std::string, std::string> read_slurm_addresses(const std::vector<std::string>& hosts) {

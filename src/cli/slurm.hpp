@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 namespace reprise::cli {
@@ -16,6 +17,9 @@ std::optional<std::uint32_t> get_integer_variable(const char* name);
 
 /// Expands a list such as "wave[01-04],tide7".
 std::vector<std::string> expand_slurm_hosts(const std::string& host_list);
+
+/// Expands a list such as "2(x3),1" to 2, 2, 2, 1. Returns nothing unless it is a valid list for `host_count` hosts.
+std::vector<std::size_t> parse_task_counts(std::string_view text, std::size_t host_count);
 
 /// The NodeAddr of each of `hosts`. A NodeName need not resolve.
 std::map<std::string, std::string> read_slurm_addresses(const std::vector<std::string>& hosts);

@@ -1,7 +1,7 @@
 add_library(fuzz_targets STATIC endpoint_targets.cpp message_targets.cpp checkpoint_targets.cpp coastal_targets.cpp
-                                output_targets.cpp)
+                                output_targets.cpp command_targets.cpp explain_targets.cpp)
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(fuzz_targets PUBLIC reprise_cluster coastal_mesh coastal_io)
+target_link_libraries(fuzz_targets PUBLIC reprise_commands coastal_mesh coastal_io)
 
 reprise_add_test(fuzz_test SOURCES fuzz_test.cpp LIBRARIES fuzz_targets LABEL sanitize TIMEOUT 900)
 

@@ -5,6 +5,7 @@
 #include "checkpoint/protocol.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/state_file.hpp"
+#include "fuzz/input_file.hpp"
 #include "fuzz/targets.hpp"
 #include "reprise/error.hpp"
 #include "stream/checkpoint_metadata.hpp"
@@ -64,12 +65,6 @@ struct NodeDirectory {
 const NodeDirectory& get_node_directory() {
   static const NodeDirectory directory;
   return directory;
-}
-
-/// Unlike a truncation, this makes no file system flush the file.
-void replace_file(const Path& path, std::string_view content) {
-  remove(path);
-  std::ofstream(path, std::ios::binary) << content;
 }
 
 void parse_checkpoint_file(std::string_view input) {

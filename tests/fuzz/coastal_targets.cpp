@@ -1,7 +1,11 @@
 // The input files of the coastal model. The only permitted error is InputError.
+#include <cmath>
+#include <utility>
+
 #include "common/record_reader.hpp"
 #include "fuzz/targets.hpp"
 #include "io/forcing_file.hpp"
+#include "io/units.hpp"
 #include "mesh/mesh.hpp"
 #include "stream/node_context.hpp"
 
@@ -32,8 +36,8 @@ constexpr const char* cartesian_mesh = R"(two triangles and a quadrilateral
 6
 5
 2 24
-4 4 2.0 1.0 1.0
-1 5 2.0 1.0 1.0
+4 6 2.0 1.0 1.0
+1 3 2.0 1.0 1.0
 )";
 
 constexpr const char* geographic_mesh =
@@ -57,7 +61,19 @@ void parse_mesh(std::string_view input) {
 }
 
 void parse_forcing(std::string_view input) {
-  try_parse<coastal::InputError>([&] { coastal::io::parse_forcing(input, "input"); });
+  try_parse<coastal::InputError>([&] {
+    double previous_time = -INFINITY;
+    for (const auto& record : coastal::io::parse_forcing(input, "input", {"America/New_York", 3600}).records) {
+      require_property(record.time >= std::exchange(previous_time, record.time), "times do not decrease");
+      require_property(std::abs(record.elevation) <= 20 && std::abs(record.wind_x) <= 96, "values are in range");
+    }
+  });
+}
+
+void parse_unit(std::string_view input) {
+  const auto factor =
+      coastal::io::find_unit_factor(static_cast<coastal::io::Dimension>(input.size() % 5), std::string(input));
+  require_property(factor.value_or(1) > 0, "a factor is positive");
 }
 
 }  // namespace
@@ -67,7 +83,16 @@ std::vector<Target> list_coastal_targets() {
           {"forcing",
            parse_forcing,
            {"time,elevation\n0,0.1\n60,0.2\n", "# wind\n0 0 1 2\n1.5D2 -0.5 3 4\n",
-            "Date;Time;\"Level (ft)\";wspd;wdir\n;;;kn;deg\n2024-03-01;00:00;0,1;3;270\n13/3/2024;1:00;1,2;4;0\n"}}};
+            "Date;Time;\"Level (ft)\";wspd;wdir\n;;;kn;deg\n2024-03-01;00:00;0,1;3;270\n13/3/2024;1:00;1,2;4;0\n",
+            "Units: cm\nTime zone: LST/LDT\n# missing = -1\ntime,level\n2021-11-07 01:30,-999\n2021-11-07 01:00,-1\n",
+            "Time [hours since 2024-01-01 00:00 UTC-3]  Surge [ft]\n0 0\n1 NaN\n2 1\n",
+            "#YY MM DD hh mm WDIR WSPD TIDE\n#yr mo dy hr mn degT m/s ft\n2022 11 08 01 00 MM 0 MM\n2022 11 08 00 00 9 "
+            "2 MM\n",
+            "agency_cd\tdatetime\ttz_cd\t7_00060\n5s\t20d\t6s\t14n\nUSGS\t2022-11-07 19:00\tEST\t9\nUSGS\t2022-11-07 "
+            "20:00\tEST\tIce\n",
+            "Cycle Date Time ASLVBG02\nNumber yyyy mm dd\n1) 2022/11/08 00:00:00 0.4M\n2) 2022/11/08 00:15:00 0.5T\n",
+            "Date,Time (GMT),Preliminary,Verified,unit\n2024/03/01,00:00,-,0,m\n2024/03/01,02:00,1,-,m\n"}},
+          {"unit", parse_unit, {"feet", "cubic feet per second", "km h-1", "(0.1 m)^3/s", "hours"}}};
 }
 
 }  // namespace reprise::fuzzing

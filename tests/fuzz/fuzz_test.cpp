@@ -61,7 +61,7 @@ TEST(Fuzz, MutatedSeeds) {
 }
 
 // Each pattern opens an array, a map or a chunked string of MessagePack, CBOR or JSON. Recursion would exhaust the
-// stack.
+// stack, as would std::regex on a long word.
 TEST(Fuzz, DeepNesting) {
   for (const Target& target : list_targets()) {
     for (const std::string_view pattern : {"\x91", "\x81\xa1k", "\x81", "\x9f", "\x7f", "[", "{\"k\":"}) {
@@ -71,6 +71,7 @@ TEST(Fuzz, DeepNesting) {
     }
     const std::string array = std::string(500'000, '[') + std::string(500'000, ']');
     check_input(target, array);
+    for (const char* prefix : {"", "k="}) check_input(target, prefix + std::string(500'000, 'a'));
     check_input(target, R"({"checksum":"","epoch":)" + array + '}');
   }
 }

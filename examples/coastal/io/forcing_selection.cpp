@@ -106,9 +106,10 @@ void join_annotations(ForcingTable& table) {
     *zones = {"", unused};
   }
   while (Column* units = table.find_column(unit)) {
-    const auto repetitions = std::ranges::unique(units->entries, {}, &Entry::text);
-    for (const Entry& entry : std::span(units->entries.begin(), repetitions.begin()))
-      table.notes.push_back({entry.line_number, "unit: " + entry.text});
+    std::string previous_unit;
+    for (const auto& [line_number, text] : units->entries) {
+      if (std::exchange(previous_unit, text) != text) table.notes.push_back({line_number, "unit: " + text});
+    }
     *units = {"", unused};
   }
 }

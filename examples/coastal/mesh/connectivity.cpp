@@ -91,9 +91,9 @@ class Connector {
     SideIndex sides = join_sides();
     for (const SourceSegment& segment : source_.open_segments) mark_open_segment(sides, segment);
     std::erase_if(source_.structure_segments, [](const SourceSegment& segment) { return segment.nodes.empty(); });
-    std::ranges::stable_partition(source_.structure_segments, [](const SourceStructureSegment& segment) {
-      return segment.structures[0].kind == StructureKind::river;
-    });
+    std::stable_partition(
+        source_.structure_segments.begin(), source_.structure_segments.end(),
+        [](const SourceStructureSegment& segment) { return segment.structures[0].kind == StructureKind::river; });
     for (const SourceStructureSegment& segment : source_.structure_segments) mark_structure_segment(sides, segment);
     for (const SourceSegment& segment : source_.wall_segments) check_wall_segment(sides, segment);
     for (const SourceSegment& segment : source_.open_segments) close_open_segment(sides, segment.nodes);
