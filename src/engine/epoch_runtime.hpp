@@ -6,6 +6,7 @@
 #include "engine/checkpointer.hpp"
 #include "engine/future_router.hpp"
 #include "engine/placement_controller.hpp"
+#include "engine/skew_limiter.hpp"
 
 namespace reprise {
 
@@ -28,6 +29,7 @@ class EpochRuntime {
   [[nodiscard]] bool pass_candidate() {
     if (checkpointer_.pass_candidate()) return true;
     migrator_.pass_candidate();
+    skew_limiter_.pass_candidate();
     return false;
   }
 
@@ -58,6 +60,7 @@ class EpochRuntime {
   IdentityExchange identity_exchange_{stream_, engine_};
   Checkpointer checkpointer_;
   Migrator migrator_{stream_, engine_};
+  SkewLimiter skew_limiter_{stream_, engine_};
   FutureRouter future_router_{stream_, engine_};
   std::unique_ptr<LoadMonitor> load_monitor_;                  ///< Null with one node or static placement.
   std::unique_ptr<PlacementController> placement_controller_;  ///< Also null on other nodes than node 0.

@@ -2,7 +2,6 @@
 
 #include <functional>
 
-#include "engine/skew_limiter.hpp"
 #include "engine/stream_barrier.hpp"
 
 namespace reprise {
@@ -44,7 +43,6 @@ class Migrator {
     if (barrier_.pass_candidate()) [[unlikely]] {
       start_migration();
     }
-    skew_limiter_.pass_candidate();
   }
   /// Refuses further proposals, and blocks until no other node waits for this one to agree on a candidate.
   void close();
@@ -57,7 +55,6 @@ class Migrator {
   Stream& stream_;
   Engine& engine_;
   StreamBarrier barrier_;
-  SkewLimiter skew_limiter_{stream_, engine_};
   CompletionHandler on_completion_;
   std::uint32_t open_count_ = 0;  ///< Migrations that have started here, and whose completion has not arrived.
   bool is_closed_ = false;

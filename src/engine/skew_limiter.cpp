@@ -6,24 +6,25 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t max_open_round_count = 3;
-constexpr std::uint64_t min_interval = 64;
-/// A node counts as blocked for this many rounds after it had to wait.
-constexpr std::uint64_t blocked_round_count = 2 * max_open_round_count;
 
 /// The time between rounds. On many nodes, a round costs the inner nodes of the tree more.
 Duration get_round_duration(std::uint32_t node_count) { return 100ms + node_count * 500us; }
+
+/// A loop over the tiles reaches the last node's only after those of all others, so the open rounds must span it.
+std::uint64_t get_min_interval(const Stream& stream) {
+  std::uint64_t tile_count = std::max(16U, stream.layout.node_count);
+  for (const Handle handle : stream.registry.list_live_fields())
+    tile_count = std::max<std::uint64_t>(tile_count, stream.registry.get_field(stream.registry.find_field_key(handle)).get_tile_count());
+  return 4 * tile_count;
+}
 
 }  // namespace
 
 SkewLimiter::SkewLimiter(Stream& stream, Engine& engine)
     : stream_(stream),
       engine_(engine),
-      next_position_(stream.layout.node_count == 1 || stream.context.options.is_placement_static
-                         ? ~std::uint64_t{0}
-                         : stream.position + min_interval),
-      intervals_(max_open_round_count, min_interval),
-      unblocked_round_count_(blocked_round_count),
-      last_interval_(min_interval) {}
+      next_position_(stream.layout.node_count == 1 ? no_position : stream.position + get_min_interval(stream)),
+ intervals_(max_open_round_count, get_min_interval(stream)), unblocked_round_count_(max_open_round_count) {}
 
 void SkewLimiter::start_round() {
   ++unblocked_round_count_;
@@ -34,7 +35,8 @@ void SkewLimiter::start_round() {
   }
   next_position_ = stream_.position + intervals_.front();
   intervals_.pop_front();
-  const bool is_blocked = unblocked_round_count_ < blocked_round_count;
+  // The results of all open rounds may arrive together, so one wait counts for all of them.
+  const bool is_blocked = unblocked_round_count_ < max_open_round_count;
   engine_.start_collective(
       {.purpose = Collectives::Purpose::skew_limit,
        .contribute = [is_blocked] { return std::string(is_blocked ? "1" : "0"); },
@@ -53,14 +55,12 @@ std::uint64_t SkewLimiter::choose_interval(std::uint64_t position, bool is_every
   if (completions_.size() > max_open_round_count + 1) completions_.pop_front();
   const auto [first_position, first_time] = completions_.front();
   const auto position_count = static_cast<double>(position - std::min(position, first_position));
-  const auto last = static_cast<double>(last_interval_);
-  // Rounds that block every node are too short for the latency of a collective, however long they take.
-  double interval = 2 * std::max(last, position_count / max_open_round_count);
-  if (!is_every_node_blocked && now != first_time) {
-    const double target = position_count * get_round_duration(stream_.layout.node_count) / (now - first_time);
-    interval = std::clamp(target, last / 2, interval);
-  }
-  return last_interval_ = std::max(min_interval, static_cast<std::uint64_t>(interval));
+  // Rounds that block every node are too short for the latency of a collective, however long they take. The growth
+  // follows the completed rounds: growing from the last choice would compound over those that are still open.
+  double interval = 2 * position_count / max_open_round_count;
+  if (!is_every_node_blocked && now != first_time)
+    interval = std::min(interval, position_count * get_round_duration(stream_.layout.node_count) / (now - first_time));
+  return std::max(get_min_interval(stream_), static_cast<std::uint64_t>(interval));
 }
 
 }  // namespace reprise

@@ -6,8 +6,9 @@
 
 namespace reprise {
 
-/// Keeps every node's issuing within a fraction of a second of the slowest node's. A new tile map takes effect where
-/// the foremost node is, and one that has no tiles, or whose tiles need no other node's, would otherwise be far ahead.
+/// Keeps every node's issuing within a fraction of a second of the slowest node's. A checkpoint or a new tile map takes
+/// effect where the foremost node is, and one that has no tiles, or whose tiles need no other node's, would otherwise
+/// be far ahead.
 ///
 /// The nodes start a collective every so many stream positions, and only a few of them may be open. The result of each
 /// sets the length of a later interval, so all nodes start them at the same candidates.
@@ -34,7 +35,6 @@ class SkewLimiter {
   std::uint64_t unblocked_round_count_;  ///< Since this node last had to wait for a result.
 
   // Node 0 only.
-  std::uint64_t last_interval_;
   std::deque<std::pair<std::uint64_t, Duration>> completions_;  ///< Position and time of the latest complete rounds.
 };
 
