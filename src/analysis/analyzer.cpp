@@ -133,7 +133,7 @@ void Analyzer::refresh_invalidations(std::span<const std::uint64_t> words, Coher
         if (launch.get_access(index).is_read_only()) continue;
         const AccessPlan* plan = find_relevant_plan(launch.get_access(index), point, false);
         if (plan == nullptr) continue;
-        for (const TileSlice& slice : plan->slices) log_write(slice);
+        for (const TileSlice& slice : plan->slices) log_write(slice, launch.get_action().get_position_offset() + point);
       }
     });
   });
@@ -437,7 +437,7 @@ void Analyzer::share_access_types(std::size_t first) {
 void Analyzer::update_slices(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan) {
   const bool is_local = point.owner == layout_.node_index;
   for (TileSlice& slice : plan.slices) {
-    log_write(slice);
+    log_write(slice, point.position_offset);
     const bool is_home = slice.tile->home == layout_.node_index;
     const std::uint64_t tag = make_tag(MessageKind::update, access_index, &slice - plan.slices.data());
     if (is_home && (is_reduction(privilege) || !is_local)) LocalData::prepare_home_slice(plan, slice);
@@ -471,7 +471,7 @@ std::uint16_t Analyzer::choose_worker(Placement placement) {
   return worker_count_ == 1 ? 0 : static_cast<std::uint16_t>(local_data_.find_tile_group(placement, worker_count_));
 }
 
-void Analyzer::log_write(const TileSlice& slice) {
+void Analyzer::log_write(const TileSlice& slice, std::uint32_t position_offset) {
   Tile& tile = *slice.tile;
   if (!tile.has_remote_copies) return;
   if (!is_logged(tile)) {
@@ -481,7 +481,7 @@ void Analyzer::log_write(const TileSlice& slice) {
     logged_writes_[tile.analyzer_index].clear();
   }
   logged_writes_[tile.analyzer_index].add_use(UseList::Kind::writes, {slice.elements, get_write_count()}, 0);
-  draft_.coherence.invalidations.push_back({&tile, slice.elements});
+  draft_.coherence.invalidations.push_back({&tile, slice.elements, position_offset});
 }
 
 bool Analyzer::is_overwritten(const TileSlice& slice, std::uint32_t since_write_count) const {

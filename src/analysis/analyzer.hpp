@@ -91,7 +91,7 @@ class Analyzer {
   [[nodiscard]] bool is_logged(const Tile& tile) const {
     return tile.analyzer_index < logged_tiles_.size() && logged_tiles_[tile.analyzer_index] == &tile;
   }
-  void log_write(const TileSlice& slice);
+  void log_write(const TileSlice& slice, std::uint32_t position_offset);
   [[nodiscard]] bool is_overwritten(const TileSlice& slice, std::uint32_t since_write_count) const;
   /// Notes that `copy` is valid from here on, and returns whether it was before.
   bool use_copy(Copy& copy);

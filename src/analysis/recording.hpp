@@ -86,6 +86,7 @@ struct Coherence {
   struct Invalidation {
     Tile* tile;
     const Region* elements;
+    std::uint32_t position_offset;
   };
   struct WrittenRange {
     const LocalField* field;

@@ -49,7 +49,8 @@ struct Tile : Resource {
   std::uint32_t home = 0;
   /// This node holds or supplies copies of the tile, so it must see every write to it.
   bool has_remote_copies = false;
-  std::uint32_t analyzer_index = 0;  ///< Where Analyzer last logged the writes to this tile; it verifies the entry.
+  std::uint32_t analyzer_index = 0;      ///< Where Analyzer last logged the writes to this tile; it verifies the entry.
+  std::uint64_t write_end_position = 0;  ///< Follows the last released write that a RoundSchedule has seen.
   ValidCopies valid_copies;
   std::unique_ptr<Resource> ghost_cells;  ///< On the home, once a task has used them.
 };

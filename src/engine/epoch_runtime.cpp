@@ -27,10 +27,8 @@ EpochRuntime::EpochRuntime(Stream& stream, Tracer& tracer, const Resumer& resume
 
 void EpochRuntime::wait_for_value(const FutureState& future) {
   if (load_monitor_) load_monitor_->record_wait(future.position);
-  engine_.get_executor().set_awaited_future(future.position);
   block_until(
       [&] { return future.is_ready && !future_router_.has_open_replications() && identity_exchange_.is_verified(); });
-  engine_.get_executor().set_awaited_future(std::nullopt);
 }
 
 void EpochRuntime::wait_for_identity() {

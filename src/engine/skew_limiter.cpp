@@ -14,7 +14,8 @@ Duration get_round_duration(std::uint32_t node_count) { return 100ms + node_coun
 std::uint64_t get_min_interval(const Stream& stream) {
   std::uint64_t tile_count = std::max(16U, stream.layout.node_count);
   for (const Handle handle : stream.registry.list_live_fields())
-    tile_count = std::max<std::uint64_t>(tile_count, stream.registry.get_field(stream.registry.find_field_key(handle)).get_tile_count());
+    tile_count = std::max<std::uint64_t>(
+        tile_count, stream.registry.get_field(stream.registry.find_field_key(handle)).get_tile_count());
   return 4 * tile_count;
 }
 
@@ -24,7 +25,8 @@ SkewLimiter::SkewLimiter(Stream& stream, Engine& engine)
     : stream_(stream),
       engine_(engine),
       next_position_(stream.layout.node_count == 1 ? no_position : stream.position + get_min_interval(stream)),
- intervals_(max_open_round_count, get_min_interval(stream)), unblocked_round_count_(max_open_round_count) {}
+      intervals_(max_open_round_count, get_min_interval(stream)),
+      unblocked_round_count_(max_open_round_count) {}
 
 void SkewLimiter::start_round() {
   ++unblocked_round_count_;

@@ -15,6 +15,7 @@ constexpr Duration yield_delay = 50us;
 constexpr int spin_poll_count = 32;
 /// While all peers use shared memory, the sockets are polled only this often.
 constexpr Duration full_poll_interval = 250us;
+constexpr int poll_interval_per_cost = 16;
 /// How long an idle node waits for a peer to read a large payload, before it copies the rest.
 constexpr Duration max_borrow_duration = 4ms;
 constexpr Duration tick_interval = 1ms;
@@ -45,16 +46,6 @@ void EventLoop::call_when_retired(std::function<void()> callback, std::size_t by
   retentions_.push_back({scheduler_.get_issued_count(), bytes, std::move(callback)});
 }
 
-Priority EventLoop::get_future_priority(const FutureState& future) {
-  const std::int32_t level = critical_path_.get_future_priority(future.position);
-  return level == 0 || !future.is_used ? Priority{} : Priority{Urgency::prioritized, level, future.first_use_position};
-}
-
-std::optional<std::int32_t> EventLoop::find_highest_send_priority(std::uint32_t peer) {
-  const CriticalPath::Send* send = critical_path_.find_most_critical_send(peer);
-  return send != nullptr ? std::optional(send->priority) : std::nullopt;
-}
-
 bool EventLoop::retire_operations() {
   scheduler_.rethrow_failure();
   scheduler_.retire_operations();
@@ -76,12 +67,12 @@ void EventLoop::begin_loop() {
 }
 
 bool EventLoop::run_batch() {
-  if (has_stale_priorities_ && has_priorities() && prioritization_.is_due(now_)) update_priorities();
+  if (schedule_.take_order_change() && has_long_tasks()) scheduler_.reorder_tasks();
   const std::uint64_t first_pending = scheduler_.get_first_pending();
   const std::size_t count = scheduler_.run_operations(batch_size_);
   const bool is_out_of_work = count < batch_size_;
   // The bookkeeping below can overlap the flight of the frames.
-  if (is_out_of_work && !has_long_tasks() && count != 0) flush_policy_.flush_if_cheap();
+  if (count != 0) flush_complete_frames();
   const bool has_results = retire_operations();
   const Duration previous = std::exchange(now_, clock_.get_time());
   const bool has_progress = count != 0 || has_results || scheduler_.get_first_pending() != first_pending;
@@ -96,19 +87,12 @@ bool EventLoop::run_batch() {
   } else if (count >= batch_size_ && now_ - previous < batch_duration) {
     batch_size_ = std::min(max_batch_size, 2 * batch_size_);
   }
-  const bool may_have_work = has_progress && (!is_out_of_work || has_results || has_priorities());
-  if (has_progress) flush_if_due(!may_have_work);
+  const bool may_have_work = has_progress && (!is_out_of_work || has_results);
+  if (has_progress) flush_complete_frames();
   if (may_have_work) poll_if_due();
   if (now_ < next_tick_time_) return may_have_work;
   handle_tick(now_ - last_run_time_);
   return true;  // The handler may have made an operation ready.
-}
-
-void EventLoop::update_priorities() {
-  const Duration start = clock_.get_time();
-  critical_path_.assign_priorities(awaited_position_);
-  has_stale_priorities_ = false;
-  prioritization_.record(start, now_ = clock_.get_time());
 }
 
 bool EventLoop::poll_without_blocking() {
@@ -120,25 +104,18 @@ bool EventLoop::poll_without_blocking() {
 }
 
 void EventLoop::poll_if_due() {
-  if (options_.layout.node_count == 1 || !poll_.is_due(now_)) return;
+  if (options_.layout.node_count == 1 || now_ < next_poll_time_) return;
   const bool has_frames = poll_without_blocking();
   const Duration start = std::exchange(now_, clock_.get_time());
   // Frames cost the same whenever they are read, so only an empty poll measures the overhead.
-  if (has_frames) {
-    poll_.end_time = now_;
-  } else {
-    poll_.record(start, now_);
-  }
+  // One slow measurement, such as a preemption, moves the cost by a bounded factor.
+  if (!has_frames) poll_cost_ += (std::min<Duration>(now_ - start, 4 * poll_cost_ + 1us) - poll_cost_) / 8;
+  next_poll_time_ = now_ + poll_interval_per_cost * poll_cost_;
 }
 
-Duration EventLoop::flush_if_due(bool is_idle) {
-  if (messenger_.get_outbox().get_pending_frame_count() == 0) return max_sleep_duration;
-  if (has_priorities()) {
-    return flush_policy_.flush_by_priority(
-        {now_, task_duration_, scheduler_.get_oldest_position(), is_idle, critical_path_.has_slack()});
-  }
-  now_ = flush_policy_.flush_by_time(now_, is_idle);
-  return max_sleep_duration;
+void EventLoop::flush_complete_frames() {
+  messenger_.get_outbox().flush_if(
+      [this](const PendingFrame& frame) { return frame.deadline.is_immediate() || !schedule_.should_hold(frame); });
 }
 
 void EventLoop::spin_for_event() {
@@ -159,7 +136,8 @@ void EventLoop::serve_network() {
 }
 
 void EventLoop::wait_for_event() {
-  Duration timeout = flush_if_due(true);
+  flush_complete_frames();
+  Duration timeout = max_sleep_duration;
   const Duration idle_duration = now_ - std::max(last_run_time_, last_frame_time_);
   if (idle_duration < max_spin_duration && spin_policy_.should_spin(now_)) {
     if (idle_duration > yield_delay) std::this_thread::yield();
@@ -182,7 +160,7 @@ void EventLoop::service_from_issue() {
   now_ = clock_.get_time();
   if (options_.worker_count > 1) scheduler_.run_transfers();
   retire_operations();
-  flush_if_due(false);
+  flush_complete_frames();
   poll_if_due();
   if (now_ >= next_tick_time_) handle_tick(Duration::zero());
   if (options_.worker_count == 1 && now_ - last_run_time_ > max_issue_duration) {

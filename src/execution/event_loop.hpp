@@ -3,10 +3,9 @@
 #include <deque>
 #include <functional>
 
-#include "execution/critical_path.hpp"
 #include "execution/issue_limit.hpp"
-#include "execution/scheduler.hpp"
-#include "messaging/flush_policy.hpp"
+#include "execution/round_schedule.hpp"
+#include "messaging/execution_state.hpp"
 
 namespace reprise {
 
@@ -50,32 +49,21 @@ class EventLoop final : public ExecutionState {
     messenger_.poll(Duration::zero());
   }
   /// Sends what other nodes may be blocked on, since the program may not call the runtime again for a long time.
-  void flush_before_return() {
-    messenger_.flush(has_priorities() && critical_path_.has_slack() ? Urgency::urgent : Urgency::none);
-  }
+  void flush_before_return() { schedule_.has_slack() ? messenger_.flush_immediate_frames() : messenger_.flush(); }
 
   /// From now until end_release(), `position` counts as unfinished.
   void begin_release(std::uint64_t position) { releasing_position_ = position; }
-  void end_release() {
-    releasing_position_ = no_position;
-    has_stale_priorities_ = true;
-  }
-  /// `position` is that of the future on which the program is blocked.
-  void set_awaited_future(std::optional<std::uint64_t> position) {
-    awaited_position_ = position;
-    has_stale_priorities_ = has_stale_priorities_ || position;
-  }
+  void end_release() { releasing_position_ = no_position; }
 
   void block_until(absl::FunctionRef<bool()> is_done) override { run_until(is_done); }
   void call_when_retired(std::function<void()> callback, std::size_t bytes) override;
   std::uint64_t get_oldest_position() override {
     return std::min(releasing_position_, scheduler_.get_oldest_position());
   }
-  Priority get_future_priority(const FutureState& future) override;
-  std::optional<std::int32_t> find_highest_send_priority(std::uint32_t peer) override;
-  std::int32_t get_highest_ready_priority() override { return scheduler_.get_highest_ready_priority(); }
+  std::optional<Round> find_current_round() override { return schedule_.find_current_round(); }
 
   Scheduler& get_scheduler() { return scheduler_; }
+  RoundSchedule& get_schedule() { return schedule_; }
   /// Shorter tasks run in program order: ordering them would cost more than it gains.
   [[nodiscard]] bool has_long_tasks() const { return task_duration_ >= std::chrono::microseconds(10); }
   /// Since construction: the time for which a worker had nothing to run, as the mean over the workers.
@@ -92,7 +80,6 @@ class EventLoop final : public ExecutionState {
     std::function<void()> callback;
   };
 
-  [[nodiscard]] bool has_priorities() const { return options_.layout.node_count > 1 && has_long_tasks(); }
   /// Returns whether other workers had posted results.
   bool retire_operations();
   void begin_loop();
@@ -103,10 +90,9 @@ class EventLoop final : public ExecutionState {
   /// On the progress thread.
   void serve_network();
   bool poll_without_blocking();
-  void update_priorities();
   void poll_if_due();
-  /// Flushes unless waiting is likely to save messages at no cost. Returns how much longer messages may be held.
-  Duration flush_if_due(bool is_idle);
+  /// Sends the frames that no further send of their round will join.
+  void flush_complete_frames();
   void service_from_issue();
   void handle_tick(Duration idle_duration);
 
@@ -132,18 +118,15 @@ class EventLoop final : public ExecutionState {
   Duration next_tick_time_{};
 
   SpinPolicy spin_policy_{options_.may_spin};
-  PacedAction poll_{16};
-  PacedAction prioritization_{200};
+  Duration poll_cost_{};  ///< A moving average over the polls that found nothing.
+  Duration next_poll_time_{};
   Duration task_duration_{};  ///< A moving average.
-  bool has_stale_priorities_ = false;
-  std::optional<std::uint64_t> awaited_position_;
 
   IssueLimit issue_limit_{options_.worker_count, now_, options_.initial_position};
 
   OperationRunner runner_;
   Scheduler scheduler_;  ///< After the memory that its workers use, so that they stop before that is freed.
-  CriticalPath critical_path_{scheduler_};
-  FlushPolicy flush_policy_{clock_, messenger_.get_outbox(), *this};
+  RoundSchedule schedule_{scheduler_, options_};
 };
 
 }  // namespace reprise

@@ -37,7 +37,6 @@ class Executor {
   void run_until(const Predicate& is_done) {
     loop_.run_until(is_done);
   }
-  void set_awaited_future(std::optional<std::uint64_t> position) { loop_.set_awaited_future(position); }
   void flush_before_return() { loop_.flush_before_return(); }
   void send_ready_messages() { loop_.send_ready_messages(); }
   void make_progress() { loop_.make_progress(); }

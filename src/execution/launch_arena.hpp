@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "messaging/execution_state.hpp"
+#include "stream/future_state.hpp"
 #include "stream/size_estimate.hpp"
 
 namespace reprise {

@@ -17,6 +17,12 @@ std::size_t count_transfer_bytes(const OperationPlan& plan) {
   return bytes;
 }
 
+/// Removes the writes before `end_offset` in the fragment at `position`, and notes them in their tiles.
+void apply_writes(std::span<const Coherence::Invalidation>& writes, std::uint64_t position, std::uint64_t end_offset) {
+  for (; !writes.empty() && writes.front().position_offset < end_offset; writes = writes.subspan(1))
+    writes.front().tile->write_end_position = position + writes.front().position_offset + 1;
+}
+
 }  // namespace
 
 std::span<const std::uint32_t> OperationIssuer::link_entry_uses(std::span<const std::uint32_t> distances,
@@ -41,6 +47,9 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
 
   const bool is_depth_first = loop_.has_long_tasks();
   scheduler_.set_depth_first(is_depth_first);
+  RoundSchedule& schedule = loop_.get_schedule();
+  const bool has_rounds = options_.layout.node_count > 1 && (is_depth_first || messenger_.needs_socket_polls());
+  std::span<const Coherence::Invalidation> writes = release.recording->coherence.invalidations;
   // A fragment ends only between launches, and one index launch can exceed the window of bytes many times.
   const bool is_large = release.recording->transfer_bytes > options_.window_bytes;
   const std::size_t batch_size = is_large ? 1 : std::max(options_.window_size / 8, 1U);
@@ -55,7 +64,12 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
         distances = link_entry_uses(distances, *release.links, release.link_offset + begin);
       }
       const detail::LaunchRecord* record = arena_.get_record(plan.record_index);
-      Operation& operation = scheduler_.add_operation({&plan, record, position + plan.position_offset}, distances);
+      Operation& operation = scheduler_.add_operation({&plan, record, position + plan.position_offset}, distances,
+                                                      schedule.get_default_round());
+      if (has_rounds) [[unlikely]] {
+        apply_writes(writes, position, plan.position_offset);
+        schedule.add_operation(operation);
+      }
       if (options_.profiler != nullptr) [[unlikely]] {
         options_.profiler->record_issue(operation.index, plan, record, operation.position, distances);
       }
@@ -69,6 +83,7 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
     scheduler_.publish();
     if (is_large) loop_.call_when_retired(nullptr, count_transfer_bytes(plans[end - 1]));
   }
+  if (has_rounds) apply_writes(writes, position, no_position);
   loop_.end_release();
   if (!is_large && release.recording->transfer_bytes != 0)
     loop_.call_when_retired(nullptr, release.recording->transfer_bytes);

@@ -138,7 +138,7 @@ void OperationRunner::send_reduction(const OperationInput& input, std::size_t ac
 }
 
 void OperationRunner::post_result(Result result, WorkerScratch& scratch) {
-  result.priority = scratch.priority;
+  result.round = scratch.round;
   if (scratch.is_issuer) {
     deliver_result(result, scratch.bytes);
     return;
@@ -172,8 +172,7 @@ void OperationRunner::deliver_result(const Result& result, std::string& bytes) {
   } else if (result.future != nullptr) {
     get_state(result.future).add_result(result.key.position, bytes);
   } else {
-    messenger_.send(result.destination, result.key, bytes,
-                    {Urgency::prioritized, result.priority, result.key.position});
+    messenger_.send(result.destination, result.key, bytes, {result.key.position, result.round});
   }
 }
 

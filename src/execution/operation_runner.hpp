@@ -37,7 +37,7 @@ struct OperationInput {
 struct WorkerScratch {
   std::size_t worker_index = 0;
   bool is_issuer = false;
-  std::int32_t priority = 0;  ///< Of the current operation.
+  Round round = 0;  ///< Of the current operation.
   std::vector<DynamicView> views;
   std::vector<std::byte> staging;
   std::string bytes;
@@ -75,7 +75,7 @@ class OperationRunner {
     detail::FutureHeader* future;
     std::uint32_t destination;
     MessageKey key;
-    std::int32_t priority = 0;
+    Round round = 0;
   };
 
   /// What one worker has posted.

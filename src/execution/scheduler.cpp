@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <limits>
 
 #include "execution/spin_lock.hpp"
 #include "execution/task_watchdog.hpp"
@@ -14,17 +13,6 @@ constexpr auto max_spin_duration = std::chrono::microseconds(200);
 
 /// About 1 us. Workers that stole at once would all contend for each operation that its own worker is about to take.
 constexpr int polls_before_stealing = 32;
-
-/// Folds and snapshots are short and other work waits for them, so they precede every task.
-constexpr std::int32_t fold_priority = std::numeric_limits<std::int32_t>::max();
-
-/// Less than half of what a message adds to a priority.
-constexpr std::int32_t continuation_bonus = 7;
-
-std::int32_t get_priority(const Operation& operation) {
-  return operation.plan->kind == OperationKind::task ? operation.priority.load(std::memory_order_relaxed)
-                                                     : fold_priority;
-}
 
 }  // namespace
 
@@ -129,9 +117,9 @@ void Scheduler::push_ready(Operation& operation, bool is_continuation) {
   Worker& worker = workers_[worker_index];
   {
     const SpinGuard<IsConcurrent> guard(worker.is_locked);
-    worker.ready.push_back(is_continuation ? ReadyEntry{get_priority(operation) + continuation_bonus,
-                                                        get_slot(operation), ~++worker.continuation_count}
-                                           : ReadyEntry{get_priority(operation), get_slot(operation), operation.index});
+    auto order = is_continuation ? -++worker.continuation_count : static_cast<std::int64_t>(operation.index);
+    if (operation.plan->kind != OperationKind::task) order = ReadyEntry::fold_order;
+    worker.ready.push_back({operation.round.load(std::memory_order_relaxed), get_slot(operation), order});
     std::push_heap(worker.ready.begin(), worker.ready.end());
     worker.ready_count.store(worker.ready.size(), IsConcurrent ? std::memory_order_seq_cst : std::memory_order_relaxed);
   }
@@ -139,10 +127,10 @@ void Scheduler::push_ready(Operation& operation, bool is_continuation) {
 }
 
 template <bool IsConcurrent>
-inline Operation* Scheduler::take_ready(Worker& worker, std::int32_t min_priority) {
+inline Operation* Scheduler::take_ready(Worker& worker, bool may_take_task) {
   if (worker.ready_count.load(std::memory_order_relaxed) == 0) return nullptr;
   const SpinGuard<IsConcurrent> guard(worker.is_locked);
-  if (worker.ready.empty() || worker.ready.front().priority < min_priority) return nullptr;
+  if (worker.ready.empty() || (!may_take_task && worker.ready.front().is_task())) return nullptr;
   std::pop_heap(worker.ready.begin(), worker.ready.end());
   const std::uint32_t slot = worker.ready.back().slot;
   worker.ready.pop_back();
@@ -152,7 +140,7 @@ inline Operation* Scheduler::take_ready(Worker& worker, std::int32_t min_priorit
 
 template <bool IsConcurrent>
 inline Operation* Scheduler::take_operation(Worker& worker) {
-  Operation* operation = take_ready<IsConcurrent>(worker, 0);
+  Operation* operation = take_ready<IsConcurrent>(worker, true);
   return operation != nullptr ? operation : take_enqueued<IsConcurrent>(worker);
 }
 
@@ -181,7 +169,7 @@ inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
   if (operation.plan->is_plain && !is_instrumented_ && !is_sampled) [[likely]] {
     OperationRunner::run_plain_task(operation);
   } else {
-    worker.scratch.priority = operation.priority.load(std::memory_order_relaxed);
+    worker.scratch.round = operation.get_round();
     if (profiler_ != nullptr) profiler_->record_start(index, &worker - workers_.data());
     const Duration start_time = is_sampled ? sampler_->get_time() : Duration();
     runner_.run_operation(operation, get_message(index), worker.scratch);
@@ -280,7 +268,7 @@ std::size_t Scheduler::run_on_issuer(std::size_t limit) {
   Worker& worker = workers_[0];
   for (std::size_t count = 0;; ++count) {
     count += run_transfers();
-    Operation* operation = count >= limit ? take_ready<IsConcurrent>(worker, fold_priority)
+    Operation* operation = count >= limit ? take_ready<IsConcurrent>(worker, false)
                            : IsConcurrent ? find_operation(0)
                                           : take_operation<false>(worker);
     if (operation == nullptr) return count;
@@ -292,29 +280,20 @@ std::size_t Scheduler::run_operations(std::size_t limit) {
   return is_concurrent_ ? run_on_issuer<true>(limit) : run_on_issuer<false>(limit);
 }
 
-void Scheduler::apply_priorities() {
+void Scheduler::reorder_tasks() {
   for (Worker& worker : workers_) {
     while (Operation* operation = take_enqueued<true>(worker)) push_ready<true>(*operation);
     const SpinGuard<true> guard(worker.is_locked);
-    for (ReadyEntry& entry : worker.ready) entry.priority = get_priority(ring_[entry.slot]);
+    for (ReadyEntry& entry : worker.ready) entry.round = ring_[entry.slot].round.load(std::memory_order_relaxed);
     std::make_heap(worker.ready.begin(), worker.ready.end());
   }
 }
 
-const Operation* Scheduler::find_most_critical_operation() {
-  const Operation* result = nullptr;
-  for (Worker& worker : workers_) {
+bool Scheduler::has_ready_task(Round round) {
+  return std::ranges::any_of(workers_, [round](Worker& worker) {
     const SpinGuard<true> guard(worker.is_locked);
-    if (worker.ready.empty()) continue;
-    const Operation& operation = ring_[worker.ready.front().slot];
-    if (result == nullptr || get_priority(operation) > get_priority(*result)) result = &operation;
-  }
-  return result;
-}
-
-std::int32_t Scheduler::get_highest_ready_priority() {
-  const Operation* operation = find_most_critical_operation();
-  return operation != nullptr ? get_priority(*operation) : -1;
+    return !worker.ready.empty() && !is_earlier(round, worker.ready.front().round);
+  });
 }
 
 bool Scheduler::has_work() const { return std::ranges::any_of(workers_, &Worker::has_work); }

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -30,11 +31,12 @@ struct alignas(64) Operation : OperationInput {
   /// finished_state, or else 1 + the slot of the first operation that waits for this one, or 0.
   std::atomic<std::uint32_t> state = 0;
   std::uint32_t next_waiter = 0;
-  std::atomic<std::int32_t> priority = 0;  ///< Of two ready tasks, that with the higher priority runs first.
+  std::atomic<Round> round = 0;  ///< Of two ready tasks, that of the earlier round runs first.
   std::uint64_t index = 0;
 
   static constexpr std::uint32_t finished_state = ~std::uint32_t{0};
   [[nodiscard]] std::span<const std::uint32_t> get_distances() const { return {distances, distance_count}; }
+  [[nodiscard]] Round get_round() const { return round.load(std::memory_order_relaxed); }
   [[nodiscard]] bool is_finished() const { return state.load(std::memory_order_acquire) == finished_state; }
 };
 
@@ -65,7 +67,7 @@ class Scheduler {
   std::string& get_message(std::uint64_t index) { return messages_[index & (window_size_ - 1)]; }
 
   /// Adds an operation; there must be a free slot. Follow with enqueue() or activate().
-  Operation& add_operation(const OperationInput& input, std::span<const std::uint32_t> distances) {
+  Operation& add_operation(const OperationInput& input, std::span<const std::uint32_t> distances, Round round) {
     Operation& operation = get_operation(issued_count_);
     static_cast<OperationInput&>(operation) = input;
     operation.distances = distances.data();
@@ -73,7 +75,7 @@ class Scheduler {
     operation.checked_count = 0;
     operation.gate_count = 0;
     operation.state.store(0, std::memory_order_relaxed);
-    operation.priority.store(0, std::memory_order_relaxed);
+    operation.round.store(round, std::memory_order_relaxed);
     operation.index = issued_count_++;
     return operation;
   }
@@ -95,18 +97,16 @@ class Scheduler {
   /// For a send or a receive.
   void finish_operation(Operation& operation);
 
-  /// Makes a task run right after the one that made it ready, while their data is in the cache, unless another is
-  /// clearly more critical. It applies to activated operations.
+  /// Makes a task run right after the one that made it ready, while their data is in the cache, unless another has
+  /// an earlier round. It applies to activated operations.
   void set_depth_first(bool is_enabled) {
     if (is_enabled != is_depth_first()) is_depth_first_.store(is_enabled, std::memory_order_relaxed);
   }
   [[nodiscard]] bool is_depth_first() const { return is_depth_first_.load(std::memory_order_relaxed); }
-  /// Orders all issued operations by their current priorities.
-  void apply_priorities();
-  /// The ready operation with the highest priority, or null. Another worker may start it at any time.
-  const Operation* find_most_critical_operation();
-  /// Its priority, or -1.
-  std::int32_t get_highest_ready_priority();
+  /// Orders the ready tasks by their current rounds.
+  void reorder_tasks();
+  /// Whether an activated operation of `round` or an earlier one can run.
+  bool has_ready_task(Round round);
 
   /// Runs up to `limit` operations on the calling thread, then any ready transfers, and returns their number.
   std::size_t run_operations(std::size_t limit);
@@ -148,11 +148,16 @@ class Scheduler {
 
  private:
   struct ReadyEntry {
-    std::int32_t priority;
+    Round round;
     std::uint32_t slot;
-    std::uint64_t order;  ///< Among equal priorities, the lowest runs first.
+    std::int64_t order;  ///< Within a round, the lowest runs first.
+
+    /// Folds and snapshots are short and other work waits for them, so they precede every task.
+    static constexpr std::int64_t fold_order = std::numeric_limits<std::int64_t>::min();
+    [[nodiscard]] bool is_task() const { return order != fold_order; }
     bool operator<(const ReadyEntry& other) const {
-      return priority != other.priority ? priority < other.priority : order > other.order;
+      return round != other.round && is_task() && other.is_task() ? is_earlier(other.round, round)
+                                                                  : order > other.order;
     }
   };
 
@@ -165,7 +170,7 @@ class Scheduler {
     alignas(64) std::atomic<std::uint64_t> head = 0;
     alignas(64) std::atomic<bool> is_locked = false;
     std::atomic<std::uint32_t> ready_count = 0;
-    std::uint64_t continuation_count = 0;
+    std::int64_t continuation_count = 0;
     std::vector<ReadyEntry> ready;  ///< A heap.
     /// An int is a futex of its own. Waiters on a bool share one, and libstdc++ then wakes all of them.
     alignas(64) std::atomic<int> is_sleeping{0};
@@ -186,7 +191,7 @@ class Scheduler {
   template <bool IsConcurrent>
   void push_ready(Operation& operation, bool is_continuation = false);
   template <bool IsConcurrent>
-  Operation* take_ready(Worker& worker, std::int32_t min_priority);
+  Operation* take_ready(Worker& worker, bool may_take_task);
   template <bool IsConcurrent>
   Operation* take_enqueued(Worker& worker);
   template <bool IsConcurrent>

@@ -28,12 +28,11 @@ void TransferRunner::run_transfer(Operation& operation) {
 bool TransferRunner::send_slice(const Operation& operation) {
   const OperationPlan& plan = *operation.plan;
   const TileSlice& slice = *plan.slice;
-  const Messenger::Transfer transfer{
-      .destination = plan.peer,
-      .header = {{operation.position, plan.tag}, slice.byte_count},
-      .priority = {Urgency::prioritized, operation.priority.load(std::memory_order_relaxed), operation.position},
-      .memory = find_contiguous_memory(slice),
-      .operation = operation.index};
+  const Messenger::Transfer transfer{.destination = plan.peer,
+                                     .header = {{operation.position, plan.tag}, slice.byte_count},
+                                     .deadline = {operation.position, operation.get_round()},
+                                     .memory = find_contiguous_memory(slice),
+                                     .operation = operation.index};
   return messenger_.send_transfer(transfer, [&slice](char* bytes) { gather_segments(slice.segments, bytes); });
 }
 

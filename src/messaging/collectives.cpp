@@ -33,11 +33,14 @@ Collectives::Collectives(NodeLayout layout, Messenger& messenger, ExecutionState
       messenger_(messenger),
       execution_(execution) {}
 
-Priority Collectives::get_priority(const Request& request, bool is_last_hop) const {
-  if (request.result == nullptr) return {};
-  // A result for which no task waits can travel with any other message.
-  if (request.result->waiters.empty()) return {Urgency::none};
-  return is_last_hop ? execution_.get_future_priority(*request.result) : Priority{};
+Deadline Collectives::get_deadline(const Request& request, bool is_last_hop) const {
+  const FutureState* result = request.result;
+  // Each level of the tree would add its delay to a result for which a task waits.
+  if (result == nullptr || (!result->waiters.empty() && !is_last_hop)) return {};
+  const std::optional<Round> round = execution_.find_current_round();
+  return round ? Deadline{result->is_used ? result->first_use_position : messenger_.get_outbox().get_mark().position,
+                          *round}
+               : Deadline{};
 }
 
 bool Collectives::predict_criticality(const Request& request) {
@@ -126,7 +129,7 @@ void Collectives::complete_input(Table::iterator collective) {
   } else if (const auto parent = state.tree->parent) {
     return messenger_.send_shared(*parent, get_key(collective, MessageKind::gather),
                                   std::make_shared<std::string>(std::move(state.total += view_bytes(state.digest))),
-                                  get_priority(request, false));
+                                  get_deadline(request, false));
   }
   if (request.finish && !request.is_finished_locally) state.total = request.finish(std::move(state.total));
   broadcast_result(collective, std::move(state.total));
@@ -146,7 +149,7 @@ void Collectives::start_all_gather_stage(Table::iterator collective) {
                     get_key(collective, MessageKind::gather), state.total);
   }
   // Cheap frames leave before the bookkeeping below. Others may still be joined by the sends of the last task.
-  if (!messenger_.needs_socket_polls()) messenger_.flush(Urgency::urgent);
+  if (!messenger_.needs_socket_polls()) messenger_.flush_immediate_frames();
   state.total.resize(state.total.size() - sizeof state.digest);
   state.pending_count = 1;
   for (std::uint32_t offset = stride; offset < end; offset += stride) {
@@ -161,7 +164,7 @@ void Collectives::broadcast_result(Table::iterator collective, std::string resul
   const auto shared_result = std::make_shared<std::string>(std::move(result));
   for (const NodeTree::Child child : state.tree->children) {
     messenger_.send_shared(child.node, get_key(collective, MessageKind::broadcast), shared_result,
-                           get_priority(state.request, child.is_leaf));
+                           get_deadline(state.request, child.is_leaf));
   }
   deliver_result(collective, shared_result.use_count() == 1 ? std::move(*shared_result) : *shared_result);
 }

@@ -9,6 +9,7 @@
 #include "messaging/execution_state.hpp"
 #include "messaging/messenger.hpp"
 #include "messaging/node_tree.hpp"
+#include "stream/future_state.hpp"
 
 namespace reprise {
 
@@ -86,7 +87,7 @@ class Collectives {
     return {collective->first.first, make_tag(kind, static_cast<std::uint64_t>(purpose), ordinal)};
   }
   /// `is_last_hop`: the message takes the result to a leaf.
-  [[nodiscard]] Priority get_priority(const Request& request, bool is_last_hop) const;
+  [[nodiscard]] Deadline get_deadline(const Request& request, bool is_last_hop) const;
   /// Predicts from the previous reductions whether the next launch or call will need the result of `request`.
   bool predict_criticality(const Request& request);
   void expect_part(Table::iterator collective, std::uint32_t source);

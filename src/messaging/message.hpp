@@ -76,22 +76,17 @@ constexpr MessageKey get_control_key(Control type) {
   return {static_cast<std::uint64_t>(type), make_tag(MessageKind::control)};
 }
 
-/// Which flush a message needs. It also leaves with any earlier frame to its peer.
-enum class Urgency : std::uint8_t {
-  none,         ///< Nothing waits for it soon.
-  prioritized,  ///< An operation waits for it, and it leaves according to Priority::level.
-  urgent,
-};
+/// See RoundSchedule. The numbers wrap around, and those in flight are close together.
+using Round = std::uint32_t;
+constexpr bool is_earlier(Round left, Round right) { return static_cast<std::int32_t>(left - right) < 0; }
 
-struct Priority {
-  Urgency urgency = Urgency::urgent;
-  // For Urgency::prioritized.
-  std::int32_t level = 0;                ///< On the scale of Operation::priority.
-  std::uint64_t position = no_position;  ///< Of the earliest consumer.
-};
+/// For which later messages to the same peer a message may wait. With the default, it waits for none.
+struct Deadline {
+  std::uint64_t position = 0;  ///< Of its first consumer.
+  Round round = 0;
 
-/// What one message on the path that follows an operation adds to its priority. A task adds 1.
-inline constexpr std::int32_t message_path_length = 16;
+  [[nodiscard]] bool is_immediate() const { return position == 0; }
+};
 
 [[noreturn]] void throw_divergence(std::uint32_t node, std::uint32_t other_node, std::uint64_t position);
 

@@ -34,9 +34,9 @@ Messenger::Peer& Messenger::create_peer(std::uint32_t node) {
   return *peers_[node];
 }
 
-void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view payload, Priority priority) {
+void Messenger::send(std::uint32_t destination, MessageKey key, std::string_view payload, Deadline deadline) {
   if (destination == layout_.node_index) return matcher_.deliver(key, {payload, nullptr, destination});
-  send_transfer({destination, {key, payload.size()}, priority},
+  send_transfer({destination, {key, payload.size()}, deadline},
                 [payload](char* bytes) { payload.copy(bytes, payload.size()); });
 }
 
@@ -56,7 +56,7 @@ bool Messenger::send_separate_transfer(const Transfer& transfer, absl::FunctionR
   });
   payload->resize(size);
   gather(payload->data());
-  send_shared(destination, key, payload, transfer.priority);
+  send_shared(destination, key, payload, transfer.deadline);
   return true;
 }
 
@@ -68,11 +68,11 @@ std::vector<std::uint64_t> Messenger::take_transfer_counts() {
   return counts;
 }
 
-void Messenger::send_shared(std::uint32_t destination, MessageKey key, SharedBytes payload, Priority priority) {
+void Messenger::send_shared(std::uint32_t destination, MessageKey key, SharedBytes payload, Deadline deadline) {
   record_message(EventKind::message_sent, destination, key, payload->size());
   CreditWindow& credit = get_peer(destination).credit;
   if (credit.take_credit(key.position, payload->size())) {
-    outbox_.append_message(destination, key, std::move(payload), priority);
+    outbox_.append_message(destination, key, std::move(payload), deadline);
   } else {
     CreditWindow::DeferredMessage message{key, std::move(payload)};
     deferred_bytes_ += message.get_memory_bytes();

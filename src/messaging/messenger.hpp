@@ -20,7 +20,7 @@ class Messenger {
   struct Transfer {
     std::uint32_t destination;
     MessageHeader header;
-    Priority priority;
+    Deadline deadline;
     const std::byte* memory =
         nullptr;  ///< Set if the payload is contiguous, and stays unchanged until `operation` finishes.
     std::uint64_t operation = no_operation;
@@ -29,9 +29,9 @@ class Messenger {
   Messenger(Transport& transport, NodeLayout layout, std::size_t credit_bytes, Profiler* profiler = nullptr);
 
   /// `destination` may be this node. The message leaves at the next flush at which the peer has credit for it.
-  void send(std::uint32_t destination, MessageKey key, std::string_view payload, Priority priority = {});
+  void send(std::uint32_t destination, MessageKey key, std::string_view payload, Deadline deadline = {});
   /// The same for another node, without a copy of a large payload.
-  void send_shared(std::uint32_t destination, MessageKey key, SharedBytes payload, Priority priority = {});
+  void send_shared(std::uint32_t destination, MessageKey key, SharedBytes payload, Deadline deadline = {});
   /// Sends to another node the bytes that `gather(char*)` writes. Returns false if it reads `transfer.memory` later
   /// instead, and then calls TransferHandler::finish_transfer.
   template <class Gather>
@@ -43,7 +43,7 @@ class Messenger {
       return send_separate_transfer(transfer, gather);
     }
     record_message(EventKind::message_sent, transfer.destination, key, size);
-    gather(outbox_.append_message(transfer.destination, key, size, transfer.priority));
+    gather(outbox_.append_message(transfer.destination, key, size, transfer.deadline));
     if (peer.credit.is_low()) request_credit(transfer.destination);
     return true;
   }
@@ -74,9 +74,11 @@ class Messenger {
 
   BufferPool& get_buffer_pool() { return pool_; }
   Outbox& get_outbox() { return outbox_; }
-  /// Sends a frame to each peer for which a message of at least `min_urgency` waits.
-  void flush(Urgency min_urgency = Urgency::none) {
-    outbox_.flush_if([=](const PendingFrame& frame) { return frame.urgency >= min_urgency; });
+  void flush() {
+    outbox_.flush_if([](const PendingFrame&) { return true; });
+  }
+  void flush_immediate_frames() {
+    outbox_.flush_if([](const PendingFrame& frame) { return frame.deadline.is_immediate(); });
   }
   /// Returns whether a frame arrived, or a piece of a large payload left.
   bool poll(Duration timeout);

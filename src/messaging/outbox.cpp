@@ -11,6 +11,7 @@ constexpr std::uint32_t mark_interval = 16;
 constexpr std::size_t max_kept_buffer_bytes = std::size_t{1} << 20;
 /// A payload of 256 KiB fits with its headers.
 constexpr std::size_t max_socket_piece_bytes = (std::size_t{256} << 10) + 1024;
+constexpr std::size_t max_held_bytes = max_socket_piece_bytes / 2;
 /// Beyond this many bytes, a channel's large payloads wait while the transport has queued as many.
 constexpr std::size_t max_transport_queue_bytes = std::size_t{4} << 20;
 
@@ -22,36 +23,34 @@ Outbox::Channel& Outbox::create_channel(std::uint32_t peer) {
   return *channels_[peer];
 }
 
-Outbox::Channel& Outbox::get_pending_channel(std::uint32_t peer, Priority priority) {
+Outbox::Channel& Outbox::get_pending_channel(std::uint32_t peer, Deadline deadline) {
   Channel& channel = get_channel(peer);
-  PendingFrame& frame = channel.frame;
   if (!std::exchange(channel.is_pending, true)) {
-    frame = {priority, peer};
+    channel.is_shared = channel.is_shared || transport_.is_shared(peer);
+    // A frame in shared memory costs no more than its bytes.
+    channel.frame.deadline = channel.is_shared ? Deadline{} : deadline;
     pending_channels_.push_back(&channel);
-    return channel;
+  } else if (Deadline& earliest = channel.frame.deadline; !earliest.is_immediate()) {
+    earliest.position = channel.size > max_held_bytes ? 0 : std::min(earliest.position, deadline.position);
+    if (is_earlier(deadline.round, earliest.round)) earliest.round = deadline.round;
   }
-  // The hold limit depends on `frame.level`, so the hold restarts when `priority.level` exceeds it.
-  if (priority.level > frame.level) frame.hold_start_time.reset();
-  frame.urgency = std::max(frame.urgency, priority.urgency);
-  frame.level = std::max(frame.level, priority.level);
-  frame.position = std::min(frame.position, priority.position);
   return channel;
 }
 
-void Outbox::append_message(std::uint32_t peer, MessageKey key, SharedBytes payload, Priority priority) {
+void Outbox::append_message(std::uint32_t peer, MessageKey key, SharedBytes payload, Deadline deadline) {
   const std::string_view bytes = *payload;
   if (bytes.size() < min_large_payload_bytes) {
-    bytes.copy(append_message(peer, key, bytes.size(), priority), bytes.size());
+    bytes.copy(append_message(peer, key, bytes.size(), deadline), bytes.size());
     return;
   }
-  append_large_message(get_pending_channel(peer, priority), key, {bytes, std::move(payload)});
+  append_large_message(get_pending_channel(peer, deadline), key, {bytes, std::move(payload)});
 }
 
 void Outbox::append_borrowed_message(std::uint32_t peer, MessageKey key, std::string_view payload,
                                      std::uint64_t operation) {
   ++borrowed_count_;
   // A hold would delay the successors of `operation`, and the cost of this frame is in its bytes.
-  append_large_message(get_pending_channel(peer, {Urgency::urgent}), key, {payload, nullptr, operation});
+  append_large_message(get_pending_channel(peer, {}), key, {payload, nullptr, operation});
 }
 
 void Outbox::append_large_message(Channel& channel, MessageKey key, Part payload) {
@@ -99,9 +98,9 @@ void Outbox::send_due_frames() {
 void Outbox::relay_small_frames() {
   std::map<std::uint32_t, std::vector<Channel*>> channels_by_relay;
   for (Channel* channel : std::exchange(due_channels_, {})) {
-    // An urgent frame may hold control messages, which must stay in order.
+    // An immediate frame may hold control messages, which must stay in order.
     const bool is_small =
-        channel->frame.urgency != Urgency::urgent && channel->parts.empty() && channel->size <= max_relayed_frame_bytes;
+        !channel->frame.deadline.is_immediate() && channel->parts.empty() && channel->size <= max_relayed_frame_bytes;
     const std::uint32_t relay = choose_relay(layout_, channel->frame.peer);
     (is_small && relay != channel->frame.peer && relay != layout_.node_index ? channels_by_relay[relay] : due_channels_)
         .push_back(channel);

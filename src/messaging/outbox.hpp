@@ -16,10 +16,10 @@ using SharedBytes = std::shared_ptr<const std::string>;
 /// A payload of at least this size is passed to the transport from where it is, in pieces.
 inline constexpr std::size_t min_large_payload_bytes = std::size_t{32} << 10;
 
-/// The messages that wait for the next frame to a peer, with the highest of their priorities.
-struct PendingFrame : Priority {
+/// The messages that wait for the next frame to a peer, with the earliest of their deadlines.
+struct PendingFrame {
+  Deadline deadline;
   std::uint32_t peer = 0;
-  std::optional<Duration> hold_start_time{};  ///< For the caller of flush_if().
 };
 
 /// Coalesces the messages for each peer into frames, and passes those to the transport.
@@ -29,10 +29,10 @@ class Outbox {
       : transport_(transport), layout_(layout), profiler_(profiler), channels_(layout.node_count) {}
 
   /// Adds a message to the next frame to `peer`, and returns the space for its `size` bytes.
-  char* append_message(std::uint32_t peer, MessageKey key, std::size_t size, Priority priority) {
-    return get_pending_channel(peer, priority).append_header({key, size}, size);
+  char* append_message(std::uint32_t peer, MessageKey key, std::size_t size, Deadline deadline) {
+    return get_pending_channel(peer, deadline).append_header({key, size}, size);
   }
-  void append_message(std::uint32_t peer, MessageKey key, SharedBytes payload, Priority priority);
+  void append_message(std::uint32_t peer, MessageKey key, SharedBytes payload, Deadline deadline);
   /// Sends `payload` from where it is, and then finishes `operation` through the TransferHandler.
   void append_borrowed_message(std::uint32_t peer, MessageKey key, std::string_view payload, std::uint64_t operation);
   /// Copies the borrowed bytes that have not left yet, so that their operations finish although the peer does not read.
@@ -46,7 +46,7 @@ class Outbox {
   [[nodiscard]] StreamMark get_mark() const { return mark_; }
 
   [[nodiscard]] std::size_t get_pending_frame_count() const { return pending_channels_.size(); }
-  /// Sends each pending frame for which `should_send(PendingFrame&)` returns true.
+  /// Sends each pending frame for which `should_send(const PendingFrame&)` returns true.
   template <class Predicate>
   void flush_if(const Predicate& should_send) {
     std::size_t held_count = 0;
@@ -85,6 +85,7 @@ class Outbox {
     PendingFrame frame;
     bool is_pending = false;
     bool is_streaming = false;
+    bool is_shared = false;  ///< Transport::is_shared has returned true.
     std::uint32_t frames_until_mark = 0;
     std::vector<char> buffer;
     std::size_t size = 0;
@@ -105,7 +106,7 @@ class Outbox {
 
   Channel& get_channel(std::uint32_t peer) { return channels_.at(peer) ? *channels_[peer] : create_channel(peer); }
   Channel& create_channel(std::uint32_t peer);
-  Channel& get_pending_channel(std::uint32_t peer, Priority priority);
+  Channel& get_pending_channel(std::uint32_t peer, Deadline deadline);
   void append_large_message(Channel& channel, MessageKey key, Part payload);
   void append_part(Channel& channel, Part part);
   void finish_borrowing(Part& part);

@@ -21,9 +21,7 @@ struct MessagingNode final : ExecutionState {
   }
   void call_when_retired(std::function<void()> callback, std::size_t /*bytes*/) override { callback(); }
   std::uint64_t get_oldest_position() override { return no_position; }
-  Priority get_future_priority(const FutureState& /*future*/) override { return {}; }
-  std::optional<std::int32_t> find_highest_send_priority(std::uint32_t /*peer*/) override { return std::nullopt; }
-  std::int32_t get_highest_ready_priority() override { return -1; }
+  std::optional<Round> find_current_round() override { return std::nullopt; }
 
   Messenger messenger;
   Collectives collectives;

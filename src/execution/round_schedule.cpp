@@ -1,0 +1,144 @@
+#include "execution/round_schedule.hpp"
+
+namespace reprise {
+namespace {
+
+Round get_later(Round left, Round right) { return is_earlier(left, right) ? right : left; }
+
+/// Returns false if `operation` is in `round` or an earlier one already.
+bool lower_round(Operation& operation, Round round) {
+  if (!is_earlier(round, operation.get_round())) return false;
+  operation.round.store(round, std::memory_order_relaxed);
+  return true;
+}
+
+}  // namespace
+
+void RoundSchedule::add_operation(Operation& operation) {
+  const OperationPlan& plan = *operation.plan;
+  if (plan.kind == OperationKind::receive) {
+    join_exchange(operation, plan.slice->tile->write_end_position);
+  } else if (plan.kind == OperationKind::send) {
+    add_send(operation);
+  } else if (plan.kind == OperationKind::snapshot || (plan.kind == OperationKind::task && plan.task->has_result)) {
+    advance_operation(operation, last_round_ + 1);
+  }
+}
+
+RoundSchedule::Exchange& RoundSchedule::join_exchange(const Operation& transfer, std::uint64_t producer_end_position) {
+  for (; !exchanges_.empty() && exchanges_.front().last_operation < scheduler_.get_first_pending();
+       ++first_exchange_id_) {
+    const auto latest = latest_exchanges_.find(exchanges_.front().field);
+    if (latest->second == first_exchange_id_) latest_exchanges_.erase(latest);
+    exchanges_.pop_front();
+  }
+  const LocalField* field = transfer.plan->slice->tile->field;
+  std::uint64_t& id = latest_exchanges_[field];
+  const Exchange* latest = id != 0 ? &exchanges_[id - first_exchange_id_] : nullptr;
+  // A field that is never written would otherwise keep its exchange, and all later ones, alive.
+  if (latest == nullptr || latest->position < producer_end_position ||
+      latest->first_operation + exchange_ids_.size() < transfer.index) {
+    Round earliest_round = last_round_ - max_deferred_round_count;
+    // Otherwise a node that receives nothing would put all versions into one frame.
+    if (latest != nullptr && !latest->sends.empty()) earliest_round = get_later(earliest_round, latest->round + 1);
+    id = first_exchange_id_ + exchanges_.size();
+    exchanges_.push_back(
+        {field, std::max(transfer.position, producer_end_position), last_round_, earliest_round, transfer.index});
+  }
+  exchange_ids_[transfer.index & (exchange_ids_.size() - 1)] = id;
+  Exchange& exchange = exchanges_[id - first_exchange_id_];
+  exchange.last_operation = transfer.index;
+  return exchange;
+}
+
+RoundSchedule::Exchange* RoundSchedule::find_exchange(const Operation& transfer) {
+  const std::uint64_t id = exchange_ids_[transfer.index & (exchange_ids_.size() - 1)];
+  return id >= first_exchange_id_ ? &exchanges_[id - first_exchange_id_] : nullptr;
+}
+
+template <class Visitor>
+void RoundSchedule::visit_ancestors(Operation& operation, const Visitor& visit) {
+  for (stack_.push_back(&operation); !stack_.empty();) {
+    const Operation& successor = *stack_.back();
+    stack_.pop_back();
+    bool is_ready = &successor != &operation && successor.plan->kind == OperationKind::task;
+    for (const std::uint32_t distance : successor.get_distances()) {
+      if (distance > successor.index - scheduler_.get_first_pending()) break;
+      Operation& predecessor = scheduler_.get_operation(successor.index - distance);
+      if (predecessor.is_finished()) continue;
+      is_ready = false;
+      if (visit(predecessor)) stack_.push_back(&predecessor);
+    }
+    has_order_changed_ |= is_ready;
+  }
+}
+
+void RoundSchedule::add_send(Operation& send) {
+  const std::span<const std::uint32_t> distances = send.get_distances();
+  const bool has_producer = !distances.empty() && distances.front() <= send.index - scheduler_.get_first_pending();
+  const std::uint64_t producer_end_position =
+      has_producer ? scheduler_.get_operation(send.index - distances.front()).position + 1 : 0;
+  Exchange& exchange = join_exchange(send, producer_end_position);
+  if (exchange.sends.empty()) exchange.round = last_round_;
+  // Only ancestors that no earlier send needs are visited.
+  visit_ancestors(send, [&](Operation& ancestor) {
+    if (!is_earlier(last_round_, ancestor.get_round())) return false;
+    const Exchange* input = ancestor.plan->kind == OperationKind::receive ? find_exchange(ancestor) : nullptr;
+    if (input != nullptr && input != &exchange)
+      exchange.earliest_round = get_later(exchange.earliest_round, input->earliest_round + 1);
+    return std::exchange(visitors_[ancestor.index & (visitors_.size() - 1)], send.index) != send.index;
+  });
+  exchange.round = get_later(exchange.round, exchange.earliest_round);
+  last_round_ = get_later(last_round_, exchange.round);
+  exchange.sends.push_back(send.index);
+  advance_operation(send, exchange.round);
+
+  std::unique_ptr<Sends>& peer_sends = peer_sends_[send.plan->peer];
+  if (!peer_sends) peer_sends = std::make_unique<Sends>();
+  for (Sends* sends : {&sends_, peer_sends.get()}) {
+    remove_finished_sends(*sends);
+    sends->push_back({send.index, producer_end_position, last_round_});
+  }
+}
+
+void RoundSchedule::advance_operation(Operation& operation, Round round) {
+  for (advanced_sends_.emplace_back(&operation, round); !advanced_sends_.empty();) {
+    Operation& last = *advanced_sends_.back().first;
+    round = advanced_sends_.back().second;
+    advanced_sends_.pop_back();
+    if (!lower_round(last, round)) continue;
+    visit_ancestors(last, [&](Operation& ancestor) {
+      if (!lower_round(ancestor, round)) return false;
+      Exchange* input = ancestor.plan->kind == OperationKind::receive ? find_exchange(ancestor) : nullptr;
+      if (input == nullptr || is_earlier(input->round, round) || !is_earlier(input->earliest_round, round)) return true;
+      input->round = round - 1;
+      for (const std::uint64_t send : input->sends) {
+        if (is_pending(send)) advanced_sends_.emplace_back(&scheduler_.get_operation(send), input->round);
+      }
+      return true;
+    });
+  }
+}
+
+bool RoundSchedule::should_hold(const PendingFrame& frame) {
+  Sends* sends = peer_sends_[frame.peer].get();
+  if (sends == nullptr) return false;
+  remove_finished_sends(*sends);
+  for (const Send& send : *sends) {
+    if (is_earlier(frame.deadline.round + max_deferred_round_count, send.initial_round)) break;
+    if (is_pending(send.operation) &&
+        !is_earlier(frame.deadline.round, scheduler_.get_operation(send.operation).get_round()) &&
+        (send.producer_end_position <= frame.deadline.position || scheduler_.has_ready_task(frame.deadline.round))) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::optional<Round> RoundSchedule::find_current_round() {
+  remove_finished_sends(sends_);
+  if (sends_.empty()) return std::nullopt;
+  return scheduler_.get_operation(sends_.front().operation).get_round();
+}
+
+}  // namespace reprise
