@@ -5,6 +5,7 @@
 #include "cli/launcher.hpp"
 #include "cli/port_reservation.hpp"
 #include "cli/run_directory.hpp"
+#include "cluster/system/etcd.hpp"
 
 namespace reprise::cli {
 
@@ -47,6 +48,9 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   };
   RunRecorder recorder(options, nodes, options.run_directory, true);
   const int exit_status = supervise_agents(starter, recorder);
+  // A killed agent has not cleaned up.
+  for (const NodeId id : list_node_directories(options.run_directory))
+    cluster::remove_etcd_files(get_node_directory(options.run_directory, id));
   remove_temporary_outputs(options.run_directory);
   if (options.is_profiling) write_default_timeline(options.run_directory);
   return exit_status;

@@ -45,11 +45,11 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
   StoreDriver::Goal goal{state_.history.run_id,
                          {state_.epoch, member_.get_start().claim_token},
                          "",
-                         state_.spares,
+                         {state_.spares.rbegin(), state_.spares.rend()},
                          progress.failed_store_members};
   if (const auto& checkpoint = next_checkpoint_ ? next_checkpoint_ : state_.checkpoint)
     goal.record = encode(*checkpoint);
-  // Spares host etcd first, and then the leaves of the tree.
+  // Spares host etcd first, beginning with the last to get a rank, and then the leaves of the tree.
   goal.hosts.insert(goal.hosts.end(), member_.get_workers().rbegin(), member_.get_workers().rend());
   for (const auto& [id, child] : member_.get_children()) {
     if (!child.is_spare) continue;

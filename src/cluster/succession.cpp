@@ -57,9 +57,10 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
   if (!is_node_lost && failure.kind != Kind::program_suspended && failure.kind != Kind::program_killed &&
       failure.kind != Kind::handover)
     return std::nullopt;
-  const std::size_t leader_rank = is_node_lost && failure.suspect == workers[0].node ? 1 : 0;
-  if (leader_rank >= workers.size() || workers[leader_rank].node != config.id || !find_rank(workers, failure.suspect))
-    return std::nullopt;
+  // Ranks 1 and 2 both stand in for a lost coordinator, since either may be lost too. Their requests are equal.
+  const auto rank = find_rank(workers, config.id);
+  const bool is_leader = is_node_lost && failure.suspect == workers[0].node ? rank == 1 || rank == 2 : rank == 0;
+  if (!is_leader || !find_rank(workers, failure.suspect)) return std::nullopt;
   return replace_workers(config, {state.epoch + 1, 0, failure, workers, state.spares, list_available_spares(state)},
                          is_node_lost ? std::vector{failure.suspect} : std::vector<NodeId>());
 }

@@ -8,7 +8,7 @@
 namespace reprise::cluster {
 
 /// Returns the members of the epoch after that of `state` and `workers`, if `failure` allows a Succession and this
-/// agent is the one to request it.
+/// agent is to request it.
 std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, const std::vector<Member>& workers,
                                                  const EpochState& state, const Failure& failure);
 /// Returns the next attempt of `request`, without the workers `suspects`, unless an Election must follow instead.

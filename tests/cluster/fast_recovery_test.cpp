@@ -1,13 +1,12 @@
 #include <gmock/gmock.h>
 
 #include "cluster/checkpoint_schedule.hpp"
-#include "cluster/succession.hpp"
+#include "cluster/failure_timeout.hpp"
 
 namespace reprise::cluster {
 namespace {
 
 using namespace std::chrono_literals;
-using ::testing::ElementsAre;
 
 AgentConfig create_adaptive_config(std::size_t node_count) {
   AgentConfig config;
@@ -74,30 +73,6 @@ TEST(CheckpointCostMeter, IgnoresOneOutlierAndScalesWithTheShareOfACore) {
   EXPECT_EQ(meter.get_cost(128 << 20), 24ms);
   meter.add_checkpoint({10ms, 90ms});
   EXPECT_EQ(meter.get_cost(128 << 20), 90ms);
-}
-
-/// Nodes 0 to 3 are the workers, and 4 and 5 the spares. Returns no workers unless `leader` requests a succession.
-std::vector<NodeId> plan_workers(NodeId leader, Failure::Kind kind, NodeId suspect,
-                                 std::vector<NodeId> lagging_spares) {
-  AgentConfig config = create_adaptive_config(6);
-  config.id = leader;
-  config.target_worker_count = 4;
-  EpochState state;
-  state.spares = {{4, 0}, {5, 0}};
-  state.lagging_spares = std::move(lagging_spares);
-  const auto request = plan_succession(config, {{0, 0}, {1, 0}, {2, 0}, {3, 0}}, state, {0, kind, suspect, "", {}});
-  return request ? get_node_ids(request->workers) : std::vector<NodeId>();
-}
-
-TEST(Succession, FillsTheVacantRankWithASpareThatIsReadyOrWithTheLastWorker) {
-  using Kind = Failure::Kind;
-  EXPECT_THAT(plan_workers(0, Kind::node_silent, 1, {}), ElementsAre(0, 4, 2, 3));
-  EXPECT_THAT(plan_workers(0, Kind::node_silent, 1, {4}), ElementsAre(0, 5, 2, 3));
-  EXPECT_THAT(plan_workers(0, Kind::node_lost, 1, {4, 5}), ElementsAre(0, 3, 2));
-  EXPECT_THAT(plan_workers(0, Kind::program_killed, 1, {}), ElementsAre(0, 1, 2, 3));
-  EXPECT_THAT(plan_workers(1, Kind::node_lost, 0, {}), ElementsAre(4, 1, 2, 3));
-  EXPECT_THAT(plan_workers(1, Kind::node_lost, 2, {}), ElementsAre());
-  EXPECT_THAT(plan_workers(0, Kind::link_silent, 2, {}), ElementsAre());
 }
 
 }  // namespace

@@ -91,6 +91,10 @@ void CheckedRun::record_status(const Json& status) {
   if (!status.is_null()) acknowledged_positions_[status.at("epoch")] = status.at("last_acknowledged_position");
 }
 
+void CheckedRun::expect_no_etcd_files(int node) const {
+  for (const char* name : {"etcd", "tls"}) EXPECT_FALSE(exists(get_node_directory(node) / name)) << node << ' ' << name;
+}
+
 Json CheckedRun::observe_status() {
   Json status = read_status(get_run_directory());
   record_status(status);

@@ -31,6 +31,7 @@ class CheckedRun {
   Json wait_for_recovery(const Json& previous_status, int worker_count);
   /// Waits until a checkpoint is acknowledged after the one of `previous_status`.
   Json wait_for_next_checkpoint(const Json& previous_status);
+  void expect_no_etcd_files(int node) const;
 
  protected:
   [[nodiscard]] Arguments get_program() const { return create_program(directory_ / "output"); }

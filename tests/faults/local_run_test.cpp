@@ -148,6 +148,13 @@ TEST(LocalRun, SurvivesTheLossOfTheHostsOfEtcdsQuorum) {
   run.finish();
 }
 
+TEST(LocalRun, LeavesNoEtcdFilesOfANodeThatIsPausedUntilTheEnd) {
+  LocalRun run(Workload::steps, {"--nodes", "4"});
+  signal_tree(run.find_agent(run.wait_for(has_checkpoint)["etcd_nodes"][0]), SIGSTOP);
+  run.finish();
+  for (int node = 0; node < 4; ++node) run.expect_no_etcd_files(node);
+}
+
 TEST(LocalRun, SurvivesFaultsAtEachStageOfARecovery) {
   LocalRun run(Workload::coastal, {"--nodes", "5"});
   Json status = run.wait_for(has_checkpoint);

@@ -100,6 +100,33 @@ TEST_P(ReturningDisk, IsNotTrusted) {
 INSTANTIATE_TEST_SUITE_P(MachineRun, ReturningDisk, ::testing::Values("old", "empty", "corrupt"),
                          [](const auto& information) { return information.param; });
 
+TEST(MachineRun, SparesReplaceTwoPausedNodesInOneSuccession) {
+  MachineRun run(Workload::steps, 12, 2);
+  run.start_all_nodes({"--spares", "2"});
+  const Json status = run.wait_for(has_checkpoint);
+  for (const int node : {4, 9}) run.signal_node(node, SIGSTOP);
+  run.wait_for_recovery(status, 10);
+  for (const int node : {4, 9}) run.kill_node(node);
+  const Json recoveries = run.finish();
+  EXPECT_EQ(count_causes(recoveries, "has failed too"), 1) << recoveries;
+}
+
+TEST(MachineRun, ANodeThatReturnsAfterTheEndOfTheRunExits) {
+  MachineRun run(Workload::steps, 5, 1);
+  run.start_all_nodes();
+  run.wait_for(has_checkpoint);
+  for (const int node : {3, 4}) run.signal_node(node, SIGSTOP);
+  for (const int node : {0, 1, 2}) EXPECT_EQ(run.wait_for_node(node), 0);
+  run.signal_node(3, SIGCONT);
+  EXPECT_EQ(run.wait_for_node(3), 143);
+  for (const int signal_number : {SIGTERM, SIGCONT}) run.signal_node(4, signal_number);
+  EXPECT_EQ(run.wait_for_node(4), 143);
+  for (const int node : {3, 4}) {
+    EXPECT_THAT(read_file(run.get_node_directory(node) / "reprise.log"),
+                ::testing::HasSubstr("the other nodes have exited"));
+  }
+}
+
 TEST(MachineRun, AMinorityWaitsUntilAMajorityReturns) {
   MachineRun run(Workload::steps, 3, 1);
   run.start_all_nodes();

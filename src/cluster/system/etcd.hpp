@@ -18,4 +18,8 @@ std::unique_ptr<MetadataStore> connect_etcd(const AgentConfig& config, const std
 std::unique_ptr<StoreProcess> start_etcd(const AgentConfig& config, const StoreMember& member,
                                          const std::vector<StoreMember>& members, const TlsFiles& tls);
 
+Path get_tls_directory(const Path& node_directory);
+/// Removes the data of a killed member, and the certificates with their private key.
+void remove_etcd_files(const Path& node_directory);
+
 }  // namespace reprise::cluster

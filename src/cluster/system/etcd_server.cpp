@@ -16,6 +16,8 @@
 namespace reprise::cluster {
 namespace {
 
+constexpr const char* data_directory_name = "etcd";
+
 std::vector<std::string> create_arguments(const AgentConfig& config, const StoreMember& member,
                                           const std::vector<StoreMember>& members, const TlsFiles& tls) {
   std::vector<std::string> cluster;
@@ -145,7 +147,7 @@ class ScratchDirectory {
 class EtcdProcess final : public StoreProcess {
  public:
   EtcdProcess(const AgentConfig& config, std::vector<std::string> arguments)
-      : data_directory_(Path(config.directory) / "etcd"), log_path_(Path(config.directory) / "etcd.log") {
+      : data_directory_(Path(config.directory) / data_directory_name), log_path_(Path(config.directory) / "etcd.log") {
     std::filesystem::remove_all(data_directory_);
     const Descriptor log = open_descriptor(log_path_, O_WRONLY | O_CREAT | O_TRUNC);
     if (!supports_locks(log)) data_directory_ = scratch_directory_.emplace().get_path();
@@ -187,6 +189,14 @@ class EtcdProcess final : public StoreProcess {
 
 std::string get_etcd_url(const AgentConfig& config, NodeId node, Service service) {
   return "https://" + format_address(config.get_address(node, service));
+}
+
+Path get_tls_directory(const Path& node_directory) { return node_directory / "tls"; }
+
+void remove_etcd_files(const Path& node_directory) {
+  std::error_code ignored;
+  std::filesystem::remove_all(get_tls_directory(node_directory), ignored);
+  std::filesystem::remove_all(node_directory / data_directory_name, ignored);
 }
 
 std::unique_ptr<StoreProcess> start_etcd(const AgentConfig& config, const StoreMember& member,
