@@ -11,10 +11,14 @@ using namespace explain;
 
 StreamDocument create_stream() {
   StreamDocument stream{.node_count = 2, .is_profiling = true, .elapsed_time = 900'000, .operation_time = 400'000};
-  stream.sites = {{},
-                  {},
-                  {"advance", "model.cpp", 10, 900, 100, 0, 0, 0, 1000, 300'000},
-                  {"wait", "model.cpp", 12, 0, 0, 9, 5000, 900}};
+  stream.sites.resize(4);
+  for (SiteRecord& site : stream.sites) {
+    site.name = "advance";
+    site.line = &site - stream.sites.data();
+    site.tasks_replayed = site.timed_task_count = 900;
+    site.tasks_analyzed = site.wait_count = 10;
+    site.task_time = site.wait_time = site.max_wait_time = 5000;
+  }
   stream.mismatches.push_back({2, 3, MismatchKind::field, "another field", 10, 3, 1, 40, {10, 500, 990}, {500}});
   stream.fragment_groups.push_back({100, 1, 100, 9, 900, {2, 3}});
   stream.samples = {{0, 0, 0}, {500, 400'000, 100}, {1000, 900'000, 100}};
