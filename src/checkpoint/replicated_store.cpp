@@ -265,9 +265,11 @@ void ReplicatedStore::read_blocks(const PackTable& packs, std::span<const Block>
     const std::string bytes = retry_until_success("restoring data", [&] {
       if (before_attempt) before_attempt();
       if (auto own_bytes = read_own_copy(request.pack, batch)) return Reply{true, std::move(*own_bytes)};
-      return channel_.search_copies(
-          get_peers(), get_self().id, request,
-          [&](const StoragePeer&, std::string_view data) { return matches_blocks(data, batch); });
+      // Directories move only between epochs.
+      const auto servers = request.pack.id.epoch == options_.epoch ? list_holders({&request.pack, 1}) : get_peers();
+      return channel_.search_copies(servers, get_self().id, request, [&](const StoragePeer&, std::string_view data) {
+        return matches_blocks(data, batch);
+      });
     });
     std::size_t offset = 0;
     for (const Block& block : batch) {

@@ -145,6 +145,7 @@ class Collector {
     output::publish_atomically(record.path, record.is_directory(), [&](const Path& staging_path) {
       call_concurrently(output::count_pieces(record),
                         [&](std::size_t index) { output::restore_piece(disk_, record, index, staging_path, reader); });
+      if (record.is_directory()) output::sync_all_members(disk_, staging_path);
     });
   }
 

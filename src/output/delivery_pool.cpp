@@ -6,7 +6,7 @@ namespace reprise::output {
 namespace {
 
 // A thread cannot raise its priority again, so urgent jobs have threads of their own.
-constexpr std::size_t background_worker_count = 2;
+constexpr std::size_t background_worker_count = 4;
 constexpr std::size_t urgent_worker_count = 8;
 
 }  // namespace

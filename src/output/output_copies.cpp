@@ -39,6 +39,30 @@ std::vector<MemberEntry> read_members(const Blob& part, const BlockReader& read_
   return decode<std::vector<MemberEntry>>(index);
 }
 
+/// Reads the blocks of all `members` in one call, so that a request covers several small files.
+void write_members(Disk& disk, const Path& directory, std::span<const MemberEntry> members,
+                   const BlockReader& read_blocks) {
+  Blob blocks;
+  for (const MemberEntry& member : members) {
+    std::ranges::copy(member.content, std::back_inserter(blocks));
+    if (member.content.empty()) create_member(disk, directory, member.name)->close();
+  }
+  auto member = members.begin();
+  std::unique_ptr<File> file;
+  std::uint64_t offset = 0;
+  read_blocks(blocks, [&](std::string_view bytes) {
+    while (member->content.empty()) ++member;
+    if (offset == 0) file = create_member(disk, directory, member->name);
+    file->write(offset, bytes);
+    offset += bytes.size();
+    if (offset < get_total_size(member->content)) return;
+    file->start_sync();
+    file->close();
+    offset = 0;
+    ++member;
+  });
+}
+
 }  // namespace
 
 std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t piece_index, const Path& path,
@@ -53,15 +77,9 @@ std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t 
     return 1;
   }
   disk.create_directory(path);
-  std::vector<std::string> names;
-  for (const MemberEntry& member : read_members(record.parts[piece_index], read_blocks)) {
-    const auto file = create_member(disk, path, member.name);
-    write_blob(*file, member.content, read_blocks);
-    file->close();
-    names.push_back(member.name);
-  }
-  sync_members(disk, path, names);
-  return names.size();
+  const std::vector<MemberEntry> members = read_members(record.parts[piece_index], read_blocks);
+  write_members(disk, path, members, read_blocks);
+  return members.size();
 }
 
 bool has_content(Disk& disk, const Path& path, const OutputRecord& record, const BlockReader& read_blocks) {

@@ -16,7 +16,9 @@ inline std::size_t count_pieces(const storage::OutputRecord& record) {
   return record.is_directory() ? record.parts.size() : 1;
 }
 
-/// Writes and syncs a piece of `record` at `path`, whose parent exists. Returns the number of files written.
+/// Writes a piece of `record` at `path`, whose parent exists, and returns the number of files written. A file is
+/// synced. A directory needs sync_all_members() after its last piece, when one commit of the journal covers all of
+/// them.
 std::uint64_t restore_piece(Disk& disk, const storage::OutputRecord& record, std::size_t piece_index, const Path& path,
                             const BlockReader& read_blocks);
 /// Whether `path` is readable and has the content of `record`. A directory may have further files.

@@ -82,6 +82,14 @@ void sync_members(Disk& disk, const Path& directory, std::span<const std::string
   for (const Path& path : directories) disk.sync_directory(path);
 }
 
+void sync_all_members(Disk& disk, const Path& directory) {
+  for (const std::string& name : disk.list_directory(directory)) {
+    const Path path = directory / name;
+    disk.get_status(path).is_directory ? sync_all_members(disk, path) : sync_file(disk, path);
+  }
+  disk.sync_directory(directory);
+}
+
 std::uint64_t count_members(Disk& disk, const Path& directory) {
   std::uint64_t count = 0;
   for (const std::string& name : disk.list_directory(directory)) {

@@ -19,6 +19,8 @@ std::unique_ptr<File> create_member(Disk& disk, const Path& directory, const std
 void write_directory_part(Disk& disk, const Path& directory, const DirectoryPart& part);
 /// Makes the files `names` durable within `directory`.
 void sync_members(Disk& disk, const Path& directory, std::span<const std::string> names);
+/// Makes all files durable within `directory`. Their write-back should have been started.
+void sync_all_members(Disk& disk, const Path& directory);
 std::uint64_t count_members(Disk& disk, const Path& directory);
 
 /// Renames `source` to `target`. A file with the default mode takes that of the file which it replaces, as if it had

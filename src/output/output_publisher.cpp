@@ -156,11 +156,8 @@ void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
     // Only some parts of this directory have copies, so it is not durable until it is complete.
     Delivery delivery{version, std::move(report.record)};
     insert_packs(delivery.packs, delivery.record.packs);
-    for (std::size_t index = 0; index < count_pieces(delivery.record); ++index) {
-      if (!fetch_piece(store, delivery, index)) {
-        return context_.directories.remove_entry(get_staging_path(version).parent_path());
-      }
-    }
+    if (!fetch_all_pieces(store, delivery) || !sync_pieces(store, delivery))
+      return context_.directories.remove_entry(get_staging_path(version).parent_path());
   }
   rename_version(store, version, report.member_count);
 }
@@ -185,7 +182,7 @@ void OutputPublisher::add_progress(Delivery& delivery, std::uint64_t byte_count)
 void OutputPublisher::deliver_piece(ReplicatedStore& store, Delivery& delivery, std::size_t piece_index) {
   if (!fetch_piece(store, delivery, piece_index)) delivery.is_superseded = true;
   if (++delivery.restored_piece_count != count_pieces(delivery.record)) return;
-  if (delivery.is_superseded) {
+  if (delivery.is_superseded || !sync_pieces(store, delivery)) {
     context_.directories.remove_entry(get_staging_path(delivery.version).parent_path());
   } else {
     rename_version(store, delivery.version, delivery.record.is_directory() ? delivery.member_count.load() : 0);
@@ -193,6 +190,26 @@ void OutputPublisher::deliver_piece(ReplicatedStore& store, Delivery& delivery, 
   }
   add_progress(delivery, delivery.record.size);
   remove_markers(--open_delivery_count_ == 0 ? kept_marker_count_ : max_marker_count);
+}
+
+bool OutputPublisher::sync_pieces(ReplicatedStore& store, Delivery& delivery) {
+  if (!delivery.record.is_directory()) return true;
+  bool has_failed = false;
+  bool is_complete = true;
+  retry_while_full(store, delivery.record.path, [&] {
+    // A failed fsync may have discarded the data.
+    if (std::exchange(has_failed, true)) is_complete = fetch_all_pieces(store, delivery);
+    if (is_complete) sync_all_members(context_.disk, get_staging_path(delivery.version));
+  });
+  return is_complete;
+}
+
+bool OutputPublisher::fetch_all_pieces(ReplicatedStore& store, Delivery& delivery) {
+  delivery.member_count = 0;
+  for (std::size_t index = 0; index < count_pieces(delivery.record); ++index) {
+    if (!fetch_piece(store, delivery, index)) return false;
+  }
+  return true;
 }
 
 bool OutputPublisher::fetch_piece(ReplicatedStore& store, Delivery& delivery, std::size_t piece_index) {

@@ -53,6 +53,9 @@ class OutputPublisher {
   void deliver_piece(storage::ReplicatedStore& store, Delivery& delivery, std::size_t piece_index);
   /// Returns false, and may leave the piece incomplete, if the path has a later version.
   bool fetch_piece(storage::ReplicatedStore& store, Delivery& delivery, std::size_t piece_index);
+  bool fetch_all_pieces(storage::ReplicatedStore& store, Delivery& delivery);
+  /// Makes the fetched pieces durable. Returns false as fetch_piece() does.
+  bool sync_pieces(storage::ReplicatedStore& store, Delivery& delivery);
   /// Renames the staged `version`, unless a later one is published. `member_count` is 0 for a file.
   void rename_version(storage::ReplicatedStore& store, const VersionPointer& version, std::uint64_t member_count);
   void add_unsynced_version(const VersionPointer& version, bool should_keep_copies);
