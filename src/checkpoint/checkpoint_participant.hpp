@@ -22,6 +22,8 @@ class CheckpointParticipant {
   /// Makes the blocking calls below throw Cancelled.
   virtual void cancel() = 0;
 
+  /// Called by the issuing thread, before it issues anything at `position`.
+  virtual void begin_checkpoint(std::uint64_t position) = 0;
   /// Called by the issuing thread: the files that are confirmed so far belong to the checkpoint in progress.
   virtual void mark_checkpoint() = 0;
 

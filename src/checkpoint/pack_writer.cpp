@@ -9,8 +9,11 @@ constexpr std::size_t max_verified_pack_count = 16;
 }  // namespace
 
 PendingPack PackReplicator::create_pack() {
-  return {{options_.epoch, writer_index_, ++pack_count_},
-          std::make_unique<PackContent>(platform_, options_.staging_directory)};
+  PendingPack pack{{options_.epoch, writer_index_, ++pack_count_},
+                   std::make_unique<PackContent>(platform_, options_.staging_directory)};
+  // Packs of output files are removed individually, so two with equal blocks must not share a file name.
+  if (pack.id.is_output()) pack.content->append_bytes(encode(pack.id));
+  return pack;
 }
 
 void PackReplicator::replicate_pack(Pack& pack, PackContent& content, std::size_t minimum_copy_count) {

@@ -208,6 +208,15 @@ Reply ReplicatedStore::repair_copies(Pack& pack) {
   return {true, {}};
 }
 
+void ReplicatedStore::remove_copies(std::span<const Pack> packs) {
+  std::map<NodeId, std::vector<Pack>> held_packs;
+  for (const Pack& pack : packs) {
+    for (const StoragePeer& holder : list_holders({&pack, 1})) held_packs[holder.id].push_back(pack);
+  }
+  for (const StoragePeer& holder : list_holders(packs))
+    call_servers({&holder, 1}, Operation::remove_packs, encode(held_packs[holder.id]));
+}
+
 bool ReplicatedStore::is_released(const Pack& pack) {
   if (!pack.id.is_output()) return false;
   if (!are_epochs_released_.contains(pack.id.epoch)) {

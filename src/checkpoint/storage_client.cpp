@@ -81,6 +81,7 @@ class Client final : public StorageClient {
   void begin_checkpoint(CheckpointId id) override {
     begun_position_ = id.position;
     ++unfinished_checkpoint_count_;
+    options_.outputs->begin_checkpoint(id.position);
     shard_writer_ = writer_.create_shard_writer(id.position);
     submit_pending_log();
     submit_job([this, id] { writer_.begin_checkpoint(id); });

@@ -131,6 +131,10 @@ class Server final : public StorageServer {
           if (options_.is_directory_shared || is_holder(pack, options_.id)) verify_own_copy(pack);
         }
         return "";
+      case Operation::remove_packs:
+        for (const Pack& pack : decode<std::vector<Pack>>(data))
+          disk_.remove(options_.directory / format_file_name(pack));
+        return "";
       case Operation::post_message:
         mailboxes_[request.topic].post_message(request.sender, request.index, data);
         deliver_message(request.topic);

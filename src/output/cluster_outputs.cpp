@@ -110,6 +110,10 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     return true;
   }
 
+  void begin_checkpoint(std::uint64_t position) override {
+    if (publisher_) publisher_->get_catalog().begin_checkpoint(position);
+  }
+
   void mark_checkpoint() override {
     const std::scoped_lock lock(*monitor_);
     open_group_.reset();

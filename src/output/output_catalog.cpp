@@ -49,6 +49,7 @@ OutputCatalog::OutputCatalog(Platform& platform, const StorageClientOptions& opt
     : clock_(platform.get_clock()),
       options_(options),
       monitor_(platform.create_monitor()),
+      written_position_(options.resume_record ? options.resume_record->id.position : 0),
       scrub_time_(clock_.get_time()) {}
 
 OutputCatalog::VersionPointer OutputCatalog::add_version(const Path& target, OutputRecord record, bool has_copies) {
@@ -96,6 +97,18 @@ void OutputCatalog::release_copies(Version& version) {
   version.record = {};
 }
 
+std::vector<Pack> OutputCatalog::release_superseded_copies(const Version& version) {
+  const std::scoped_lock lock(*monitor_);
+  const auto history = histories_.find(version.target);
+  if (history == histories_.end() || history->second.versions.size() < 2) return {};
+  const auto& versions = history->second.versions;
+  const auto entry = versions.find(std::min(version.position, std::next(versions.rbegin())->first));
+  if (entry == versions.end() || entry->first < written_position_) return {};
+  if (entry->first < checkpoint_position_ && std::next(entry)->first >= checkpoint_position_) return {};
+  entry->second->has_copies = false;
+  return std::exchange(entry->second->record, {}).packs;
+}
+
 std::vector<OutputCatalog::VersionPointer> OutputCatalog::sample_delivered_versions(std::size_t count) {
   const std::scoped_lock lock(*monitor_);
   std::vector<VersionPointer> versions;
@@ -106,6 +119,16 @@ std::vector<OutputCatalog::VersionPointer> OutputCatalog::sample_delivered_versi
   }
   sample_cursor_ = history == histories_.end() ? Path() : history->first;
   return versions;
+}
+
+void OutputCatalog::begin_checkpoint(std::uint64_t position) {
+  const std::scoped_lock lock(*monitor_);
+  written_position_ = std::exchange(checkpoint_position_, position);
+}
+
+std::uint64_t OutputCatalog::get_written_position() {
+  const std::scoped_lock lock(*monitor_);
+  return written_position_;
 }
 
 void OutputCatalog::add_segment(const OutputSegment& segment, std::vector<VersionPointer> versions) {

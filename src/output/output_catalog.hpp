@@ -42,11 +42,18 @@ class OutputCatalog {
   void set_delivery(Version& version, const storage::DeliveryMark& mark);
   /// The next checkpoint no longer references the copies of `version`.
   void release_copies(Version& version);
+  /// Releases the copies of `version` if its path has a later one, and otherwise those of its predecessor, unless a
+  /// checkpoint needs them. Returns their packs.
+  std::vector<storage::Pack> release_superseded_copies(const Version& version);
   /// Returns up to `count` delivered versions that have copies, and others at the next call.
   std::vector<VersionPointer> sample_delivered_versions(std::size_t count);
 
   // Checkpoints
 
+  /// For any thread. Must precede the issue of the task at `position`.
+  void begin_checkpoint(std::uint64_t position);
+  /// All versions before this position have been added, and written to a checkpoint.
+  std::uint64_t get_written_position();
   /// `versions` are the content of `segment` in the checkpoint that the epoch resumes from.
   void add_segment(const storage::OutputSegment& segment, std::vector<VersionPointer> versions);
   /// `packs` have the required copies. Unless `are_others_intact`, the next checkpoint repairs the other resumed packs.
@@ -77,6 +84,8 @@ class OutputCatalog {
 
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;
+  std::uint64_t written_position_;
+  std::uint64_t checkpoint_position_ = written_position_;  ///< Of the last checkpoint to begin.
   std::map<Path, PathHistory> histories_;
   std::vector<VersionPointer> new_versions_;
   std::vector<Segment> segments_;

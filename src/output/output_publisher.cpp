@@ -50,6 +50,7 @@ OutputPublisher::OutputPublisher(OutputContext& context)
                              ? max_marker_count
                              : 0),
       catalog_(context.platform, context.options),
+      superseded_packs_(context.options.members.size()),
       progress_(context.platform, *context.options.observer, "delivering output files"),
       rename_monitor_(context.platform.create_monitor()),
       fence_(context),
@@ -134,6 +135,7 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
 }
 
 void OutputPublisher::add_reports(ReplicatedStore& store, std::vector<OutputReport> reports) {
+  superseded_packs_.add_references(reports, catalog_.get_written_position());
   const bool has_staged_files = std::ranges::any_of(reports, &OutputReport::is_staged);
   for (OutputReport& report : reports) {
     const auto [entry, is_first] = partial_directories_.try_emplace(report.record.position);
@@ -148,6 +150,9 @@ void OutputPublisher::add_reports(ReplicatedStore& store, std::vector<OutputRepo
 void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
   const Path target = resolve_output_path(context_.disk, report.record.path, report.record.is_directory());
   const VersionPointer version = catalog_.add_version(target, report.record, report.is_replicated);
+  superseded_packs_.remove_references(catalog_.release_superseded_copies(*version));
+  if (auto packs = superseded_packs_.take_packs(); !packs.empty())
+    pool_.submit_job([packs = std::move(packs)](ReplicatedStore& store) { store.remove_copies(packs); });
   if (report.is_replicated && !report.is_staged) {
     if (context_.location != OutputLocation::local) start_delivery(version, std::move(report.record));
     return;

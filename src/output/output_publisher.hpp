@@ -10,6 +10,7 @@
 #include "output/delivery_pool.hpp"
 #include "output/output_catalog.hpp"
 #include "output/output_fence.hpp"
+#include "output/superseded_packs.hpp"
 
 namespace reprise::output {
 
@@ -68,6 +69,7 @@ class OutputPublisher {
   OutputContext& context_;
   const std::size_t kept_marker_count_;
   OutputCatalog catalog_;
+  SupersededPacks superseded_packs_;
   storage::ProgressMeter progress_;
   std::map<std::uint64_t, storage::OutputReport> partial_directories_;  ///< By position.
   std::atomic<std::size_t> open_delivery_count_ = 0;

@@ -15,6 +15,9 @@ namespace {
 using namespace storage;
 using Location = StagedOutput::Location;
 
+/// A smaller file is not worth the fsyncs of a separate pack.
+constexpr std::uint64_t min_separate_bytes = std::uint64_t{16} << 10;
+constexpr std::size_t max_path_hash_count = 1 << 14;
 /// What the writer of a later version renames a staged file to.
 constexpr const char* superseded_name = ".superseded";
 
@@ -66,12 +69,19 @@ std::vector<OutputReport> OutputWriter::save_outputs(std::span<const StagedOutpu
   }
   context_.directories.sync_list();
   PackWriter writer(replicator_, position, 1);
+  PackWriter overwriting_writer(replicator_, position, 1);
   std::vector<OutputReport> reports;
   for (const StagedOutput& output : outputs) {
-    call_unless_fenced(output, [&] { reports.push_back(save_output(writer, output)); });
+    // A file that is written once would keep the superseded versions in its pack from being removed.
+    if (path_hashes_.size() == max_path_hash_count) path_hashes_.clear();
+    const bool is_separate =
+        output.size >= min_separate_bytes && !path_hashes_.insert(compute_checksum(output.final_path)[0]).second;
+    call_unless_fenced(output,
+                       [&] { reports.push_back(save_output(is_separate ? overwriting_writer : writer, output)); });
   }
   PackTable packs;
   insert_packs(packs, writer.finish_packs());
+  insert_packs(packs, overwriting_writer.finish_packs());
   for (OutputReport& report : reports) {
     for (Pack& pack : report.record.packs) pack = get_pack(packs, pack.id);
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <set>
 #include <span>
 #include <vector>
@@ -36,6 +38,7 @@ class OutputWriter {
   OutputContext& context_;
   storage::ReplicatedStore store_;
   storage::PackReplicator replicator_;
+  absl::flat_hash_set<std::uint64_t> path_hashes_;  ///< Of the files that this node has written recently.
   std::vector<StoragePeer> colocated_agents_;
   Path exclusive_directory_;  ///< The last one from which the temporary directories of older epochs were removed.
 };

@@ -5,11 +5,13 @@ set_target_properties(store_program file_error_preload PROPERTIES RUNTIME_OUTPUT
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 reprise_add_test(file_error_test SOURCES file_error_test.cpp DEPENDS reprise_cli store_program file_error_preload)
 
-add_executable(output_program output_program.cpp)
-target_link_libraries(output_program PRIVATE reprise::reprise)
-set_target_properties(output_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+foreach(program output_program overwriting_program)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE reprise::reprise)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+endforeach()
 reprise_add_test(output_command_test SOURCES output_command_test.cpp ${PROJECT_SOURCE_DIR}/src/cli/port_reservation.cpp
-                 DEPENDS reprise_cli output_program PROCESSORS 2)
+                 DEPENDS reprise_cli output_program overwriting_program PROCESSORS 2)
 reprise_add_test(field_store_test SOURCES field_store_test.cpp LIBRARIES runtime_test_harness LABEL sanitize)
 add_executable(clearing_program clearing_program.cpp)
 target_link_libraries(clearing_program PRIVATE reprise::reprise)

@@ -113,6 +113,34 @@ TEST_F(LocalRunOutputTest, CoordinatorLocationGivesTheSameFilesAndKeepsNoCopies)
   EXPECT_EQ(count_output_copies(directory / "run"), 0U);
 }
 
+TEST_F(LocalRunOutputTest, CopiesOfAnOverwrittenFileDoNotAccumulateBetweenCheckpoints) {
+  const std::string program = REPRISE_BINARY_DIRECTORY "/test-bin/overwriting_program";
+  ASSERT_EQ(run_command({program, directory / "expected", "200"}).exit_status, 0);
+  for (const std::string location : {"coordinator", "local"}) {
+    const fs::path run_directory = directory / location;
+    BackgroundRun run({"--nodes=3", "--workers=1", "--checkpoint-interval=0", "--output-location", location,
+                       "--run-directory", run_directory},
+                      {program, output_directory, "200"});
+    std::uint64_t peak_bytes = 0;
+    ASSERT_TRUE(wait_until([&] {
+      std::error_code error;
+      std::uint64_t total_bytes = 0;
+      for (const auto& entry : fs::directory_iterator(run_directory / "node-1/checkpoints", error)) {
+        if (const std::uint64_t size = entry.file_size(error); !error) total_bytes += size;
+      }
+      peak_bytes = std::max(peak_bytes, total_bytes);
+      return run.get_command().has_exited();
+    }));
+    ASSERT_EQ(run.wait().exit_status, 0);
+    EXPECT_LT(peak_bytes, 100 << 20) << location;
+    if (location == "local") {
+      remove_all(output_directory);
+      EXPECT_EQ(run_command({get_program_path("reprise"), "collect", "--run-directory", run_directory}).exit_status, 0);
+    }
+    EXPECT_EQ(read_tree(output_directory), read_tree(directory / "expected"));
+  }
+}
+
 /// Each node has a working directory of its own, which stands for its machine's disk.
 class SeparateDisksTest : public OutputCommandTest {
  protected:
