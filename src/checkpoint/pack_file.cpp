@@ -53,6 +53,7 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
   if (offset != received_bytes_) {
     throw std::runtime_error(fmt::format("chunk at offset {}, expected offset {}", offset, received_bytes_));
   }
+  if (bytes.empty()) throw std::runtime_error("the chunk is empty or malformed");
   if (offset == 0) file_->write(0, format_pack_header(pack_));
   file_->write(pack_header_bytes + offset, bytes);
   checksum_builder_.append_bytes(bytes);

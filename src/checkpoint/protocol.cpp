@@ -1,10 +1,17 @@
 #include "checkpoint/protocol.hpp"
 
+#include <blosc.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <stdexcept>
 
 namespace reprise::storage {
+namespace {
+
+constexpr int blosc_thread_count = 1;
+
+}  // namespace
 
 Credentials get_storage_credentials(const Credentials& run_credentials, NodeId id) {
   return {run_credentials.secret, run_credentials.run_id, "storage", 0, id};
@@ -32,6 +39,25 @@ std::string encode_reply(Reply reply) {
 
 Reply decode_reply(std::string_view frame) {
   return {frame.ends_with('+'), std::string(frame.substr(0, frame.size() - 1))};
+}
+
+std::string compress_data(std::string_view data) {
+  constexpr int level = 1;
+  constexpr std::size_t automatic_block_size = 0;
+  std::string compressed(data.size() + BLOSC_MAX_OVERHEAD, '\0');
+  const int size = blosc_compress_ctx(level, BLOSC_SHUFFLE, sizeof(double), data.size(), data.data(), compressed.data(),
+                                      compressed.size(), BLOSC_LZ4_COMPNAME, automatic_block_size, blosc_thread_count);
+  if (size <= 0) throw std::runtime_error(fmt::format("Blosc cannot compress {} bytes: error {}", data.size(), size));
+  compressed.resize(size);
+  return compressed;
+}
+
+std::string decompress_data(std::string_view compressed) {
+  std::size_t size = 0;
+  if (blosc_cbuffer_validate(compressed.data(), compressed.size(), &size) != 0 || size > max_block_bytes) return {};
+  std::string data(size, '\0');
+  data.resize(std::max(0, blosc_decompress_ctx(compressed.data(), data.data(), size, blosc_thread_count)));
+  return data;
 }
 
 }  // namespace reprise::storage

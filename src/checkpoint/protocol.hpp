@@ -39,8 +39,10 @@ struct Request {
   std::uint64_t index = 0;
   std::string topic{};
   std::uint32_t sender = 0;
+  bool is_compressed = false;  ///< The data of write_chunk, or of the reply to read_blocks, is from compress_data().
   static auto get_fields(auto& self) {
-    return std::tie(self.operation, self.epoch, self.pack, self.blocks, self.index, self.topic, self.sender);
+    return std::tie(self.operation, self.epoch, self.pack, self.blocks, self.index, self.topic, self.sender,
+                    self.is_compressed);
   }
 };
 
@@ -61,5 +63,10 @@ std::string encode_request(const Request& request);
 Request decode_request(std::string_view& frame);
 std::string encode_reply(Reply reply);
 Reply decode_reply(std::string_view frame);
+
+/// For at most max_block_bytes of field data or output files. See journal/checkpoint-data-path.md.
+std::string compress_data(std::string_view data);
+/// Returns an empty string if `compressed` is malformed.
+std::string decompress_data(std::string_view compressed);
 
 }  // namespace reprise::storage

@@ -40,6 +40,11 @@ ReplicatedStore::ReplicatedStore(Platform& platform, const StorageClientOptions&
       channel_(platform, options.credentials, options.request_timeout),
       required_copy_count_(options.is_directory_shared ? 1 : replication_factor),
       are_spares_required_(count_required_copies(options.members) < replication_factor),
+      should_compress_(!options.is_directory_shared && std::ranges::any_of(options.members,
+                                                                           [this](const StoragePeer& member) {
+                                                                             return member.address.host !=
+                                                                                    get_self().address.host;
+                                                                           })),
       peers_(options.is_directory_shared ? std::vector{get_self()}
                                          : order_replica_candidates(options.members, options.node_index)),
       chunk_buffer_(std::make_unique_for_overwrite<char[]>(chunk_bytes)) {
@@ -150,14 +155,16 @@ std::vector<Reply> ReplicatedStore::upload_chunks(std::span<const StoragePeer> s
                                                   const PackContent& content) {
   const std::span buffer(chunk_buffer_.get(), chunk_bytes);
   std::vector<Reply> replies(servers.size(), Reply{true, {}});
-  Request request{.operation = Operation::write_chunk, .epoch = options_.epoch, .pack = pack};
+  Request request{
+      .operation = Operation::write_chunk, .epoch = options_.epoch, .pack = pack, .is_compressed = should_compress_};
   while (request.index < pack.size && std::ranges::any_of(replies, &Reply::is_success)) {
     std::vector<StoragePeer> remaining_servers;
     for (std::size_t index = 0; index < servers.size(); ++index) {
       if (replies[index].is_success) remaining_servers.push_back(servers[index]);
     }
     const std::string_view chunk = content.read_range(request.index, buffer);
-    auto chunk_replies = channel_.call_all(remaining_servers, request, chunk);
+    auto chunk_replies = channel_.call_all(remaining_servers, request,
+                                           should_compress_ ? std::string_view(compress_data(chunk)) : chunk);
     auto chunk_reply = chunk_replies.begin();
     for (Reply& reply : replies) {
       if (reply.is_success) reply = std::move(*chunk_reply++);
@@ -270,15 +277,21 @@ void ReplicatedStore::read_blocks(const PackTable& packs, std::span<const Block>
     const auto batch = get_first_batch(blocks);
     const Request request{.operation = Operation::read_blocks,
                           .pack = get_pack(packs, batch.front().pack),
-                          .blocks = {batch.begin(), batch.end()}};
+                          .blocks = {batch.begin(), batch.end()},
+                          .is_compressed = should_compress_};
     const std::string bytes = retry_until_success("restoring data", [&] {
       if (before_attempt) before_attempt();
       if (auto own_bytes = read_own_copy(request.pack, batch)) return Reply{true, std::move(*own_bytes)};
       // Directories move only between epochs.
       const auto servers = request.pack.id.epoch == options_.epoch ? list_holders({&request.pack, 1}) : get_peers();
-      return channel_.search_copies(servers, get_self().id, request, [&](const StoragePeer&, std::string_view data) {
-        return matches_blocks(data, batch);
-      });
+      std::string content;
+      Reply reply =
+          channel_.search_copies(servers, get_self().id, request, [&](const StoragePeer&, std::string_view data) {
+            content = should_compress_ ? decompress_data(data) : std::string(data);
+            return matches_blocks(content, batch);
+          });
+      if (reply.is_success) reply.data = std::move(content);
+      return reply;
     });
     std::size_t offset = 0;
     for (const Block& block : batch) {

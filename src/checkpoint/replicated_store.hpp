@@ -88,6 +88,7 @@ class ReplicatedStore {
   std::size_t required_copy_count_;
   /// The members are too few for all copies, so the requirement changes as spares come and go.
   bool are_spares_required_;
+  bool should_compress_;  ///< Copies cross a network.
   std::vector<StoragePeer> peers_;
   absl::flat_hash_map<NodeId, std::size_t> peer_indices_;  ///< Into `peers_`.
   bool are_peers_current_ = false;

@@ -85,8 +85,10 @@ class Server final : public StorageServer {
   std::optional<std::string> execute_request(ConnectionId connection, const Request& request, std::string_view data) {
     if (request.operation >= Operation::check_epoch) check_epoch(request.epoch);
     switch (request.operation) {
-      case Operation::read_blocks:
-        return read_any_copy(request.pack, [&](File& file) { return read_blocks(file, request.blocks); });
+      case Operation::read_blocks: {
+        std::string bytes = read_any_copy(request.pack, [&](File& file) { return read_blocks(file, request.blocks); });
+        return request.is_compressed ? compress_data(bytes) : std::move(bytes);
+      }
       case Operation::read_chunk:
         return read_any_copy(request.pack, [&](File& file) {
           // All chunks must come from one intact copy, of which this machine may have several.
@@ -119,7 +121,7 @@ class Server final : public StorageServer {
       case Operation::check_epoch:
         return "";
       case Operation::write_chunk:
-        write_chunk(connection, request, data);
+        write_chunk(connection, request, request.is_compressed ? std::string_view(decompress_data(data)) : data);
         return "";
       case Operation::adopt_pack:
         prepare_directory();

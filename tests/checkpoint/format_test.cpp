@@ -18,6 +18,22 @@ TEST(EncodeTest, EqualsMessagePackOfJsonDocumentForEachArrayHeaderSize) {
   }
 }
 
+TEST(EncodeTest, ValuesOfEveryWidthRoundTripAndEveryTruncationIsDetected) {
+  using Values = std::tuple<std::vector<std::uint64_t>, std::vector<std::int64_t>, std::map<std::string, bool>>;
+  Values values;
+  for (int bit = 0; bit < 63; ++bit) {
+    for (const int difference : {0, 1}) std::get<0>(values).push_back((std::uint64_t{2} << bit) - difference);
+    std::get<1>(values).push_back(-(std::int64_t{1} << bit));
+    std::get<2>(values)[std::string(std::size_t{1} << bit % 10, static_cast<char>(bit % 3))] = bit % 2 == 0;
+  }
+  const std::string bytes = storage::encode(values);
+  EXPECT_TRUE(bytes == encode_message_pack(values));
+  EXPECT_EQ(storage::decode<Values>(bytes), values);
+  EXPECT_THROW(storage::decode<Values>(bytes + '0'), nlohmann::json::exception);
+  for (std::size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_THROW(storage::decode<Values>(bytes.substr(0, size)), nlohmann::json::exception) << size;
+}
+
 TEST(CommitRecordTest, RoundTrips) {
   const CommitRecord record = create_record();
   const auto decoded = decode_commit_record(encode_commit_record(record));

@@ -99,6 +99,7 @@ void parse_checkpoint_structure(std::string_view input) {
   try_parse([&] { parse_entries(decode_metadata(std::string(input)).future_values); });
   try_parse<Error>([&] { get_manifest_location({1, CheckpointId{}, std::string(input)}); });
   try_parse([&] { decode_reply(input); });
+  require_property(decompress_data(input).size() <= max_block_bytes, "decompressed data is bounded");
   try_parse([&] {
     const ComponentHashes components = decode_components(input);
     require_property(decode_components(encode_components(components)) == components, "components round-trip");
@@ -134,6 +135,7 @@ std::vector<std::string> create_structures() {
   manifest.output_segments.push_back({blob, blob});
   manifest.retained.push_back({create_record().manifest_location, {create_pack().id}});
   return {encode(manifest),
+          compress_data(std::string(1000, 'x') + encode(manifest)),
           encode_components(create_components()),
           encode_commit_record(create_record()),
           encode(std::vector<TileEntry>{{{1, 2}, blob}}),
