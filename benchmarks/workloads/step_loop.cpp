@@ -68,12 +68,10 @@ void StepLoop::track_event(const std::string& name, std::uint64_t interval) {
 void StepLoop::start_timer() {
   timer_.emplace(runtime_, options_.warmup_step_count,
                  [this](std::uint64_t step, double seconds) { observe_step(step, seconds); });
-  loop_start_ = Clock::now();
 }
 
 void StepLoop::stop_timer() {
   timer_->finish();
-  loop_seconds_ = std::chrono::duration<double>(Clock::now() - loop_start_).count();
   late_window_.peak_rss_bytes = get_peak_rss_bytes();
   if (!last_checkpoint_.is_empty()) runtime_.wait(last_checkpoint_);
 }
@@ -101,6 +99,7 @@ void StepLoop::observe_step(std::uint64_t step, double seconds) {
     }
   }
   previous_step_seconds_ = seconds;
+  loop_seconds_ += seconds;
   const std::uint64_t window_length = (options_.early_step + 1) / 2;
   if (step < options_.early_step && step + window_length >= options_.early_step) {
     early_window_.histogram.add_step(seconds);

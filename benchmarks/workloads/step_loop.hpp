@@ -85,7 +85,7 @@ class StepLoop {
   std::optional<examples::StepTimer> timer_;
   reprise::Future<std::uint64_t> last_checkpoint_;
 
-  Clock::time_point loop_start_, step_start_;
+  Clock::time_point step_start_;
   double loop_seconds_ = 0;
   double previous_step_seconds_ = 0;
   std::uint64_t counted_step_count_ = 0;

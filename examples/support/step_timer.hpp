@@ -24,7 +24,8 @@
 
 namespace examples {
 
-/// Marks the end of each step. After a resume it measures the steps that this process ran, with a new warm-up.
+/// Marks the end of each step. The time that a failure loses counts for the step after its checkpoint. After `--resume`
+/// it measures the remaining steps, with a new warm-up.
 class StepTimer {
  public:
   /// Receives each measured step, warm-up included, some time after it. It must not influence later launches.

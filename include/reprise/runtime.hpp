@@ -36,7 +36,7 @@ struct DynamicLaunch {
   std::shared_ptr<const void> closure{};
 };
 
-/// Task counts of the whole run since the program last started.
+/// Task counts of all nodes since the run was started or resumed. A task that a recovery repeats counts once.
 struct Statistics {
   std::uint64_t tasks_issued = 0;
   std::uint64_t tasks_analyzed = 0;
@@ -238,8 +238,10 @@ class Runtime {
 
   /// Records, without blocking, the time at which all tasks issued so far have finished.
   void mark_time();
-  /// Blocks, and returns the marks since the previous call in seconds: for each, the latest time on any node. Marks
-  /// that a resume skipped are left out. The values vary between runs, so they must not influence later launches.
+  /// Blocks, and returns the marks since the previous call in seconds: for each, the latest time on any node. They
+  /// continue across recoveries, and include the time that those lose. Marks that `--resume` skipped are left out, and
+  /// of those that a jump of register_loop_state skipped, all but the last 16,384. The values vary between runs, so
+  /// they must not influence later launches.
   std::vector<double> collect_times(CallSite site = CallSite::get_current());
   /// Blocks. The values depend on the node count and on restarts, so they must not influence later launches.
   Statistics collect_statistics(CallSite site = CallSite::get_current());

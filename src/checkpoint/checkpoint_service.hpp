@@ -45,14 +45,22 @@ struct ResumePoint {
   std::string metadata;  ///< As passed to finish_checkpoint() on node 0.
 };
 
-class CheckpointService {
+/// What a fast-forward reads of a checkpoint. The calls block.
+class ResumeReader {
+ public:
+  virtual ~ResumeReader() = default;
+  /// The checkpoint that this epoch starts from. It is the same on every node.
+  virtual std::optional<ResumePoint> get_resume_point() = 0;
+  /// Reads `size` bytes at `offset` of the resume point's log. Reads are small and ascending.
+  virtual std::string read_log(std::uint64_t offset, std::size_t size) = 0;
+};
+
+class CheckpointService : public ResumeReader {
  public:
   enum class Request { none, checkpoint, checkpoint_and_stop, checkpoint_and_stand_by };
 
   /// Returns the `size` bytes of memory that receive tile `key`.
   using TileDestination = std::function<std::span<std::byte>(TileKey key, std::size_t size)>;
-
-  virtual ~CheckpointService() = default;
 
   // Saving. Every node calls begin_checkpoint, save_tile for each of its tiles, and finish_checkpoint. The next
   // checkpoint begins on a node only after that node has seen the previous one acknowledged.
@@ -88,10 +96,6 @@ class CheckpointService {
 
   // Resuming. These calls block.
 
-  /// The checkpoint that this epoch starts from. It is the same on every node.
-  virtual std::optional<ResumePoint> get_resume_point() = 0;
-  /// Reads `size` bytes at `offset` of the resume point's log. Reads are small and ascending.
-  virtual std::string read_log(std::uint64_t offset, std::size_t size) = 0;
   /// Calls `get_destination` for each of `keys`, in any order, on this thread.
   virtual void load_tiles(std::span<const TileKey> keys, const TileDestination& get_destination) = 0;
   /// The fields are loaded and tasks run again.

@@ -20,7 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, pe
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
                                                 kill_count, link_failure_count, excluded_nodes, first_epoch,
                                                 is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch,
-                                                end_exit_status, earlier_report)
+                                                end_exit_status, peak_rss_bytes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineHashes, first_index, hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines)
@@ -34,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, is_in_progress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, store,
-                                   is_store_member_running, failure, silent_neighbours, shared_options)
+                                   is_store_member_running, failure, silent_neighbours, shared_options, run_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, workers, spares, available_spares,
                                    removed_nodes, shared_options)
@@ -43,10 +43,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_c
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, store, spares,
-                                   is_stopping, join_count, lagging_spares)
+                                   is_stopping, join_count, lagging_spares, follower_sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, workers, printed_line_count, state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
-                                   task_position, heartbeat_delay)
+                                   task_position, heartbeat_delay, run_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_stopped, terminating_count,
                                    failed_store_members, storage_status, storage_progress, is_all_standing_by,

@@ -89,6 +89,12 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
                               state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
   if (schedule_ && state.sequence > 1) schedule_->handle_acknowledgement();
   if (node_.get_time() - start_time_ > exclusion_time) state.history.excluded_nodes.clear();
+  state.history.peak_rss_bytes =
+      std::max(state.history.peak_rss_bytes, member_.aggregate_subtree().report.peak_rss_bytes);
+  if (has_progressed && !state.is_stopping &&
+      follower_schedule_.take_target(program_.get_node_report().restart_time,
+                                     node_.get_run_time().value_or(Duration::zero())))
+    state.follower_sequence = state.sequence;
   // The programs wait for the checkpoint of a handover, so one is requested only right after another has succeeded.
   const bool may_hand_over = has_progressed && !handover_cause_ && !state.is_stopping;
   member_.apply_state(std::move(state));
@@ -104,12 +110,9 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
   program_.request_checkpoint(CheckpointService::Request::checkpoint_and_stand_by);
 }
 
-void Coordinator::hand_over(const RunReport& report) {
+void Coordinator::hand_over() {
   const std::string cause = handover_cause_.value();
   node_.log(fmt::format("at the checkpoint at task {}, {}", state_.history.acknowledged_task_count, cause));
-  EpochState state = state_;
-  merge_reports(state.history.earlier_report, report);
-  member_.apply_state(std::move(state));
   member_.fail(Failure::Kind::handover, node_.config.id, cause);
 }
 
@@ -139,7 +142,7 @@ void Coordinator::check_end(const SubtreeState& total) {
   }
   if (!outcome || !output_.flush()) return;
   outcome->report = total.report;
-  merge_reports(outcome->report, state_.history.earlier_report);
+  merge_reports(outcome->report, {.peak_rss_bytes = state_.history.peak_rss_bytes});
   outcome->recoveries = state_.history.recoveries;
   outcome_ = std::move(outcome);
 }
@@ -157,7 +160,7 @@ void Coordinator::process_events() {
       schedule_.emplace(node_.get_time(), node_.failure_interval);
     recovery_timer_.handle_progress(program_.get_node_report().task_position);
   }
-  if (progress.is_all_standing_by) return hand_over(total.report);
+  if (progress.is_all_standing_by) return hand_over();
   // SIGTERM on a minority of the nodes, as at the shutdown of one machine, is a node failure.
   if (!state_.is_stopping && 2 * progress.terminating_count > member_.get_workers().size()) {
     node_.log("received SIGTERM; stopping after a final checkpoint");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/checkpoint_committer.hpp"
+#include "cluster/follower_schedule.hpp"
 #include "cluster/output_forwarder.hpp"
 #include "cluster/recovery_timer.hpp"
 #include "cluster/spare_admission.hpp"
@@ -30,7 +31,7 @@ class Coordinator final : public RootObserver {
   void acknowledge_checkpoint(EpochState state);
   void update_lagging_spares();
   /// Ends the epoch once all programs stand by.
-  void hand_over(const RunReport& report);
+  void hand_over();
   void check_end(const SubtreeState& total);
 
   Node& node_;
@@ -44,6 +45,7 @@ class Coordinator final : public RootObserver {
   RecoveryTimer recovery_timer_{node_, member_};
   bool is_recovering_ = !state_.history.recoveries.empty();
   std::optional<CheckpointSchedule> schedule_;
+  FollowerSchedule follower_schedule_;
   std::optional<std::string> handover_cause_;
   std::string storage_status_;
   std::string storage_progress_;

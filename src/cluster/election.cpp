@@ -49,6 +49,7 @@ void Election::handle_message(NodeId peer, const Message& message) {
 }
 
 void Election::handle_response(NodeId peer, const ProbeResponse& response) {
+  if (response.run_time) node_.advance_run_time(*response.run_time);
   if (!is_probing()) return;
   if (responses_.insert_or_assign(peer, response).second) progress_time_ = node_.get_time();
   // The start-up timeout does not run out while further nodes keep arriving.

@@ -54,6 +54,7 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   }
   node.peers.send(get_child_ids(), start_);
 
+  node.advance_run_time(Duration::zero());
   NodeState& durable = node.state;
   if (durable.history.run_id != start_.state.history.run_id) durable.checkpoint.reset();
   durable.promised_epoch = durable.last_epoch = start_.state.epoch;
@@ -125,9 +126,10 @@ void EpochMember::update_standbys(const CommitRecord& record) {
   const StandbyMode mode = node_.config.standby_mode;
   // The program may not match a checkpoint of the user's earlier command, or not pass its position.
   if (mode == StandbyMode::off || is_checkpoint_choosable(state_) || record.id.kind > CheckpointKind::requested) return;
-  node_.standbys.discard_superseded(record.id.position);
-  if (!rank_ || mode == StandbyMode::follower)
-    node_.standbys.follow(create_program_config(node_, start_.workers, state_, std::nullopt));
+  const bool is_scheduled =
+      state_.follower_sequence == state_.sequence || (state_.follower_sequence != 0 && !node_.standbys.has_follower());
+  if (!rank_ || mode == StandbyMode::follower || is_scheduled)
+    node_.standbys.set_follower_target(create_program_config(node_, start_.workers, state_, std::nullopt));
 }
 
 void EpochMember::apply_state(EpochState state) {
@@ -177,6 +179,7 @@ void EpochMember::handle_message(NodeId peer, const Message& message) {
 
 void EpochMember::handle_heartbeat(const Heartbeat& heartbeat) {
   parent_heartbeat_time_ = heartbeat.time;
+  node_.advance_run_time(heartbeat.run_time);
   run_heartbeat_delay_ = heartbeat.heartbeat_delay;
   node_.state.printed_line_count = heartbeat.printed_line_count;
   node_.state.task_position = heartbeat.task_position;
@@ -265,7 +268,8 @@ void EpochMember::forward_failure(const Failure& failure) {
 
 void EpochMember::send_heartbeat(bool is_periodic, bool is_reply_requested) {
   node_.peers.send(get_child_ids(), Heartbeat{state_.epoch, node_.get_time(), is_periodic, is_reply_requested,
-                                              printed_line_count_, node_.state.task_position, run_heartbeat_delay_});
+                                              printed_line_count_, node_.state.task_position, run_heartbeat_delay_,
+                                              node_.get_run_time().value_or(Duration::zero())});
 }
 
 void EpochMember::end_silence(Silence& silence) {

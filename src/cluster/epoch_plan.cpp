@@ -316,7 +316,6 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
 
   const bool is_handover = failure && failure->kind == Failure::Kind::handover;
   if (!is_handover && (is_resume || (is_in_progress && quorum.last_epoch != 0))) {
-    history.earlier_report = {};
     if (const auto message = add_recovery(config, proposal, quorum, state))
       return create_failure_outcome(proposal.epoch, *message, history.recoveries);
   }

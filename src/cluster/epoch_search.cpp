@@ -75,7 +75,8 @@ ProbeResponse EpochSearch::create_response() const {
           node_.is_store_member_running(),
           failure_,
           silent_neighbours_,
-          list_shared_options(config_)};
+          list_shared_options(config_),
+          node_.get_run_time()};
 }
 
 std::vector<NodeId> EpochSearch::get_present_nodes() const {

@@ -71,7 +71,7 @@ struct RunHistory {
   std::uint32_t kept_checkpoint_count = 1;
   std::uint64_t end_epoch = 0;  ///< The last one in which the program saved a final checkpoint and then exited.
   int end_exit_status = 0;
-  RunReport earlier_report{};  ///< Of the epochs since the last restart, which have ended with a handover.
+  std::uint64_t peak_rss_bytes = 0;  ///< Of the programs since `first_epoch`, up to the last checkpoint.
 };
 
 /// An agent's durable state.
@@ -179,6 +179,7 @@ struct ProbeResponse {
   std::optional<Failure> failure;         ///< What ended `state.last_epoch`.
   std::vector<NodeId> silent_neighbours;  ///< Those in the tree whose heartbeats were overdue at that time.
   std::map<std::string, std::uint64_t> shared_options{};  ///< From list_shared_options().
+  std::optional<Duration> run_time{};
 };
 struct Prepare {
   std::uint64_t epoch = 0;
@@ -237,6 +238,7 @@ struct EpochState {
   bool is_stopping = false;
   std::uint64_t join_count = 0;  ///< Requests to join. A member that reports this value was in the epoch after them.
   std::vector<NodeId> lagging_spares{};  ///< Those whose StandbyState is `lagging`.
+  std::uint64_t follower_sequence = 0;   ///< The `sequence` at which the FollowerSchedule last set a target, or 0.
 };
 struct EpochStart {
   std::string claim_token;      ///< Identifies the epoch's holder in the metadata store.
@@ -252,6 +254,7 @@ struct Heartbeat {
   std::uint64_t printed_line_count = 0;
   std::uint64_t task_position = 0;
   Duration heartbeat_delay{0};  ///< The highest FailureTimeout::get_own_delay() of the epoch.
+  Duration run_time{0};         ///< See Node::advance_run_time().
 };
 enum class StandbyState : std::uint8_t {
   starting,

@@ -20,6 +20,14 @@ class Node {
   ~Node();
 
   [[nodiscard]] Duration get_time() const { return platform.get_clock().get_time(); }
+  /// The time since the run's first epoch. Empty until this agent has entered an epoch or heard of one.
+  [[nodiscard]] std::optional<Duration> get_run_time() const {
+    return run_time_origin_ ? std::optional(get_time() - *run_time_origin_) : std::nullopt;
+  }
+  /// Raises the run time to at least `run_time`. Every agent keeps it on its own clock, so it survives any failure.
+  void advance_run_time(Duration run_time) {
+    run_time_origin_ = std::min(run_time_origin_.value_or(Duration::max()), get_time() - run_time);
+  }
   [[nodiscard]] std::uint64_t generate_random_number() const;
   [[nodiscard]] bool is_run_in_progress() const { return is_current || is_restart; }
   /// Returns "node 3 (host)".
@@ -64,6 +72,7 @@ class Node {
   StandbyPool standbys{host, platform.get_clock()};
 
  private:
+  std::optional<Duration> run_time_origin_;
   StoreConfig store_;
   std::string store_member_name_;
   std::string store_member_error_;

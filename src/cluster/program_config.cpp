@@ -36,6 +36,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.kept_checkpoint_count = agent.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);
   config.checkpoint_interval = agent.checkpoint_interval;
   config.is_checkpoint_interval_adaptive = agent.is_checkpoint_interval_adaptive;
+  config.run_time_origin = node.get_time() - node.get_run_time().value_or(Duration::zero());
   config.peer_timeout = agent.failure_timeout;
   const RunHistory& history = state.history;
   // A launcher's secret is new for each command, even if an early restart of an agent hides the command's first epoch.

@@ -48,7 +48,7 @@ ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_
 }
 
 ProgramMonitor::~ProgramMonitor() {
-  if (standby_position_ && !exit_) node_.standbys.add(std::move(program_), *standby_position_);
+  if (standby_position_ && !exit_) node_.standbys.add_stopped_worker(std::move(program_), *standby_position_);
 }
 
 std::optional<ProgramEvent> ProgramMonitor::take_event() {
@@ -111,6 +111,8 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     node_.checkpoint_cost.add_checkpoint({cost->cpu_time + server_cpu_time_ - previous_time, cost->delay});
   } else if (const auto* ready = std::get_if<StandbyReady>(&message)) {
     if (ready->epoch == epoch_) standby_position_ = ready->position;
+  } else if (const auto* change = std::get_if<CodeChange>(&message)) {
+    overwritten_path_ = change->path;
   } else if (std::holds_alternative<ProgramStop>(message)) {
     is_stopped_ = true;
   }
@@ -146,7 +148,12 @@ void ProgramMonitor::handle_exit(const ProgramExit& exit) {
   for (const int number : {SIGKILL, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) {
     if (exit.exit_status == 128 + number && has_runtime_ && !report_.is_final) signal_number = number;
   }
-  if (is_promoted_ && !is_running_) {
+  if (overwritten_path_) {
+    node_.standbys.clear();  // They have loaded the same file.
+    failure_ = Failure{epoch_, Failure::Kind::program_killed, node_.config.id,
+                       fmt::format("{} was opened for writing while the program on {} had it loaded",
+                                   *overwritten_path_, node_.describe(node_.config.id))};
+  } else if (is_promoted_ && !is_running_) {
     // The standby may have depended on something that has changed since, such as a file. A new process decides.
     node_.standbys.clear();
     failure_ =
@@ -200,7 +207,7 @@ void ProgramMonitor::request_checkpoint(CheckpointService::Request request) {
 }
 
 RunReport ProgramMonitor::get_run_report() const {
-  return {report_.tasks_analyzed, report_.tasks_replayed, exit_ ? exit_->peak_rss_bytes : 0,
+  return {report_.tasks_analyzed, report_.tasks_replayed, exit_ ? exit_->peak_rss_bytes : report_.peak_rss_bytes,
           rank_ == 0 ? report_.migrations : MigrationTotals{}};
 }
 

@@ -48,7 +48,7 @@ class ProgramMonitor {
   std::uint32_t rank_;
   std::vector<NodeId> workers_;
   Duration server_cpu_time_;  ///< At the last CheckpointCost.
-  std::shared_ptr<Program> program_;
+  std::unique_ptr<Program> program_;
   bool is_promoted_ = false;
   std::optional<std::uint64_t> standby_position_;
   int pid_ = 0;
@@ -64,6 +64,7 @@ class ProgramMonitor {
   std::map<std::string, std::string> storage_progress_;  ///< By activity.
   std::string task_status_;
   std::optional<std::string> reported_error_;
+  std::optional<std::string> overwritten_path_;
   std::optional<UnreachablePeer> unreachable_peer_;
   std::uint32_t suspended_tick_count_ = 0;
   std::uint32_t error_tick_count_ = 0;

@@ -28,37 +28,34 @@ Events take_events(Program& program) {
 
 }  // namespace
 
-void StandbyPool::discard_superseded(std::uint64_t acknowledged_position) {
-  if (const auto later = programs_.upper_bound(acknowledged_position); later != programs_.begin())
-    programs_.erase(programs_.begin(), std::prev(later));
+std::unique_ptr<Program> StandbyPool::take_stopped_worker(const ProgramConfig& config) {
+  const auto record = stopped_worker_ ? decode_commit_record(config.resume_record) : std::nullopt;
+  // Beyond the checkpoint, it has seen values that no checkpoint holds.
+  if (!record || record->id.position < stop_position_) stopped_worker_.reset();
+  return std::move(stopped_worker_);
 }
 
-std::shared_ptr<Program> StandbyPool::take_nearest(const ProgramConfig& config) {
-  const auto record = decode_commit_record(config.resume_record);
-  // A later standby has seen values that no checkpoint holds.
-  programs_.erase(programs_.upper_bound(record ? record->id.position : 0), programs_.end());
-  if (!record || programs_.empty()) return nullptr;
-  return programs_.extract(std::prev(programs_.end())).mapped();
-}
-
-void StandbyPool::follow(ProgramConfig config) {
+void StandbyPool::set_follower_target(ProgramConfig config) {
   next_target_ = {std::move(config), next_target_ ? next_target_->time : clock_.get_time()};
   process_events();
 }
 
-std::shared_ptr<Program> StandbyPool::promote(const ProgramConfig& config) {
+std::unique_ptr<Program> StandbyPool::promote(const ProgramConfig& config) {
   next_target_.reset();
   process_events();
   handle_tick();
-  auto program = follower_ ? std::exchange(follower_, nullptr) : take_nearest(config);
-  target_time_.reset();
-  has_reached_target_ = false;
+  auto program = take_stopped_worker(config);
+  if (!program) {
+    program = std::move(follower_);
+    target_time_.reset();
+    has_reached_target_ = false;
+  }
   if (program) program->send_config(config);
   return program;
 }
 
 void StandbyPool::clear() {
-  programs_.clear();
+  stopped_worker_.reset();
   next_target_.reset();
   discard_follower();
 }
@@ -71,7 +68,7 @@ void StandbyPool::discard_follower() {
 }
 
 void StandbyPool::process_events() {
-  std::erase_if(programs_, [](const auto& entry) { return take_events(*entry.second).has_failed; });
+  if (stopped_worker_ && take_events(*stopped_worker_).has_failed) stopped_worker_.reset();
   const Events events = follower_ ? take_events(*follower_) : Events{};
   if (events.has_failed) {
     discard_follower();
@@ -83,14 +80,14 @@ void StandbyPool::process_events() {
   if (!next_target_ || target_time_ || clock_.get_time() < retry_time_) return;
   const Target target = *std::exchange(next_target_, std::nullopt);
   target_time_ = target.time;
-  if (!follower_) follower_ = take_nearest(target.config);
-  programs_.clear();
+  if (!follower_) follower_ = take_stopped_worker(target.config);
+  stopped_worker_.reset();
   if (follower_) return follower_->send_config(target.config);
   follower_ = host_.start_program(target.config);
 }
 
 void StandbyPool::handle_tick() {
-  std::erase_if(programs_, [](const auto& entry) { return entry.second->is_suspended(); });
+  if (stopped_worker_ && stopped_worker_->is_suspended()) stopped_worker_.reset();
   if (follower_ && follower_->is_suspended()) discard_follower();
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <map>
-
 #include "cluster/host.hpp"
 
 namespace reprise::cluster {
@@ -13,13 +11,16 @@ class StandbyPool {
  public:
   StandbyPool(Host& host, Clock& clock) : host_(host), clock_(clock) {}
 
-  void add(std::shared_ptr<Program> program, std::uint64_t position) { programs_[position] = std::move(program); }
-  /// Keeps only the last standby at or before `acknowledged_position`, and the later ones.
-  void discard_superseded(std::uint64_t acknowledged_position);
-  /// Makes a follower move to the checkpoint of `config`.
-  void follow(ProgramConfig config);
+  /// `program` has stopped for a handover at stream `position`.
+  void add_stopped_worker(std::unique_ptr<Program> program, std::uint64_t position) {
+    stopped_worker_ = std::move(program);
+    stop_position_ = position;
+  }
+  /// Makes the follower move to the checkpoint of `config`, and starts one if there is none.
+  void set_follower_target(ProgramConfig config);
+  [[nodiscard]] bool has_follower() const { return follower_ != nullptr; }
   /// Sends `config` to the standby that is nearest to its checkpoint, and returns it. Returns null if there is none.
-  std::shared_ptr<Program> promote(const ProgramConfig& config);
+  std::unique_ptr<Program> promote(const ProgramConfig& config);
   void clear();
 
   /// Call after every event.
@@ -34,14 +35,15 @@ class StandbyPool {
     Duration time;  ///< When the first checkpoint was acknowledged that the follower has not been sent.
   };
 
-  /// Removes the last of `programs_` that can reach the checkpoint of `config`.
-  std::shared_ptr<Program> take_nearest(const ProgramConfig& config);
+  /// Returns null unless there is a stopped worker that can reach the checkpoint of `config`.
+  std::unique_ptr<Program> take_stopped_worker(const ProgramConfig& config);
   void discard_follower();
 
   Host& host_;
   Clock& clock_;
-  std::map<std::uint64_t, std::shared_ptr<Program>> programs_;  ///< By stream position.
-  std::shared_ptr<Program> follower_;
+  std::unique_ptr<Program> stopped_worker_;
+  std::uint64_t stop_position_ = 0;
+  std::unique_ptr<Program> follower_;
   std::optional<Target> next_target_;
   std::optional<Duration> target_time_;  ///< Set while the follower moves.
   bool has_reached_target_ = false;

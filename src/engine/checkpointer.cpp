@@ -46,10 +46,10 @@ bool Checkpointer::start_proposed_checkpoint() {
   const auto request = parse_payload<Request>(barrier_.take_proposal());
   should_stop_ = request == Request::checkpoint_and_stop;
   start_checkpoint(resumer_.create_metadata(), CheckpointKind::automatic);
-  if (request != Request::checkpoint_and_stand_by) return false;
+  if (request == Request::checkpoint) return false;
   engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
   stream_.report_progress();
-  return true;
+  return !should_stop_;
 }
 
 void Checkpointer::request_checkpoint(FutureState& acknowledgement, std::string_view name) {
@@ -115,9 +115,16 @@ void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, Checkpo
       request.futures.emplace_back(future.position, future);
     }
   }
-  request.contribute = [this] { return identity_exchange_.take_new_entries(); };
+  // A mark is recorded only once the tasks before it have finished.
+  if (stream_.layout.node_index == 0)
+    engine_.get_executor().call_when_retired(
+        [this, metadata] { stream_.time_marks.save_marks(metadata->measurements); });
+  request.contribute = [this, entry = create_statistics_entry(stream_.layout.node_index, stream_.get_statistics())] {
+    return entry + identity_exchange_.take_new_entries();
+  };
   request.finish = [this, metadata](const std::string& entries) {
-    metadata->future_values += identity_exchange_.merge_entries(entries);
+    metadata->future_values +=
+        merge_statistics_entries(identity_exchange_.merge_entries(entries), metadata->measurements.statistics);
     if (stream_.context.identity) metadata->components = stream_.context.identity->get_known_components();
     return std::string();
   };

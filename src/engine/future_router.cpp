@@ -46,7 +46,7 @@ void FutureRouter::route_future(FutureState& future, std::uint32_t destination, 
 void FutureRouter::start_replication(FutureState& future) {
   Collectives::Request request;
   if (future.owner == stream_.layout.node_index) request.futures.emplace_back(0, future);
-  request.finish = [](const std::string& entries) { return combine_entries(std::nullopt, {}, entries); };
+  request.finish = [](std::string entries) { return combine_entries(std::nullopt, {}, std::move(entries)); };
   ++open_replication_count_;
   request.on_result = [this, set_value = create_setter(future)](std::string value) {
     --open_replication_count_;
@@ -65,9 +65,9 @@ void FutureRouter::start_combination(std::optional<Reduction> reduction,
     future.combined_position = result.position;
   }
   request.result = &result;
-  request.finish = [reduction, type = result.type, environment = get_float_environment()](const std::string& entries) {
+  request.finish = [reduction, type = result.type, environment = get_float_environment()](std::string entries) {
     const FloatEnvironmentScope scope(environment);
-    return combine_entries(reduction, type, entries);
+    return combine_entries(reduction, type, std::move(entries));
   };
   request.on_result = create_setter(result);
   if (reduction) {

@@ -15,7 +15,6 @@
 #include "identity/input_files.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "identity/pinned_code.hpp"
-#include "platform/clock.hpp"
 
 namespace reprise {
 namespace {
@@ -76,22 +75,26 @@ bool starts_with_any(const std::string& text, std::initializer_list<const char*>
   return std::ranges::any_of(prefixes, [&](const char* prefix) { return text.starts_with(prefix); });
 }
 
-timespec get_modification_time(const Descriptor& file) {
+Duration get_modification_time(const Descriptor& file) {
   struct stat status {};
   if (file.get() >= 0) fstat(file.get(), &status);
-  return status.st_mtim;
+  return std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);
 }
 
 }  // namespace
 
+std::optional<Path> LoadedCode::find_overwritten_file() {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [key, object] : objects_) {
+    if (object->has_lease ? fcntl(object->file.get(), F_GETLEASE) == F_UNLCK
+                          : get_modification_time(object->file) != object->modification_time)
+      return object->path;
+  }
+  return std::nullopt;
+}
+
 ComponentHashes LoadedCode::scan_objects() {
   const std::scoped_lock lock(mutex_);
-  for (const auto& [key, object] : objects_) {  // For files without a lease.
-    const timespec time = get_modification_time(object->file);
-    const bool is_modified =
-        time.tv_sec != object->modification_time.tv_sec || time.tv_nsec != object->modification_time.tv_nsec;
-    if (is_modified) kill(getpid(), SIGKILL);
-  }
   const std::uint64_t previous_event_count = std::exchange(loader_event_count_, count_loader_events());
   if (loader_event_count_ == previous_event_count) return {};
 
@@ -143,33 +146,45 @@ void LoadedCode::pin_objects() {
     if (equivalent(command, object->path, error)) pin_alias(directory_, absolute(command), object->path);
     if (object->path.filename().string().starts_with("libreprise.")) pin_audit_library(directory_, object->path);
     // The kernel signals the holder of a read lease before it lets anyone open the file for writing.
-    fcntl(descriptor, F_SETOWN, getpid());
-    if (fcntl(descriptor, F_SETSIG, SIGKILL) == 0) fcntl(descriptor, F_SETLEASE, F_RDLCK);
+    const f_owner_ex owner{F_OWNER_TID, gettid()};
+    object->has_lease = fcntl(descriptor, F_SETOWN_EX, &owner) == 0 && fcntl(descriptor, F_SETSIG, SIGURG) == 0 &&
+                        fcntl(descriptor, F_SETLEASE, F_RDLCK) == 0;
   }
 }
 
 std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options options, const Path& pin_directory,
-                                                        std::function<void(const std::string&)> fail) {
+                                                        const CodeWatchHandlers& handlers) {
   const auto code = std::make_shared<LoadedCode>(pin_directory);
   ComponentHashes components = code->scan_objects();
   try {
     check_first_code(pin_directory, components);
   } catch (const std::exception& error) {
-    fail(error.what());
+    handlers.on_conflict(error.what());
   }
   components.merge(compute_math_fingerprint());
-  options.scan_code = [code] { return code->scan_objects(); };
+  options.scan_code = [code, handlers] {
+    if (const auto path = code->find_overwritten_file()) {
+      handlers.on_overwrite(*path);
+      kill(getpid(), SIGKILL);
+    }
+    return code->scan_objects();
+  };
   auto identity = std::make_shared<ProgramIdentity>(std::move(components), std::move(options));
-  const auto watch_code = [=, fail = std::move(fail)] {
+  const auto watch_code = [=] {
+    sigset_t lease_signals;
+    sigemptyset(&lease_signals);
+    sigaddset(&lease_signals, SIGURG);
+    pthread_sigmask(SIG_BLOCK, &lease_signals, nullptr);
     try {
       // Most programs load their plugins early, and later a wake-up would only interrupt a one-core node.
       for (auto pause = 10ms;; pause = std::min(pause + 1ms, 1000ms)) {
         identity->add_loaded_code();
         code->pin_objects();
-        get_system_clock().sleep_for(pause);
+        const timespec timeout{pause / 1s, Duration(pause % 1s).count()};
+        sigtimedwait(&lease_signals, nullptr, &timeout);
       }
     } catch (const std::exception& error) {
-      fail(error.what());
+      handlers.on_conflict(error.what());
     }
   };
   std::thread(watch_code).detach();

@@ -1,10 +1,12 @@
 #pragma once
 
-#include <ctime>
+#include <atomic>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "identity/program_identity.hpp"
+#include "platform/clock.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/disk.hpp"
 
@@ -12,22 +14,26 @@ namespace reprise {
 
 /// The executable and the shared libraries of this process. Thread-safe.
 ///
-/// Overwriting a loaded library in place, as `cp` does, would change the code under the running tasks. The process gets
-/// SIGKILL instead, and the recovery uses the pinned copy.
+/// Overwriting a loaded library in place, as `cp` does, would change the code under the running tasks. A read lease
+/// holds the writer back until the process has ended itself, and the recovery uses the pinned copy.
 class LoadedCode {
  public:
   explicit LoadedCode(Path pin_directory) : directory_(std::move(pin_directory)) {}
 
   /// Returns the objects that were loaded since the last call.
   ComponentHashes scan_objects();
-  /// Pins the objects that scan_objects() has found since the last call, except those of the system.
+  /// Returns a loaded file that a process wants to open for writing, or that has no lease and was modified.
+  std::optional<Path> find_overwritten_file();
+  /// Pins the objects that scan_objects() has found since the last call, except those of the system. The calling thread
+  /// receives SIGURG when a writer waits for one of their leases.
   void pin_objects();
 
  private:
   struct Object {
     Path path;
     Descriptor file;  ///< Not open for a library of the system, or if the file was replaced before the scan.
-    timespec modification_time{};
+    Duration modification_time{};
+    std::atomic<bool> has_lease = false;
   };
 
   const Path directory_;
@@ -38,9 +44,14 @@ class LoadedCode {
   std::vector<std::shared_ptr<Object>> unpinned_objects_;
 };
 
+struct CodeWatchHandlers {
+  std::function<void(const std::string& message)> on_conflict;  ///< The code differs from the run's. Must not return.
+  std::function<void(const Path& path)> on_overwrite;           ///< The process gets SIGKILL after it returns.
+};
+
 /// Returns the identity of this process, and starts a thread that pins its code in `pin_directory` for as long as the
-/// process lives. It calls `fail`, which must not return, if the code conflicts with the run's.
+/// process lives.
 std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options options, const Path& pin_directory,
-                                                        std::function<void(const std::string&)> fail);
+                                                        const CodeWatchHandlers& handlers);
 
 }  // namespace reprise

@@ -28,6 +28,14 @@ Path get_copy_path(const Path& directory, const Path& path) {
   return directory / get_original_path(directory, path).relative_path();
 }
 
+/// The path of a loaded file may contain "." and "..". For those, create_directories() of libstdc++ 12 crashes if
+/// another process creates the directory during the call.
+void create_parent_directories(const Path& path) {
+  Path directory;
+  std::error_code error;
+  for (const Path& name : path.parent_path()) create_directory(directory /= name, error);
+}
+
 /// Creates `target` atomically through `write`, unless it exists. The first process to finish wins.
 void create_once(const Path& target, const std::function<void(const Path&)>& write) {
   const Path temporary_path = fmt::format("{}.{:x}{}", target.string(), std::random_device()(), temporary_extension);
@@ -42,7 +50,7 @@ void create_once(const Path& target, const std::function<void(const Path&)>& wri
 
 void copy_once(const Path& source, const Path& target) {
   std::error_code error;
-  fs::create_directories(target.parent_path(), error);
+  create_parent_directories(target);
   struct statvfs disk {};
   if (exists(target, error) || statvfs(target.parent_path().c_str(), &disk) != 0 || (disk.f_flag & ST_NOEXEC) != 0 ||
       disk.f_bavail * disk.f_frsize < reserved_disk_bytes + file_size(source, error)) {
@@ -88,7 +96,7 @@ void pin_file(const Path& directory, const Path& path, const Path& source) {
 void pin_alias(const Path& directory, const Path& alias, const Path& path) {
   if (alias.lexically_normal() == path) return;
   std::error_code error;
-  fs::create_directories(get_copy_path(directory, alias).parent_path(), error);
+  create_parent_directories(get_copy_path(directory, alias));
   create_symlink(get_copy_path(directory, path), get_copy_path(directory, alias), error);
 }
 
@@ -103,7 +111,7 @@ void check_first_code(const Path& directory, const ComponentHashes& components) 
     first_components = decode_components(read_file(get_system_disk(), path));
   } catch (const std::exception&) {
     std::error_code error;
-    fs::create_directories(directory, error);
+    create_parent_directories(path);
     permissions(directory, fs::perms::owner_all, error);  // The originals may be in a private directory.
     create_once(path, [&](const Path& temporary_path) {
       write_file(get_system_disk(), temporary_path, encode_components(components));

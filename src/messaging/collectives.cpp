@@ -12,6 +12,8 @@ constexpr std::uint32_t max_all_gather_node_count = 256;
 /// A result is critical if its first consumer is at most this many stream positions after the reduction.
 constexpr std::uint64_t max_critical_distance = 4;
 constexpr std::size_t recent_result_count = 4;
+/// A result of this size is sent from its future, and not from a copy.
+constexpr std::size_t min_borrowed_result_bytes = std::size_t{1} << 20;
 
 /// Unless the node count is a power of two, the last stage of an all-gather brings some entries again.
 std::string remove_duplicate_entries(std::string_view entries) {
@@ -161,11 +163,18 @@ void Collectives::start_all_gather_stage(Table::iterator collective) {
 void Collectives::broadcast_result(Table::iterator collective, std::string result) {
   const Collective& state = collective->second;
   if (!state.tree || state.tree->children.empty()) return deliver_result(collective, std::move(result));
-  const auto shared_result = std::make_shared<std::string>(std::move(result));
-  for (const NodeTree::Child child : state.tree->children) {
-    messenger_.send_shared(child.node, get_key(collective, MessageKind::broadcast), shared_result,
-                           get_deadline(state.request, child.is_leaf));
+  const auto tree = state.tree;
+  const MessageKey key = get_key(collective, MessageKind::broadcast);
+  if (state.request.result != nullptr && result.size() >= min_borrowed_result_bytes) {
+    const auto future = std::make_shared<FutureReference>(*state.request.result);
+    deliver_result(collective, std::move(result));
+    for (const NodeTree::Child child : tree->children)
+      messenger_.send_shared(child.node, key, {future, &(*future)->value});
+    return;
   }
+  const auto shared_result = std::make_shared<std::string>(std::move(result));
+  for (const NodeTree::Child child : tree->children)
+    messenger_.send_shared(child.node, key, shared_result, get_deadline(state.request, child.is_leaf));
   deliver_result(collective, shared_result.use_count() == 1 ? std::move(*shared_result) : *shared_result);
 }
 

@@ -1,5 +1,6 @@
 #include "platform/clock.hpp"
 
+#include <ctime>
 #include <fstream>
 #include <thread>
 
@@ -9,6 +10,11 @@ namespace {
 class SystemClock final : public Clock {
  public:
   Duration get_time() override { return std::chrono::steady_clock::now().time_since_epoch(); }
+  Duration get_coarse_time() override {
+    timespec time{};
+    clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+    return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  }
   Duration get_preempted_time() override {
     std::int64_t running_nanoseconds = 0;
     std::int64_t waiting_nanoseconds = 0;

@@ -15,6 +15,8 @@ class Clock {
   virtual ~Clock() = default;
   /// Monotonic time since an arbitrary origin that all processes of one machine share.
   virtual Duration get_time() = 0;
+  /// As get_time(), but several times cheaper, with a resolution of up to 10 ms.
+  virtual Duration get_coarse_time() { return get_time(); }
   virtual void sleep_for(Duration duration) = 0;
   /// The time for which the process's main thread has waited for a core, or 0 if that is unknown.
   virtual Duration get_preempted_time() { return {}; }

@@ -106,6 +106,7 @@ FutureHeader* IssueState::create_future(const TaskType& task, Form form, std::ui
 void IssueState::hold_futures(const LaunchRecord& record) const { frontend->get_backend().hold_futures(record); }
 
 std::uint64_t IssueState::end_fragment() const {
+  frontend->released_futures.clear();
   frontend->call_backend([](Backend& backend) { backend.end_fragment(); });
   return argument_digest;
 }

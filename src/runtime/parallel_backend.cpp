@@ -35,13 +35,6 @@ TracerOptions get_tracer_options(const RuntimeOptions& options) {
   return {options.is_tracing, options.is_hash_constant, options.mean_fragment_length, options.trace_cache_bytes};
 }
 
-/// A node that has joined at a handover lacks the earliest marks.
-void merge_times(std::string& total, std::string_view part) {
-  if (total.size() < part.size()) total.insert(0, part.substr(0, part.size() - total.size()));
-  fold_values(Reduction::max, ScalarType::float64, std::as_writable_bytes(std::span(total).last(part.size())),
-              part.data());
-}
-
 class ParallelBackend final : public Backend {
  public:
   explicit ParallelBackend(Stream& stream)
@@ -67,7 +60,7 @@ class ParallelBackend final : public Backend {
   void collect_retired_keys() override {
     release_launches();
     free_retired_keys();
-    lifecycle_.predict_launches();
+    lifecycle_.return_to_program();
   }
 
   void route_future(FutureState& future, Action consumer, std::size_t ordinal) override {
@@ -87,6 +80,7 @@ class ParallelBackend final : public Backend {
   void wait_for_future(FutureState& future, CallSite site) override {
     begin_call(Call::wait, future.position);
     future.record_use(stream_.position - 1);
+    future.is_logged = true;
     start_replication(future);
     if (is_fast_forwarding()) {
       future.value = resumer_.read_wait_result(site);
@@ -100,7 +94,7 @@ class ParallelBackend final : public Backend {
 
   bool read_directly(LaunchView read, std::span<std::byte> destination, CallSite site) override {
     release_launches();
-    lifecycle_.predict_launches();
+    lifecycle_.return_to_program();
     if (resumer_.get_remaining_positions() == 1) return false;  // The checkpoint holds the launch's future.
     resumer_.record_launch(read, site, 0);
     LaunchTotals totals;
@@ -120,8 +114,8 @@ class ParallelBackend final : public Backend {
 
   void wait_for_local_tasks() override {
     release_launches();
-    lifecycle_.predict_launches();
     if (!is_fast_forwarding()) get_epoch().block_until([this] { return get_epoch().get_executor().is_drained(); });
+    lifecycle_.return_to_program();
   }
 
   DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
@@ -135,6 +129,7 @@ class ParallelBackend final : public Backend {
   }
 
   DynamicFuture request_checkpoint(std::string_view name) override {
+    const auto released_futures = stream_.hold_released_futures();
     const std::uint64_t previous_digest = stream_.state.argument_digest;
     begin_call(Call::checkpoint);
     resumer_.record_request(previous_digest);
@@ -149,7 +144,7 @@ class ParallelBackend final : public Backend {
     release_launches();
     if (!is_fast_forwarding())
       get_epoch().block_until([this] { return get_epoch().get_checkpointer().is_acknowledged(); });
-    lifecycle_.predict_launches();
+    lifecycle_.return_to_program();
   }
 
   void flush_outputs() override {
@@ -173,43 +168,51 @@ class ParallelBackend final : public Backend {
 
   void flush_launches() override {
     release_launches();
-    lifecycle_.predict_launches();
     if (!is_fast_forwarding()) get_epoch().get_executor().send_ready_messages();
+    lifecycle_.return_to_program();
   }
 
   void mark_time() override {
     begin_call(Call::mark_time);
     if (!is_fast_forwarding()) {
-      get_epoch().get_executor().call_when_retired(
-          [this] { times_.push_back(std::chrono::duration<double>(stream_.context.clock->get_time()).count()); },
-          sizeof(std::function<void()>));
+      get_epoch().get_executor().call_when_retired([this] { stream_.time_marks.add_mark(); },
+                                                   sizeof(std::function<void()>));
     }
     lifecycle_.pass_candidate();
   }
 
   std::vector<double> collect_times() override {
-    const auto contribute = [this] { return std::string(view_elements(std::exchange(times_, {}))); };
-    return detail::decode_result<std::vector<double>>(
-        call_collective(Call::collect_times, {.is_fence = true, .contribute = contribute, .merge = merge_times}));
+    begin_call(Call::collect_times);
+    auto times = resumer_.collect_times([this] {
+      // The nodes are idle after this fence, so they see its result within the latency of the tree.
+      get_epoch().run_collective({.is_fence = true});
+      TimeMarks& marks = stream_.time_marks;
+      const Duration event_time = marks.get_run_time();
+      return get_epoch().run_collective(
+          {.contribute = [&] { return marks.take_offsets(event_time); },
+           .merge = create_fold(Reduction::max, ScalarType::float64),
+           .finish = [&](const std::string& offsets) { return marks.take_marks(offsets, event_time); },
+           .ordinal = 1});
+    });
+    lifecycle_.pass_candidate();
+    return times;
   }
 
   Statistics collect_statistics() override {
-    const auto contribute = [this] {
-      const NodeReport& report = stream_.report;
-      return std::string(view_bytes(Statistics{report.tasks_analyzed + report.tasks_replayed, report.tasks_analyzed,
-                                               report.tasks_replayed, report.mismatch_count}));
-    };
-    const std::string total = call_collective(
-        Call::statistics, {.contribute = contribute, .merge = create_fold(Reduction::sum, ScalarType::uint64)});
-    // The counters restart with each engine, but the program must not see them fall.
-    std::string sum(view_bytes(stream_.earlier_statistics));
-    create_fold(Reduction::sum, ScalarType::uint64)(sum, total);
-    return stream_.last_statistics = parse_payload<Statistics>(sum);
+    begin_call(Call::statistics);
+    const Statistics total = resumer_.collect_statistics([this] {
+      return get_epoch().run_collective(
+          {.contribute = [this] { return std::string(view_bytes(stream_.get_statistics())); },
+           .merge = create_fold(Reduction::sum, ScalarType::uint64)});
+    });
+    lifecycle_.pass_candidate();
+    return total;
   }
 
   void finish() override {
+    const auto released_futures = stream_.hold_released_futures();
     release_launches();
-    lifecycle_.predict_launches();
+    lifecycle_.return_to_program();
     lifecycle_.end_fast_forward();
     CheckpointMetadata final_metadata = resumer_.create_metadata();
     begin_call(Call::finish);
@@ -234,6 +237,7 @@ class ParallelBackend final : public Backend {
     if (is_fast_forwarding()) {
       stream_.diagnostics.get_recorder().record_skipped_fragment(*occurrence.fragment);
     } else {
+      stream_.pause_program_timer();
       get_epoch().release_fragment(occurrence);
     }
     if (stream_.registry.should_collect()) free_retired_keys();
@@ -246,8 +250,10 @@ class ParallelBackend final : public Backend {
     if (keys.are_keys_recycled) tracer_.remove_obsolete_fragments();
   }
 
+  /// Starts a call of the backend, which must end with ProcessLifecycle::return_to_program.
   void release_launches() {
     if (tracer_.has_unreleased_launches()) release_fragment();
+    if (!is_fast_forwarding()) stream_.pause_program_timer();
   }
 
   void begin_call(Call call, std::uint64_t argument = 0) {
@@ -257,21 +263,12 @@ class ParallelBackend final : public Backend {
     if (!is_fast_forwarding()) get_epoch().get_engine().publish_mark();
   }
 
-  /// Blocks for the result, which is empty while fast-forwarding.
-  std::string call_collective(Call call, Collectives::Request request) {
-    begin_call(call);
-    std::string result = is_fast_forwarding() ? std::string() : get_epoch().run_collective(std::move(request));
-    lifecycle_.pass_candidate();
-    return result;
-  }
-
   void start_replication(FutureState& future) {
     if (std::exchange(future.is_replicated, true) || future.is_restored || is_fast_forwarding()) return;
     get_epoch().get_future_router().start_replication(future);
   }
 
   Stream& stream_;
-  std::vector<double> times_;
   ProcessLifecycle lifecycle_;
   Tracer& tracer_ = lifecycle_.get_tracer();
   Resumer& resumer_ = lifecycle_.get_resumer();

@@ -17,7 +17,9 @@ ProcessLifecycle::ProcessLifecycle(Stream& stream, const TracerOptions& tracer_o
 
 void ProcessLifecycle::enter_loop() {
   close_setup_guard();
-  while (stream_.context.is_follower) stand_by();
+  if (!resumer_.can_skip_iterations()) return;
+  if (stream_.context.program_timer) stream_.loop_start_time = stream_.context.program_timer->get_program_time();
+  while (stream_.context.followed_checkpoint) stand_by();
 }
 
 void ProcessLifecycle::end_fast_forward() {
@@ -54,7 +56,7 @@ void ProcessLifecycle::leave_epoch() {
 }
 
 void ProcessLifecycle::continue_fast_forward() {
-  while (stream_.context.is_follower && resumer_.is_target_reached()) stand_by();
+  while (stream_.context.followed_checkpoint && resumer_.is_target_reached()) stand_by();
   if (resumer_.is_target_reached()) restore_checkpoint();
   if (++skipped_boundary_count_ % 1024 == 0) stream_.report_periodically(stream_.context.clock->get_time());
 }

@@ -19,8 +19,11 @@ class ProcessLifecycle {
   /// Null while the process fast-forwards.
   EpochRuntime* get_epoch() { return epoch_.get(); }
 
-  /// Lets the front end match the next launches inline, up to the checkpoint of a fast-forward.
-  void predict_launches() { tracer_.predict(resumer_.get_remaining_positions()); }
+  /// Ends a call of the backend. The front end then matches launches inline, up to the checkpoint of a fast-forward.
+  void return_to_program() {
+    stream_.resume_program_timer();
+    tracer_.predict(resumer_.get_remaining_positions());
+  }
   /// Ends a call or a fragment at which an automatic checkpoint may be taken, or tiles may move.
   void pass_candidate() {
     if (epoch_ && epoch_->pass_candidate()) [[unlikely]] {
@@ -31,9 +34,9 @@ class ProcessLifecycle {
   /// Ends a call that is not a candidate. A fast-forward may end here.
   void pass_boundary() {
     epoch_ ? epoch_->get_executor().make_progress() : continue_fast_forward();
-    predict_launches();
+    return_to_program();
   }
-  /// Call it at the first register_loop_state(). A follower stays here, since it can jump to any later checkpoint.
+  /// Call it at the first register_loop_state(). A follower stays here if it can jump to any later checkpoint.
   void enter_loop();
   /// Call it at the end of the program. A fast-forward must have reached a final checkpoint.
   void end_fast_forward();

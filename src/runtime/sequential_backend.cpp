@@ -72,7 +72,7 @@ class SequentialBackend final : public Backend {
     stream_.add_call(Call::wait, future.position);
     wait_if_acknowledgement(future);
     if (tokens_) tokens_->record_wait();
-    future.is_replicated = true;
+    future.is_replicated = future.is_logged = true;
     if (is_fast_forwarding()) {
       future.value = resumer_.read_wait_result(site);
     } else {
@@ -101,13 +101,14 @@ class SequentialBackend final : public Backend {
       get_state(futures[ordinal]).append_entries(entries, ordinal);
     for (detail::FutureHeader* future : futures) wait_if_acknowledgement(get_state(future));
     stream_.add_call(Call::combine, hash_combination(reduction, futures));
-    DynamicFuture result =
-        create_ready_result(result_type, is_fast_forwarding() ? "" : combine_entries(reduction, result_type, entries));
+    DynamicFuture result = create_ready_result(
+        result_type, is_fast_forwarding() ? "" : combine_entries(reduction, result_type, std::move(entries)));
     pass_candidate();
     return result;
   }
 
   DynamicFuture request_checkpoint(std::string_view name) override {
+    const auto released_futures = stream_.hold_released_futures();
     const std::uint64_t previous_digest = stream_.state.argument_digest;
     stream_.add_call(Call::checkpoint, 0);
     resumer_.record_request(previous_digest);
@@ -122,8 +123,10 @@ class SequentialBackend final : public Backend {
   }
 
   void wait_for_checkpoint() override {
+    stream_.pause_program_timer();
     while (checkpoint_position_ != 0 && stream_.context.checkpoints->get_acknowledged_position() < checkpoint_position_)
       stream_.context.clock->sleep_for(poll_interval);
+    stream_.resume_program_timer();
   }
 
   void flush_outputs() override {
@@ -137,24 +140,28 @@ class SequentialBackend final : public Backend {
 
   void mark_time() override {
     stream_.add_call(Call::mark_time, 0);
-    if (!is_fast_forwarding())
-      times_.push_back(std::chrono::duration<double>(stream_.context.clock->get_time()).count());
+    if (!is_fast_forwarding()) stream_.time_marks.add_mark();
     pass_candidate();
   }
 
   std::vector<double> collect_times() override {
     stream_.add_call(Call::collect_times, 0);
+    TimeMarks& marks = stream_.time_marks;
+    auto times = resumer_.collect_times([&] { return marks.take_marks(marks.take_offsets({}), {}); });
     pass_candidate();
-    return std::exchange(times_, {});
+    return times;
   }
 
   Statistics collect_statistics() override {
     stream_.add_call(Call::statistics, 0);
+    const Statistics total =
+        resumer_.collect_statistics([this] { return std::string(view_bytes(stream_.get_statistics())); });
     pass_candidate();
-    return {.tasks_issued = stream_.report.tasks_analyzed, .tasks_analyzed = stream_.report.tasks_analyzed};
+    return total;
   }
 
   void finish() override {
+    const auto released_futures = stream_.hold_released_futures();
     if (is_fast_forwarding()) {
       resumer_.check_final_target();
       resumer_.restore_checkpoint();
@@ -202,8 +209,9 @@ class SequentialBackend final : public Backend {
   void pass_candidate() {
     const bool was_fast_forwarding = is_fast_forwarding();
     restore_if_reached();
-    if (++candidate_count_ % 16 != 0) return;
+    if (--candidates_until_clock_read_ != 0) return;
     const Duration now = stream_.context.clock->get_time();
+    candidates_until_clock_read_ = now - std::exchange(last_clock_time_, now) < poll_interval ? 16 : 1;
     stream_.report_periodically(now);
     if (was_fast_forwarding || !stream_.context.checkpoints || now < next_poll_time_) return;
     next_poll_time_ = now + poll_interval;
@@ -217,6 +225,7 @@ class SequentialBackend final : public Backend {
 
   void save_checkpoint(CheckpointKind kind, std::string_view name = {}) {
     wait_for_checkpoint();
+    stream_.pause_program_timer();
     CheckpointService& service = *stream_.context.checkpoints;
     service.begin_checkpoint({stream_.position, stream_.report.task_position, kind, std::string(name)});
     resumer_.for_each_local_tile(
@@ -227,6 +236,7 @@ class SequentialBackend final : public Backend {
     stream_.confirm_outputs(stream_.position);
     service.finish_checkpoint(encode_metadata(metadata));
     checkpoint_position_ = stream_.position;
+    if (kind != CheckpointKind::final) stream_.resume_program_timer();
   }
 
   /// Blocks if `future` is the acknowledgement of the checkpoint in progress.
@@ -351,8 +361,8 @@ class SequentialBackend final : public Backend {
   std::vector<DynamicView> views_;
   std::vector<AccessType> access_types_;
   std::string result_;
-  std::vector<double> times_;
-  std::uint64_t candidate_count_ = 0;
+  std::uint32_t candidates_until_clock_read_ = 1;
+  Duration last_clock_time_{};
   std::uint64_t checkpoint_position_ = 0;  ///< Of the last checkpoint that this process began.
   Duration next_poll_time_{};
 };

@@ -16,6 +16,7 @@ static void from_json(const nlohmann::json& document, ElementType& type) {
   type = {document.at("size").get<std::uint32_t>(), document.at("scalar").get<ScalarType>()};
 }
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StreamState, position, task_count, token_digest, argument_digest, log_size)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Statistics, tasks_issued, tasks_analyzed, tasks_replayed, mismatch_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoopFuture, position, point_count, type, is_list)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchSample, position, argument_digest, token)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GridAxis, cell_count, tile_count, ghost_width, is_periodic)
@@ -29,6 +30,24 @@ constexpr int format_version = 2;
 nlohmann::json to_binary(const std::string& bytes) { return nlohmann::json::binary({bytes.begin(), bytes.end()}); }
 std::string from_binary(const nlohmann::json& value) { return {value.get_binary().begin(), value.get_binary().end()}; }
 
+nlohmann::json encode_measurements(const SavedMeasurements& saved) {
+  const MigrationTotals& migrations = saved.migrations;
+  return {{"statistics", saved.statistics},
+          {"migrations", {migrations.count, migrations.tile_count, migrations.bytes, migrations.duration.count()}},
+          {"marks", to_binary(saved.marks)},
+          {"loop_marks", to_binary(saved.loop_marks)},
+          {"run_time", saved.run_time.count()}};
+}
+
+SavedMeasurements decode_measurements(const nlohmann::json& document) {
+  const nlohmann::json& migrations = document.at("migrations");
+  return {document.at("statistics"),
+          {migrations.at(0), migrations.at(1), migrations.at(2), Duration(migrations.at(3).get<Duration::rep>())},
+          from_binary(document.at("marks")),
+          from_binary(document.at("loop_marks")),
+          Duration(document.at("run_time").get<Duration::rep>())};
+}
+
 }  // namespace
 
 std::string encode_metadata(const CheckpointMetadata& metadata) {
@@ -41,6 +60,7 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
                           {"launch_samples", metadata.launch_samples},
                           {"fields", metadata.fields},
                           {"digest_before_request", metadata.digest_before_request}};
+  document["measurements"] = encode_measurements(metadata.measurements);
   if (const auto& loop = metadata.loop) {
     document["loop"] = {{"first_call", loop->first_call},
                         {"stream", loop->stream},
@@ -71,6 +91,7 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
     if (loop->contains("float_environment"))
       metadata.loop->float_environment = loop->at("float_environment").get<FloatEnvironment>();
   }
+  if (document.contains("measurements")) metadata.measurements = decode_measurements(document.at("measurements"));
   if (const auto map = document.find("tile_map"); map != document.end()) {
     TileMap& tile_map =
         metadata.tile_map.emplace(map->at("node_count").get<std::uint32_t>(), map->at("version").get<std::uint64_t>());

@@ -11,6 +11,7 @@
 #include "placement/tile_map.hpp"
 #include "reprise/data.hpp"
 #include "reprise/grid.hpp"
+#include "stream/measurements.hpp"
 
 namespace reprise {
 
@@ -77,6 +78,7 @@ struct CheckpointMetadata {
   std::vector<SavedFieldEntry> fields{};  ///< In creation order.
   /// The argument digest before the request_checkpoint() that this checkpoint ends with, if it does.
   std::uint64_t digest_before_request = 0;
+  SavedMeasurements measurements{};  ///< Since the start of the invocation. Reprise 0.3.0 did not save them.
 };
 
 std::string encode_metadata(const CheckpointMetadata& metadata);

@@ -1,11 +1,41 @@
 #include "stream/combination.hpp"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include "reprise/detail/issue_state.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise {
+namespace {
+
+constexpr std::size_t max_piece_bytes = std::size_t{4} << 20;
+constexpr std::size_t min_discarded_bytes = std::size_t{32} << 20;
+
+/// Frees the memory of the whole pages among the `size` bytes at `address`.
+void discard_pages(void* address, std::size_t size) {
+  const std::size_t page_bytes = getpagesize();
+  if (std::align(page_bytes, page_bytes, address, size) != nullptr)
+    madvise(address, size - size % page_bytes, MADV_DONTNEED);
+}
+
+std::string concatenate_entries(std::string entries) {
+  std::string result;
+  result.reserve(entries.size());
+  for (const ValueEntry& entry : parse_entries(entries)) {
+    for (std::string_view value = entry.value; !value.empty();) {
+      const std::string_view piece = value.substr(0, max_piece_bytes);
+      result += piece;
+      // The allocator reuses smaller buffers, whose pages would then fault again.
+      if (entries.size() >= min_discarded_bytes) discard_pages(&entries[piece.data() - entries.data()], piece.size());
+      value.remove_prefix(piece.size());
+    }
+  }
+  return result;
+}
+
+}  // namespace
 
 std::uint64_t hash_combination(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures) {
   std::uint64_t hash = reduction ? static_cast<std::uint64_t>(*reduction) + 1 : 0;
@@ -13,11 +43,11 @@ std::uint64_t hash_combination(std::optional<Reduction> reduction, const std::ve
   return hash;
 }
 
-std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string_view entries) {
+std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string entries) {
+  if (!reduction) return concatenate_entries(std::move(entries));
   std::string result;
-  if (!reduction) result.reserve(entries.size());
   for (const ValueEntry& entry : parse_entries(entries)) {
-    if (!reduction || result.empty()) {
+    if (result.empty()) {
       result += entry.value;
     } else if (entry.value.size() == result.size()) {
       fold_values(*reduction, type.scalar, std::as_writable_bytes(std::span(result)), entry.value.data());
@@ -26,7 +56,7 @@ std::string combine_entries(std::optional<Reduction> reduction, ElementType type
     }
   }
   // A single NaN becomes the canonical one too.
-  if (reduction && reduction != Reduction::sum) {
+  if (reduction != Reduction::sum) {
     fold_values(*reduction, type.scalar, std::as_writable_bytes(std::span(result)), result.data());
   }
   return result;

@@ -12,7 +12,7 @@ namespace reprise {
 /// The argument of Call::combine.
 std::uint64_t hash_combination(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures);
 /// Folds or concatenates `entries` in key order.
-std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string_view entries);
+std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string entries);
 
 /// Returns a function that folds the scalars of its second argument into those of its first.
 inline auto create_fold(Reduction reduction, ScalarType scalar) {

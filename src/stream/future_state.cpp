@@ -48,6 +48,9 @@ void FutureState::call_when_ready(std::function<void()> waiter) {
 
 void detail::release_future(FutureHeader* future) noexcept {
   FutureState& state = get_state(future);
+  constexpr std::size_t max_logged_bytes = std::size_t{64} << 10;  // A larger value is not worth saving twice.
+  if (state.is_linked() && !(state.is_logged && state.value.size() > max_logged_bytes))
+    state.released_futures->emplace_back(state);
   state.unlink();
   if (state.reference_count == 0) delete &state;
 }

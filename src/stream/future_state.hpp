@@ -15,6 +15,8 @@
 
 namespace reprise {
 
+class FutureReference;
+
 using FutureHook = boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 /// One node's state of a future. It is freed when neither the program nor the runtime refers to it. Only the issuing
@@ -26,6 +28,7 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
   bool is_expected = false;  ///< This node has arranged to receive the value from its owner.
   bool is_restored = false;  ///< Every node has loaded the value from a checkpoint.
   bool is_missing = false;   ///< The checkpoint lacks the value, because some node had destroyed its handle.
+  bool is_logged = false;    ///< The program has waited for the value, so a fast-forward finds it in the wait log.
   bool is_counted = false;   ///< A fragment has counted the value against the window of bytes.
 
   std::uint32_t owner = 0;  ///< The node that contributes the value of a future that is not a list.
@@ -35,6 +38,7 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
   std::uint64_t point_count = 1;
   std::uint64_t pending_point_count = 0;  ///< Local points of a list that have not returned.
   std::string value;  ///< For a list: entries (see append_entry) of the local points, keyed by stream position.
+  std::vector<FutureReference>* released_futures = nullptr;  ///< Of its Stream.
   std::vector<std::function<void()>> waiters;
   absl::InlinedVector<std::uint32_t, 2> destinations;  ///< Nodes to which the owner sends the value.
 

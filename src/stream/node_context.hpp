@@ -13,6 +13,8 @@
 #include "output/output_service.hpp"
 #include "placement/tile_map.hpp"
 #include "platform/clock.hpp"
+#include "stream/measurements.hpp"
+#include "stream/program_timer.hpp"
 
 namespace reprise {
 
@@ -47,15 +49,8 @@ struct RuntimeOptions {
   std::uint64_t initial_position = 0;  ///< First value of the stream position and the operation counter.
 };
 
-/// The migrations that have completed since the program last started. Equal on all nodes.
-struct MigrationTotals {
-  std::uint64_t count = 0;
-  std::uint64_t tile_count = 0;
-  std::uint64_t bytes = 0;
-  Duration duration{0};
-};
-
-/// This node's counters. Task counts follow the definition of `--report`, and leave out fast-forwarded launches.
+/// This node's counters. Task counts follow the definition of `--report`, and leave out fast-forwarded launches. After
+/// a recovery, those of node 0 include the totals of all nodes at the checkpoint.
 struct NodeReport {
   std::uint64_t task_position = 0;   ///< Tasks launched so far, fast-forwarded ones included. Equal on all nodes.
   std::uint64_t tasks_analyzed = 0;  ///< Among the tasks that this node runs.
@@ -63,7 +58,9 @@ struct NodeReport {
   std::uint64_t mismatch_count = 0;
   std::uint64_t boundary_digest = 0;
   MigrationTotals migrations{};
-  std::uint64_t field_bytes = 0;  ///< Of the live fields, over all nodes.
+  std::uint64_t field_bytes = 0;     ///< Of the live fields, over all nodes.
+  std::uint64_t peak_rss_bytes = 0;  ///< Of the process. Its link to the agent sets this.
+  Duration restart_time{0};          ///< How long a new process would take to get here: its set-up and fast-forward.
   bool is_fast_forwarding = false;
   bool is_finishing = false;  ///< The program has called finish().
   bool is_final = false;      ///< Sent by finish(), after all nodes have agreed on the stream.
@@ -85,6 +82,8 @@ class Supervisor {
                                  std::uint64_t /*last_request_position*/) {}
   /// The final checkpoint of a requested stop is acknowledged. Does not return.
   [[noreturn]] virtual void stop_run() = 0;
+  /// Whether the program has opened another descriptor of standard output. The runtime cannot flush its buffer.
+  virtual bool has_other_output_descriptor() { return false; }
   /// Blocks for the next context, whose checkpoint is at `position` or later. The process must have no transport and no
   /// service.
   virtual NodeContext stand_by(std::uint64_t position);
@@ -99,8 +98,11 @@ struct NodeContext {
   std::shared_ptr<Supervisor> supervisor;          ///< Optional.
   std::shared_ptr<CheckpointService> checkpoints;  ///< Optional.
   std::shared_ptr<OutputService> outputs;          ///< Required if a task declares a file.
-  bool is_follower = false;  ///< The process has no rank. At its checkpoint, it calls Supervisor::stand_by.
-  std::shared_ptr<ProgramIdentity> identity;  ///< Optional.
+  /// Set instead of `checkpoints` in a follower, which has no rank. At this checkpoint, it calls Supervisor::stand_by.
+  std::shared_ptr<ResumeReader> followed_checkpoint;
+  std::shared_ptr<ProgramTimer> program_timer;  ///< Optional.
+  Duration run_time_origin{0};                  ///< See TimeMarks.
+  std::shared_ptr<ProgramIdentity> identity;    ///< Optional.
   /// For tests; replaces the balancer. Node 0 calls it with the current map after each fragment at which no migration
   /// is in progress, and migrates to the map that it returns.
   std::function<std::optional<TileMap>(const TileMap&)> choose_tile_map{};

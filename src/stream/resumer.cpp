@@ -14,6 +14,7 @@
 namespace reprise {
 namespace {
 
+constexpr std::size_t max_loop_mark_bytes = 16384 * sizeof(double);
 constexpr const char* digest_evidence = "the digest of the calls and their arguments differs";
 
 std::span<const ValueEntry> find_values(std::span<const ValueEntry> entries, const FutureState& future) {
@@ -41,9 +42,14 @@ Resumer::Resumer(Stream& stream, MemoryLookup get_memory) : stream_(stream), get
   start_fast_forward();
 }
 
+ResumeReader* Resumer::get_reader() const {
+  const NodeContext& context = stream_.context;
+  return context.followed_checkpoint ? context.followed_checkpoint.get() : context.checkpoints.get();
+}
+
 void Resumer::start_fast_forward() {
-  if (!stream_.context.checkpoints) return;
-  if (const auto point = stream_.context.checkpoints->get_resume_point()) {
+  if (get_reader() == nullptr) return;
+  if (const auto point = get_reader()->get_resume_point()) {
     load_target(*point);
     if (loop_) previous_loop_mark_ = loop_mark_ = target_->loop;
     stream_.set_mode(StreamMode::follow);
@@ -87,6 +93,8 @@ CheckpointMetadata Resumer::create_metadata() const {
       std::ranges::copy(field.ghost_layout->get_axes(), std::back_inserter(metadata.fields.back().axes));
   }
   metadata.digest_before_request = digest_before_request_;
+  metadata.measurements = {stream_.get_statistics(), stream_.report.migrations, {}, loop_time_marks_};
+  stream_.time_marks.save_marks(metadata.measurements);
   return metadata;
 }
 
@@ -155,11 +163,27 @@ void Resumer::restore_checkpoint() {
   if (stream_.context.identity) stream_.context.identity->add_loaded_code();
   restore_futures();
   restore_fields();
+  if (is_recovery_) restore_measurements();
+  stream_.released_futures.clear();
   target_.reset();
+  has_jumped_ = false;
   stream_.set_mode(StreamMode::execute);
 
   stream_.context.checkpoints->finish_resume();
   stream_.report_progress();
+}
+
+void Resumer::restore_measurements() {
+  const SavedMeasurements& saved = target_->measurements;
+  NodeReport& report = stream_.report;
+  report.migrations = saved.migrations;
+  if (stream_.layout.node_index != 0) return;
+  report.tasks_analyzed = saved.statistics.tasks_analyzed;
+  report.tasks_replayed = saved.statistics.tasks_replayed;
+  report.mismatch_count = saved.statistics.mismatch_count;
+  // A program that has jumped over its calls of collect_times() gets their marks from the next one.
+  stream_.time_marks.restore_marks(has_jumped_ ? saved.loop_marks + saved.marks : saved.marks, saved.run_time);
+  loop_time_marks_ = has_jumped_ ? "" : saved.loop_marks;
 }
 
 void Resumer::restore_futures() {
@@ -234,7 +258,7 @@ std::string Resumer::read_wait_result(CallSite site) {
     if (size > target_->stream.log_size - log_size_)
       refuse_changed_program(
           fmt::format("the checkpoint's log has no value for the wait at {}:{}", site.file, site.line));
-    return stream_.context.checkpoints->read_log(std::exchange(log_size_, log_size_ + size), size);
+    return get_reader()->read_log(std::exchange(log_size_, log_size_ + size), size);
   };
   const auto header = parse_payload<LogHeader>(read(sizeof(LogHeader)));
   if (header.digest != stream_.get_logical_digest()) {
@@ -244,12 +268,48 @@ std::string Resumer::read_wait_result(CallSite site) {
   return header.size == 0 ? std::string() : read(header.size);
 }
 
+std::vector<double> Resumer::collect_times(const std::function<std::string()>& measure) {
+  const std::string marks = log_measurement(measure);
+  if (loop_ && !target_ && stream_.layout.node_index == 0) {
+    loop_time_marks_ += marks;
+    loop_time_marks_.erase(0, loop_time_marks_.size() - std::min(loop_time_marks_.size(), max_loop_mark_bytes));
+  }
+  return detail::decode_result<std::vector<double>>(has_jumped_ ? std::string_view() : marks);
+}
+
+Statistics Resumer::collect_statistics(const std::function<std::string()>& measure) {
+  const std::string total = log_measurement(measure);
+  return total.empty() ? Statistics{} : parse_payload<Statistics>(total);
+}
+
+std::string Resumer::log_measurement(const std::function<std::string()>& measure) {
+  if (!target_) {
+    const std::uint64_t invocation_id = stream_.context.identity ? stream_.context.identity->get_invocation_id() : 0;
+    std::string value = measure();
+    append_wait_result(std::string(view_bytes(invocation_id)) + value);
+    return value;
+  }
+  // Reprise 0.3.0 did not log measurements. The digest tells whether the next entry belongs to this call.
+  const std::uint64_t end = (target_->loop && !loop_ ? target_->loop->first_call : target_->stream).log_size;
+  if (log_size_ + sizeof(LogHeader) > end ||
+      parse_payload<LogHeader>(get_reader()->read_log(log_size_, sizeof(LogHeader))).digest !=
+          stream_.get_logical_digest())
+    return {};
+  const std::string entry = read_wait_result({});
+  const std::string_view prefix = view_bytes(target_->invocation_id);
+  return is_recovery_ && entry.starts_with(prefix) ? entry.substr(prefix.size()) : std::string();
+}
+
+bool Resumer::can_skip_iterations() const {
+  return !stream_.context.supervisor || !stream_.context.supervisor->has_other_output_descriptor();
+}
+
 bool Resumer::exchange_loop_state(detail::LoopState& state) {
   const std::uint64_t live_digest = stream_.registry.get_live_digest();
   const std::string_view counter = std::string_view(state.bytes).substr(0, state.counter_size);
   const bool is_first_call = !loop_;
   if (is_first_call) {
-    loop_ = {state.site, live_digest, get_stream_state(), std::string(counter)};
+    loop_ = {state.site, live_digest, get_stream_state(), std::string(counter), can_skip_iterations()};
     initial_loop_values_ = state.bytes;
     for (const DynamicFuture& future : state.futures)
       initial_loop_values_ += view_bytes(future.is_empty() ? 0 : future.get_header()->position + 1);
@@ -257,6 +317,7 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
       if (!is_recovery_) check_initial_values(state);
       previous_loop_mark_ = loop_mark_ = target_->loop;
       jump_to(*loop_mark_, state);
+      has_jumped_ = true;
       // The skipped iterations may have changed it.
       if (loop_mark_->float_environment) apply_float_environment(*loop_mark_->float_environment);
       return true;
@@ -265,8 +326,8 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   // A jump re-creates neither handles nor another loop's variables. Without a mark here, a resume jumps to the
   // previous one and fast-forwards from there.
   if (state.site.line != loop_->site.line || std::strcmp(state.site.file, loop_->site.file) != 0) return false;
-  if (!is_first_call && counter == loop_->first_counter) loop_->is_reentered = true;
-  if (stream_.layout.node_index != 0 || live_digest != loop_->live_digest || loop_->is_reentered) return false;
+  if (!is_first_call && counter == loop_->first_counter) loop_->is_skippable = false;
+  if (stream_.layout.node_index != 0 || live_digest != loop_->live_digest || !loop_->is_skippable) return false;
   previous_loop_mark_ = std::move(loop_mark_);
   if (stream_.context.checkpoints && !target_) {
     const std::uint64_t begin = loop_->first_call.log_size;

@@ -24,6 +24,9 @@ class Resumer {
   void start_fast_forward();
   /// Whether the program has registered loop state. A checkpoint's log then omits the values up to its loop mark.
   [[nodiscard]] bool has_loop() const { return loop_.has_value(); }
+  /// Whether a fast-forward may skip the iterations of a loop that starts here. It may not if a buffer that the runtime
+  /// cannot flush could hold the output of those iterations.
+  [[nodiscard]] bool can_skip_iterations() const;
 
   /// Positions left to skip, or the largest value if the node is not fast-forwarding.
   [[nodiscard]] std::uint64_t get_remaining_positions() const {
@@ -44,6 +47,9 @@ class Resumer {
 
   void append_wait_result(std::string_view value);
   std::string read_wait_result(CallSite site);
+  // See the calls of Runtime. `measure` returns the bytes of the result, and is not called during a fast-forward.
+  std::vector<double> collect_times(const std::function<std::string()>& measure);
+  Statistics collect_statistics(const std::function<std::string()>& measure);
   /// See Runtime::exchange_loop_state.
   bool exchange_loop_state(detail::LoopState& state);
 
@@ -58,17 +64,24 @@ class Resumer {
     std::uint64_t live_digest;
     StreamState first_call;
     std::string first_counter;
-    bool is_reentered = false;  ///< The counter has had its first value again, so it does not identify an iteration.
+    /// False unless can_skip_iterations(), and once the counter has had its first value again: it then does not
+    /// identify an iteration.
+    bool is_skippable = true;
   };
 
+  [[nodiscard]] ResumeReader* get_reader() const;
   [[nodiscard]] StreamState get_stream_state() const;
   [[noreturn]] void refuse_changed_program(std::string_view evidence, std::uint64_t offset = 0) const;
   void load_target(const ResumePoint& point);
   /// Whether a program that makes other calls than the one that saved the checkpoint can continue from it here.
   [[nodiscard]] bool can_continue_here() const;
   void check_initial_values(const detail::LoopState& state) const;
+  /// Logs and returns the result of `measure`, for the latest call. A fast-forward instead returns the logged result,
+  /// or an empty string if an earlier invocation has made the call.
+  std::string log_measurement(const std::function<std::string()>& measure);
   void restore_futures();
   void restore_fields();
+  void restore_measurements();
   void jump_to(const LoopMark& mark, detail::LoopState& state);
 
   Stream& stream_;
@@ -82,6 +95,8 @@ class Resumer {
   std::string initial_loop_values_;
   std::uint64_t log_size_ = 0;
   std::optional<Loop> loop_;
+  bool has_jumped_ = false;      ///< In this fast-forward.
+  std::string loop_time_marks_;  ///< See SavedMeasurements::loop_marks.
   std::optional<LoopMark> loop_mark_;
   /// What a checkpoint saves. A jump skips the loop's end condition, so it lands one iteration early: a resumed loop
   /// that should already have ended then misses the checkpoint's position and is refused.

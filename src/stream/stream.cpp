@@ -16,7 +16,19 @@ DiagnosticsCollector::Options get_diagnostics_options(const NodeContext& context
   return result;
 }
 
+std::vector<DynamicFuture> Stream::hold_released_futures() {
+  std::vector<DynamicFuture> handles;
+  for (const FutureReference& future : std::exchange(released_futures, {})) {
+    if (is_following()) break;
+    live_futures.push_back(*future);
+    handles.emplace_back(&*future);
+  }
+  return handles;
+}
+
 void Stream::replace_context() {
+  pause_program_timer();
+  context.followed_checkpoint.reset();
   context.checkpoints.reset();
   context.outputs.reset();
   context.transport.reset();
@@ -28,14 +40,16 @@ void Stream::replace_context() {
   }
   NodeContext next_context = context.supervisor->stand_by(position);
   next_context.identity = context.identity;
+  next_context.program_timer = context.program_timer;
   context = std::move(next_context);
   if (context.identity) context.identity->add_loaded_code();  // It notices a library that was overwritten meanwhile.
   layout = {context.options.node_index, context.options.node_count};
   tile_map = TileMap(layout.node_count);
   report = {.task_position = report.task_position};
-  earlier_statistics = last_statistics;
+  time_marks = {*context.clock, context.run_time_origin};
   next_report_time_ = {};
   diagnostics.set_options(get_diagnostics_options(context));
+  resume_program_timer();
 }
 
 }  // namespace reprise

@@ -5,7 +5,6 @@
 #include "data/launch.hpp"
 #include "diagnostics/collector.hpp"
 #include "placement/placement.hpp"
-#include "reprise/runtime.hpp"
 #include "stream/future_state.hpp"
 #include "stream/node_context.hpp"
 
@@ -50,13 +49,16 @@ struct Stream {
   TileMap tile_map;  ///< For the launches from `position` on.
   Registry registry;
   FutureRegistry live_futures;
+  /// The futures whose last handle the program has destroyed since the last call or complete fragment.
+  std::vector<FutureReference> released_futures;
   /// Position of the first unreleased launch. Each task takes one position, and so does each Call.
   std::uint64_t position;
   std::uint64_t token_digest = 0;
   NodeReport report;
   DiagnosticsCollector diagnostics;
-  Statistics last_statistics;
-  Statistics earlier_statistics;  ///< `last_statistics` at the end of the previous epoch.
+  TimeMarks time_marks{*context.clock, context.run_time_origin};
+  /// The program time at the start of a loop whose iterations a fast-forward skips.
+  std::optional<Duration> loop_start_time;
 
   [[nodiscard]] bool is_following() const { return state.local_action_mask == 0; }
   void set_mode(StreamMode mode) {
@@ -80,6 +82,7 @@ struct Stream {
   }
   /// No launch may be unreleased.
   void add_call(Call call, std::uint64_t argument) {
+    released_futures.clear();
     add_to_digest(detail::mix_hash(argument, position++ << 8 | static_cast<std::uint64_t>(call)));
   }
 
@@ -87,9 +90,13 @@ struct Stream {
     auto* future = new FutureState;
     future->position = future_position;
     future->type = type;
+    future->released_futures = &released_futures;
     live_futures.push_back(*future);
     return *future;
   }
+  /// Makes `released_futures` live for as long as the result exists. A requested or a final checkpoint saves them,
+  /// because a longer run continues from it directly after the preceding launch or call, where it still holds them.
+  [[nodiscard]] std::vector<DynamicFuture> hold_released_futures();
   /// The result of the latest call, which every node receives.
   DynamicFuture create_call_result(ElementType type) {
     FutureState& future = create_future(position - 1, type);
@@ -97,7 +104,22 @@ struct Stream {
     return DynamicFuture(&future);
   }
 
-  void report_progress() const {
+  // See ProgramTimer.
+  void pause_program_timer() const {
+    if (context.program_timer) context.program_timer->pause();
+  }
+  void resume_program_timer() const {
+    if (context.program_timer) context.program_timer->resume();
+  }
+
+  /// Of this node.
+  [[nodiscard]] Statistics get_statistics() const {
+    return {report.tasks_analyzed + report.tasks_replayed, report.tasks_analyzed, report.tasks_replayed,
+            report.mismatch_count};
+  }
+  void report_progress() {
+    if (context.program_timer)
+      report.restart_time = loop_start_time.value_or(context.program_timer->get_program_time());
     if (context.supervisor) context.supervisor->report_progress(report);
   }
   [[nodiscard]] bool is_report_due(Duration now) const { return now >= next_report_time_; }
@@ -122,6 +144,7 @@ struct Stream {
     diagnostics.save_final_state(RunState::finished);
     report.is_final = true;
     report_progress();
+    resume_program_timer();
   }
 
  private:

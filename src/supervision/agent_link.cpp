@@ -5,14 +5,14 @@
 #include "execution/running_task.hpp"
 #include "network/transport_factory.hpp"
 #include "output/cluster_outputs.hpp"
-#include "supervision/follower_service.hpp"
+#include "supervision/followed_checkpoint.hpp"
 
 namespace reprise {
 namespace {
 
 NodeContext create_worker_context(Platform& platform, const ProgramConfig& config,
                                   const std::shared_ptr<AgentLink>& link);
-/// The result has no `checkpoints` if the checkpoint has been deleted.
+/// The result has no `followed_checkpoint` if the checkpoint has been deleted.
 NodeContext create_follower_context(Platform& platform, const ProgramConfig& config,
                                     const std::shared_ptr<AgentLink>& link);
 
@@ -33,10 +33,11 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
     for (;; config = link_->wait_for_config()) {
       NodeContext context =
           (config.is_follower ? create_follower_context : create_worker_context)(platform_, config, link_);
-      if (context.checkpoints) return context;
+      if (context.checkpoints || context.followed_checkpoint) return context;
       link_->send_message(StandbyReady{position, 0, false});
     }
   }
+  bool has_other_output_descriptor() override { return link_->has_other_output_descriptor(); }
   void report_progress(const NodeReport& report) override {
     if (epoch_ != 0) link_->send_message(report);
   }
@@ -162,6 +163,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   context.options = config.options;
   context.clock = &platform.get_clock();
   context.transport = transport;
+  context.run_time_origin = config.run_time_origin;
   context.supervisor = supervisor;
   context.outputs = outputs;
   context.checkpoints = storage;
@@ -190,8 +192,7 @@ NodeContext create_follower_context(Platform& platform, const ProgramConfig& con
   context.options = config.options;
   context.clock = &platform.get_clock();
   context.supervisor = std::make_shared<LinkSupervisor>(platform, link, config);
-  context.checkpoints = open_followed_checkpoint(platform, config);
-  context.is_follower = true;
+  context.followed_checkpoint = open_followed_checkpoint(platform, config);
   return context;
 }
 

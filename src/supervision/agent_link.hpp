@@ -34,6 +34,8 @@ struct ProgramConfig {
   std::uint64_t epoch_token = 0;  ///< Random, and equal on the nodes of the epoch.
   std::string resume_record;      ///< From encode_commit_record(), or empty.
   Duration checkpoint_interval{0};
+  Duration start_time{0};       ///< Of the process, on its machine's clock. Set only in its first ProgramConfig.
+  Duration run_time_origin{0};  ///< See TimeMarks.
   Duration peer_timeout = std::chrono::seconds(5);
   std::string output_mark_prefix;   ///< Random text that identifies a mark within standard output.
   std::uint64_t invocation_id = 0;  ///< See ProgramIdentity::Options.
@@ -91,7 +93,8 @@ struct RestoreTime {
 struct SnapshotEnd {
   bool is_ended = true;
 };
-/// The task that has run longest, if that is unusually long. An empty description withdraws the previous one.
+/// The task that has run longest, if that is unusually long, or code outside tasks that delays a stop. An empty
+/// description withdraws the previous one.
 struct LongTask {
   std::string description;
   bool is_blocking_stop = false;  ///< The requested stop has waited too long for it.
@@ -103,6 +106,10 @@ struct CheckpointMismatch {
   std::uint64_t position = 0;               ///< No checkpoint after this stream position matches.
   std::uint64_t last_request_position = 0;  ///< The program makes no request_checkpoint() from here to `position`.
 };
+/// A file of the program's loaded code may be overwritten, so the program ends itself with SIGKILL.
+struct CodeChange {
+  std::string path;
+};
 /// The program waits for a ProgramConfig, whose checkpoint must not be before stream `position`.
 struct StandbyReady {
   std::uint64_t position = 0;
@@ -111,7 +118,7 @@ struct StandbyReady {
 };
 using ProgramMessage =
     std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
-                 RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost>;
+                 RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost, CodeChange>;
 
 class AgentLink {
  public:
@@ -126,6 +133,8 @@ class AgentLink {
   virtual ProgramConfig wait_for_config() = 0;
   /// Calls `handle_command` on another thread for each command up to the next ProgramConfig.
   virtual void deliver_commands(std::function<void(const ProgramCommand&)> handle_command) = 0;
+  /// See Supervisor::has_other_output_descriptor.
+  virtual bool has_other_output_descriptor() { return false; }
   /// Receives each context that has a rank. The simulator adds its checks here.
   virtual void adapt_context(NodeContext& /*context*/) {}
 };

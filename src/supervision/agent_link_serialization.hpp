@@ -13,7 +13,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worke
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationTotals, count, tile_count, bytes, duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, migrations, tasks_analyzed, tasks_replayed,
                                    mismatch_count, boundary_digest, is_fast_forwarding, is_final, is_finishing,
-                                   field_bytes)
+                                   field_bytes, restart_time, peak_rss_bytes)
 
 // A launcher encodes every node's address for every agent, and a string costs far less than an object.
 inline void to_json(nlohmann::json& document, const Address& address) { document = format_address(address); }
@@ -27,11 +27,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch
                                    staging_directory, output_location, epoch_token, resume_record, checkpoint_interval,
                                    peer_timeout, output_mark_prefix, invocation_id, is_changed_program_accepted,
                                    is_math_portable, pin_directory, kept_checkpoint_count, can_reject_checkpoint,
-                                   is_checkpoint_interval_adaptive, is_follower, history_id)
+                                   is_checkpoint_interval_adaptive, is_follower, history_id, start_time,
+                                   run_time_origin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time, delay)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeChange, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointMismatch, message, position, last_request_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, message, activity)

@@ -2,11 +2,15 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 
+#include <algorithm>
 #include <atomic>
 #include <bit>
 #include <csignal>
 #include <cstdio>
+#include <filesystem>
 #include <iostream>
 #include <mutex>
 #include <thread>
@@ -23,32 +27,73 @@ namespace {
 
 std::atomic<bool> is_stop_requested = false;
 
-/// Reports a task that has run for 5 times `stall_interval`, and one that delays a stop for 10 times that.
-[[noreturn]] void watch_tasks(const std::shared_ptr<AgentLink>& link, Duration stall_interval) {
+/// Reports a task that has run for 5 times `stall_interval`, and a task or the program's own code if it delays a stop
+/// for 10 times that.
+[[noreturn]] void watch_tasks(const std::shared_ptr<AgentLink>& link, const std::shared_ptr<ProgramTimer>& timer,
+                              Duration stall_interval) {
   Clock& clock = get_system_clock();
+  const Duration stop_timeout = 10 * stall_interval;
   LongTask reported_task;
+  Duration stop_program_time = timer->get_program_time();
   for (Duration stop_time = clock.get_time();;) {
     clock.sleep_for(stall_interval / 2);
     const Duration now = clock.get_time();
-    if (!is_stop_requested) stop_time = now;
+    if (!is_stop_requested) {
+      stop_time = now;
+      stop_program_time = timer->get_program_time();
+    }
     LongTask task;
     if (const auto sample = sample_longest_task(now); sample && sample->duration >= 5 * stall_interval) {
       // The message changes, and so is logged again, each time that the duration has doubled.
       const std::chrono::duration<double> duration =
           5 * stall_interval * std::bit_floor<std::uint64_t>(sample->duration / (5 * stall_interval));
       task = {fmt::format("{} has not returned after {:g} s", sample->description, duration.count()),
-              std::min(sample->duration, now - stop_time) >= 10 * stall_interval};
+              std::min(sample->duration, now - stop_time) >= stop_timeout};
+    }
+    if (timer->get_program_time() - stop_program_time >= stop_timeout) {
+      if (task.description.empty())
+        task.description =
+            fmt::format("the program has computed for {:g} s without reaching a call at which a checkpoint can start",
+                        std::chrono::duration<double>(stop_timeout).count());
+      task.is_blocking_stop = true;
     }
     if (std::exchange(reported_task, task) != task) link->send_message(task);
   }
 }
 
+ProgramMessage add_peak_rss(NodeReport report) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  report.peak_rss_bytes = static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
+  return report;
+}
+
+/// The program's descriptors of the standard output that the agent reads.
+std::vector<int> list_output_descriptors() {
+  const auto get_file_id = [](int descriptor) {
+    struct stat status {};
+    fstat(descriptor, &status);
+    return std::pair(status.st_dev, status.st_ino);
+  };
+  const int runtime_descriptor = program_descriptors[output_stream];
+  const auto output_id = get_file_id(runtime_descriptor);
+  std::vector<int> descriptors;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    const int descriptor = std::stoi(entry.path().filename());
+    if (descriptor != runtime_descriptor && get_file_id(descriptor) == output_id) descriptors.push_back(descriptor);
+  }
+  return descriptors;
+}
+
 std::shared_ptr<ProgramIdentity> create_identity(const ProgramConfig& config, const std::shared_ptr<AgentLink>& link) {
+  const CodeWatchHandlers handlers{.on_conflict =
+                                       [link](const std::string& message) {
+                                         link->send_message(ProgramFailure{message});
+                                         std::_Exit(1);
+                                       },
+                                   .on_overwrite = [link](const Path& path) { link->send_message(CodeChange{path}); }};
   auto identity = watch_process_identity({config.invocation_id, config.is_changed_program_accepted},
-                                         config.pin_directory, [link](const std::string& message) {
-                                           link->send_message(ProgramFailure{message});
-                                           std::_Exit(1);
-                                         });
+                                         config.pin_directory, handlers);
   set_input_file_receiver(identity);
   return identity;
 }
@@ -56,7 +101,8 @@ std::shared_ptr<ProgramIdentity> create_identity(const ProgramConfig& config, co
 class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_this<ProcessAgentLink> {
  public:
   void send_message(const ProgramMessage& message) override {
-    const std::string line = serialize_line(message);
+    const auto* report = std::get_if<NodeReport>(&message);
+    const std::string line = report != nullptr ? serialize_line(add_peak_rss(*report)) : serialize_line(message);
     const std::scoped_lock lock(mutex_);
     write_all(program_descriptors[link_stream], line);
   }
@@ -68,6 +114,8 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
   }
 
   [[noreturn]] void exit_program() override {
+    // A fast-forward fills the buffers again, and the resumed run prints them where this one would have.
+    for (const int descriptor : list_output_descriptors()) close(descriptor);
     std::fflush(nullptr);
     std::_Exit(0);
   }
@@ -75,6 +123,7 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
   ProgramConfig wait_for_config() override {
     if (!command_thread_) read_commands([](const ProgramCommand&) {});
     command_thread_.reset();
+    if (!timer_) timer_ = std::make_shared<ProgramTimer>(get_system_clock(), config_.start_time);
     return config_;
   }
 
@@ -82,11 +131,17 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
     if (!std::exchange(is_watching_tasks_, true)) {
       const Duration interval =
           std::max<Duration>(config_.options.stall_report_interval, std::chrono::milliseconds(100));
-      std::thread(watch_tasks, shared_from_this(), interval).detach();
+      std::thread(watch_tasks, shared_from_this(), timer_, interval).detach();
     }
     is_stop_requested = false;
     command_thread_ = get_system_platform().start_thread([this, handle_command] { read_commands(handle_command); });
   }
+
+  bool has_other_output_descriptor() override {
+    return std::ranges::any_of(list_output_descriptors(), [](int descriptor) { return descriptor > STDERR_FILENO; });
+  }
+
+  [[nodiscard]] const std::shared_ptr<ProgramTimer>& get_timer() const { return timer_; }
 
  private:
   /// Returns after a ProgramConfig.
@@ -106,6 +161,7 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
 
   ProgramConfig config_;
   LineReader reader_{program_descriptors[link_stream]};
+  std::shared_ptr<ProgramTimer> timer_;
   std::mutex mutex_;
   std::unique_ptr<Thread> command_thread_;
   bool is_watching_tasks_ = false;
@@ -123,8 +179,11 @@ NodeContext join_run() {
   const auto link = std::make_shared<ProcessAgentLink>();
   const ProgramConfig config = link->wait_for_config();
   auto identity = create_identity(config, link);
+  link->get_timer()->pause();  // A follower may have to wait for another checkpoint.
   NodeContext context = create_supervised_context(get_system_platform(), config, link);
   context.identity = std::move(identity);
+  context.program_timer = link->get_timer();
+  context.program_timer->resume();
   return context;
 }
 

@@ -5,6 +5,7 @@
 //   request-end requests one after the last step
 //   summary     prints a checksum at the end
 //   loop-state  registers its loop state
+//   futures     holds futures that only the next step reads, and destroys them after the last step
 //   large       reads 1 MiB in every step
 //   fail        prints a message and returns 1 after step 15, while the file "fail" exists
 #include <array>
@@ -23,6 +24,8 @@ void add_one(reprise::ReadWrite<double> depth, reprise::Write<std::array<std::in
   for (std::size_t index = 0; index < labels.size(); ++index)
     labels[index] = {static_cast<std::int32_t>(point.value), static_cast<std::int32_t>(index)};
 }
+
+double get_first_value(reprise::Read<double> depth) { return depth[0]; }
 
 void number_cells(reprise::WriteGrid<std::int32_t> cells) {
   for (auto y = cells.get_begin(1); y < cells.get_end(1); ++y) {
@@ -44,10 +47,19 @@ int main(int argument_count, char** arguments) {
   runtime.launch_index<history::number_cells>(4,
                                               runtime.create_field<std::int32_t>("grid", grid)[grid.get_interiors()]);
   runtime.read(depth[tiles.get_whole()]);
+  reprise::FutureList<double> values;
+  reprise::Future<double> sum;
   for (int step = 1; step <= step_count; ++step) {
     if (options.contains("loop-state")) runtime.register_loop_state(step);
     runtime.launch_index<history::add_one>(4, depth[tiles], labels[tiles], reprise::point_index);
     std::printf("%g\n", runtime.read(depth[tiles.get_whole()])[0]);
+    if (options.contains("futures")) {
+      if (step > 1 && (runtime.wait(sum) != 4 * (step - 1) || runtime.wait(runtime.gather(values)).at(3) != step - 1))
+        return 2;
+      values = runtime.launch_index<history::get_first_value>(4, depth[tiles]);
+      sum = runtime.reduce(reprise::Reduction::sum, values);
+      values = runtime.launch_index<history::get_first_value>(4, depth[tiles]);
+    }
     if (step == 15 && options.contains("fail") && std::filesystem::exists("fail")) {
       std::puts("failed");
       return 1;
@@ -55,6 +67,8 @@ int main(int argument_count, char** arguments) {
     if (step % 10 != 0 || !options.contains("request")) continue;
     step == 20 ? runtime.request_checkpoint("spin-up") : runtime.request_checkpoint();
   }
+  values = {};
+  sum = {};
   if (options.contains("request-end")) runtime.request_checkpoint();
   if (options.contains("summary")) std::printf("checksum %lu\n", runtime.compute_checksum());
 }

@@ -67,6 +67,16 @@ TEST_P(HistoryTest, LongerRunContinuesFromTheFinalCheckpointIfItMatches) {
   EXPECT_THAT(read_depth("final"), ElementsAre(12, 12));
 }
 
+TEST_P(HistoryTest, LongerRunReadsFuturesThatTheShorterOneDestroyedBeforeItsRequest) {
+  expect_output_from(1, {}, {"5", "futures", "request-end", "summary"});
+  expect_output_from(6, {"--resume"}, {"9", "futures", "request-end", "summary"});
+}
+
+TEST_P(HistoryTest, LongerRunReadsFuturesThatTheShorterOneDestroyedBeforeItsEnd) {
+  expect_output_from(1, {}, {"5", "futures"});
+  expect_output_from(6, {"--resume"}, {"9", "futures"});
+}
+
 TEST_P(HistoryTest, LongerRunTakesThePrecedingCheckpointAndSaysSo) {
   expect_output_from(1, {}, {"15", "request", "summary"});
   EXPECT_THAT(list_names(), ElementsAre("final", "task-44"));

@@ -1,14 +1,14 @@
-// standby_program DIRECTORY STEP_COUNT [MODE]: a program that shows how it was recovered. Each start appends a byte to
-// DIRECTORY/starts. Each step reads its argument from the open file DIRECTORY/input, and uses a temporary subset and
-// field. MODE is "loop-state", "thread", "shared-mapping", "temporary-file", or "scratch", whose arguments change if
-// DIRECTORY/scratch appears.
+// standby_program DIRECTORY STEP_COUNT [MODE]: a program for recoveries from standbys. Each step reads its argument
+// from the open file DIRECTORY/input, and uses a temporary subset and field. The arguments of a process change when it
+// receives SIGUSR1. MODE is "loop-state", "slow-set-up", "slow-steps", "thread", "shared-mapping" or "temporary-file".
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <filesystem>
-#include <fstream>
 #include <reprise/reprise.hpp>
 #include <thread>
 
@@ -16,6 +16,7 @@ namespace {
 
 using Word = std::uint64_t;
 constexpr std::size_t tile_count = 8;
+std::atomic<bool> is_diverging = false;
 
 Word mix_tiles(reprise::Write<Word> output, reprise::Read<Word> neighbour, Word previous_sum, Word salt) {
   usleep(500);
@@ -30,12 +31,12 @@ int main(int argument_count, char** arguments) {
   const std::filesystem::path directory = arguments[1];
   const int step_count = std::stoi(arguments[2]);
   const std::string mode = argument_count > 3 ? arguments[3] : "";
-  std::ofstream(directory / "starts", std::ios::app) << '.';
-  const bool had_scratch_file = exists(directory / "scratch");
+  std::signal(SIGUSR1, [](int) { is_diverging = true; });
   const int input = open((directory / "input").c_str(), O_RDONLY);
   if (mode == "shared-mapping" && mmap(nullptr, 1, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0) == MAP_FAILED)
     return 1;
   if (mode == "temporary-file" && std::tmpfile() == nullptr) return 1;
+  if (mode == "slow-set-up") std::this_thread::sleep_for(std::chrono::milliseconds(5100));
   if (mode == "thread") std::thread([] { pause(); }).detach();
 
   reprise::Runtime runtime;
@@ -45,8 +46,9 @@ int main(int argument_count, char** arguments) {
   auto sum = runtime.launch<mix_tiles>(current[tiles[0]], next[tiles[0]], Word{0}, Word{1});
   for (int step = 0; step < step_count; ++step) {
     if (mode == "loop-state") runtime.register_loop_state(step, current, next, sum);
-    Word salt = mode == "scratch" && exists(directory / "scratch") != had_scratch_file ? 1U << 8 : 0;
+    Word salt = is_diverging ? 1U << 8 : 0;
     if (mode != "loop-state" && read(input, &salt, 1) != 1) return 3;
+    if (mode == "slow-steps") usleep(10000);
     std::vector<reprise::Future<Word>> values;
     for (std::size_t tile = 0; tile < tile_count; ++tile)
       values.push_back(

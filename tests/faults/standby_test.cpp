@@ -1,10 +1,13 @@
 // Recoveries and handovers that do not start the program again.
 #include <gmock/gmock.h>
 
+#include "cluster/follower_schedule.hpp"
 #include "faults/fault_run.hpp"
 
 namespace reprise::testing {
 namespace {
+
+using namespace std::chrono_literals;
 
 constexpr const char* standby_program = REPRISE_BINARY_DIRECTORY "/test-bin/standby_program";
 constexpr int node_count = 3;
@@ -46,13 +49,28 @@ class StandbyRun {
     wait_for_epoch(node_count);
     wait_for_checkpoints();
   }
-  /// The children of the agent of the worker `node`.
-  [[nodiscard]] std::vector<pid_t> list_processes(int node) const {
-    return list_children(read_process_state(get_pid(node)).parent);
+  /// Returns 0 unless the worker `node` has a follower that has created its Runtime, and so a second thread.
+  [[nodiscard]] pid_t find_follower(int node) const {
+    for (const pid_t pid : list_children(read_process_state(get_pid(node)).parent)) {
+      std::error_code error;
+      const std::filesystem::directory_iterator threads("/proc/" + std::to_string(pid) + "/task", error);
+      if (pid != get_pid(node) && read_command_line(pid).starts_with(standby_program) &&
+          std::ranges::distance(threads, std::filesystem::directory_iterator()) > 1)
+        return pid;
+    }
+    return 0;
+  }
+  [[nodiscard]] pid_t wait_for_follower(int node) const {
+    pid_t pid = 0;
+    EXPECT_TRUE(wait_until([&] { return (pid = find_follower(node)) != 0; }));
+    return pid;
+  }
+  void expect_promotion(int node) {
+    const pid_t follower = wait_for_follower(node);
+    kill_program(node);
+    EXPECT_EQ(get_pid(node), follower);
   }
   [[nodiscard]] pid_t get_pid(int node) const { return status_.at("nodes").at(node).at("pid"); }
-  [[nodiscard]] std::size_t get_start_count() const { return read_file(directory_ / "starts").size(); }
-  [[nodiscard]] const TemporaryDirectory& get_directory() const { return directory_; }
 
   /// Checks the output, and returns the recoveries.
   Json stop() {
@@ -92,11 +110,7 @@ class Standby : public ::testing::TestWithParam<StandbyCase> {};
 
 TEST_P(Standby, TakesOverAtEachFailure) {
   StandbyRun run(GetParam().mode, concatenate(GetParam().options, {"--standby", "follower"}));
-  for (const int node : {1, 0}) {
-    const std::vector<pid_t> pids = run.list_processes(node);
-    run.kill_program(node);
-    EXPECT_THAT(pids, ::testing::Contains(run.get_pid(node)));
-  }
+  for (const int node : {1, 0}) run.expect_promotion(node);
   EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
 }
 
@@ -108,9 +122,7 @@ TEST_P(Standby, OfAReturningNodeJoinsWhileTheWorkersKeepTheirProcesses) {
   run.wait_for_epoch(node_count);
   run.wait_for_checkpoints();
   EXPECT_EQ(run.get_pid(1), pid);
-  const std::vector<pid_t> pids = run.list_processes(0);
-  run.kill_program(0);
-  EXPECT_THAT(pids, ::testing::Contains(run.get_pid(0)));
+  run.expect_promotion(0);
   EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
 }
 
@@ -124,15 +136,49 @@ INSTANTIATE_TEST_SUITE_P(Follower, Standby,
                                                "Workers", "", {"--workers", "3", "--checkpoint-interval", "0.1"}}),
                          [](const auto& information) { return information.param.name; });
 
-TEST(DivergingStandby, IsReplacedByANewProcess) {
-  StandbyRun run("scratch", concatenate(frequent_checkpoints, {"--standby", "follower"}));
-  for (int node = 0; node < node_count; ++node) {
-    send_signal(run.get_pid(node), SIGSTOP);
-    wait_until([&] { return read_process_state(run.get_pid(node)).state == 'T'; });
-  }
-  write_file(run.get_directory() / "scratch", "");
+TEST(AutomaticFollower, IsNotStartedWhileARestartIsFast) {
+  StandbyRun run("", frequent_checkpoints);
   run.kill_program(1);
-  EXPECT_GE(run.get_start_count(), 2 * node_count);
+  for (int node = 0; node < node_count; ++node) EXPECT_EQ(run.find_follower(node), 0);
+  EXPECT_THAT(run.stop(), HasRecoveryCount(1U));
+}
+
+TEST(AutomaticFollower, IsStartedAndReplacedAfterASlowSetUp) {
+  StandbyRun run("slow-set-up", frequent_checkpoints);
+  for (const int node : {1, 0}) run.expect_promotion(node);
+  EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
+}
+
+TEST(AutomaticFollower, IsStartedOnceTheFastForwardIsSlow) {
+  StandbyRun run("slow-steps", frequent_checkpoints);
+  run.expect_promotion(1);
+  EXPECT_THAT(run.stop(), HasRecoveryCount(1U));
+}
+
+/// The run times, in seconds, at which the followers get a target if there is a checkpoint in every second.
+std::vector<int> list_target_times(Duration set_up_time, Duration issue_time_per_second, int second_count) {
+  cluster::FollowerSchedule schedule;
+  std::vector<int> times;
+  for (int second = 1; second <= second_count; ++second) {
+    if (schedule.take_target(set_up_time + second * issue_time_per_second, second * 1s)) times.push_back(second);
+  }
+  return times;
+}
+
+TEST(FollowerSchedule, WeighsTheRestartTimeAgainstTheRunTime) {
+  using ::testing::ElementsAre;
+  EXPECT_THAT(list_target_times(900ms, 0ms, 10000), ElementsAre());
+  EXPECT_THAT(list_target_times(3s, 1ms, 100), ElementsAre());
+  EXPECT_THAT(list_target_times(3s, 0ms, 10000), ElementsAre(300));
+  EXPECT_THAT(list_target_times(20s, 0ms, 10000), ElementsAre(1));
+  EXPECT_THAT(list_target_times(0s, 25ms, 250), ElementsAre(200, 220, 240));
+}
+
+TEST(DivergingStandby, IsReplacedByANewProcess) {
+  // With loop state, a follower repeats an iteration after its promotion.
+  StandbyRun run("loop-state", concatenate(frequent_checkpoints, {"--standby", "follower"}));
+  for (int node = 0; node < node_count; ++node) send_signal(run.wait_for_follower(node), SIGUSR1);
+  run.kill_program(1);
   EXPECT_THAT(run.stop().dump(), ::testing::HasSubstr("the standby process has failed"));
 }
 

@@ -1,9 +1,12 @@
 // One run is one program: its code, its math library, its input files and the initial values of its loop.
 #include <gmock/gmock.h>
 
+#include <barrier>
 #include <list>
+#include <thread>
 
 #include "cluster/run_observer.hpp"
+#include "identity/pinned_code.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -177,6 +180,31 @@ TEST_F(IdentityTest, RecoveryWithDefaultOptionsRunsTheOriginalCode) {
     for (const std::string& name : code_files) rebuild_file(name);
     kill(program, SIGKILL);
   }));
+}
+
+TEST_F(IdentityTest, RecoveryNamesALibraryThatWasOpenedForWriting) {
+  const CommandResult result = run_with_interference([&](pid_t program) {
+    run_in_directory({"touch", "liblibrary.so"});
+    EXPECT_TRUE(wait_until([&] { return !is_alive(program); }));
+  });
+  expect_original_result(result);
+  EXPECT_THAT(result.standard_error, HasSubstr("liblibrary.so was opened for writing"));
+}
+
+TEST(PinnedCode, ToleratesConcurrentPinsOfAPathWithADot) {
+  const TemporaryDirectory directory;
+  constexpr int thread_count = 8;
+  std::barrier start(thread_count);
+  std::vector<std::jthread> threads(thread_count);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (int round = 0; round < 200; ++round) {
+        start.arrive_and_wait();
+        pin_alias(directory / std::to_string(round), "/model/./program", "/build/program");
+        EXPECT_TRUE(is_symlink(directory / std::to_string(round) / "model/program"));
+      }
+    });
+  }
 }
 
 TEST_F(IdentityTest, LibraryThatIsOverwrittenInPlaceDoesNotChangeTheResult) {

@@ -36,6 +36,8 @@ int main(int /*argument_count*/, char** arguments) {
     if (scenario == "future") runtime.launch<add_last_value>(last, runtime.launch<copy_tile>(first));
     if (scenario == "unused_future") runtime.launch<copy_tile>(first);
     if (scenario == "gather") runtime.launch<add_last_value>(last, gather_tiles());
+    if (scenario == "awaited_gather") total += runtime.wait(gather_tiles()).back();
+    if (scenario == "wait_log") total += runtime.wait(runtime.launch<copy_tile>(first)).back();
     if (scenario == "reduction") runtime.launch_at<increment_tile>(Placement{3, 4}, first);
     if (scenario == "index_reduction") runtime.launch_index<increment_tile>(tile_count, whole);
     if (scenario == "temporary") {

@@ -321,6 +321,7 @@ TEST(Checkpoint, RefusesEveryUseOfAFutureThatItLacks) {
       const Ring ring(node, 4);
       Future<double> sum = ring.issue_sum();
       if (!use) sum.reset();
+      node.runtime.mark_time();  // A checkpoint saves the futures that were live at the call before it.
       node.runtime.request_checkpoint();
       if (use) use(node.runtime, ring.fields[0][ring.tiles[0]], sum);
     };

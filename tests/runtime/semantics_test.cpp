@@ -280,6 +280,36 @@ TEST_P(Semantics, StatisticsCountEachTaskOnce) {
   });
 }
 
+class ShiftedClock final : public Clock {
+ public:
+  explicit ShiftedClock(Duration offset) : offset_(offset) {}
+  Duration get_time() override { return get_system_clock().get_time() + offset_; }
+  void sleep_for(Duration duration) override { get_system_clock().sleep_for(duration); }
+
+ private:
+  Duration offset_;
+};
+
+void sleep_on_last_point(PointIndex point) {
+  if (point.value == 2) get_system_clock().sleep_for(std::chrono::seconds(1));
+}
+
+TEST(TimeMarks, IncludeTheSlowestNodeWhateverTheOriginsOfTheClocks) {
+  std::array clocks{ShiftedClock(std::chrono::hours(1)), ShiftedClock(std::chrono::hours(2)), ShiftedClock({})};
+  ClusterConfig config = create_config(3);
+  config.configure_node = [&](NodeContext& context) { context.clock = &clocks[context.options.node_index]; };
+  run_cluster(config, [](Node& node) {
+    node.runtime.collect_times();
+    node.runtime.mark_time();
+    node.runtime.launch_index<sleep_on_last_point>(3, point_index);
+    node.runtime.mark_time();
+    const std::vector<double> times = node.runtime.collect_times();
+    ASSERT_EQ(times.size(), 2U);
+    EXPECT_GE(times[1] - times[0], 0.5);
+    EXPECT_LE(times[1] - times[0], 200);
+  });
+}
+
 TEST_P(Semantics, ValuesLargerThanAFrameAreTransferred) {
   run_program([](Node& node) {
     Runtime& runtime = node.runtime;

@@ -258,7 +258,9 @@ std::unique_ptr<Program> start_system_program(ChildProcess::Options options, con
       std::make_unique<ChildProcess>(std::move(options)), std::move(agent_ends),
       ProgramSettings{std::move(wake), std::move(log_path), config.output_mark_prefix, std::move(guard)},
       std::move(start_notifier));
-  program->send_config(config);
+  ProgramConfig first_config = config;
+  first_config.start_time = get_system_clock().get_time();
+  program->send_config(first_config);
   return program;
 }
 

@@ -1,4 +1,4 @@
-#include "supervision/follower_service.hpp"
+#include "supervision/followed_checkpoint.hpp"
 
 #include "checkpoint/checkpoint_reader.hpp"
 #include "reprise/error.hpp"
@@ -6,11 +6,11 @@
 namespace reprise {
 namespace {
 
-[[noreturn]] void throw_read_only() { throw std::logic_error("a follower only reads the wait log"); }
-
 class FailingObserver final : public StorageObserver {
  public:
-  void commit_checkpoint(const CommitRecord& /*record*/) override { throw_read_only(); }
+  void commit_checkpoint(const CommitRecord& /*record*/) override {
+    throw std::logic_error("a follower cannot commit a checkpoint");
+  }
   void report_storage_status(const std::string& message) override { throw Error(message); }
 };
 
@@ -26,10 +26,10 @@ StorageClientOptions create_options(const ProgramConfig& config) {
   return options;
 }
 
-class FollowerService final : public CheckpointService {
+class FollowedCheckpoint final : public ResumeReader {
  public:
   // Later checkpoints keep the full blocks of the log. The rest is read at once, before it is deleted.
-  FollowerService(Platform& platform, const ProgramConfig& config)
+  FollowedCheckpoint(Platform& platform, const ProgramConfig& config)
       : options_(create_options(config)),
         reader_(platform, options_),
         metadata_(reader_.read_metadata()),
@@ -45,17 +45,6 @@ class FollowerService final : public CheckpointService {
     return bytes;
   }
 
-  Request poll_request() override { throw_read_only(); }
-  void begin_checkpoint(CheckpointId /*id*/) override { throw_read_only(); }
-  void save_tile(TileKey /*key*/, std::string_view /*bytes*/) override { throw_read_only(); }
-  void finish_checkpoint(std::string /*metadata*/) override { throw_read_only(); }
-  std::uint64_t get_acknowledged_position() override { throw_read_only(); }
-  void append_log(std::string_view /*bytes*/) override { throw_read_only(); }
-  void load_tiles(std::span<const TileKey> /*keys*/, const TileDestination& /*get_destination*/) override {
-    throw_read_only();
-  }
-  void finish_resume() override { throw_read_only(); }
-
  private:
   const StorageClientOptions options_;
   storage::CheckpointReader reader_;
@@ -66,9 +55,9 @@ class FollowerService final : public CheckpointService {
 
 }  // namespace
 
-std::shared_ptr<CheckpointService> open_followed_checkpoint(Platform& platform, const ProgramConfig& config) {
+std::shared_ptr<ResumeReader> open_followed_checkpoint(Platform& platform, const ProgramConfig& config) {
   try {
-    return std::make_shared<FollowerService>(platform, config);
+    return std::make_shared<FollowedCheckpoint>(platform, config);
   } catch (const Error&) {
     return nullptr;
   }
