@@ -53,8 +53,10 @@ struct ViewShape {
   Coordinates padded_begin{0, 0, 0};
   Coordinates padded_end{1, 1, 1};
   std::uint32_t axis_count = 1;
-  bool has_ghost_cells = true;     ///< If not, the task must access only the owned cells.
-  bool keeps_ghost_cells = false;  ///< The grid has Stencil::local.
+  bool has_ghost_cells = true;       ///< If not, the task must access only the owned cells.
+  bool keeps_ghost_cells = false;    ///< The grid has Stencil::local.
+  bool is_star = false;              ///< The grid has Stencil::star.
+  std::uint8_t split_axis_mask = 0;  ///< Bit `i` is set if axis `i` of the grid has several tiles.
 
   /// The distance in elements between neighbours along `axis`.
   [[nodiscard]] std::int64_t get_stride(std::size_t axis) const {

@@ -101,10 +101,12 @@ ViewShape GhostLayout::get_shape(std::uint32_t tile) const {
     return shape;
   }
   shape.keeps_ghost_cells = keeps_ghost_cells();
+  shape.is_star = stencil_ == Stencil::star;
   shape.axis_count = static_cast<std::uint32_t>(axis_count_);
   for (std::size_t axis = 0, rest = tile; axis < axis_count_; rest /= axes_[axis++].tile_count) {
     const std::size_t coordinate = rest % axes_[axis].tile_count;
     const auto ghost_width = static_cast<std::int64_t>(axes_[axis].ghost_width);
+    if (axes_[axis].tile_count > 1) shape.split_axis_mask |= 1U << axis;
     shape.begin[axis] = cuts_[axis][coordinate];
     shape.end[axis] = cuts_[axis][coordinate + 1];
     shape.padded_begin[axis] = shape.begin[axis] - ghost_width;

@@ -17,6 +17,7 @@
 
 #include "data/names.hpp"
 #include "diagnostics/declaration_check.hpp"
+#include "diagnostics/grid_check.hpp"
 #include "platform/descriptor.hpp"
 #include "reprise/error.hpp"
 
@@ -106,11 +107,6 @@ void install_fault_handler() {
   sigaction(SIGSEGV, &action, &previous_action);
 }
 
-std::span<std::byte> get_view_bytes(const TaskContext& context, std::size_t index) {
-  const DynamicView& view = context.views[index];
-  return {static_cast<std::byte*>(view.data), view.size * context.access_types[index].element.size};
-}
-
 bool is_read_only(const TaskContext& context, std::size_t index) {
   return context.access_types[index].privilege == Privilege::read;
 }
@@ -197,9 +193,11 @@ void invoke_checked(const TaskType& task, const TaskContext& context) {
   static thread_local struct CachedChecker : ViewChecker {
     ~CachedChecker() { is_destroyed = true; }
   } checker;
-  invoke_with_checked_declarations(task, context, [&](const TaskContext& call) {
+  const auto invoke = [&](const TaskContext& call) {
     is_destroyed ? ViewChecker().invoke(task, call) : checker.invoke(task, call);
-  });
+  };
+  check_grid_accesses(context, invoke);
+  invoke_with_checked_declarations(task, context, invoke);
 }
 
 }  // namespace reprise

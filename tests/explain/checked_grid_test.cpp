@@ -1,0 +1,145 @@
+// The checked mode on grids: mistakes inside the memory of a view, and correct kernels that resemble them.
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "runtime/harness.hpp"
+
+namespace reprise::testing {
+namespace {
+
+using ::testing::AllOf;
+using ::testing::HasSubstr;
+using Cell = ViewShape::Coordinates;
+
+constexpr std::size_t cell_count = 12;
+
+/// Visits the owned cells, and `margin` more on each side.
+void for_each_cell(const auto& view, std::int64_t margin, const auto& visit) {
+  for (auto z = view.get_begin(2) - margin; z < view.get_end(2) + margin; ++z) {
+    for (auto y = view.get_begin(1) - margin; y < view.get_end(1) + margin; ++y) {
+      for (auto x = view.get_begin(0) - margin; x < view.get_end(0) + margin; ++x) visit(x, y, z);
+    }
+  }
+}
+
+template <class T>
+void gather_cells(WriteGrid<T> output, ReadGrid<T> input, Cell shift) {
+  for_each_cell(output, 0, [&](auto x, auto y, auto z) {
+    output(x, y, z) = input(x, y, z) + input(x + shift[0], y + shift[1], z + shift[2]);
+  });
+}
+void scatter_cells(WriteGrid<double> output, ReadGrid<double> input, Cell shift) {
+  for_each_cell(output, 0,
+                [&](auto x, auto y, auto z) { output(x + shift[0], y + shift[1], z + shift[2]) = input(x, y, z); });
+}
+void scatter_fluxes(WriteGrid<double> output, ReadGrid<double> input, Cell shift) {
+  for_each_cell(output, 0, [&](auto x, auto y, auto z) {
+    output(x, y, z) -= input(x, y, z);
+    output(x + shift[0], y + shift[1], z + shift[2]) += input(x, y, z);
+  });
+}
+
+/// Also computes the flux through the tile's first face, so its assignments to ghost cells are redundant.
+void scatter_all_fluxes(WriteGrid<double> output, ReadGrid<double> input, Cell /*shift*/) {
+  for_each_cell(output, 1, [&](auto x, auto y, auto z) {
+    if (x == output.get_end(0)) return;
+    output(x, y, z) -= input(x, y, z);
+    output(x + 1, y, z) += input(x, y, z);
+  });
+}
+void sweep_rows(WriteGrid<double> output, ReadGrid<double> input, Cell /*shift*/) {
+  for_each_cell(output, 1, [&](auto x, auto y, auto z) {
+    output(x, y, z) = input(x, y, z) + (x < output.get_begin(0) ? 0 : output(x - 1, y, z));
+  });
+}
+void divide_by_maximum(WriteGrid<double> output, ReadGrid<double> input, Cell /*shift*/) {
+  double maximum = 0;
+  for_each_cell(input, 1, [&](auto... cell) { maximum = std::max(maximum, input(cell...)); });
+  for_each_cell(output, 1, [&](auto... cell) { output(cell...) = input(cell...) / maximum; });
+}
+
+struct GridOptions {
+  Cell shift{};
+  std::size_t ghost_width = 1;
+  Stencil stencil = Stencil::box;
+  bool is_input_padded = true;
+  bool is_output_padded = true;
+};
+
+template <auto Kernel, class T = double>
+void expect_error(const GridOptions& options, const ::testing::Matcher<std::string>& matcher) {
+  const Program program = [&](Node& node) {
+    Runtime& runtime = node.runtime;
+    const GridAxis axis{cell_count, 2, options.ghost_width};
+    const Partition grid = runtime.create_grid({axis, axis, axis}, options.stencil);
+    const auto input = runtime.create_field<T>("input", grid);
+    const auto output = runtime.create_field<T>("output", grid);
+    std::vector<T> values(grid.get_element_count());
+    std::ranges::generate(values, [random = std::mt19937(1)]() mutable { return static_cast<T>(random() % 100'000); });
+    runtime.write(input[grid.get_whole()], values);
+    const auto get_tiles = [&](bool is_padded) { return is_padded ? grid.get_padded_tiles() : grid.get_interiors(); };
+    runtime.launch_index<Kernel>(grid.get_tile_count(), output[get_tiles(options.is_output_padded)],
+                                 input[get_tiles(options.is_input_padded)], options.shift);
+    node.observe_checksum();
+  };
+  for (ClusterConfig config : {create_sequential_config(), create_config(2)}) {
+    config.options.is_checked = true;
+    const NodeResult result = run_cluster(config, program).nodes[0];
+    EXPECT_THAT(result.error, matcher) << ::testing::PrintToString(options.shift);
+    if (!result.error.empty()) continue;
+    EXPECT_EQ(result.observations, run_cluster(create_sequential_config(), program).nodes[0].observations);
+  }
+}
+
+TEST(CheckedGrid, FindsAReadBeyondTheGhostWidth) {
+  for (const std::int64_t width : {0, 1, 2}) {
+    const auto ghost_width = static_cast<std::size_t>(width);
+    const auto message =
+        AllOf(HasSubstr("gather_cells"), HasSubstr("ghost width of " + std::to_string(width) + " in its 2nd access"));
+    // Without ghost cells, the last row's read leaves the view.
+    const auto matcher = width == 0 ? ::testing::Matcher<std::string>(HasSubstr("of its 2nd access")) : message;
+    for (const Cell shift :
+         {Cell{width + 1, 0, 0}, Cell{-width - 3, 0, 0}, Cell{0, width + 2, 0}, Cell{0, -width - 1, 0}}) {
+      expect_error<gather_cells<double>>({shift, ghost_width}, matcher);
+      expect_error<gather_cells<float>, float>({shift, ghost_width}, matcher);
+      expect_error<gather_cells<int>, int>({shift, ghost_width}, matcher);
+    }
+    expect_error<gather_cells<double>>({{0, 0, width + 1}, ghost_width}, HasSubstr("past the end of its 2nd access"));
+    expect_error<gather_cells<double>>({{width, -width, width}, ghost_width}, "");
+  }
+}
+
+TEST(CheckedGrid, FindsADiagonalReadWithTheStarStencil) {
+  for (const Cell shift : {Cell{1, 1, 0}, Cell{0, -1, 1}, Cell{-1, -1, -1}})
+    expect_error<gather_cells<double>>({shift, 1, Stencil::star}, HasSubstr("diagonal ghost cell of its 2nd access"));
+  expect_error<gather_cells<double>>({{0, 1, 0}, 1, Stencil::star}, "");
+}
+
+TEST(CheckedGrid, FindsAGhostCellOfAnInterior) {
+  for (const Cell shift : {Cell{1, 0, 0}, Cell{0, 0, -1}}) {
+    expect_error<gather_cells<double>>({.shift = shift, .is_input_padded = false},
+                                       HasSubstr("2nd access, which is an interior"));
+    expect_error<scatter_cells>({.shift = shift, .is_output_padded = false},
+                                HasSubstr("1st access, which is an interior"));
+  }
+  expect_error<gather_cells<double>>({.is_input_padded = false, .is_output_padded = false}, "");
+}
+
+TEST(CheckedGrid, FindsAGhostWriteThatANeighbourNeeds) {
+  for (const Cell shift : {Cell{1, 0, 0}, Cell{-1, 0, 0}, Cell{0, -1, 0}, Cell{0, 1, 1}}) {
+    expect_error<scatter_cells>({shift}, HasSubstr("assigned a ghost cell of its 1st access"));
+    expect_error<scatter_fluxes>({shift}, HasSubstr("assigned a ghost cell of its 1st access"));
+  }
+}
+
+TEST(CheckedGrid, AcceptsRedundantGhostWritesSweepsAndReductionsOverATile) {
+  for (const Stencil stencil : {Stencil::box, Stencil::star}) {
+    expect_error<scatter_all_fluxes>({.stencil = stencil}, "");
+    expect_error<sweep_rows>({.stencil = stencil}, "");
+    expect_error<divide_by_maximum>({.stencil = stencil}, "");
+  }
+}
+
+}  // namespace
+}  // namespace reprise::testing
