@@ -5,13 +5,14 @@
 #include <cstdint>
 #include <cstdio>
 //
+#include <sched.h>
 #include <scotch.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <mutex>
 #include <numeric>
-#include <stdexcept>
 
 namespace reprise {
 namespace {
@@ -27,7 +28,18 @@ std::vector<SCOTCH_Num> convert_to_weights(const std::vector<double>& values) {
   return weights;
 }
 
+/// Scotch 7.0.11 restores a CPU affinity that it has not saved.
+void destroy_context(SCOTCH_Context& context) {
+  std::array<cpu_set_t, 8> affinity{};  // Linux supports 8,192 CPUs.
+  sched_getaffinity(0, sizeof(affinity), affinity.data());
+  SCOTCH_contextExit(&context);
+  sched_setaffinity(0, sizeof(affinity), affinity.data());
+}
+
+/// Returns no parts if Scotch fails.
 std::vector<SCOTCH_Num> compute_parts(const CostModel& model) {
+  // The builds with 32-bit and 64-bit integers have one SONAME, and the program's own solver may need the other.
+  if (SCOTCH_numSizeof() != sizeof(SCOTCH_Num)) return {};
   std::vector<double> work;
   work.reserve(model.work.size());
   for (const PhaseTimes& times : model.work) work.push_back(std::accumulate(times.begin(), times.end(), 0.0));
@@ -65,8 +77,8 @@ std::vector<SCOTCH_Num> compute_parts(const CostModel& model) {
   SCOTCH_stratExit(&strategy);
   SCOTCH_graphExit(&bound_graph);
   SCOTCH_graphExit(&graph);
-  SCOTCH_contextExit(&context);
-  if (has_failed) throw std::runtime_error("Scotch could not partition the graph of the tiles");
+  destroy_context(context);
+  if (has_failed) parts.clear();
   return parts;
 }
 
@@ -75,6 +87,7 @@ std::vector<SCOTCH_Num> compute_parts(const CostModel& model) {
 Assignment partition_graph(const Assignment& current) {
   const CostModel& model = current.get_model();
   const std::vector<SCOTCH_Num> parts = compute_parts(model);
+  if (parts.empty()) return current;
   using PartAndNode = std::pair<std::uint32_t, std::uint32_t>;
   std::map<PartAndNode, int> common_counts;
   for (std::size_t vertex = 0; vertex < parts.size(); ++vertex)

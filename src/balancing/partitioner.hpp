@@ -5,7 +5,7 @@
 namespace reprise {
 
 /// Partitions the whole graph into parts of equal work with a small cut, and gives each part to the node that holds
-/// most of it in `current`. Phases and node speeds are left to diffuse_load().
+/// most of it in `current`. Phases and node speeds are left to diffuse_load(). Returns `current` if Scotch fails.
 Assignment partition_graph(const Assignment& current);
 
 }  // namespace reprise

@@ -20,5 +20,16 @@ TEST(PlacementOption, OnlyAutoMovesTilesAndTheReportCountsThem) {
   }
 }
 
+// Debian has builds of Scotch with both integer sizes under one SONAME.
+TEST(PlacementOption, AutoMovesTilesWithAScotchOfAnotherIntegerSize) {
+  const RunResult result = run_reprise(
+      {"--nodes", "4", "--workers", "1"},
+      {"env", std::string("LD_LIBRARY_PATH=") + SCOTCH_INT64_DIRECTORY, get_program_path("reprise-bench"), "dunmere",
+       "--storm", "--tiles", "32", "--steps", "60", "--task-mode", "sleep", "--task-us", "400:400"});
+  ASSERT_EQ(result.exit_status, 0) << result;
+  EXPECT_TRUE(result.report.at("recoveries").empty());
+  EXPECT_GT(result.report.at("migrations").at("count"), 0);
+}
+
 }  // namespace
 }  // namespace reprise::testing
