@@ -75,7 +75,10 @@ ProfileDocument decode_profile_document(std::string_view bytes) {
   ProfileDocument document{json.at("sites"), std::vector<ProfileEvent>(event_bytes.size() / sizeof(ProfileEvent))};
   std::ranges::copy(event_bytes, reinterpret_cast<char*>(document.events.data()));
   for (const ProfileEvent& event : document.events) {
-    require(event.site < document.sites.size() && event.kind <= EventKind::checkpoint, "site or kind of an event");
+    require(event.site < document.sites.size() && event.kind <= EventKind::ghost_fill, "site or kind of an event");
+    constexpr std::int64_t max_time = std::int64_t{1} << 59;  // 18 years of a monotonic clock.
+    for (const std::int64_t time : {event.start_time, event.end_time, event.issue_time, event.gate_time})
+      require(time >= 0 && time <= max_time, "time of an event");
   }
   return document;
 }

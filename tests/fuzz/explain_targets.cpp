@@ -27,7 +27,7 @@ StreamDocument create_stream() {
 
 ProfileDocument create_profile(std::uint32_t peer) {
   ProfileDocument profile{create_stream().sites, {}};
-  for (std::uint32_t index = 0; index <= static_cast<std::uint32_t>(EventKind::checkpoint); ++index) {
+  for (std::uint32_t index = 0; index <= static_cast<std::uint32_t>(EventKind::ghost_fill); ++index) {
     const std::int64_t time = std::int64_t{1000} * index;
     profile.events.push_back({.start_time = time,
                               .end_time = time + 500,
@@ -71,7 +71,9 @@ void parse_run_history(std::string_view input) {
 
 std::vector<Target> list_explain_targets() {
   return {{"stream_document", parse_stream_document, {encode_document(create_stream())}},
-          {"profile_document", parse_profile_document, {encode_document(create_profile(1))}},
+          {"profile_document",
+           parse_profile_document,
+           {encode_document(decode_profile_document(encode_document(create_profile(1))))}},
           {"run_history",
            parse_run_history,
            {(R"({"intervals":[{"end_seconds":0.5,"task_percentages":[10,100]}],"migration_count":2,)"
