@@ -12,8 +12,8 @@ constexpr std::uint32_t max_all_gather_node_count = 256;
 /// A result is critical if its first consumer is at most this many stream positions after the reduction.
 constexpr std::uint64_t max_critical_distance = 4;
 constexpr std::size_t recent_result_count = 4;
-/// A result of this size is sent from its future, and not from a copy.
-constexpr std::size_t min_borrowed_result_bytes = std::size_t{1} << 20;
+/// From this size on, saving a copy of a value matters more than saving an allocation.
+constexpr std::size_t min_large_value_bytes = std::size_t{1} << 20;
 
 /// Unless the node count is a power of two, the last stage of an all-gather brings some entries again.
 std::string remove_duplicate_entries(std::string_view entries) {
@@ -109,6 +109,9 @@ void Collectives::merge_part(Collective& collective, std::string_view part) {
   if (collective.request.merge && !collective.total.empty()) {
     collective.request.merge(collective.total, part);
   } else {
+    // Untouched pages cost nothing, whereas growth holds two copies. The other parts are probably as large.
+    if (collective.total.empty() && part.size() >= min_large_value_bytes)
+      collective.total.reserve((collective.pending_count + 2) * part.size());
     collective.total += part;
   }
 }
@@ -165,7 +168,7 @@ void Collectives::broadcast_result(Table::iterator collective, std::string resul
   if (!state.tree || state.tree->children.empty()) return deliver_result(collective, std::move(result));
   const auto tree = state.tree;
   const MessageKey key = get_key(collective, MessageKind::broadcast);
-  if (state.request.result != nullptr && result.size() >= min_borrowed_result_bytes) {
+  if (state.request.result != nullptr && result.size() >= min_large_value_bytes) {
     const auto future = std::make_shared<FutureReference>(*state.request.result);
     deliver_result(collective, std::move(result));
     for (const NodeTree::Child child : tree->children)
