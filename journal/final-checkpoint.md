@@ -39,3 +39,9 @@ of a finishing program rest on the members' promises and disks alone, as they do
 With loop state a resume reads the log before the first `register_loop_state` and from the previous iteration on. The blocks in
 between become a gap in the manifest, so offsets and digests keep their values. Such blocks rarely live until a checkpoint, so
 they wait in unlinked local files and are replicated only if one needs them. Without loop state, every entry is needed.
+
+## Futures at the end of a loop
+
+A longer run continues directly after the last call of the last step, where it still holds that step's futures. The shorter run had
+destroyed them before its request, so the resume was refused. Continuing without them would fail at a lagged timestep, too late to
+choose another checkpoint. A destroyed future is therefore kept until the next call or fragment, and a requested or final checkpoint saves it.

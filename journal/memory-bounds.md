@@ -28,7 +28,23 @@ By reading, these are bounded by a constant or by the program's live data: the r
 the marks, the call sites, mismatches and samples of the diagnostics, the profile's ring, and the documents on disk, which
 replace each other. A checksum hashes tiles in place. A worker now frees a staging buffer above 16 MiB.
 
-- A gather is not sent in pieces. It takes about 4 times its size, of which the value and the caller's vector are 2.
+- A gather is not sent in pieces; see below.
 - A resume reads a logged value whole, and the sequential mode copies a read twice.
 - Remote copies of destroyed subsets can take 256 MiB for each field: 395 MiB in a loop over ever new ranges of 4 MiB.
 - The first large results after many small ones are underestimated, for at most 512 launches.
+
+## Gathers and the wait log
+
+Peak MiB of the largest node for a gather of 64 MiB. Without it, a node of four takes about 32.
+
+| | 0.3.0 | Entries freed while they are joined; the result sent from its future | Also reserving at the first part |
+| --- | ---: | ---: | ---: |
+| 4 nodes, as a task's argument | 215 | 183 | 143 |
+| 4 nodes, awaited, so with the caller's vector | 264 | 195 | 196 |
+| 1 node, awaited | 277 | 238 | 236 |
+| 4 nodes, 8 in a row | 280 | 285 | 248 |
+
+In a row, 36 MiB are freed memory that glibc keeps, and by reading the root also holds the next gather's parts.
+
+The wait log does not grow in memory with its size. While 1,000 MiB were logged in waits of 4 MiB, node 0 reached 120 MiB in the first
+fifth, with the queue to the disks full, and stayed there. Five million small waits, a log of 114 MiB, took it from 23.2 to 25.2 MiB.

@@ -37,3 +37,16 @@ launch of each call site and the one after it are sampled, on the path of unpred
 
 The initial values of loop variables are compared only at `--resume`: a Fortran variable that the loop assigns before reading may
 hold garbage, and that must not stop a recovery. The refusal prints the old value, so that the user can set it.
+
+## The SIGSEGV at start-up
+
+A rare crash in `create_directories` is a race in libstdc++ 12. If a path ends in `/.`, and another process creates the directory
+during the call, the function crashes; by reading, it takes the top of an empty stack. A pinned copy mirrors the loader's path, so `./libx.so`
+or `./program` is enough, and all nodes of a machine pin at once. Eight threads behind a barrier crashed in the first round, and
+passed 3,000 rounds without the dot. Normalizing the path would break `bin/../lib`, so the components are created one by one.
+
+## Naming an overwritten library
+
+The lease on a loaded library sent SIGKILL, which names nothing. It now signals the thread that watches the code, and the writer
+waits until that thread has reported the file and ended the process. `touch` cannot be told from `cp` before the lease is
+given up, so it still costs a recovery.

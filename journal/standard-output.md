@@ -46,3 +46,8 @@ run are therefore kept as hashes, and such a line is dropped only if its text is
 program's, so each node logs both, and only the node whose task failed shows its last lines. Comparing every node's lines
 with rank 0's was rejected: one line with a timing would make 800 nodes report. The pipe is read at most four times a
 second unless it fills, so a progress line in every step does not wake 800 agents.
+
+**Streams that the runtime cannot flush.** A log on `/dev/stdout` lost up to 25 of 720 lines in a recovery. Flushing more was the
+wrong direction: no call reaches an `ofstream`, and a flush at a checkpoint changes how two streams interleave from one epoch to the
+next. A fast-forward refills a buffer exactly as the first run did, so it is enough that nothing flushes at a time of its own choice,
+as forks and the stop did. A jump over iterations does not refill it, so a program with such a stream is not jumped.

@@ -28,7 +28,8 @@ INSTANTIATE_TEST_SUITE_P(, PeakMemory,
                                            Scenario{"write_one_tile", "4", 180}, Scenario{"argument", "150", 200},
                                            Scenario{"future", "150", 200}, Scenario{"unused_future", "150", 200},
                                            Scenario{"reduction", "150", 250}, Scenario{"index_reduction", "1", 450},
-                                           Scenario{"gather", "8", 600}, Scenario{"temporary", "400", 300}),
+                                           Scenario{"gather", "8", 400}, Scenario{"awaited_gather", "1", 230},
+                                           Scenario{"wait_log", "100", 150}, Scenario{"temporary", "400", 300}),
                          [](const auto& information) { return information.param.name; });
 
 }  // namespace
