@@ -76,9 +76,6 @@ class CheckpointService : public ResumeReader {
   /// Called once every task before the checkpoint has finished on all nodes and their digests agree, and after
   /// OutputService::confirm_outputs for its position. `metadata` is empty except on node 0.
   virtual void finish_checkpoint(std::string metadata) = 0;
-  /// The number of workers whose cores replication competes with, or 0 while the program only waits for it. Replication
-  /// limits its rate accordingly. Must be cheap.
-  virtual void set_busy_worker_count(std::uint32_t /*count*/) {}
   /// Position of the newest acknowledged checkpoint, or 0. Must be cheap. The service calls Transport::wake on the
   /// runtime's transport when this changes.
   virtual std::uint64_t get_acknowledged_position() = 0;

@@ -98,10 +98,10 @@ struct StorageClientOptions {
   std::shared_ptr<storage::CheckpointParticipant> outputs;  ///< Required. Set by create_cluster_output_service().
 };
 
-/// Two measures of what a program's process has spent on one checkpoint. Both include the snapshots.
+/// What a program's process has spent on one checkpoint. Network processing outside its threads is not included.
 struct CheckpointCost {
-  Duration cpu_time{0};
-  Duration delay{0};  ///< Of the main thread.
+  Duration cpu_time{0};  ///< Of the snapshots and the replication.
+  Duration delay{0};     ///< The time of the snapshots alone.
 };
 
 class StorageClient : public CheckpointService {

@@ -3,12 +3,6 @@
 #include <cstdio>
 
 namespace reprise {
-namespace {
-
-/// A node that has run no operation for this long is waiting, probably for the checkpoint.
-constexpr Duration max_busy_idle_duration = std::chrono::milliseconds(50);
-
-}  // namespace
 
 Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer, IdentityExchange& identity_exchange)
     : stream_(stream),
@@ -18,11 +12,8 @@ Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resume
       service_(stream.context.checkpoints.get()),
       barrier_(engine, {Control::checkpoint_proposal, Control::checkpoint_candidate, Control::checkpoint_decision}) {}
 
-void Checkpointer::on_tick(Duration idle_duration) {
+void Checkpointer::on_tick() {
   if (service_ == nullptr) return;
-  const bool is_busy = unacknowledged_position_ && !should_stop_ && !stream_.report.is_finishing &&
-                       idle_duration < max_busy_idle_duration;
-  service_->set_busy_worker_count(is_busy ? stream_.context.options.worker_count : 0);
   if (unacknowledged_position_ && service_->get_acknowledged_position() >= *unacknowledged_position_) {
     unacknowledged_position_.reset();
     if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_acknowledgement();

@@ -27,7 +27,7 @@ class Checkpointer {
   void finish_run(CheckpointMetadata metadata);
   [[nodiscard]] bool is_acknowledged() const { return !unacknowledged_position_; }
   /// `idle_duration` is the time since the node last ran an operation.
-  void on_tick(Duration idle_duration);
+  void on_tick();
 
  private:
   bool start_proposed_checkpoint();

@@ -77,7 +77,7 @@ void EpochRuntime::drain_messages(Duration timeout) {
 }
 
 void EpochRuntime::on_tick(Duration now, Duration idle_duration) {
-  checkpointer_.on_tick(idle_duration);
+  checkpointer_.on_tick();
   engine_.on_tick(now, idle_duration);
   if (load_monitor_) load_monitor_->make_progress();
   if (placement_controller_) placement_controller_->on_tick(now);

@@ -1,7 +1,6 @@
 #include "platform/clock.hpp"
 
 #include <ctime>
-#include <fstream>
 #include <thread>
 
 namespace reprise {
@@ -14,12 +13,6 @@ class SystemClock final : public Clock {
     timespec time{};
     clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
     return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-  }
-  Duration get_preempted_time() override {
-    std::int64_t running_nanoseconds = 0;
-    std::int64_t waiting_nanoseconds = 0;
-    std::ifstream("/proc/self/schedstat") >> running_nanoseconds >> waiting_nanoseconds;
-    return Duration(waiting_nanoseconds);
   }
   void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
 };

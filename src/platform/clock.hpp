@@ -18,8 +18,6 @@ class Clock {
   /// As get_time(), but several times cheaper, with a resolution of up to 10 ms.
   virtual Duration get_coarse_time() { return get_time(); }
   virtual void sleep_for(Duration duration) = 0;
-  /// The time for which the process's main thread has waited for a core, or 0 if that is unknown.
-  virtual Duration get_preempted_time() { return {}; }
 };
 
 Clock& get_system_clock();
