@@ -84,8 +84,8 @@ TEST(Forcing, EquivalentFormsGiveTheSameRecords) {
                            "time (days since 2024-01-01),level\n10,0\n10.0833333333333333,0.762\n",
                            "year,month,day,hour,level\n2024,3,1,2,0.762\n2024,3,1,0,0\n",
                            "Date (dd/mm/yyyy),Time (hh:mm),level\n01/02/2024,23:00,0\n02/02/2024,1:00 AM,0.762\n",
-                           "Date,Time (GMT),Predicted (m),Preliminary (m),Verified "
-                           "(m)\n2024/03/01,00:00,1,-,0\n2024/03/01,02:00,1,0.762,-\n",
+                           ("Date,Time (GMT),Predicted (m),Preliminary (m),Verified "
+                            "(m)\n2024/03/01,00:00,1,-,0\n2024/03/01,02:00,1,0.762,-\n"),
                            "minutes,Level [ft]\n0,0\n120,2.5\n",
                            "time,sea_level\nUTC,mm\n2024-02-29T23:00:00Z,0\n2024-03-01T02:00:00+01:00,762\n",
                            ("Date Time, Water Level, Sigma, O or I (for verified), F, R, L, Quality \n"

@@ -107,9 +107,8 @@ TEST(MeshReader, ReadsAVerticalWall) {
 TEST(MeshReader, OpenBoundaryIsNotClosedAcrossALandBoundary) {
   const auto count_open_sides = [](const std::string& land_section) {
     double count = 0;
-    for (const auto& triangle :
-         describe_triangles(header + node_rows + element_rows + "1\n6\n6\n1\n2\n3\n6\n5\n4\n" + land_section))
-      count += triangle[4];
+    const std::string text = header + node_rows + element_rows + "1\n6\n6\n1\n2\n3\n6\n5\n4\n" + land_section;
+    for (const auto& triangle : describe_triangles(text)) count += triangle[4];
     return count;
   };
   EXPECT_EQ(count_open_sides(""), 6);

@@ -25,7 +25,7 @@ class ReleasedRun : public ::testing::TestWithParam<std::tuple<std::string, std:
   }
 
   CommandResult run_subcommand(const std::string& subcommand, const Arguments& arguments = {}) {
-    CommandResult result = run_command(concatenate({"env", "PYTHONPATH=" REPRISE_PYTHON_PATH,
+    CommandResult result = run_command(concatenate({"env", ("PYTHONPATH=" REPRISE_PYTHON_PATH),
                                                     get_program_path("reprise"), subcommand, "--run-directory", "run"},
                                                    arguments),
                                        default_timeout, directory.get_path());
