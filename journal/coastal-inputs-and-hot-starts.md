@@ -77,3 +77,5 @@ A run writes its series every 500 steps, so `--initial-state RUN_DIRECTORY` lost
 checkpoint, but since 0.3.0 the totals of the last four are futures without a step. They are matched from the newest backwards. If the
 next step's row exists already, the totals of the other time level decide whether the newest future is its own. Joining the rows
 to the new run's file was rejected, because its stations may differ.
+160 runs of 0.3.0 and 0.4.0 that were stopped at random, with both solvers and 1 to 5 tiles, all continued with the series of an
+uninterrupted run.

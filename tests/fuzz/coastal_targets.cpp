@@ -89,8 +89,8 @@ std::vector<Target> list_coastal_targets() {
         "Time [hours since 2024-01-01 00:00 UTC-3]  Surge [ft]\n0 0\n1 NaN\n2 1\n",
         ("#YY MM DD hh mm WDIR WSPD TIDE\n#yr mo dy hr mn degT m/s ft\n2022 11 08 01 00 MM 0 MM\n2022 11 08 00 00 9 "
          "2 MM\n"),
-        "agency_cd\tdatetime\ttz_cd\t7_00060\n5s\t20d\t6s\t14n\nUSGS\t2022-11-07 19:00\tEST\t9\nUSGS\t2022-11-07 "
-        "20:00\tEST\tIce\n",
+        ("agency_cd\tdatetime\ttz_cd\t7_00060\n5s\t20d\t6s\t14n\nUSGS\t2022-11-07 19:00\tEST\t9\nUSGS\t2022-11-07 "
+         "20:00\tEST\tIce\n"),
         "Cycle Date Time ASLVBG02\nNumber yyyy mm dd\n1) 2022/11/08 00:00:00 0.4M\n2) 2022/11/08 00:15:00 0.5T\n",
         "Date,Time (GMT),Preliminary,Verified,unit\n2024/03/01,00:00,-,0,m\n2024/03/01,02:00,1,-,m\n"}},
       {"unit", parse_unit, {"feet", "cubic feet per second", "km h-1", "(0.1 m)^3/s", "hours"}}};
