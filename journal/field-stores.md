@@ -34,3 +34,28 @@ A program may load a path and later save over it. A recovery that repeated the l
 0. Waiting for a checkpoint in `load_fields` would cost a second at start-up. Requesting one only when a loaded path is
 saved makes the stream depend on state that a jump of the loop does not restore. So `load_fields` requests one, and the next
 `save_fields` waits for it outside the stream.
+
+## Small types
+
+`int8` was saved as `|u1`. New values of `ElementType::scalar` would have changed the digest of every program with such a field,
+and C's byte views of it. `stored_scalar` is therefore outside the comparison and the hash. The metadata is an argument of
+`save_fields`, so a run of 0.3.0 that has saved such a field still has another digest.
+
+## Fill values
+
+One rule cannot serve all writers. zarr omits chunks of the fill value, and its default fill value is 0. xarray encodes NaN as
+the fill value. A store of `save_fields` must return its exact bytes, and a missing chunk there is an incomplete copy. So an
+array counts as ours if its `.zarray` has exactly our formatting, which also recognizes the stores of 0.3.0, as a marker would
+not. In other arrays with xarray's dimension names, a nonzero fill value means missing.
+
+## Large chunks
+
+Pieces were ranges of at most 16 MiB, and each decoded every chunk that it touched. A cache of decoded chunks would hold a
+whole array on each node if the chunks are columns. Pieces are now boxes of whole chunks. Single runs on a loaded machine, for 512 MiB
+with Blosc and 32 workers:
+
+| Chunks | Ranges | Boxes |
+| --- | --- | --- |
+| One | 4.1 s, 16 GB | 0.73 s, 1.1 GB |
+| 64 blocks of rows | 0.14 s, 0.8 GB | 0.15 s, 0.8 GB |
+| 64 blocks of columns | 0.64 s, 0.9 GB | 0.28 s, 1.4 GB |

@@ -25,3 +25,20 @@ loaded machine, so only large differences count.
 A plain `python3 program.py` has a worker on every core, so the second row was the default. Each release of the GIL woke another
 worker. Limiting Python programs to one worker was not built: it would override `--workers`, and the compiled tasks of a mixed
 program need theirs.
+
+## State of a launch
+
+Tasks lost NumPy's error state, and each decorated function or keyword default in a loop became a task type that was never
+freed, and that `define_task` searched linearly. Both need something for each launch that is not equal on all nodes.
+
+| Option | Result |
+| --- | --- |
+| The error state in the argument bytes | Changes the digest, so older runs would not resume. Cannot hold a callback |
+| Intern functions by code, closure and defaults | A default such as `value=step` still leaks |
+| A ring of task types that are reused | When one is reused depends on timing, and the trace dictionary must not |
+| `DynamicLaunch::closure`, outside the digest and freed with the launch's record | Chosen. One task type for each name and signature |
+
+NumPy 2 keeps the error state in a context variable, so the closure holds a copy of the context. NumPy 1 keeps it for each thread.
+
+pybind11 before 2.12 reads a dtype's size from the layout of NumPy 1. Refusing that pair would have excluded Debian's build
+with any current environment, so the module passes explicit strides and reads sizes through Python.
