@@ -58,7 +58,7 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
       failure.kind != Kind::handover)
     return std::nullopt;
   // Ranks 1 and 2 both stand in for a lost coordinator, since either may be lost too. Their requests are equal.
-  const auto rank = find_rank(workers, config.id);
+  const std::uint32_t rank = find_rank(workers, config.id).value_or(UINT32_MAX);
   const bool is_leader = is_node_lost && failure.suspect == workers[0].node ? rank == 1 || rank == 2 : rank == 0;
   if (!is_leader || !find_rank(workers, failure.suspect)) return std::nullopt;
   return replace_workers(config, {state.epoch + 1, 0, failure, workers, state.spares, list_available_spares(state)},
