@@ -95,6 +95,8 @@ void EpochSearch::handle_message(NodeId peer, const Message& message) {
 void EpochSearch::handle_lost_peer(NodeId peer, bool is_refused) {
   if (election_) election_->handle_lost_peer(peer, is_refused);
   if (succession_) succession_->handle_lost_peer(peer);
+  // The probes of an election show whether the run has ended during the pause.
+  if (is_refused && was_paused()) election_time_ = node_.get_time();
 }
 
 void EpochSearch::handle_tick() {
@@ -203,12 +205,15 @@ std::optional<EpochPlan> EpochSearch::advance_succession() {
   return plan;
 }
 
+bool EpochSearch::was_paused() const {
+  return failure_ && node_.pause_end_time && *node_.pause_end_time > start_time_ - config_.failure_timeout;
+}
+
 // An agent that has seen the others' connections close waits for their restart instead.
 bool EpochSearch::has_missed_outcome() const {
   const auto refusal_duration = election_->get_refusal_duration();
   if (!failure_ || !refusal_duration) return false;
-  const bool was_paused = node_.pause_end_time && *node_.pause_end_time > start_time_ - config_.failure_timeout;
-  const bool was_isolated = was_paused || failure_->kind == Failure::Kind::node_silent;
+  const bool was_isolated = was_paused() || failure_->kind == Failure::Kind::node_silent;
   return node_.host.is_termination_requested() || (was_isolated && *refusal_duration >= max_restart_time);
 }
 

@@ -46,6 +46,8 @@ class EpochSearch {
   void send_promise();
   std::optional<EpochPlan> advance_succession();
   std::optional<EpochPlan> advance_election();
+  /// Whether this agent was paused shortly before it left its epoch, or since.
+  [[nodiscard]] bool was_paused() const;
   /// Whether the other agents have exited while this one was paused or cut off.
   [[nodiscard]] bool has_missed_outcome() const;
 
