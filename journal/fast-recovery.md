@@ -65,6 +65,6 @@ the reload of tiles, but collectives, copies and connections all assume the epoc
 ## Open
 
 - No failure after billions of launches has been measured.
-- About 1 in 150 seeds of the `slow` schedule replaces no worker in 20 s.
 - Three mutations survive 300 seeds and are not kept: promoting a standby beyond the checkpoint, omitting the epoch checks
-  of a succession request, and dropping the line count from a succession.
+  of a succession request, and dropping the line count from a succession. Unit tests of `StandbyPool` and
+  `Succession` now check all three.

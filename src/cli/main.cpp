@@ -50,7 +50,7 @@ void add_checkpoint_options(CLI::App& command, RunOptions& options) {
       ->check(create_seconds_validator(0));
   command
       .add_option("--standby", options.standby,
-                  "When a worker keeps a second process that recovers without the set-up and the fast-forward")
+                  "When an active node keeps a second process that recovers without the set-up and the fast-forward")
       ->check(CLI::IsMember({"auto", "follower", "off"}))
       ->capture_default_str();
   command.add_option("--checkpoint-directory", options.checkpoint_directory,

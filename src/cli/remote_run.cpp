@@ -128,9 +128,9 @@ int launch_nodes(const RunOptions& options, const LaunchOptions& launch_options)
   if (options.is_sequential) plan.options.spare_count = 0;
   const std::size_t spare_count = plan.options.spare_count;
   if (!launch_options.node_count) check_spare_count(plan.options, hosts.size());
-  const std::size_t worker_count =
+  const std::size_t active_count =
       options.is_sequential ? 1 : launch_options.node_count.value_or(hosts.size() - spare_count);
-  plan.nodes = assign_hosts(hosts, worker_count + spare_count);
+  plan.nodes = assign_hosts(hosts, active_count + spare_count);
   return run_remote_nodes(std::move(plan));
 }
 

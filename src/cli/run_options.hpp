@@ -51,7 +51,7 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
 /// Throws std::invalid_argument if the program or etcd is missing on this machine, or the report cannot be written.
 void check_environment(const RunOptions& options);
 void check_report_path(const RunOptions& options);
-/// Throws std::invalid_argument unless some of `host_count` nodes are workers.
+/// Throws std::invalid_argument unless some of `host_count` nodes are active.
 void check_spare_count(const RunOptions& options, std::size_t host_count);
 
 }  // namespace reprise::cli

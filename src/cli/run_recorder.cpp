@@ -139,7 +139,7 @@ void RunRecorder::write_status() {
                             {"last_acknowledged_position", status_.last_acknowledged_position},
                             {"etcd_nodes", status_.store_nodes},
                             {"hosts", hosts},
-                            {"workers", status_.workers},
+                            {"workers", status_.active_nodes},
                             {"pids", status_.pids},
                             {"spares", status_.spares}}));
 }

@@ -23,7 +23,7 @@ class RunRecorder {
   /// written.
   int finish();
   /// Whether an election reports that too few nodes answer.
-  [[nodiscard]] bool is_waiting_for_nodes() const { return status_.workers.empty() && !status_.message.empty(); }
+  [[nodiscard]] bool is_waiting_for_nodes() const { return status_.active_nodes.empty() && !status_.message.empty(); }
   /// Whether the reader of standard output has gone, or its disk is full.
   [[nodiscard]] bool has_output_failed() const { return !printer_.get_error().empty(); }
 

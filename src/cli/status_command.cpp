@@ -12,15 +12,15 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 Json list_nodes(const Json& file, const std::string& run_state, bool is_active) {
-  const Json& workers = file.at("workers");
+  const Json& active_nodes = file.at("workers");
   Json nodes = Json::array();
   for (const Json& host : file.at("hosts")) {
     const char* state = file.at("epoch") == 0 ? "starting" : "failed";
     nodes.push_back({{"index", nodes.size()}, {"host", host}, {"state", state}, {"pid", nullptr}, {"rank", nullptr}});
   }
-  for (const std::size_t id : file.at("spares")) nodes.at(id)["state"] = workers.empty() ? "waiting" : "spare";
-  for (std::size_t rank = 0; rank < workers.size(); ++rank) {
-    Json& node = nodes.at(workers[rank].get<std::size_t>());
+  for (const std::size_t id : file.at("spares")) nodes.at(id)["state"] = active_nodes.empty() ? "waiting" : "spare";
+  for (std::size_t rank = 0; rank < active_nodes.size(); ++rank) {
+    Json& node = nodes.at(active_nodes[rank].get<std::size_t>());
     node.update({{"state", run_state}, {"rank", rank}});
     if (const Json& pid = file.at("pids").at(rank); is_active && pid != 0) node["pid"] = pid;
   }

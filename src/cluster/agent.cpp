@@ -72,7 +72,7 @@ class Agent {
   void handle_member_message(Membership& membership, NodeId peer, const Message& message) {
     EpochMember& member = membership.member;
     const std::uint64_t epoch = member.get_state().epoch;
-    const Redirect redirect{member.get_workers()[0].node};
+    const Redirect redirect{member.get_active_nodes()[0].node};
     if (const auto* join = std::get_if<Join>(&message)) {
       if (membership.coordinator) membership.coordinator->handle_join(peer, *join);
       if (node_.state.rank > 0U) node_.peers.send(peer, redirect);
@@ -139,8 +139,8 @@ class Agent {
   void handle_start(NodeId peer, const EpochStart& start) {
     const std::uint64_t epoch = start.state.epoch;
     if (find_membership() != nullptr && node_.state.last_epoch >= epoch) return;
-    const auto rank = find_rank(start.workers, config_.id);
-    if (rank && (start.workers[*rank].incarnation != node_.incarnation || epoch != node_.state.promised_epoch ||
+    const auto rank = find_rank(start.active_nodes, config_.id);
+    if (rank && (start.active_nodes[*rank].incarnation != node_.incarnation || epoch != node_.state.promised_epoch ||
                  epoch == node_.state.last_epoch)) {
       node_.peers.send(peer, Failure{epoch, Failure::Kind::node_lost, config_.id,
                                      node_.describe(config_.id) + " did not accept the epoch"});
@@ -172,9 +172,9 @@ class Agent {
       std::ranges::fill(status.pids, 0);
       node_.host.emit_event(std::move(status));
     }
-    EpochEnd end{failure, get_node_ids(member.get_workers()), member.get_silent_tick_counts(), std::nullopt};
+    EpochEnd end{failure, get_node_ids(member.get_active_nodes()), member.get_silent_tick_counts(), std::nullopt};
     if (may_request_succession)
-      end.request = plan_succession(config_, member.get_workers(), member.get_state(), failure);
+      end.request = plan_succession(config_, member.get_active_nodes(), member.get_state(), failure);
     state_.emplace<EpochSearch>(node_, end);
   }
 
@@ -197,7 +197,7 @@ class Agent {
     membership.process_events();
     EpochMember& member = membership.member;
     if (membership.coordinator && membership.coordinator->get_outcome()) {
-      std::vector<NodeId> members = get_node_ids(member.get_workers());
+      std::vector<NodeId> members = get_node_ids(member.get_active_nodes());
       for (const Member& spare : member.get_state().spares) members.push_back(spare.node);
       begin_shutdown(Outcome(*membership.coordinator->get_outcome()), {.source = {}, .members = std::move(members)});
     } else if (member.get_failure()) {

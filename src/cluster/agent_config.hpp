@@ -20,12 +20,12 @@ inline Duration get_default_failure_timeout(std::size_t node_count) {
   return std::chrono::seconds(node_count <= max_small_run_node_count ? 4 : 10);
 }
 
-/// When a worker has a follower. Unless it is `off`, a spare always has one.
+/// When an active node has a follower. Unless it is `off`, a spare always has one.
 enum class StandbyMode : std::uint8_t {
   off,
   automatic,
   /// From the first checkpoint on. It saves a short set-up in each recovery, and is off by default because it repeats
-  /// the program's own work and memory on every worker. Use it if failures are frequent. See journal/followers.md.
+  /// the program's own work and memory on every active node. Use it if failures are frequent. See journal/followers.md.
   follower
 };
 
@@ -33,7 +33,7 @@ struct AgentConfig {
   NodeId id = 0;
   std::vector<Address> nodes;  ///< The first port of every node, spares included. Equal on all nodes.
   std::string listen_host;
-  std::uint32_t target_worker_count = 1;  ///< The number of nodes that run the program, if that many are available.
+  std::uint32_t target_active_count = 1;  ///< The number of nodes that run the program, if that many are available.
   std::string secret;
   std::string directory;
   std::string shared_directory;                ///< If set, checkpoints are stored there and not replicated.

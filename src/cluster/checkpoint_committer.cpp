@@ -50,7 +50,7 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
   if (const auto& checkpoint = next_checkpoint_ ? next_checkpoint_ : state_.checkpoint)
     goal.record = encode(*checkpoint);
   // Spares host etcd first, beginning with the last to get a rank, and then the leaves of the tree.
-  goal.hosts.insert(goal.hosts.end(), member_.get_workers().rbegin(), member_.get_workers().rend());
+  goal.hosts.insert(goal.hosts.end(), member_.get_active_nodes().rbegin(), member_.get_active_nodes().rend());
   for (const auto& [id, child] : member_.get_children()) {
     if (!child.is_spare) continue;
     std::ranges::copy(child.subtree.progress.failed_store_members, std::back_inserter(goal.failed_members));

@@ -19,7 +19,7 @@ class CheckpointCommitter {
   /// The program has finished, so the run's own etcd is about to be deleted. Commits no longer wait for it.
   void bypass_own_store() { is_store_bypassed_ = !node_.config.is_store_external; }
 
-  // `progress` is that of all workers.
+  // `progress` is that of all active nodes.
 
   /// Call after every event.
   void drive_store(const SubtreeProgress& progress);

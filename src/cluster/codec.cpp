@@ -36,7 +36,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, store,
                                    is_store_member_running, failure, silent_neighbours, shared_options, run_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, workers, spares, available_spares,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
                                    removed_nodes, shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_count, printed_line_count, task_position,
                                    store, failure)
@@ -44,7 +44,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, v
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, store, spares,
                                    is_stopping, join_count, lagging_spares, follower_sequence)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, workers, printed_line_count, state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
                                    task_position, heartbeat_delay, run_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
@@ -62,10 +62,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputLines, first_index, lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogMessage, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, report)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, workers, pids, spares,
-                                   store_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
+                                   spares, store_nodes)
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_worker_count, secret, directory,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_active_count, secret, directory,
                                    shared_directory, output_location, extra_directories, is_local, has_launcher,
                                    is_resume, is_restart, is_store_external, options, is_shared_memory_enabled,
                                    checkpoint_interval, failure_timeout, startup_timeout, is_changed_program_accepted,

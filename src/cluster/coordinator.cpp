@@ -24,17 +24,17 @@ Outcome create_stop_outcome(const EpochState& state) {
 
 Coordinator::Coordinator(Node& node, EpochMember& member) : node_(node), member_(member) {
   member.set_root_observer(*this);
-  const std::size_t worker_count = member_.get_workers().size();
+  const std::size_t active_count = member_.get_active_nodes().size();
   if (is_recovering_ && state_.history.recoveries.back().epoch == state_.epoch) {
     const Recovery& recovery = state_.history.recoveries.back();
     node.log(fmt::format(
-        "epoch {} starts on {} of {} nodes from {}; cause: {}", state_.epoch, worker_count,
-        node.config.target_worker_count,
+        "epoch {} starts on {} of {} nodes from {}; cause: {}", state_.epoch, active_count,
+        node.config.target_active_count,
         state_.checkpoint ? fmt::format("the checkpoint at task {}", recovery.resumed_position) : "the beginning",
         recovery.cause));
-  } else if (!state_.checkpoint && worker_count < node.config.target_worker_count) {
-    node.log(fmt::format("starting on {} of {} nodes; the others can join at a checkpoint", worker_count,
-                         node.config.target_worker_count));
+  } else if (!state_.checkpoint && active_count < node.config.target_active_count) {
+    node.log(fmt::format("starting on {} of {} nodes; the others can join at a checkpoint", active_count,
+                         node.config.target_active_count));
   }
 }
 
@@ -62,13 +62,13 @@ void Coordinator::handle_tick() {
   no_quorum_tick_count_ = member_.has_quorum(&SubtreeProgress::saved_sequence, 0) ? 0 : no_quorum_tick_count_ + 1;
   if (no_quorum_tick_count_ > node_.config.get_heartbeats_per_timeout()) {
     member_.fail(Failure::Kind::node_lost, node_.config.id,
-                 "the workers and the remaining spares are no longer a majority");
+                 "the active nodes and the remaining spares are no longer a majority");
   }
   const NodeReport& report = program_.get_node_report();
   const SubtreeState total = member_.aggregate_subtree();
   node_.host.emit_event(Progress{report.task_position, report.is_fast_forwarding, total.report});
   if (schedule_ && !handover_cause_ &&
-      schedule_->take_request(node_.get_time(), total.checkpoint_cost / member_.get_workers().size()))
+      schedule_->take_request(node_.get_time(), total.checkpoint_cost / member_.get_active_nodes().size()))
     program_.request_checkpoint();
   update_lagging_spares();
 }
@@ -103,9 +103,9 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
   std::erase_if(spares, [&](const Member& spare) {
     return member_.get_children().at(spare.node).subtree.progress.standby_state != StandbyState::ready;
   });
-  const std::size_t worker_count = member_.get_workers().size();
-  const std::size_t added_count = std::min(spares.size(), node_.config.target_worker_count - worker_count);
-  if (!is_handover_due(worker_count, added_count, node_.get_time() - start_time_)) return;
+  const std::size_t active_count = member_.get_active_nodes().size();
+  const std::size_t added_count = std::min(spares.size(), node_.config.target_active_count - active_count);
+  if (!is_handover_due(active_count, added_count, node_.get_time() - start_time_)) return;
   handover_cause_ = node_.describe(spares.front().node) + " rejoins the run";
   program_.request_checkpoint(CheckpointService::Request::checkpoint_and_stand_by);
 }
@@ -162,7 +162,7 @@ void Coordinator::process_events() {
   }
   if (progress.is_all_standing_by) return hand_over();
   // SIGTERM on a minority of the nodes, as at the shutdown of one machine, is a node failure.
-  if (!state_.is_stopping && 2 * progress.terminating_count > member_.get_workers().size()) {
+  if (!state_.is_stopping && 2 * progress.terminating_count > member_.get_active_nodes().size()) {
     node_.log("received SIGTERM; stopping after a final checkpoint");
     EpochState state = state_;
     state.is_stopping = true;

@@ -46,8 +46,8 @@ void merge_reports(RunReport& total, const RunReport& part) {
 
 EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32_t> rank)
     : node_(node), start_(std::move(start)), printed_line_count_(start_.printed_line_count), rank_(rank) {
-  parent_ = find_parent(start_.workers, rank);
-  for (const NodeId child : list_worker_children(start_.workers, rank)) children_[child];
+  parent_ = find_parent(start_.active_nodes, rank);
+  for (const NodeId child : list_active_children(start_.active_nodes, rank)) children_[child];
   awaited_process_id_count_ += children_.size();
   if (rank == 0) {
     for (const Member& spare : start_.state.spares) children_[spare.node].is_spare = true;
@@ -104,15 +104,16 @@ void EpochMember::save_state() {
 
 void EpochMember::update_storage_membership() {
   std::vector<StoragePeer> peers;
-  for (const auto* members : {&start_.workers, &std::as_const(state_).spares}) {
+  for (const auto* members : {&start_.active_nodes, &std::as_const(state_).spares}) {
     for (const Member& member : *members) peers.push_back(node_.config.get_storage_peer(member.node));
   }
   node_.storage_server->set_membership(state_.epoch, std::move(peers));
 }
 
 void EpochMember::probe_former_neighbours() {
-  // Workers answer a Join with a Redirect, except for the coordinator, which has admitted this node.
-  std::erase_if(node_.former_neighbours, [&](NodeId node) { return find_rank(start_.workers, node).value_or(0) == 0; });
+  // Active nodes answer a Join with a Redirect, except for the coordinator, which has admitted this node.
+  std::erase_if(node_.former_neighbours,
+                [&](NodeId node) { return find_rank(start_.active_nodes, node).value_or(0) == 0; });
   node_.peers.send({node_.former_neighbours.begin(), node_.former_neighbours.end()},
                    Join{node_.incarnation, state_.epoch, true});
 }
@@ -129,7 +130,7 @@ void EpochMember::update_standbys(const CommitRecord& record) {
   const bool is_scheduled =
       state_.follower_sequence == state_.sequence || (state_.follower_sequence != 0 && !node_.standbys.has_follower());
   if (!rank_ || mode == StandbyMode::follower || is_scheduled)
-    node_.standbys.set_follower_target(create_program_config(node_, start_.workers, state_, std::nullopt));
+    node_.standbys.set_follower_target(create_program_config(node_, start_.active_nodes, state_, std::nullopt));
 }
 
 void EpochMember::apply_state(EpochState state) {
@@ -204,7 +205,7 @@ void EpochMember::handle_relay(const Relay& relay) {
 }
 
 void EpochMember::send_start(NodeId spare) {
-  node_.peers.send(spare, EpochStart{start_.claim_token, start_.workers, printed_line_count_, state_});
+  node_.peers.send(spare, EpochStart{start_.claim_token, start_.active_nodes, printed_line_count_, state_});
 }
 
 void EpochMember::add_spares(const std::vector<Member>& spares) {
@@ -225,8 +226,8 @@ void EpochMember::remove_spare(NodeId node) {
 }
 
 bool EpochMember::has_quorum(std::uint64_t SubtreeProgress::*counter, std::uint64_t minimum) const {
-  std::size_t count = start_.workers.size();
-  bool has_node_zero = std::ranges::count(start_.workers, 0U, &Member::node) != 0;
+  std::size_t count = start_.active_nodes.size();
+  bool has_node_zero = std::ranges::count(start_.active_nodes, 0U, &Member::node) != 0;
   for (const auto& [id, child] : children_) {
     if (!child.is_spare || child.subtree.progress.*counter < minimum) continue;
     ++count;
@@ -364,8 +365,8 @@ RunStatus EpochMember::create_status() const {
   const SubtreeProgress progress = aggregate_subtree().progress;
   status.message = progress.storage_status.empty() ? progress.storage_progress : progress.storage_status;
   status.last_acknowledged_position = state_.history.acknowledged_task_count;
-  status.workers = get_node_ids(start_.workers);
-  status.pids.resize(status.workers.size());
+  status.active_nodes = get_node_ids(start_.active_nodes);
+  status.pids.resize(status.active_nodes.size());
   for (const auto& [rank, pid] : process_ids_.pids_by_rank) status.pids.at(rank) = pid;
   status.spares = get_node_ids(state_.spares);
   for (const StoreMember& member : state_.store.members) {

@@ -49,7 +49,7 @@ class EpochMember {
 
   [[nodiscard]] const EpochStart& get_start() const { return start_; }
   [[nodiscard]] const EpochState& get_state() const { return state_; }
-  [[nodiscard]] const std::vector<Member>& get_workers() const { return start_.workers; }
+  [[nodiscard]] const std::vector<Member>& get_active_nodes() const { return start_.active_nodes; }
   [[nodiscard]] const std::map<NodeId, Child>& get_children() const { return children_; }
   /// Set once this agent must leave the epoch.
   [[nodiscard]] const std::optional<Failure>& get_failure() const { return failure_; }
@@ -57,7 +57,7 @@ class EpochMember {
   [[nodiscard]] std::vector<NodeId> get_child_ids() const;
   [[nodiscard]] SilentTickCounts get_silent_tick_counts() const;
   [[nodiscard]] RunStatus create_status() const;
-  /// Combines this node with the workers below it.
+  /// Combines this node with the active nodes below it.
   [[nodiscard]] SubtreeState aggregate_subtree() const;
 
   // For rank 0.
@@ -68,7 +68,7 @@ class EpochMember {
   void add_spares(const std::vector<Member>& spares);
   /// Does nothing unless `node` is a spare.
   void remove_spare(NodeId node);
-  /// Whether the workers and the spares whose `counter` has reached `minimum` are a quorum.
+  /// Whether the active nodes and the spares whose `counter` has reached `minimum` are a quorum.
   [[nodiscard]] bool has_quorum(std::uint64_t SubtreeProgress::*counter, std::uint64_t minimum) const;
   /// The count that the children were told.
   [[nodiscard]] std::uint64_t get_printed_line_count() const { return printed_line_count_; }

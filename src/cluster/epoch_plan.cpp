@@ -125,8 +125,8 @@ std::optional<std::string> count_failure(const Failure& failure, const QuorumSta
   return std::nullopt;
 }
 
-/// Workers of `last_epoch` keep their ranks where possible, because their disks hold copies of their tiles and rank 0
-/// publishes the output files. Other nodes fill the vacant ranks.
+/// Active nodes of `last_epoch` keep their ranks where possible, because their disks hold copies of their tiles and
+/// rank 0 publishes the output files. Other nodes fill the vacant ranks.
 void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std::uint64_t last_epoch,
                   EpochStart& start) {
   auto& excluded_nodes = start.state.history.excluded_nodes;
@@ -134,7 +134,7 @@ void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std
   if (std::ranges::all_of(promises, is_excluded)) excluded_nodes.clear();
   const std::size_t available_count = promises.size() - std::ranges::count_if(promises, is_excluded);
 
-  std::vector<std::optional<Member>> ranks(std::min<std::size_t>(config.target_worker_count, available_count));
+  std::vector<std::optional<Member>> ranks(std::min<std::size_t>(config.target_active_count, available_count));
   std::vector<Member> unassigned;
   for (const auto& entry : promises) {
     const Member member{entry.first, entry.second.incarnation};
@@ -148,7 +148,7 @@ void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std
     }
   }
   auto next = unassigned.begin();
-  for (const auto& rank : ranks) start.workers.push_back(rank ? *rank : *next++);
+  for (const auto& rank : ranks) start.active_nodes.push_back(rank ? *rank : *next++);
   start.state.spares.insert(start.state.spares.end(), next, unassigned.end());
 }
 

@@ -48,7 +48,7 @@ struct QuorumState {
 
 using EpochPlan = std::variant<EpochStart, Outcome>;
 
-/// Chooses the checkpoint and the history of a new epoch, but not its workers and spares, or else ends the run.
+/// Chooses the checkpoint and the history of a new epoch, but not its active nodes and spares, or else ends the run.
 EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& proposal, const QuorumState& quorum);
 
 /// Chooses the checkpoint and the roles of a new epoch from its members' promises, or else ends the run.

@@ -16,7 +16,7 @@ constexpr Duration max_restart_time = std::chrono::seconds(10);
 
 /// The root of a Succession plans at most one epoch in all its attempts, so one promise serves for all of them.
 bool is_same_succession(const SuccessionRequest& request, const SuccessionRequest& other) {
-  return request.epoch == other.epoch && request.workers[0] == other.workers[0];
+  return request.epoch == other.epoch && request.active_nodes[0] == other.active_nodes[0];
 }
 
 }  // namespace
@@ -25,12 +25,12 @@ EpochSearch::EpochSearch(Node& node) : node_(node) {
   for (NodeId id = 0; id < config_.nodes.size(); ++id) expected_nodes_.insert(id);
   if (config_.id != 0) postpone_election(config_.failure_timeout);
   // In a tree of one level, node 0 is connected to all agents anyway.
-  if (config_.target_worker_count <= tree_fan_out + 1) return;
+  if (config_.target_active_count <= tree_fan_out + 1) return;
   SuccessionRequest request = plan_first_succession(config_);
   if (!can_promise(request, config_.id, create_response())) return;
-  first_parent_ = find_parent(request.workers, find_rank(request.workers, config_.id));
+  first_parent_ = find_parent(request.active_nodes, find_rank(request.active_nodes, config_.id));
   if (first_parent_) return;
-  request.workers[0].incarnation = node.incarnation;
+  request.active_nodes[0].incarnation = node.incarnation;
   handle_succession_request(config_.id, request);
 }
 
@@ -38,8 +38,8 @@ EpochSearch::EpochSearch(Node& node, const EpochEnd& end)
     : node_(node),
       failure_(end.failure),
       former_neighbours_(end.neighbours),
-      expected_nodes_(end.workers.begin(), end.workers.end()),
-      coordinator_id_(end.workers.at(0)) {
+      expected_nodes_(end.active_nodes.begin(), end.active_nodes.end()),
+      coordinator_id_(end.active_nodes.at(0)) {
   for (const auto& [neighbour, tick_count] : end.neighbours) {
     if (tick_count > node.timeout.get_tick_count() / 2) silent_neighbours_.push_back(neighbour);
   }
@@ -49,7 +49,7 @@ EpochSearch::EpochSearch(Node& node, const EpochEnd& end)
   if (order > tree_fan_out) election_time_ += node.timeout.get_duration();
   if (!end.request) return;
   // With this agent's answer, a restarted node would claim the requested epoch in etcd, which ends that epoch.
-  promised_peer_ = end.request->workers[0].node;
+  promised_peer_ = end.request->active_nodes[0].node;
   promise_expiry_time_ = start_time_ + config_.get_heartbeat_interval();
   postpone_election(config_.get_heartbeat_interval());
   node.peers.send(promised_peer_, *end.request);
@@ -172,7 +172,7 @@ void EpochSearch::handle_succession_request(NodeId peer, const SuccessionRequest
   election_.reset();
   promised_request_ = request;
   succession_.emplace(node_, request, former_neighbours_);
-  promise_epoch(request.epoch, request.workers[0].node);
+  promise_epoch(request.epoch, request.active_nodes[0].node);
 }
 
 void EpochSearch::promise_epoch(std::uint64_t epoch, NodeId candidate) {
@@ -248,7 +248,7 @@ std::optional<Outcome> EpochSearch::process_events() {
   if (!plan) return std::nullopt;
   if (const auto* outcome = std::get_if<Outcome>(&*plan)) return *outcome;
   const auto& start = std::get<EpochStart>(*plan);
-  node_.peers.send(start.workers[0].node, start);
+  node_.peers.send(start.active_nodes[0].node, start);
   election_.reset();
   postpone_election(config_.failure_timeout);
   return std::nullopt;

@@ -8,7 +8,7 @@ namespace reprise::cluster {
 /// What an agent knows of the epoch that it has left.
 struct EpochEnd {
   Failure failure;
-  std::vector<NodeId> workers;  ///< By rank.
+  std::vector<NodeId> active_nodes;  ///< By rank.
   SilentTickCounts neighbours;
   std::optional<SuccessionRequest> request;  ///< Set if this agent is the one to request a Succession.
 };

@@ -26,8 +26,8 @@ struct RunStatus {
   std::string state;  ///< starting, running, recovering, finished, stopped or failed.
   std::string message;
   std::uint64_t last_acknowledged_position = 0;
-  std::vector<NodeId> workers;  ///< By rank.
-  std::vector<int> pids;        ///< By rank; 0 if unknown.
+  std::vector<NodeId> active_nodes;  ///< By rank.
+  std::vector<int> pids;             ///< By rank; 0 if unknown.
   std::vector<NodeId> spares;
   std::vector<NodeId> store_nodes;  ///< The hosts of etcd's voting members.
 };

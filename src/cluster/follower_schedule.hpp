@@ -6,8 +6,8 @@
 
 namespace reprise::cluster {
 
-/// Decides, on the coordinator, at which checkpoints the followers of the workers start and move on. All workers act
-/// at the same checkpoints, so that the delays overlap. See journal/followers.md.
+/// Decides, on the coordinator, at which checkpoints the followers of the active nodes start and move on. All active
+/// nodes act at the same checkpoints, so that the delays overlap. See journal/followers.md.
 class FollowerSchedule {
  public:
   /// Call it for each acknowledged checkpoint. `restart_time` is that of NodeReport.

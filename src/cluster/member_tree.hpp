@@ -1,4 +1,4 @@
-// The tree of an epoch's agents. `workers` are by rank, and `rank` is empty for a spare, which is a child of rank 0.
+// The tree of an epoch's agents. `active_nodes` are by rank, and `rank` is empty for a spare, a child of rank 0.
 #pragma once
 
 #include <algorithm>
@@ -9,20 +9,22 @@ namespace reprise::cluster {
 
 inline constexpr std::uint32_t tree_fan_out = 8;
 
-inline std::optional<std::uint32_t> find_rank(const std::vector<Member>& workers, NodeId node) {
-  const auto worker = std::ranges::find(workers, node, &Member::node);
-  return worker == workers.end() ? std::nullopt : std::optional<std::uint32_t>(worker - workers.begin());
+inline std::optional<std::uint32_t> find_rank(const std::vector<Member>& active_nodes, NodeId node) {
+  const auto active_node = std::ranges::find(active_nodes, node, &Member::node);
+  return active_node == active_nodes.end() ? std::nullopt
+                                           : std::optional<std::uint32_t>(active_node - active_nodes.begin());
 }
 
-inline std::optional<NodeId> find_parent(const std::vector<Member>& workers, std::optional<std::uint32_t> rank) {
-  return rank == 0 ? std::nullopt : std::optional(workers[rank ? (*rank - 1) / tree_fan_out : 0].node);
+inline std::optional<NodeId> find_parent(const std::vector<Member>& active_nodes, std::optional<std::uint32_t> rank) {
+  return rank == 0 ? std::nullopt : std::optional(active_nodes[rank ? (*rank - 1) / tree_fan_out : 0].node);
 }
 
-inline std::vector<NodeId> list_worker_children(const std::vector<Member>& workers, std::optional<std::uint32_t> rank) {
+inline std::vector<NodeId> list_active_children(const std::vector<Member>& active_nodes,
+                                                std::optional<std::uint32_t> rank) {
   std::vector<NodeId> children;
-  const std::size_t first_child = rank ? std::size_t{*rank} * tree_fan_out + 1 : workers.size();
-  for (std::size_t child = first_child; child < std::min(first_child + tree_fan_out, workers.size()); ++child)
-    children.push_back(workers[child].node);
+  const std::size_t first_child = rank ? std::size_t{*rank} * tree_fan_out + 1 : active_nodes.size();
+  for (std::size_t child = first_child; child < std::min(first_child + tree_fan_out, active_nodes.size()); ++child)
+    children.push_back(active_nodes[child].node);
   return children;
 }
 

@@ -1,7 +1,8 @@
 // The messages between agents. docs/fault-tolerance.md describes the protocol.
 //
-// An agent is named by its NodeId. Within an epoch, a worker also has a rank, which is the runtime's node index. The
-// workers form a tree in rank order, whose root is the coordinator. Spares are further children of the coordinator.
+// An agent is named by its NodeId. Within an epoch, an active node also has a rank, which is the runtime's node index.
+// The active nodes form a tree in rank order, whose root is the coordinator. Spares are further children of the
+// coordinator.
 #pragma once
 
 #include <algorithm>
@@ -64,7 +65,7 @@ struct RunHistory {
   std::uint32_t crash_count = 0;
   std::uint32_t kill_count = 0;
   std::uint32_t link_failure_count = 0;
-  std::vector<NodeId> excluded_nodes;    ///< Alive, but unreachable from some worker. They serve as spares only.
+  std::vector<NodeId> excluded_nodes;    ///< Alive, but unreachable from some active node. They serve as spares only.
   std::uint64_t first_epoch = 0;         ///< The one that the user's latest command started.
   bool is_math_portable = false;         ///< The run began without the math library's FMA variants.
   CheckpointChoice checkpoint_choice{};  ///< Applies to a record from before `first_epoch`.
@@ -120,7 +121,7 @@ struct Failure {
     node_silent,
     link_lost,
     link_silent,
-    handover,  ///< No failure: the programs stand by at a checkpoint, so that the workers can change.
+    handover,  ///< No failure: the programs stand by at a checkpoint, so that the active nodes can change.
     program_suspended,
     program_crashed,
     program_killed,
@@ -196,8 +197,8 @@ struct Promise {
 struct SuccessionRequest {
   std::uint64_t epoch = 0;
   std::uint32_t attempt = 0;
-  std::optional<Failure> failure;  ///< What ended the previous epoch.
-  std::vector<Member> workers;     ///< By rank.
+  std::optional<Failure> failure;    ///< What ended the previous epoch.
+  std::vector<Member> active_nodes;  ///< By rank.
   std::vector<Member> spares;
   std::vector<Member> available_spares;                   ///< Those that a further attempt may give a rank.
   std::vector<NodeId> removed_nodes{};                    ///< They did not answer an earlier attempt.
@@ -219,7 +220,7 @@ struct SubtreePromise {
   std::uint32_t attempt = 0;
   bool is_refused = false;         ///< By some agent of the subtree, so an Election must follow.
   std::vector<Member> voters{};    ///< The agents whose promises are durable.
-  std::vector<NodeId> suspects{};  ///< The workers that did not answer.
+  std::vector<NodeId> suspects{};  ///< The active nodes that did not answer.
   StateSummary summary{};          ///< Of `voters`.
 };
 
@@ -241,8 +242,8 @@ struct EpochState {
   std::uint64_t follower_sequence = 0;   ///< The `sequence` at which the FollowerSchedule last set a target, or 0.
 };
 struct EpochStart {
-  std::string claim_token;      ///< Identifies the epoch's holder in the metadata store.
-  std::vector<Member> workers;  ///< By rank.
+  std::string claim_token;           ///< Identifies the epoch's holder in the metadata store.
+  std::vector<Member> active_nodes;  ///< By rank.
   std::uint64_t printed_line_count = 0;
   EpochState state;
 };
@@ -258,7 +259,7 @@ struct Heartbeat {
 };
 enum class StandbyState : std::uint8_t {
   starting,
-  lagging,  ///< It would delay an epoch by seconds, or its node may be cut off from a worker.
+  lagging,  ///< It would delay an epoch by seconds, or its node may be cut off from an active node.
   ready
 };
 /// The part of a SubtreeState whose changes are sent at once.

@@ -13,7 +13,7 @@ constexpr const char* checkpoint_directory_name = "checkpoints";
 
 /// Agents with different node lists or roles cannot connect, because their quorums would not intersect.
 Credentials create_credentials(const AgentConfig& config) {
-  std::string layout = std::to_string(config.target_worker_count);
+  std::string layout = std::to_string(config.target_active_count);
   for (const Address& address : config.nodes) layout += ' ' + format_address(address);
   return {config.secret, fmt::format("{:016x}", XXH3_64bits(layout.data(), layout.size())), "agent", 0, config.id};
 }

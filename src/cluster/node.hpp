@@ -59,7 +59,7 @@ class Node {
   std::optional<Duration> pause_end_time;   ///< When this agent last continued after a pause that counts as a failure.
   PrintedLines printed_lines;               ///< Without a launcher, it includes all lines that this agent has emitted.
   std::uint64_t highest_claimed_epoch = 0;  ///< By another candidate, according to the metadata store.
-  /// This node's neighbours when it was last a worker, until they answer. A cut may have cost it that role.
+  /// This node's neighbours when it was last an active node, until they answer. A cut may have cost it that role.
   std::set<NodeId> former_neighbours;
   Peers peers;
   StateFile state_file;

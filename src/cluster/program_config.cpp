@@ -7,21 +7,21 @@
 
 namespace reprise::cluster {
 
-ProgramConfig create_program_config(const Node& node, const std::vector<Member>& workers, const EpochState& state,
+ProgramConfig create_program_config(const Node& node, const std::vector<Member>& active_nodes, const EpochState& state,
                                     std::optional<std::uint32_t> rank) {
   const AgentConfig& agent = node.config;
   ProgramConfig config;
   config.options = agent.options;
   config.options.node_index = rank.value_or(0);
-  config.options.node_count = rank ? workers.size() : 1;
+  config.options.node_count = rank ? active_nodes.size() : 1;
   config.is_follower = !rank;
   config.secret = agent.secret;
   config.run_id = node.credentials.run_id;
   config.epoch = state.epoch;
   config.listen_address = agent.get_listen_address(Service::transport);
-  for (const Member& worker : rank ? workers : std::vector{Member{agent.id}}) {
-    config.addresses.push_back(agent.get_address(worker.node, Service::transport));
-    config.storage_peers.push_back(agent.get_storage_peer(worker.node));
+  for (const Member& active_node : rank ? active_nodes : std::vector{Member{agent.id}}) {
+    config.addresses.push_back(agent.get_address(active_node.node, Service::transport));
+    config.storage_peers.push_back(agent.get_storage_peer(active_node.node));
   }
   config.agent_count = agent.nodes.size();
   config.is_shared_memory_enabled = agent.is_shared_memory_enabled;
@@ -30,7 +30,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.output_location = agent.is_local && agent.output_location == OutputLocation::automatic ? OutputLocation::shared
                                                                                                 : agent.output_location;
   config.history_id = state.history.run_id;
-  config.epoch_token = workers.front().incarnation;
+  config.epoch_token = active_nodes.front().incarnation;
   if (state.checkpoint) config.resume_record = encode_commit_record(get_chosen_record(state));
   config.can_reject_checkpoint = is_checkpoint_choosable(state);
   config.kept_checkpoint_count = agent.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);

@@ -36,9 +36,9 @@ ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_
     : node_(node),
       epoch_(start.state.epoch),
       rank_(rank),
-      workers_(get_node_ids(start.workers)),
+      active_nodes_(get_node_ids(start.active_nodes)),
       server_cpu_time_(node.storage_server->get_cpu_time()) {
-  const ProgramConfig config = create_program_config(node, start.workers, start.state, rank);
+  const ProgramConfig config = create_program_config(node, start.active_nodes, start.state, rank);
   // This node's standbys may have the same fault, and another node's new process would take it for a divergence.
   if (follows_standby_failure(start.state)) node.standbys.clear();
   program_ = node.standbys.promote(config);
@@ -48,7 +48,7 @@ ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_
 }
 
 ProgramMonitor::~ProgramMonitor() {
-  if (standby_position_ && !exit_) node_.standbys.add_stopped_worker(std::move(program_), *standby_position_);
+  if (standby_position_ && !exit_) node_.standbys.add_stopped_program(std::move(program_), *standby_position_);
 }
 
 std::optional<ProgramEvent> ProgramMonitor::take_event() {
@@ -90,7 +90,7 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     // The other end sees only a closed connection, and its account may become the cause of the recovery.
     if (peer->reason.starts_with("checksum mismatch")) {
       node_.log(fmt::format("{} received corrupt data from {}: {}", node_.describe(node_.config.id),
-                            node_.describe(workers_.at(peer->node_index)), peer->reason));
+                            node_.describe(active_nodes_.at(peer->node_index)), peer->reason));
     }
   } else if (const auto* task = std::get_if<LongTask>(&message)) {
     task_status_ = task->description.empty() ? "" : node_.describe(node_.config.id) + ": " + task->description;
@@ -186,7 +186,7 @@ void ProgramMonitor::handle_tick() {
   // A crash also breaks connections. The delay lets the report of the crash arrive first.
   if (unreachable_peer_ && !report_.is_final && !reported_error_ &&
       ++unreachable_tick_count_ >= node_.config.get_heartbeats_per_timeout() / 2) {
-    const NodeId suspect = workers_.at(unreachable_peer_->node_index);
+    const NodeId suspect = active_nodes_.at(unreachable_peer_->node_index);
     const bool is_timed_out = unreachable_peer_->is_timed_out;
     failure_ =
         Failure{epoch_, is_timed_out ? Failure::Kind::link_silent : Failure::Kind::link_lost, suspect,

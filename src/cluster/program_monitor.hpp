@@ -25,7 +25,7 @@ class ProgramMonitor {
   [[nodiscard]] int get_pid() const { return pid_; }
   [[nodiscard]] const NodeReport& get_node_report() const { return report_; }
   [[nodiscard]] Duration get_checkpoint_cost() const {
-    return node_.checkpoint_cost.get_cost(report_.field_bytes / workers_.size());
+    return node_.checkpoint_cost.get_cost(report_.field_bytes / active_nodes_.size());
   }
   [[nodiscard]] RunReport get_run_report() const;
   /// Sets the members of `progress` that describe programs.
@@ -46,7 +46,7 @@ class ProgramMonitor {
   Node& node_;
   std::uint64_t epoch_;
   std::uint32_t rank_;
-  std::vector<NodeId> workers_;
+  std::vector<NodeId> active_nodes_;
   Duration server_cpu_time_;  ///< At the last CheckpointCost.
   std::unique_ptr<Program> program_;
   bool is_promoted_ = false;

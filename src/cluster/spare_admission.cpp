@@ -11,25 +11,25 @@ namespace {
 constexpr double min_capacity_gain = 0.01;
 // The time that a handover loses. See journal/slow-workers.md.
 constexpr Duration fixed_handover_cost = std::chrono::milliseconds(500);
-constexpr Duration handover_cost_per_worker = std::chrono::milliseconds(5);
+constexpr Duration handover_cost_per_node = std::chrono::milliseconds(5);
 
 }  // namespace
 
 // The remaining run time is unknown, so a handover is due once the missing capacity has cost as much as it would.
-bool is_handover_due(std::size_t worker_count, std::size_t added_count, Duration epoch_duration) {
-  const double gain = static_cast<double>(added_count) / static_cast<double>(worker_count);
+bool is_handover_due(std::size_t active_count, std::size_t added_count, Duration epoch_duration) {
+  const double gain = static_cast<double>(added_count) / static_cast<double>(active_count);
   return gain >= min_capacity_gain &&
-         gain * epoch_duration >= fixed_handover_cost + static_cast<int>(worker_count) * handover_cost_per_worker;
+         gain * epoch_duration >= fixed_handover_cost + static_cast<int>(active_count) * handover_cost_per_node;
 }
 
 void SpareAdmission::handle_join(NodeId peer, const Join& join) {
   const EpochState& state = member_.get_state();
-  const auto worker = std::ranges::find(member_.get_workers(), peer, &Member::node);
+  const auto active_node = std::ranges::find(member_.get_active_nodes(), peer, &Member::node);
   if (join.promised_epoch > state.epoch) {
     member_.fail(Failure::Kind::rejoin, peer,
                  fmt::format("{} has promised epoch {}", node_.describe(peer), join.promised_epoch));
-  } else if (worker != member_.get_workers().end()) {
-    if (worker->incarnation != join.incarnation)
+  } else if (active_node != member_.get_active_nodes().end()) {
+    if (active_node->incarnation != join.incarnation)
       member_.fail(Failure::Kind::node_lost, peer, node_.describe(peer) + " restarted");
   } else if (std::ranges::count(state.spares, Member{peer, join.incarnation}) != 0) {
     member_.send_start(peer);

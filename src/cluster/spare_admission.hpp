@@ -4,8 +4,9 @@
 
 namespace reprise::cluster {
 
-/// Whether `added_count` spares should join `worker_count` workers, which have run without them for `epoch_duration`.
-bool is_handover_due(std::size_t worker_count, std::size_t added_count, Duration epoch_duration);
+/// Whether `added_count` spares should join `active_count` active nodes, which have run without them for
+/// `epoch_duration`.
+bool is_handover_due(std::size_t active_count, std::size_t added_count, Duration epoch_duration);
 
 /// Makes the nodes that ask the coordinator to join spares of its epoch.
 class SpareAdmission {
@@ -13,7 +14,7 @@ class SpareAdmission {
   SpareAdmission(Node& node, EpochMember& member) : node_(node), member_(member) {}
 
   void handle_join(NodeId peer, const Join& join);
-  /// Call after every event, with the progress of all workers.
+  /// Call after every event, with the progress of all active nodes.
   void admit_spares(const SubtreeProgress& progress);
 
  private:

@@ -28,11 +28,11 @@ Events take_events(Program& program) {
 
 }  // namespace
 
-std::unique_ptr<Program> StandbyPool::take_stopped_worker(const ProgramConfig& config) {
-  const auto record = stopped_worker_ ? decode_commit_record(config.resume_record) : std::nullopt;
+std::unique_ptr<Program> StandbyPool::take_stopped_program(const ProgramConfig& config) {
+  const auto record = stopped_program_ ? decode_commit_record(config.resume_record) : std::nullopt;
   // Beyond the checkpoint, it has seen values that no checkpoint holds.
-  if (!record || record->id.position < stop_position_) stopped_worker_.reset();
-  return std::move(stopped_worker_);
+  if (!record || record->id.position < stop_position_) stopped_program_.reset();
+  return std::move(stopped_program_);
 }
 
 void StandbyPool::set_follower_target(ProgramConfig config) {
@@ -44,7 +44,7 @@ std::unique_ptr<Program> StandbyPool::promote(const ProgramConfig& config) {
   next_target_.reset();
   process_events();
   handle_tick();
-  auto program = take_stopped_worker(config);
+  auto program = take_stopped_program(config);
   if (!program) {
     program = std::move(follower_);
     target_time_.reset();
@@ -55,7 +55,7 @@ std::unique_ptr<Program> StandbyPool::promote(const ProgramConfig& config) {
 }
 
 void StandbyPool::clear() {
-  stopped_worker_.reset();
+  stopped_program_.reset();
   next_target_.reset();
   discard_follower();
 }
@@ -68,7 +68,7 @@ void StandbyPool::discard_follower() {
 }
 
 void StandbyPool::process_events() {
-  if (stopped_worker_ && take_events(*stopped_worker_).has_failed) stopped_worker_.reset();
+  if (stopped_program_ && take_events(*stopped_program_).has_failed) stopped_program_.reset();
   const Events events = follower_ ? take_events(*follower_) : Events{};
   if (events.has_failed) {
     discard_follower();
@@ -80,14 +80,14 @@ void StandbyPool::process_events() {
   if (!next_target_ || target_time_ || clock_.get_time() < retry_time_) return;
   const Target target = *std::exchange(next_target_, std::nullopt);
   target_time_ = target.time;
-  if (!follower_) follower_ = take_stopped_worker(target.config);
-  stopped_worker_.reset();
+  if (!follower_) follower_ = take_stopped_program(target.config);
+  stopped_program_.reset();
   if (follower_) return follower_->send_config(target.config);
   follower_ = host_.start_program(target.config);
 }
 
 void StandbyPool::handle_tick() {
-  if (stopped_worker_ && stopped_worker_->is_suspended()) stopped_worker_.reset();
+  if (stopped_program_ && stopped_program_->is_suspended()) stopped_program_.reset();
   if (follower_ && follower_->is_suspended()) discard_follower();
 }
 

@@ -5,15 +5,15 @@
 namespace reprise::cluster {
 
 /// This node's standby processes: programs without a rank that wait at a stream position, so that an epoch can start
-/// without their set-up and the fast-forward up to there. One is a worker that has stopped for a handover, or
+/// without their set-up and the fast-forward up to there. One is a program that has stopped for a handover, or
 /// a follower, which moves from checkpoint to checkpoint.
 class StandbyPool {
  public:
   StandbyPool(Host& host, Clock& clock) : host_(host), clock_(clock) {}
 
   /// `program` has stopped for a handover at stream `position`.
-  void add_stopped_worker(std::unique_ptr<Program> program, std::uint64_t position) {
-    stopped_worker_ = std::move(program);
+  void add_stopped_program(std::unique_ptr<Program> program, std::uint64_t position) {
+    stopped_program_ = std::move(program);
     stop_position_ = position;
   }
   /// Makes the follower move to the checkpoint of `config`, and starts one if there is none.
@@ -35,13 +35,13 @@ class StandbyPool {
     Duration time;  ///< When the first checkpoint was acknowledged that the follower has not been sent.
   };
 
-  /// Returns null unless there is a stopped worker that can reach the checkpoint of `config`.
-  std::unique_ptr<Program> take_stopped_worker(const ProgramConfig& config);
+  /// Returns null unless there is a stopped program that can reach the checkpoint of `config`.
+  std::unique_ptr<Program> take_stopped_program(const ProgramConfig& config);
   void discard_follower();
 
   Host& host_;
   Clock& clock_;
-  std::unique_ptr<Program> stopped_worker_;
+  std::unique_ptr<Program> stopped_program_;
   std::uint64_t stop_position_ = 0;
   std::unique_ptr<Program> follower_;
   std::optional<Target> next_target_;

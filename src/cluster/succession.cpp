@@ -11,16 +11,16 @@
 namespace reprise::cluster {
 namespace {
 
-/// If workers still do not answer after this many attempts, the root is the likelier one to be cut off.
+/// If active nodes still do not answer after this many attempts, the root is the likelier one to be cut off.
 constexpr std::uint32_t max_attempt_count = 4;
 
 bool is_quorum(const AgentConfig& config, const std::vector<NodeId>& nodes) {
   return config.is_quorum(nodes.size(), std::ranges::count(nodes, 0U) != 0);
 }
 
-/// Gives the ranks of `suspects` to spares, or else to the last workers. Returns nothing if no quorum is left.
-std::optional<SuccessionRequest> replace_workers(const AgentConfig& config, SuccessionRequest request,
-                                                 const std::vector<NodeId>& suspects) {
+/// Gives the ranks of `suspects` to spares, or else to the last active nodes. Returns nothing if no quorum is left.
+std::optional<SuccessionRequest> replace_active_nodes(const AgentConfig& config, SuccessionRequest request,
+                                                      const std::vector<NodeId>& suspects) {
   std::vector<Member>& candidates = request.available_spares;
   const auto take_candidate = [&] {
     const Member spare = candidates.front();
@@ -29,15 +29,15 @@ std::optional<SuccessionRequest> replace_workers(const AgentConfig& config, Succ
     return spare;
   };
   for (const NodeId suspect : suspects) {
-    const Member successor = candidates.empty() ? request.workers.back() : take_candidate();
-    const bool is_last_worker = successor == request.workers.back();
-    request.workers.at(find_rank(request.workers, suspect).value()) = successor;
-    if (is_last_worker) request.workers.pop_back();
+    const Member successor = candidates.empty() ? request.active_nodes.back() : take_candidate();
+    const bool is_last_rank = successor == request.active_nodes.back();
+    request.active_nodes.at(find_rank(request.active_nodes, suspect).value()) = successor;
+    if (is_last_rank) request.active_nodes.pop_back();
   }
-  while (request.workers.size() < config.target_worker_count && !candidates.empty())
-    request.workers.push_back(take_candidate());
+  while (request.active_nodes.size() < config.target_active_count && !candidates.empty())
+    request.active_nodes.push_back(take_candidate());
 
-  std::vector<NodeId> nodes = get_node_ids(request.workers);
+  std::vector<NodeId> nodes = get_node_ids(request.active_nodes);
   std::ranges::copy(get_node_ids(request.spares), std::back_inserter(nodes));
   return is_quorum(config, nodes) ? std::optional(std::move(request)) : std::nullopt;
 }
@@ -49,7 +49,7 @@ std::uint32_t get_storage_tick_count(const Node& node) {
 
 }  // namespace
 
-std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, const std::vector<Member>& workers,
+std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, const std::vector<Member>& active_nodes,
                                                  const EpochState& state, const Failure& failure) {
   using Kind = Failure::Kind;
   const bool is_node_lost = failure.kind <= Kind::node_silent;
@@ -58,25 +58,26 @@ std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, cons
       failure.kind != Kind::handover)
     return std::nullopt;
   // Ranks 1 and 2 both stand in for a lost coordinator, since either may be lost too. Their requests are equal.
-  const std::uint32_t rank = find_rank(workers, config.id).value_or(UINT32_MAX);
-  const bool is_leader = is_node_lost && failure.suspect == workers[0].node ? rank == 1 || rank == 2 : rank == 0;
-  if (!is_leader || !find_rank(workers, failure.suspect)) return std::nullopt;
-  return replace_workers(config, {state.epoch + 1, 0, failure, workers, state.spares, list_available_spares(state)},
-                         is_node_lost ? std::vector{failure.suspect} : std::vector<NodeId>());
+  const std::uint32_t rank = find_rank(active_nodes, config.id).value_or(UINT32_MAX);
+  const bool is_leader = is_node_lost && failure.suspect == active_nodes[0].node ? rank == 1 || rank == 2 : rank == 0;
+  if (!is_leader || !find_rank(active_nodes, failure.suspect)) return std::nullopt;
+  return replace_active_nodes(config,
+                              {state.epoch + 1, 0, failure, active_nodes, state.spares, list_available_spares(state)},
+                              is_node_lost ? std::vector{failure.suspect} : std::vector<NodeId>());
 }
 
 std::optional<SuccessionRequest> plan_next_attempt(const AgentConfig& config, SuccessionRequest request,
                                                    const std::vector<NodeId>& suspects) {
   if (suspects.empty() || ++request.attempt == max_attempt_count) return std::nullopt;
   std::ranges::copy(suspects, std::back_inserter(request.removed_nodes));
-  return replace_workers(config, std::move(request), suspects);
+  return replace_active_nodes(config, std::move(request), suspects);
 }
 
 SuccessionRequest plan_first_succession(const AgentConfig& config) {
   SuccessionRequest request;
   request.epoch = 1;
   for (NodeId node = 0; node < config.nodes.size(); ++node)
-    (node < config.target_worker_count ? request.workers : request.spares).push_back({node});
+    (node < config.target_active_count ? request.active_nodes : request.spares).push_back({node});
   request.shared_options = list_shared_options(config);
   return request;
 }
@@ -90,14 +91,14 @@ bool can_promise(const SuccessionRequest& request, NodeId self, const ProbeRespo
   }
   const Member member{self, response.incarnation};
   return response.is_current &&
-         std::ranges::count(request.workers, member) + std::ranges::count(request.spares, member) != 0;
+         std::ranges::count(request.active_nodes, member) + std::ranges::count(request.spares, member) != 0;
 }
 
 Succession::Succession(Node& node, SuccessionRequest request, const SilentTickCounts& former_neighbours)
     : node_(node), request_(std::move(request)) {
-  const auto rank = find_rank(request_.workers, node.config.id);
-  parent_ = find_parent(request_.workers, rank);
-  std::vector<NodeId> children = list_worker_children(request_.workers, rank);
+  const auto rank = find_rank(request_.active_nodes, node.config.id);
+  parent_ = find_parent(request_.active_nodes, rank);
+  std::vector<NodeId> children = list_active_children(request_.active_nodes, rank);
   if (is_root()) {
     // Only all nodes together prove that no disk holds an earlier run.
     for (const Member& spare : request_.spares)
@@ -213,12 +214,13 @@ EpochPlan Succession::create_plan() const {
   EpochPlan plan = plan_epoch_state(node_.config, proposal, quorum);
   auto* start = std::get_if<EpochStart>(&plan);
   if (start == nullptr) return plan;
-  start->workers = request_.workers;
+  start->active_nodes = request_.active_nodes;
   start->state.spares = request_.spares;
   if (request_.is_first()) {
-    const std::size_t worker_count = start->workers.size();
+    const std::size_t active_count = start->active_nodes.size();
     for (const Member& voter : total_.voters)
-      (voter.node < worker_count ? start->workers[voter.node] : start->state.spares[voter.node - worker_count]) = voter;
+      (voter.node < active_count ? start->active_nodes[voter.node] : start->state.spares[voter.node - active_count]) =
+          voter;
   }
   return plan;
 }

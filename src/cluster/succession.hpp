@@ -7,14 +7,14 @@
 
 namespace reprise::cluster {
 
-/// Returns the members of the epoch after that of `state` and `workers`, if `failure` allows a Succession and this
+/// Returns the members of the epoch after that of `state` and `active_nodes`, if `failure` allows a Succession and this
 /// agent is to request it.
-std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, const std::vector<Member>& workers,
+std::optional<SuccessionRequest> plan_succession(const AgentConfig& config, const std::vector<Member>& active_nodes,
                                                  const EpochState& state, const Failure& failure);
-/// Returns the next attempt of `request`, without the workers `suspects`, unless an Election must follow instead.
+/// Returns the next attempt of `request`, without the active nodes `suspects`, unless an Election must follow instead.
 std::optional<SuccessionRequest> plan_next_attempt(const AgentConfig& config, SuccessionRequest request,
                                                    const std::vector<NodeId>& suspects);
-/// The request for the first epoch of a new run, in which each worker's rank is its id. It names no incarnations.
+/// The request for the first epoch of a new run, in which each active node's rank is its id. It names no incarnations.
 SuccessionRequest plan_first_succession(const AgentConfig& config);
 
 /// Whether the agent `self`, whose answer to a Probe is `response`, may promise the epoch of `request`.
@@ -24,7 +24,7 @@ bool can_promise(const SuccessionRequest& request, NodeId self, const ProbeRespo
 ///
 /// The request goes down the tree of the new epoch, and the promises come back merged, so no agent has more than its
 /// neighbours to connect to. They fence the previous epoch as those of an Election do. The root waits for no node
-/// outside the request, and repeats it without the workers that do not answer.
+/// outside the request, and repeats it without the active nodes that do not answer.
 class Succession {
  public:
   /// Forwards `request` to this agent's children. The caller makes the promise.

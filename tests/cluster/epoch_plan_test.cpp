@@ -14,10 +14,10 @@ using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::Not;
 
-AgentConfig create_config(std::uint32_t worker_count, std::uint32_t spare_count) {
+AgentConfig create_config(std::uint32_t active_count, std::uint32_t spare_count) {
   AgentConfig config;
-  config.nodes.resize(worker_count + spare_count);
-  config.target_worker_count = worker_count;
+  config.nodes.resize(active_count + spare_count);
+  config.target_active_count = active_count;
   return config;
 }
 
@@ -25,7 +25,7 @@ Checkpoint create_checkpoint(std::uint64_t epoch, std::uint64_t position) {
   return {encode_commit_record({epoch, {position, position}, "manifest"}), {}};
 }
 
-/// Members of epoch 4 in which each worker's rank equals its id.
+/// Members of epoch 4 in which each active node's rank equals its id.
 ProbeResponses create_members(const AgentConfig& config, const std::vector<NodeId>& ids) {
   ProbeResponses responses;
   for (const NodeId id : ids) {
@@ -34,7 +34,7 @@ ProbeResponses create_members(const AgentConfig& config, const std::vector<NodeI
     response.state.last_epoch = 4;
     response.state.history.run_id = "run";
     response.state.checkpoint = create_checkpoint(4, 100);
-    if (id < config.target_worker_count) response.state.rank = id;
+    if (id < config.target_active_count) response.state.rank = id;
   }
   return responses;
 }
@@ -117,7 +117,7 @@ TEST(EpochPlan, ByDefaultNoSingleRolledBackDiskHidesAnAcknowledgedRecord) {
 TEST(EpochPlan, ASpareTakesTheVacantRank) {
   const AgentConfig config = create_config(4, 2);
   const auto start = std::get<EpochStart>(plan_epoch(config, proposal, create_members(config, {0, 2, 3, 4, 5})));
-  EXPECT_THAT(get_node_ids(start.workers), ElementsAre(0, 4, 2, 3));
+  EXPECT_THAT(get_node_ids(start.active_nodes), ElementsAre(0, 4, 2, 3));
   EXPECT_THAT(get_node_ids(start.state.spares), ElementsAre(5));
 }
 
@@ -161,10 +161,10 @@ TEST(EpochPlan, ANodeThatIsRepeatedlySilentButPresentBecomesASpare) {
   ProbeResponses promises = create_members(config, {0, 1, 2, 3});
   promises[1].failure = Failure{4, Failure::Kind::node_silent, 2, "silent"};
   const auto first = std::get<EpochStart>(plan_epoch(config, proposal, promises));
-  EXPECT_THAT(get_node_ids(first.workers), ElementsAre(0, 1, 2, 3));
+  EXPECT_THAT(get_node_ids(first.active_nodes), ElementsAre(0, 1, 2, 3));
   promises[0].state.history = first.state.history;
   const auto second = std::get<EpochStart>(plan_epoch(config, proposal, promises));
-  EXPECT_THAT(get_node_ids(second.workers), ElementsAre(0, 1, 3));
+  EXPECT_THAT(get_node_ids(second.active_nodes), ElementsAre(0, 1, 3));
   EXPECT_THAT(get_node_ids(second.state.spares), ElementsAre(2));
 }
 
@@ -173,7 +173,7 @@ TEST(EpochPlan, ALastingCutExcludesANodeAtOnceButAClosedConnectionOrAPauseDoesNo
   ProbeResponses promises = create_members(config, {0, 1, 2, 3});
   const auto plan_workers = [&](Failure::Kind kind) {
     promises[1].failure = Failure{4, kind, 2, "cause"};
-    return get_node_ids(std::get<EpochStart>(plan_epoch(config, proposal, promises)).workers);
+    return get_node_ids(std::get<EpochStart>(plan_epoch(config, proposal, promises)).active_nodes);
   };
   EXPECT_THAT(plan_workers(Failure::Kind::link_lost), ElementsAre(0, 1, 2, 3));
   EXPECT_THAT(plan_workers(Failure::Kind::link_silent), ElementsAre(0, 1, 3));
@@ -189,7 +189,7 @@ TEST(EpochPlan, ACutExcludesEveryNodeOnTheHostOfTheSuspect) {
   ProbeResponses promises = create_members(config, {0, 1, 2, 3, 4, 5});
   promises[1].failure = Failure{4, Failure::Kind::link_silent, 2, "cause"};
   const auto start = std::get<EpochStart>(plan_epoch(config, proposal, promises));
-  EXPECT_THAT(get_node_ids(start.workers), ElementsAre(0, 1, 4, 3));
+  EXPECT_THAT(get_node_ids(start.active_nodes), ElementsAre(0, 1, 4, 3));
   EXPECT_THAT(get_node_ids(start.state.spares), ElementsAre(2, 5));
 }
 

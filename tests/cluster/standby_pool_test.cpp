@@ -34,7 +34,7 @@ TEST(StandbyPool, PromotesAStoppedProgramOnlyIfItHasNotPassedTheCheckpoint) {
   const auto is_promoted = [&](std::optional<std::uint64_t> checkpoint_position) {
     NiceMock<MockHost> host;
     StandbyPool pool(host, get_system_clock());
-    pool.add_stopped_worker(std::make_unique<NiceMock<MockProgram>>(), stop_position);
+    pool.add_stopped_program(std::make_unique<NiceMock<MockProgram>>(), stop_position);
     ProgramConfig config;
     CommitRecord record;
     record.id.position = checkpoint_position.value_or(0);

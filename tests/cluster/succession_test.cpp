@@ -14,11 +14,11 @@ AgentConfig create_config(NodeId id) {
   AgentConfig config;
   config.id = id;
   config.nodes.resize(6);
-  config.target_worker_count = 4;
+  config.target_active_count = 4;
   return config;
 }
 
-/// Nodes 0 to 3 are the workers of `last_epoch`, and 4 and 5 the spares.
+/// Nodes 0 to 3 are the active nodes of `last_epoch`, and 4 and 5 the spares.
 std::optional<SuccessionRequest> plan_request(NodeId leader, Kind kind, NodeId suspect,
                                               std::vector<NodeId> lagging_spares = {}) {
   EpochState state;
@@ -30,7 +30,7 @@ std::optional<SuccessionRequest> plan_request(NodeId leader, Kind kind, NodeId s
 }
 
 std::vector<NodeId> list_ranks(const std::optional<SuccessionRequest>& request) {
-  return request ? get_node_ids(request->workers) : std::vector<NodeId>();
+  return request ? get_node_ids(request->active_nodes) : std::vector<NodeId>();
 }
 
 TEST(Succession, FillsTheVacantRankWithASpareThatIsReadyOrWithTheLastRank) {

@@ -108,10 +108,10 @@ Json CheckedRun::wait_for(const std::function<bool(const Json&)>& predicate) {
   });
 }
 
-Json CheckedRun::wait_for_recovery(const Json& previous_status, int worker_count) {
+Json CheckedRun::wait_for_recovery(const Json& previous_status, int active_count) {
   return wait_for([&](const Json& status) {
     return status.at("epoch") > previous_status.at("epoch") &&
-           std::ranges::count_if(status.at("nodes"), is_running) == worker_count;
+           std::ranges::count_if(status.at("nodes"), is_running) == active_count;
   });
 }
 

@@ -27,8 +27,8 @@ class CheckedRun {
   /// Remembers the acknowledgement that the status shows, for check_result().
   Json observe_status();
   Json wait_for(const std::function<bool(const Json&)>& predicate);
-  /// Waits until `worker_count` nodes run the program in an epoch after that of `previous_status`.
-  Json wait_for_recovery(const Json& previous_status, int worker_count);
+  /// Waits until `active_count` nodes run the program in an epoch after that of `previous_status`.
+  Json wait_for_recovery(const Json& previous_status, int active_count);
   /// Waits until a checkpoint is acknowledged after the one of `previous_status`.
   Json wait_for_next_checkpoint(const Json& previous_status);
   void expect_no_etcd_files(int node) const;

@@ -244,7 +244,7 @@ TEST(MachineRun, ACutOffCoordinatorIsReplacedAndRejoins) {
   run.finish();
 }
 
-TEST(MachineRun, RunsAroundACutBetweenTwoWorkers) {
+TEST(MachineRun, RunsAroundACutBetweenTwoActiveNodes) {
   if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
   BridgedNetwork network(4);
   MachineRun run(Workload::dunmere, 4, 1, network.hosts, network.wrappers);
@@ -295,7 +295,7 @@ TEST(MachineRun, RunsAroundACutBetweenAnInnerNodeAndItsChild) {
   EXPECT_EQ(count_causes(recoveries, "has been silent") + count_causes(recoveries, "cannot reach"), 1) << recoveries;
 }
 
-TEST(MachineRun, TheOutcomeReachesAWorkerThatTheCoordinatorCannotReach) {
+TEST(MachineRun, TheOutcomeReachesANodeThatTheCoordinatorCannotReach) {
   if (!BridgedNetwork::is_available()) GTEST_SKIP() << "needs the privilege to create network namespaces";
   BridgedNetwork network(12);
   const TemporaryDirectory directory;

@@ -38,10 +38,10 @@ class StandbyRun {
       wait_for([&](const Json& status) { return status.at("last_acknowledged_position") > position; });
     }
   }
-  void wait_for_epoch(int worker_count) {
+  void wait_for_epoch(int active_count) {
     const Json epoch = status_.at("epoch");
     wait_for([&](const Json& status) {
-      return status.at("epoch") > epoch && std::ranges::count_if(status.at("nodes"), is_running) == worker_count;
+      return status.at("epoch") > epoch && std::ranges::count_if(status.at("nodes"), is_running) == active_count;
     });
   }
   void kill_program(int node) {
@@ -49,7 +49,7 @@ class StandbyRun {
     wait_for_epoch(node_count);
     wait_for_checkpoints();
   }
-  /// Returns 0 unless the worker `node` has a follower that has created its Runtime, and so a second thread.
+  /// Returns 0 unless the active node `node` has a follower that has created its Runtime, and so a second thread.
   [[nodiscard]] pid_t find_follower(int node) const {
     for (const pid_t pid : list_children(read_process_state(get_pid(node)).parent)) {
       std::error_code error;
@@ -114,7 +114,7 @@ TEST_P(Standby, TakesOverAtEachFailure) {
   EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
 }
 
-TEST_P(Standby, OfAReturningNodeJoinsWhileTheWorkersKeepTheirProcesses) {
+TEST_P(Standby, OfAReturningNodeJoinsWhileTheOthersKeepTheirProcesses) {
   StandbyRun run(GetParam().mode, concatenate(GetParam().options, {"--standby", "follower"}));
   signal_tree(read_process_state(run.get_pid(0)).parent, SIGKILL);
   run.wait_for_epoch(node_count - 1);
@@ -126,15 +126,15 @@ TEST_P(Standby, OfAReturningNodeJoinsWhileTheWorkersKeepTheirProcesses) {
   EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
 }
 
-INSTANTIATE_TEST_SUITE_P(Follower, Standby,
-                         ::testing::Values(StandbyCase{"DefaultInterval", "", {"--workers", "1"}},
-                                           StandbyCase{"Thread", "thread", frequent_checkpoints},
-                                           StandbyCase{"SharedMapping", "shared-mapping", frequent_checkpoints},
-                                           StandbyCase{"TemporaryFile", "temporary-file", frequent_checkpoints},
-                                           StandbyCase{"LoopState", "loop-state", frequent_checkpoints},
-                                           StandbyCase{
-                                               "Workers", "", {"--workers", "3", "--checkpoint-interval", "0.1"}}),
-                         [](const auto& information) { return information.param.name; });
+INSTANTIATE_TEST_SUITE_P(
+    Follower, Standby,
+    ::testing::Values(StandbyCase{"DefaultInterval", "", {"--workers", "1"}},
+                      StandbyCase{"Thread", "thread", frequent_checkpoints},
+                      StandbyCase{"SharedMapping", "shared-mapping", frequent_checkpoints},
+                      StandbyCase{"TemporaryFile", "temporary-file", frequent_checkpoints},
+                      StandbyCase{"LoopState", "loop-state", frequent_checkpoints},
+                      StandbyCase{"WorkerThreads", "", {"--workers", "3", "--checkpoint-interval", "0.1"}}),
+    [](const auto& information) { return information.param.name; });
 
 TEST(AutomaticFollower, IsNotStartedWhileARestartIsFast) {
   StandbyRun run("", frequent_checkpoints);

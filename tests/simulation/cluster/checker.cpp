@@ -30,12 +30,12 @@ void Checker::observe_program_start(const ProgramConfig& config) {
   is_directory_shared_ = config.is_directory_shared;
   output_location_ = config.output_location;
   Epoch started;
-  for (const StoragePeer& peer : config.storage_peers) started.workers.push_back(peer.id);
+  for (const StoragePeer& peer : config.storage_peers) started.active_nodes.push_back(peer.id);
   started.resume_record = config.resume_record;
   if (const auto record = decode_commit_record(config.resume_record)) started.resume_position = record->id.position;
   started.start_time = simulation_.get_scheduler().get_time();
   Epoch& epoch = epochs_.emplace(config.epoch, started).first->second;
-  if (epoch.workers != started.workers || epoch.resume_record != started.resume_record ||
+  if (epoch.active_nodes != started.active_nodes || epoch.resume_record != started.resume_record ||
       !epoch.started_ranks.insert(config.options.node_index).second) {
     simulation_.report_failure(fmt::format("fencing: epoch {} was started twice", config.epoch));
   }
@@ -56,7 +56,7 @@ void Checker::observe_acknowledgement(std::uint64_t epoch_number, std::uint64_t 
   if (position == epoch.resume_position) return;
   writing_epoch_ = epoch_number;
   const std::string& record = epoch.requested_records.at(position);
-  check_copies(record, is_directory_shared_ ? 1 : std::min(replication_factor, epoch.workers.size()));
+  check_copies(record, is_directory_shared_ ? 1 : std::min(replication_factor, epoch.active_nodes.size()));
   if (epoch_number == get_newest_epoch()) check_record_copies(record, epoch);
   std::erase_if(damage_times_, [&](const auto& entry) { return entry.second < epoch.start_time; });
 }
@@ -161,8 +161,9 @@ void Checker::check_record_copies(const std::string& record, const Epoch& epoch)
       holders.insert(node);
     }
   }
-  const bool has_all_workers = std::ranges::all_of(epoch.workers, [&](NodeId node) { return holders.contains(node); });
-  if (has_all_workers && 2 * holders.size() >= machines_.size()) return;
+  const bool has_all_active_nodes =
+      std::ranges::all_of(epoch.active_nodes, [&](NodeId node) { return holders.contains(node); });
+  if (has_all_active_nodes && 2 * holders.size() >= machines_.size()) return;
   simulation_.report_failure(
       fmt::format("durability: position {} is acknowledged, but its record is synced only on nodes [{}]",
                   acknowledged_position_, fmt::join(holders, " ")));
@@ -199,7 +200,7 @@ void Checker::check_outputs(std::uint64_t epoch) {
     simulation_.report_failure(
         fmt::format("standard output: {} of {} lines were printed", printed_line_count_, expected_.lines.size()));
   }
-  const NodeId publisher = epochs_.at(epoch).workers.front();
+  const NodeId publisher = epochs_.at(epoch).active_nodes.front();
   DiskSnapshot disk = machines_[publisher]->get_disk().get_durable_snapshot();
   disk.merge(simulation_.get_shared_disk().get_durable_snapshot());
   if (output_location_ == OutputLocation::local) disk = collect_outputs(epochs_.at(epoch));
@@ -223,7 +224,7 @@ void Checker::observe_fresh_start() {
 bool Checker::may_damage_disk(NodeId node) const {
   std::size_t copy_count = replication_factor;
   for (auto epoch = epochs_.lower_bound(writing_epoch_); epoch != epochs_.end(); ++epoch)
-    copy_count = std::min(copy_count, epoch->second.workers.size());
+    copy_count = std::min(copy_count, epoch->second.active_nodes.size());
   const std::size_t damaged_count = damage_times_.size() + (damage_times_.contains(node) ? 0 : 1);
   return damaged_count < copy_count && 2 * damaged_count < machines_.size();
 }
@@ -233,6 +234,6 @@ void Checker::observe_disk_damage(NodeId node, bool is_permanent) {
       std::max(damage_times_[node], is_permanent ? no_timeout : simulation_.get_scheduler().get_time());
 }
 
-NodeId Checker::get_coordinator() const { return epochs_.empty() ? 0 : epochs_.rbegin()->second.workers.front(); }
+NodeId Checker::get_coordinator() const { return epochs_.empty() ? 0 : epochs_.rbegin()->second.active_nodes.front(); }
 
 }  // namespace reprise::simulation

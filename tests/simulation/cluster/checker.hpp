@@ -43,7 +43,7 @@ class Checker {
 
  private:
   struct Epoch {
-    std::vector<NodeId> workers;
+    std::vector<NodeId> active_nodes;
     std::string resume_record;
     std::uint64_t resume_position = 0;
     Duration start_time{};

@@ -30,7 +30,7 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   const int node_count =
       std::max(node_counts[random.draw_integer(node_counts.size())], schedule == Schedule::mixed ? 1 : 3);
   for (int node = 0; node < node_count; ++node) config.nodes.push_back({fmt::format("host{}", node), 7000});
-  config.target_worker_count = node_count - random.draw_integer(std::min(3, (node_count + 1) / 2));
+  config.target_active_count = node_count - random.draw_integer(std::min(3, (node_count + 1) / 2));
   config.secret = "secret";
   config.directory = node_directory;
   if (random.draw_chance(0.2)) config.shared_directory = shared_directory;
@@ -55,7 +55,7 @@ cluster::AgentConfig vary_recovery(std::uint64_t seed, Schedule schedule, cluste
 }
 
 Workload generate_workload(Random& random, const cluster::AgentConfig& config, Schedule schedule, bool has_migrations) {
-  Workload workload = generate_workload(random, config.target_worker_count, fault_free_duration);
+  Workload workload = generate_workload(random, config.target_active_count, fault_free_duration);
   workload.has_stores = schedule == Schedule::output;
   workload.has_migrations = has_migrations;
   if (schedule == Schedule::publisher) workload.output_directory = "/shared/output";
@@ -75,8 +75,8 @@ class Scenario {
         injector_(simulation_, random_, cluster_) {}
 
   ScenarioStatistics run() {
-    cluster_.log(fmt::format("{} nodes, {} workers, {} launcher, {} checkpoints, {} etcd", config_.nodes.size(),
-                             config_.target_worker_count, config_.has_launcher ? "with" : "no",
+    cluster_.log(fmt::format("{} nodes, {} active nodes, {} launcher, {} checkpoints, {} etcd", config_.nodes.size(),
+                             config_.target_active_count, config_.has_launcher ? "with" : "no",
                              config_.shared_directory.empty() ? "replicated" : "shared",
                              config_.is_store_external ? "external" : "own"));
     start_run(false);
@@ -191,7 +191,7 @@ class Scenario {
       if (!injector_.inject_fault()) continue;
       simulation_.run_for(random_.draw_duration(10ms, 10s));
       if (random_.draw_chance(0.5)) {
-        cluster_.get_config().target_worker_count = 1 + random_.draw_integer(config_.nodes.size());
+        cluster_.get_config().target_active_count = 1 + random_.draw_integer(config_.nodes.size());
       }
       start_run(true);
     }

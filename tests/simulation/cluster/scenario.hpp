@@ -24,7 +24,7 @@ struct ScenarioStatistics {
   std::uint64_t fault_count = 0;
   std::uint64_t epoch_count = 0;
   std::uint64_t promotion_count = 0;
-  std::uint64_t handover_count = 0;  ///< Each worker counts.
+  std::uint64_t handover_count = 0;  ///< Each active node counts.
   std::uint64_t acknowledgement_count = 0;
   std::uint64_t replayed_task_count = 0;    ///< In the last epoch.
   std::uint64_t repeated_line_count = 0;    ///< Of standard output, in a run without a launcher to remove them.

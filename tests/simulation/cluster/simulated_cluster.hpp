@@ -20,7 +20,7 @@ class SimulatedCluster {
     program_exit,
     store_member_start,
     promotion,  ///< Of a standby.
-    handover,   ///< A worker stands by.
+    handover,   ///< An active node stands by.
     migration_proposal,
     publication  ///< On the shared file system.
   };

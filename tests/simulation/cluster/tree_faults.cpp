@@ -43,8 +43,8 @@ void restore_nodes(Simulation& simulation, SimulatedCluster& cluster) {
 }  // namespace
 
 void enlarge_cluster(Random& random, cluster::AgentConfig& config) {
-  config.target_worker_count = random.draw_chance(0.05) ? 76 : 10 + random.draw_integer(16);
-  config.nodes.resize(config.target_worker_count + 2 + random.draw_integer(2));
+  config.target_active_count = random.draw_chance(0.05) ? 76 : 10 + random.draw_integer(16);
+  config.nodes.resize(config.target_active_count + 2 + random.draw_integer(2));
   for (std::size_t node = 0; node < config.nodes.size(); ++node)
     config.nodes[node] = {fmt::format("host{}", node), 7000};
 }
@@ -54,7 +54,7 @@ bool inject_concurrent_failures(Simulation& simulation, Random& random, Simulate
   cluster.wait_for_stage(Stage::first_task, run_timeout);
   simulation.run_for(random.draw_duration(2s, 8s));
   const cluster::AgentConfig& config = cluster.get_config();
-  const NodeId second = 1 + random.draw_integer(config.target_worker_count - 1);
+  const NodeId second = 1 + random.draw_integer(config.target_active_count - 1);
   const NodeId first = random.draw_integer(second);
   for (const NodeId node : {first, second}) fail_node(simulation, random, cluster, node);
 

@@ -5,15 +5,16 @@
 
 namespace reprise::simulation {
 
-/// Gives `config` 10 to 25 workers, or sometimes 76, and 2 or 3 spares.
+/// Gives `config` 10 to 25 active nodes, or sometimes 76, and 2 or 3 spares.
 void enlarge_cluster(Random& random, cluster::AgentConfig& config);
 
-/// Two workers fail at once, and in half of the seeds a random fault follows during the recovery. Without it, the next
-/// epoch must start within a bound. Returns whether the run must be started again, as FaultInjector::inject_fault().
+/// Two active nodes fail at once, and in half of the seeds a random fault follows during the recovery. Without it, the
+/// next epoch must start within a bound. Returns whether the run must be started again, as
+/// FaultInjector::inject_fault().
 bool inject_concurrent_failures(Simulation& simulation, Random& random, SimulatedCluster& cluster,
                                 FaultInjector& injector);
 
-/// A worker fails shortly before the end of the run or while the outcome spreads, and returns after the end.
+/// An active node fails shortly before the end of the run or while the outcome spreads, and returns after the end.
 void inject_failure_at_shutdown(Simulation& simulation, Random& random, SimulatedCluster& cluster);
 
 /// Throws unless all agents exit within `timeout`.
