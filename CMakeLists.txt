@@ -13,6 +13,8 @@ endif()
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 set(CMAKE_BUILD_RPATH_USE_ORIGIN ON)
+include(GNUInstallDirs)
+file(RELATIVE_PATH reprise_bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
 
 include(CheckLanguage)
 include(CMakeDependentOption)
@@ -60,7 +62,7 @@ target_link_libraries(reprise_dependencies INTERFACE Threads::Threads fmt::fmt n
                       absl::flat_hash_map absl::flat_hash_set absl::inlined_vector PkgConfig::xxhash PkgConfig::libdw OpenSSL::SSL)
 
 # Everything that runs inside a program's process.
-set(reprise_directories platform encoding identity network checkpoint output zarr data placement balancing analysis
+set(reprise_directories platform encoding identity files network checkpoint output zarr data placement balancing analysis
                         tracing diagnostics stream messaging execution engine supervision runtime)
 list(TRANSFORM reprise_directories REPLACE "(.+)" "src/\\1/*.cpp" OUTPUT_VARIABLE reprise_patterns)
 file(GLOB reprise_sources CONFIGURE_DEPENDS ${reprise_patterns})
@@ -100,14 +102,14 @@ if(REPRISE_BUILD_TESTS)
   include(cmake/testing.cmake)
 endif()
 
-set(reprise_subdirectories src/cluster src/explain src/cli bindings)
+set(reprise_subdirectories src/files src/cluster src/explain src/cli bindings)
 if(REPRISE_BUILD_PYTHON AND NOT REPRISE_SANITIZERS)
   list(APPEND reprise_subdirectories bindings/python)
 endif()
 if(PROJECT_IS_TOP_LEVEL)
   list(APPEND reprise_subdirectories examples/heat examples/porting examples/coastal benchmarks)
   if(REPRISE_BUILD_FORTRAN)
-    list(APPEND reprise_subdirectories bindings/benchmark examples/mixed)
+    list(APPEND reprise_subdirectories bindings/benchmark examples/history examples/mixed)
   endif()
 endif()
 foreach(directory ${reprise_subdirectories})

@@ -1,6 +1,5 @@
 # Installation and the Debian package. Every installed path is relative to the prefix, so the tree can be moved.
 include(CMakePackageConfigHelpers)
-include(GNUInstallDirs)
 
 set(reprise_pkg_config_names reprise)
 if(REPRISE_BUILD_FORTRAN)
@@ -9,13 +8,12 @@ if(REPRISE_BUILD_FORTRAN)
   install(FILES ${PROJECT_BINARY_DIR}/fortran/reprise.mod DESTINATION ${reprise_module_directory})
 endif()
 set(reprise_package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/reprise)
-file(RELATIVE_PATH reprise_bin_to_lib ${CMAKE_INSTALL_FULL_BINDIR} ${CMAKE_INSTALL_FULL_LIBDIR})
 
 # The launch path is inline, so the binary interface changes with each minor version.
 set_target_properties(reprise PROPERTIES VERSION ${PROJECT_VERSION}
                       SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 install(TARGETS reprise EXPORT reprise_targets INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR} ${reprise_module_directory})
-install(TARGETS reprise-audit LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
+install(TARGETS reprise-audit reprise-files LIBRARY DESTINATION ${CMAKE_INSTALL_LIBDIR})
 install(DIRECTORY include/reprise TYPE INCLUDE)
 install(CODE "set(source_directory [[${PROJECT_SOURCE_DIR}]])\nset(destination [[${CMAKE_INSTALL_DOCDIR}]])")
 install(SCRIPT cmake/install_documentation.cmake)

@@ -23,7 +23,7 @@ constexpr const char* default_parent_directory = "reprise-runs";
 /// The entries of `directory` that a run creates. Others are never touched.
 std::vector<Path> list_run_files(const Path& directory) {
   static const std::regex pattern(
-      R"(node-\d+|diagnostics|status\.json|reprise\.log|printed-lines|checkpoints|agent-states|pinned-code|published-outputs)");
+      R"(node-\d+|diagnostics|status\.json|reprise\.log|printed-lines|checkpoints|agent-states|pinned-code|published-outputs|file-versions)");
   std::vector<Path> paths;
   if (!exists(directory)) return paths;
   for (const auto& entry : fs::directory_iterator(directory)) {

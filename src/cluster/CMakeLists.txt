@@ -13,5 +13,6 @@ else()
 endif()
 file(GLOB cluster_system_sources CONFIGURE_DEPENDS system/*.cpp)
 add_library(reprise_cluster_system STATIC ${cluster_system_sources})
-target_link_libraries(reprise_cluster_system PUBLIC reprise_cluster PRIVATE ${httplib_target})
-target_compile_definitions(reprise_cluster_system PRIVATE CPPHTTPLIB_OPENSSL_SUPPORT)
+target_link_libraries(reprise_cluster_system PUBLIC reprise_cluster PRIVATE reprise_file_server ${httplib_target})
+target_compile_definitions(reprise_cluster_system PRIVATE CPPHTTPLIB_OPENSSL_SUPPORT
+                           REPRISE_RELATIVE_LIBRARY_DIRECTORY="${reprise_bin_to_lib}")

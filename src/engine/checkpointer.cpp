@@ -2,6 +2,8 @@
 
 #include <cstdio>
 
+#include "files/server_link.hpp"
+
 namespace reprise {
 
 Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resumer, IdentityExchange& identity_exchange)
@@ -117,6 +119,7 @@ void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, Checkpo
     metadata->future_values +=
         merge_statistics_entries(identity_exchange_.merge_entries(entries), metadata->measurements.statistics);
     if (stream_.context.identity) metadata->components = stream_.context.identity->get_known_components();
+    metadata->input_records = files::get_input_records();
     return std::string();
   };
   request.on_result = [this, position, metadata](const std::string&) {

@@ -1,5 +1,7 @@
 #include "engine/engine.hpp"
 
+#include "stream/combination.hpp"
+
 namespace reprise {
 namespace {
 
@@ -107,10 +109,24 @@ void Engine::release_operations(const Tracer::Occurrence& occurrence) {
 }
 
 void Engine::start_output_confirmation() {
-  collectives_.start(mark_,
-                     {.purpose = Collectives::Purpose::output,
-                      .is_fence = true,
-                      .on_result = [this, end = mark_.position](const std::string&) { stream_.confirm_outputs(end); }});
+  const auto count_tasks = [this, end = mark_.position] {
+    OutputService* outputs = stream_.context.outputs.get();
+    return std::string(view_bytes(outputs != nullptr ? outputs->count_staged_tasks(end) : 0));
+  };
+  ++open_confirmation_count_;
+  collectives_.start(mark_, {.purpose = Collectives::Purpose::output,
+                             .is_fence = true,
+                             .contribute = count_tasks,
+                             .merge = create_fold(Reduction::sum, ScalarType::uint64),
+                             .on_result = [this, end = mark_.position](const std::string& total) {
+                               output_task_count_ = std::max(output_task_count_, parse_payload<std::uint64_t>(total));
+                               --open_confirmation_count_;
+                               stream_.confirm_outputs(end);
+                             }});
+}
+
+bool Engine::are_outputs_published() {
+  return open_confirmation_count_ == 0 && stream_.context.outputs->is_published(output_task_count_);
 }
 
 void Engine::publish_mark() {

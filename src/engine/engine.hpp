@@ -47,6 +47,8 @@ class Engine {
   /// The tree for messages that have no stream position.
   [[nodiscard]] const NodeTree& get_control_tree() const { return collectives_.get_control_tree(); }
   void send_to_children(Control type, std::string_view payload);
+  /// Whether the files of all released tasks are confirmed, and on node 0 also published.
+  bool are_outputs_published();
 
  private:
   [[gnu::noinline]] void release_operations(const Tracer::Occurrence& occurrence);
@@ -66,6 +68,8 @@ class Engine {
   Collectives collectives_;
   CollectiveTuner collective_tuner_{stream_.layout, *stream_.context.clock, messenger_, executor_, collectives_};
   DivergenceDetector divergence_detector_;
+  std::uint64_t open_confirmation_count_ = 0;
+  std::uint64_t output_task_count_ = 0;  ///< On all nodes. A predicate may skip a task, so the stream does not tell.
 };
 
 }  // namespace reprise

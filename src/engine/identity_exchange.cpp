@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
+#include "files/server_link.hpp"
 #include "identity/program_identity.hpp"
 
 namespace reprise {
@@ -9,6 +12,7 @@ namespace reprise {
 namespace {
 
 constexpr std::uint64_t first_entry_key = ~std::uint64_t{0} << 32;
+constexpr std::uint64_t first_input_key = ~std::uint64_t{0} << 31;
 
 }  // namespace
 
@@ -32,14 +36,19 @@ std::string IdentityExchange::take_new_entries() {
   std::string entries;
   const ComponentHashes components = identity_ != nullptr ? identity_->take_new_components() : ComponentHashes{};
   if (!components.empty()) append_entry(entries, first_entry_key + node_index_, encode_components(components));
+  if (const std::string records = files::take_new_input_records(); !records.empty())
+    append_entry(entries, first_input_key + node_index_, records);
   return entries;
 }
 
 std::string IdentityExchange::merge_entries(std::string_view entries) {
   std::string other_entries;
+  std::set<std::string_view> input_records;
   for (const ValueEntry& entry : parse_entries(entries)) {
     if (entry.key < first_entry_key || identity_ == nullptr) {
       append_entry(other_entries, entry.key, entry.value);
+    } else if (entry.key >= first_input_key) {
+      if (input_records.insert(entry.value).second) files::merge_input_records(entry.value);
     } else {
       identity_->add_components_of_node(decode_components(entry.value), entry.key - first_entry_key);
     }

@@ -43,6 +43,7 @@ class Executor {
 
   [[nodiscard]] std::uint64_t get_issued_count() const { return scheduler_.get_issued_count(); }
   [[nodiscard]] std::uint64_t get_first_pending() const { return scheduler_.get_first_pending(); }
+  std::uint64_t get_oldest_position() { return loop_.get_oldest_position(); }
   [[nodiscard]] bool is_drained() const { return scheduler_.is_drained(); }
   [[nodiscard]] Duration get_idle_time() const { return loop_.get_idle_time(); }
   [[nodiscard]] Duration get_loop_time() const { return loop_.get_loop_time(); }

@@ -18,6 +18,7 @@ namespace reprise {
 /// The watchdog thread reads this, so its own thread writes it with store_atomically().
 struct ActiveTask : RunningTask {
   std::uint64_t start_count = 0;
+  std::uint64_t position = ~std::uint64_t{0};  ///< Not set in the sequential mode.
   bool has_resources = false;
   bool is_checked = false;
   const void* caller_frame = nullptr;  ///< The task's stack frames are below this address.

@@ -12,7 +12,7 @@
 #include <span>
 #include <thread>
 
-#include "identity/input_files.hpp"
+#include "identity/file_hash.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "identity/pinned_code.hpp"
 
@@ -124,7 +124,7 @@ ComponentHashes LoadedCode::scan_objects() {
     const Path original_path = get_original_path(directory_, object->path).lexically_normal();
     const std::string unique_name =
         paths_.try_emplace(name, original_path).first->second == original_path ? name : original_path.string();
-    if (is_system || starts_with_any(name, {"libreprise.", "_reprise."})) {
+    if (is_system || starts_with_any(name, {"libreprise.", "libreprise-files.", "_reprise."})) {
       components[{ComponentKind::support_code, unique_name}] = mapping.header_hash;
     } else {
       components[{previous_event_count == 0 ? ComponentKind::linked_code : ComponentKind::loaded_code, unique_name}] =

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "identity/audit/pin_variable.hpp"
-#include "identity/input_files.hpp"
+#include "identity/file_hash.hpp"
 
 namespace reprise {
 namespace {

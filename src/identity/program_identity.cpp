@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "encoding/document.hpp"
+#include "identity/file_hash.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise {
@@ -46,15 +47,11 @@ ComponentHashes decode_components(std::string_view bytes) { return decode_messag
 void compare_components(const ComponentHashes& left, const ComponentHashes& right, std::string_view parties) {
   Names code;
   Names functions;
-  Names files;
   for (const auto& [key, hash] : right) {
     const auto other = left.find(key);
     if (other == left.end() || other->second == hash) continue;
     const auto& [kind, name] = key;
-    (kind == ComponentKind::math_function ? functions
-     : kind == ComponentKind::input_file  ? files
-                                          : code)
-        .push_back(name);
+    (kind == ComponentKind::math_function ? functions : code).push_back(name);
   }
   append_missing_code(left, right, code);
   append_missing_code(right, left, code);
@@ -64,10 +61,6 @@ void compare_components(const ComponentHashes& left, const ComponentHashes& righ
         "floating-point results differ between {}: {} of the math library (libm). Either its versions differ, or only "
         "some of the CPUs have FMA, in which case --portable-math makes them equal in a new run",
         parties, format_names(functions)));
-  }
-  if (!files.empty()) {
-    throw Error(
-        fmt::format("an input file has changed: the content of {} differs between {}", format_names(files), parties));
   }
 }
 
@@ -113,13 +106,12 @@ void ProgramIdentity::add_components_of_node(const ComponentHashes& components, 
 void ProgramIdentity::add_components_of_checkpoint(ComponentHashes components, std::uint64_t invocation_id) {
   const bool is_resume = invocation_id != options_.invocation_id;
   std::erase_if(components, [&](const auto& component) {
-    const ComponentKind kind = component.first.first;
-    return is_resume && (options_.is_changed_program_accepted ? kind != ComponentKind::input_file
-                                                              : kind == ComponentKind::support_code);
+    const auto& [kind, name] = component.first;
+    if (kind == ComponentKind::input_file && hash_file(name).value_or(component.second) != component.second)
+      throw Error(fmt::format("cannot resume, because the content of the input file {} differs", name));
+    return kind == ComponentKind::input_file ||
+           (is_resume && (options_.is_changed_program_accepted || kind == ComponentKind::support_code));
   });
-  // No option accepts a changed input file.
-  merge_components({components.lower_bound({ComponentKind::input_file, ""}), components.end()},
-                   "the checkpoint and this process");
   try {
     merge_components(components, "the checkpoint and this process");
   } catch (const Error& error) {

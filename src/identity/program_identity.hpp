@@ -1,4 +1,4 @@
-// What determines a run's results besides its stream: code, the math library's rounding, and input files.
+// What determines a run's results besides its stream and its input files: code, and the math library's rounding.
 #pragma once
 
 #include <cstdint>
@@ -17,7 +17,7 @@ enum class ComponentKind : std::uint8_t {
   linked_code,   ///< The executable, or one of its own libraries that was loaded before the Runtime was created.
   loaded_code,   ///< One of its own libraries that was loaded later, perhaps on some nodes only.
   support_code,  ///< libreprise, or a library of the system.
-  input_file
+  input_file     ///< Only in checkpoints of Reprise 0.3.
 };
 
 /// The hash of each component, by kind and name.

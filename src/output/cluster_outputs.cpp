@@ -94,6 +94,17 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     return is_flushed_;
   }
 
+  std::uint64_t count_staged_tasks(std::uint64_t position) override {
+    return staging_area_.count_staged_tasks(position);
+  }
+
+  bool is_published(std::uint64_t task_count) override try {
+    throw_if_failed();
+    return !publisher_ || publisher_->is_published(task_count);
+  } catch (const Cancelled&) {
+    return false;
+  }
+
   void finish_outputs() override {
     try_stop_waiting();
     start_flush();

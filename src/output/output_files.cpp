@@ -131,4 +131,8 @@ void remove_staging_directory(Disk& disk, const Path& directory, const Path& out
   disk.remove_empty_directory(directory);
 }
 
+void throw_publication_error(const std::string& path, const std::system_error& failure) {
+  throw Error(fmt::format("cannot publish output file '{}': {}", path, failure.what()));
+}
+
 }  // namespace reprise::output

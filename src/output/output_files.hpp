@@ -30,4 +30,6 @@ void rename_output(Disk& disk, const Path& source, const Path& target);
 /// has left the target missing, its previous version is restored. `directory` remains if another process adds to it.
 void remove_staging_directory(Disk& disk, const Path& directory, const Path& output_directory);
 
+[[noreturn]] void throw_publication_error(const std::string& path, const std::system_error& failure);
+
 }  // namespace reprise::output

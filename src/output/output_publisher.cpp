@@ -9,7 +9,6 @@
 #include "checkpoint/temporary_files.hpp"
 #include "output/output_copies.hpp"
 #include "output/output_files.hpp"
-#include "output/setup_guard.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::output {
@@ -85,6 +84,8 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
     if (index < manifest.output_segments.size() && !is_reduced)
       catalog_.add_segment(manifest.output_segments[index], versions);
   }
+  has_catalog_ = true;
+  if (is_awaited_.exchange(false)) context_.options.wake_runtime();
 }
 
 void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointer& version) {
@@ -142,9 +143,12 @@ void OutputPublisher::add_reports(ReplicatedStore& store, std::vector<OutputRepo
     OutputReport& merged = entry->second;
     is_first ? void(merged = std::move(report)) : merge_part(merged, std::move(report));
     if (merged.written_point_count != merged.record.point_count) continue;
+    const std::uint64_t task_count = std::max<std::uint64_t>(1, merged.written_point_count);
     add_output(store, std::move(partial_directories_.extract(entry).mapped()));
+    added_task_count_ += task_count;
   }
   if (has_staged_files) remove_markers(kept_marker_count_);
+  if (is_awaited_.exchange(false)) context_.options.wake_runtime();
 }
 
 void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
@@ -256,15 +260,7 @@ void OutputPublisher::rename_version(ReplicatedStore& store, const VersionPointe
     if (!catalog_.begin_publication(*version)) return;
     fence_.confirm_directory(store, directory);
     check_complete(staging_path);
-    const Path& target = version->target;
-    const bool is_guarded =
-        publish_guarded(target, version->position, [&] { rename_output(disk, staging_path, target); });
-    try {
-      if (is_guarded && member_count != 0) check_complete(target);
-    } catch (const std::system_error&) {
-      withdraw_output(target);
-      throw;
-    }
+    rename_output(disk, staging_path, version->target);
     const std::scoped_lock state_lock(*monitor_);
     unsynced_directories_.insert(directory);
   });
@@ -286,9 +282,12 @@ void OutputPublisher::sync_outputs() {
   const auto directories = std::exchange(unsynced_directories_, {});
   const auto versions = std::exchange(unsynced_versions_, {});
   lock.unlock();
-  sync_published_paths();
   for (const Path& directory : directories) {
-    if (context_.disk.exists(directory)) context_.disk.sync_directory(directory);
+    try {
+      context_.disk.sync_directory(directory);
+    } catch (const std::system_error& error) {  // The program may have removed it.
+      if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::not_a_directory) throw;
+    }
   }
   // The copies of a file on this machine's own disk protect it from the loss of the machine, until the run ends.
   const bool needs_mark = std::ranges::any_of(versions, [](const auto& entry) { return entry.second; });
@@ -300,7 +299,6 @@ void OutputPublisher::sync_outputs() {
 }
 
 void OutputPublisher::release_removed_files() {
-  if (const auto guard = SetupGuard::read_environment(); guard && guard->is_any_open()) return;
   for (const VersionPointer& version : catalog_.sample_delivered_versions(removal_checks_per_checkpoint)) {
     try {
       if (!context_.disk.exists(version->target) && !catalog_.has_later_version(*version)) {
@@ -309,6 +307,14 @@ void OutputPublisher::release_removed_files() {
     } catch (const std::system_error&) {  // The file may still exist.
     }
   }
+}
+
+bool OutputPublisher::is_published(std::uint64_t task_count) {
+  is_awaited_ = true;
+  if (!has_catalog_ || added_task_count_ < task_count) return false;
+  pool_.finish_jobs();
+  remove_markers(0);  // The program may be about to remove their directories.
+  return true;
 }
 
 void OutputPublisher::flush_outputs() {

@@ -29,6 +29,8 @@ class OutputPublisher {
   void sync_outputs();
   /// Releases the copies of some of the delivered files that the user has removed.
   void release_removed_files();
+  /// See OutputService.
+  bool is_published(std::uint64_t task_count);
   /// Blocks until all files are delivered and durable.
   void flush_outputs();
   OutputCatalog& get_catalog() { return catalog_; }
@@ -73,6 +75,9 @@ class OutputPublisher {
   storage::ProgressMeter progress_;
   std::map<std::uint64_t, storage::OutputReport> partial_directories_;  ///< By position.
   std::atomic<std::size_t> open_delivery_count_ = 0;
+  std::atomic<std::uint64_t> added_task_count_ = 0;
+  std::atomic<bool> is_awaited_ = false;
+  std::atomic<bool> has_catalog_ = !context_.options.resume_record;
 
   std::unique_ptr<Monitor> rename_monitor_;  ///< Guards fence_, and is held from a version's last check to its rename.
   OutputFence fence_;

@@ -52,6 +52,11 @@ class OutputService {
   /// Makes is_flushed() false until the confirmed files of all nodes are published. The transport is then woken.
   virtual void start_flush() {}
   virtual bool is_flushed() { return true; }
+  /// The tasks of this node that have staged a file, and are confirmed or before `position`.
+  virtual std::uint64_t count_staged_tasks(std::uint64_t /*position*/) { return 0; }
+  /// Any node may poll this alone. On node 0, it returns whether the files of the checkpoint and of `task_count` later
+  /// tasks are at their final paths, and may block for their delivery.
+  virtual bool is_published(std::uint64_t /*task_count*/) { return true; }
   /// Called after the last confirm_outputs(). Blocks until all files are published.
   virtual void finish_outputs() = 0;
 };

@@ -7,7 +7,6 @@
 
 #include "output/output_fence.hpp"
 #include "output/output_files.hpp"
-#include "output/setup_guard.hpp"
 
 namespace reprise::output {
 namespace {
@@ -153,7 +152,6 @@ void OutputWriter::publish_locally(std::span<const StagedOutput> outputs) {
     call_unless_fenced(output, [&] { publish_output(output); });
     directories.insert(output.target.parent_path());
   }
-  sync_published_paths();
   for (const Path& directory : directories) context_.disk.sync_directory(directory);
   for (const StagedOutput& output : outputs) {
     if (output.location == Location::local_target) context_.directories.remove_entry(output.staging_path.parent_path());
@@ -164,9 +162,7 @@ void OutputWriter::publish_output(const StagedOutput& output) {
   const Path directory = output.target.parent_path();
   if (directory != exclusive_directory_) remove_older_directories(context_, store_, directory);
   exclusive_directory_ = directory;
-  const auto rename_to = [&](const Path& target) {
-    publish_guarded(target, output.position, [&] { rename_output(context_.disk, output.staging_path, target); });
-  };
+  const auto rename_to = [&](const Path& target) { rename_output(context_.disk, output.staging_path, target); };
   if (output.point_count != 0) {
     const NodeId id = context_.options.members[context_.options.node_index].id;
     return rename_to(output.target.string() + part_suffix + std::to_string(id));

@@ -9,7 +9,6 @@
 #include "checkpoint/replicated_store.hpp"
 #include "checkpoint/temporary_files.hpp"
 #include "output/output_files.hpp"
-#include "output/setup_guard.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::output {
@@ -40,7 +39,6 @@ std::string StagingArea::create_staging_path(std::uint64_t position, const std::
 }
 
 void StagingArea::select_location(StagedOutput& output, std::uint64_t expected_bytes) {
-  wait_for_destructive_setup();
   StorageObserver& observer = *context_.options.observer;
   try {
     bool has_waited = false;
@@ -143,8 +141,6 @@ void StagingArea::block_if_fenced(const StagedOutput& output) {
   // Another task may have created the entry of a directory again.
   if (output.point_count == 0 && context_.disk.exists(output.staging_path)) return;
   storage::ReplicatedStore(context_.platform, context_.options).check_epoch();
-  if (output.point_count == 0 && !context_.disk.exists(output.staging_path.parent_path()))
-    abort_if_setup_was_repeated(fmt::format("{} is missing", output.staging_path.string()));
 }
 
 void StagingArea::stage_directory_part(std::uint64_t position, const std::string& final_path,
@@ -166,9 +162,7 @@ void StagingArea::stage_directory_part(std::uint64_t position, const std::string
     }
     if (!storage::is_out_of_space(*failure)) {
       block_if_fenced(output);
-      const std::string message = fmt::format("cannot write '{}': {}", final_path, failure->what());
-      if (failure->code() == std::errc::no_such_file_or_directory) abort_if_setup_was_repeated(message);
-      throw Error(message);
+      throw Error(fmt::format("cannot write '{}': {}", final_path, failure->what()));
     }
     for (const DirectoryPart::File& file : part.files)
       storage::try_remove(context_.disk, output.staging_path / file.name);
@@ -187,8 +181,17 @@ std::vector<StagedOutput> StagingArea::take_outputs(std::uint64_t position) {
   const std::scoped_lock lock(*monitor_);
   while (!outputs_.empty() && outputs_.begin()->first.first < position) {
     outputs.push_back(std::move(outputs_.extract(outputs_.begin()).mapped()));
+    taken_task_count_ += std::max<std::uint64_t>(1, outputs.back().written_point_count);
   }
   return outputs;
+}
+
+std::uint64_t StagingArea::count_staged_tasks(std::uint64_t position) {
+  const std::scoped_lock lock(*monitor_);
+  std::uint64_t count = taken_task_count_;
+  for (auto entry = outputs_.begin(); entry != outputs_.end() && entry->first.first < position; ++entry)
+    count += std::max<std::uint64_t>(1, entry->second.written_point_count);
+  return count;
 }
 
 }  // namespace reprise::output

@@ -44,6 +44,7 @@ class StagingArea {
   void stage_output(std::uint64_t position);
   void handle_task_failure(std::uint64_t position);
   void stage_directory_part(std::uint64_t position, const std::string& final_path, const DirectoryPart& part);
+  std::uint64_t count_staged_tasks(std::uint64_t position);
 
   /// Returns the outputs before `position`, in ascending order.
   std::vector<StagedOutput> take_outputs(std::uint64_t position);
@@ -64,6 +65,7 @@ class StagingArea {
   std::atomic<std::uint64_t> largest_file_bytes_ = 0;
   std::unique_ptr<Monitor> monitor_;
   std::map<std::pair<std::uint64_t, Path>, StagedOutput> outputs_;  ///< By position and staging path.
+  std::uint64_t taken_task_count_ = 0;
 };
 
 /// The name beside which a node publishes its part of a directory, under OutputLocation::local.

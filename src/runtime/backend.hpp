@@ -40,6 +40,13 @@ class Backend {
   virtual void wait_for_checkpoint() {}
   /// Blocks until the files of all earlier tasks are published.
   virtual void flush_outputs() = 0;
+  // For file calls outside tasks. Nodes may differ in these, so they do not end a fragment.
+  [[nodiscard]] virtual std::uint64_t count_unreleased_positions() const { return 0; }
+  /// Of the released tasks that this node has not finished, or the largest value.
+  virtual std::uint64_t get_oldest_task_position() { return ~std::uint64_t{0}; }
+  /// Blocks for `min_duration`, and until the files of all earlier tasks are confirmed, and on node 0 also published.
+  virtual void wait_for_outputs(Duration min_duration) = 0;
+
   virtual bool exchange_loop_state(detail::LoopState& state) = 0;
   /// Takes no stream position.
   virtual void flush_launches() {}

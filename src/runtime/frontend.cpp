@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "files/server_link.hpp"
+
 namespace reprise {
 
 namespace detail {
@@ -10,9 +12,17 @@ constexpr std::uint64_t no_prediction = 0;
 }
 
 Frontend::Frontend(IssueState& state, NodeContext context) : Stream(state, std::move(context)) {
+  const RuntimeScope scope;
   state.frontend = this;
   state.cursor = &no_prediction;
   backend_ = this->context.options.is_sequential ? create_sequential_backend(*this) : create_parallel_backend(*this);
+  set_hooked_frontend(this);
+}
+
+Frontend::~Frontend() {
+  set_hooked_frontend(nullptr);
+  const RuntimeScope scope;
+  backend_.reset();
 }
 
 void Frontend::throw_unusable() const {
@@ -36,6 +46,7 @@ void Frontend::fail(const std::string& message) {
 void Frontend::finish() {
   if (is_finished_) return;
   call_backend([](Backend& backend) { backend.finish(); });
+  files::finish_input_hashing();
   is_finished_ = true;
   close("the runtime was called after finish()");
 }

@@ -6,6 +6,7 @@
 
 #include "execution/invocation.hpp"
 #include "runtime/backend.hpp"
+#include "runtime/file_hooks.hpp"
 
 namespace reprise::detail {
 
@@ -13,6 +14,7 @@ namespace reprise::detail {
 class Frontend : public Stream {
  public:
   Frontend(IssueState& state, NodeContext context);
+  ~Frontend();
 
   /// Throws unless the program may call the runtime now.
   void check_usable() const {
@@ -23,6 +25,7 @@ class Frontend : public Stream {
   template <class Function>
   auto call_backend(const Function& function) {
     check_usable();
+    const RuntimeScope scope;
     try {
       return function(*backend_);
     } catch (const std::exception& exception) {

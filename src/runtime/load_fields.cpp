@@ -2,6 +2,7 @@
 // needs the store no longer.
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -15,14 +16,14 @@ namespace storage {
 /// A store as one node sees it.
 struct StoreView {
   zarr::MetadataFiles metadata;
-  std::int64_t modification_time = 0;  ///< Tells it from another version at the same path on another machine.
+  std::int64_t modification_time = 0;  ///< Set only in the wait logs of Reprise 0.3, which has no ChunkStamp.
   std::string error;
   static auto get_fields(auto& self) { return std::tie(self.metadata, self.modification_time, self.error); }
 };
 
 struct LoadArguments {
   std::string path;
-  StoreView view;  ///< With the metadata of one array.
+  StoreView view;  ///< With the metadata of one array, and its stamps unless the task runs on node 0.
   std::uint64_t scalars_per_piece = 0;
   std::uint64_t first_piece = 0;
   static auto get_fields(auto& self) {
@@ -47,16 +48,46 @@ using storage::StoreView;
 
 constexpr Placement coordinator_placement{0, 1};
 
-std::int64_t get_modification_time(const Path& path) {
-  std::error_code ignored;
-  return std::filesystem::last_write_time(path / ".zgroup", ignored).time_since_epoch().count();
+constexpr const char* stamps_key = "stamps";
+
+/// Tells a chunk from another version of it on another machine. An array's stamps are sorted.
+struct ChunkStamp {
+  std::uint64_t name_hash = 0;
+  std::int64_t size = 0;
+  std::int64_t modification_time = 0;  ///< 0 if the file is missing.
+  auto operator<=>(const ChunkStamp&) const = default;
+};
+
+struct DifferentChunk {};
+
+ChunkStamp read_chunk_stamp(const Path& store, const std::string& name) {
+  struct stat status {};
+  stat((store / name).c_str(), &status);
+  return {detail::hash_name(name), status.st_size, status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec};
+}
+
+/// The arguments are the path of the store and the names of arrays. Returns the stamps of each array.
+void list_chunk_stamps(const TaskContext& context) {
+  const auto names = storage::decode<std::vector<std::string>>(view_elements(context.get_arguments()));
+  const Path store = names.front();
+  std::vector<std::string> lists;
+  for (const std::string& name : std::span(names).subspan(1)) {
+    std::vector<ChunkStamp> stamps;
+    std::error_code ignored;
+    for (const Path& path : std::filesystem::recursive_directory_iterator(store / name, ignored))
+      stamps.push_back(read_chunk_stamp(store, path.lexically_relative(store)));
+    std::ranges::sort(stamps);
+    lists.emplace_back(view_elements(stamps));
+  }
+  const std::string bytes = storage::encode(lists);
+  context.set_result(std::as_bytes(std::span(bytes)));
 }
 
 void read_store_view(const TaskContext& context) {
   const Path path = view_elements(context.get_arguments());
   StoreView view;
   try {
-    view = {zarr::read_metadata(path), get_modification_time(path), ""};
+    view = {zarr::read_metadata(path), 0, ""};
   } catch (const Error& error) {
     view.error = error.what();
   }
@@ -64,27 +95,35 @@ void read_store_view(const TaskContext& context) {
   context.set_result(std::as_bytes(std::span(bytes)));
 }
 
-/// Returns 0 if this node does not see the store.
+/// Returns 0 if this node does not see the same chunks as node 0.
 void load_piece(const TaskContext& context) {
-  const auto arguments = storage::decode<LoadArguments>(view_elements(context.get_arguments()));
+  auto arguments = storage::decode<LoadArguments>(view_elements(context.get_arguments()));
   const Path path = arguments.path;
-  const std::uint32_t is_visible = get_modification_time(path) == arguments.view.modification_time ? 1 : 0;
-  context.set_result(std::as_bytes(std::span(&is_visible, 1)));
-  if (is_visible == 0) return;
+  const auto stamp_bytes = arguments.view.metadata.extract(stamps_key);
+  const auto stamps = detail::decode_result<std::vector<ChunkStamp>>(stamp_bytes ? stamp_bytes.mapped() : "");
+  const auto read_chunk = [&](const std::string& name) {
+    const ChunkStamp stamp = read_chunk_stamp(path, name);
+    const auto expected = std::ranges::equal_range(stamps, stamp.name_hash, {}, &ChunkStamp::name_hash);
+    if (stamp_bytes && stamp != (expected.empty() ? ChunkStamp{stamp.name_hash} : expected.front()))
+      throw DifferentChunk{};
+    Disk& disk = get_system_disk();
+    return stamp.size != 0 || disk.exists(path / name) ? std::optional(read_file(disk, path / name)) : std::nullopt;
+  };
+  std::uint32_t is_loaded = 0;
   const std::span destination(static_cast<std::byte*>(context.views[0].data),
                               context.views[0].size * context.access_types[0].element.size);
   try {
     zarr::Array array = zarr::parse_metadata(arguments.view.metadata).arrays.at(0);
     array.component_count = context.access_types[0].element.size / array.get_scalar_size();
     const zarr::PieceLayout layout(array, arguments.scalars_per_piece);
-    zarr::read_piece(array, layout.get_box(arguments.first_piece + context.point), destination,
-                     [&](const std::string& name) {
-                       Disk& disk = get_system_disk();
-                       return disk.exists(path / name) ? std::optional(read_file(disk, path / name)) : std::nullopt;
-                     });
+    if (std::error_code ignored; !exists(path / array.name, ignored)) throw DifferentChunk{};
+    zarr::read_piece(array, layout.get_box(arguments.first_piece + context.point), destination, read_chunk);
+    is_loaded = 1;
+  } catch (const DifferentChunk&) {  // Node 0 loads the piece.
   } catch (const Error& error) {
     throw Error(fmt::format("'{}': {}", arguments.path, error.what()));
   }
+  context.set_result(std::as_bytes(std::span(&is_loaded, 1)));
 }
 
 void replace_missing_values(const TaskContext& context) {
@@ -100,6 +139,7 @@ void replace_missing_values(const TaskContext& context) {
 
 constexpr TaskType replacement_task = define_internal_task("replace_missing_values", replace_missing_values);
 constexpr TaskType store_view_task = define_internal_task("describe_store", read_store_view, ElementType{});
+constexpr TaskType stamp_task = define_internal_task("list_chunks", list_chunk_stamps, ElementType{});
 constexpr TaskType load_task = define_internal_task("load_fields", load_piece, element_type_of<std::uint32_t>);
 
 StoreView fetch_store_view(Runtime& runtime, detail::Frontend& frontend, std::string_view path, CallSite site) {
@@ -211,6 +251,7 @@ class ArrayLoad {
   void finish_load() {
     if (pieces_.empty()) return;
     const std::vector<std::uint32_t> are_loaded = runtime_.wait(are_loaded_, site_);
+    arguments_.view.metadata.erase(stamps_key);
     std::vector<Future<std::uint32_t>> results;
     for (std::size_t piece = 0; piece < pieces_.size(); ++piece) {
       arguments_.first_piece = piece;
@@ -270,9 +311,19 @@ Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedFi
     store = parse_store_view(view);
     for (const NamedField& field : fields) arrays.push_back(match_array(*frontend_, store, field));
   });
+  std::vector<std::string> stamps;
+  if (view.modification_time == 0) {
+    std::vector<std::string> names{std::string(path)};
+    std::ranges::transform(fields, std::back_inserter(names), &NamedField::name);
+    const std::string bytes = storage::encode(names);
+    const DynamicFuture lists = launch_dynamic(
+        stamp_task, {.arguments = std::as_bytes(std::span(bytes)), .placement = coordinator_placement}, site);
+    stamps = storage::decode<std::vector<std::string>>(wait_dynamic(lists, site));
+  }
   std::vector<ArrayLoad> loads;
   for (std::size_t index = 0; index < fields.size(); ++index) {
-    const StoreView array_view{{*view.metadata.find(fields[index].name + "/.zarray")}, view.modification_time, ""};
+    StoreView array_view{{*view.metadata.find(fields[index].name + "/.zarray")}, view.modification_time, ""};
+    if (!stamps.empty()) array_view.metadata[stamps_key] = std::move(stamps[index]);
     loads.emplace_back(*this, *frontend_, fields[index], arrays[index], LoadArguments{std::string(path), array_view},
                        site);
   }

@@ -158,6 +158,28 @@ class ParallelBackend final : public Backend {
     lifecycle_.pass_candidate();
   }
 
+  [[nodiscard]] std::uint64_t count_unreleased_positions() const override {
+    return tracer_.peek_unreleased_positions();
+  }
+
+  std::uint64_t get_oldest_task_position() override {
+    return is_fast_forwarding() ? Backend::get_oldest_task_position()
+                                : get_epoch().get_executor().get_oldest_position();
+  }
+
+  void wait_for_outputs(Duration min_duration) override {
+    stream_.context.clock->sleep_for(min_duration);
+    if (is_fast_forwarding()) return;
+    // A node that waits for node 0 calls this repeatedly, and must serve the other nodes meanwhile.
+    stream_.context.transport->wake();
+    EpochRuntime& epoch = get_epoch();
+    const Duration idle_time = epoch.get_executor().get_idle_time();
+    epoch.block_until([&] {
+      const bool has_served = epoch.get_executor().is_drained() && epoch.get_executor().get_idle_time() != idle_time;
+      return (has_served || min_duration == Duration::zero()) && epoch.get_engine().are_outputs_published();
+    });
+  }
+
   bool exchange_loop_state(detail::LoopState& state) override {
     begin_call(Call::loop_state);
     if (!resumer_.has_loop()) lifecycle_.enter_loop();

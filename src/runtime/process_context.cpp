@@ -13,11 +13,11 @@
 #include "execution/task_threads.hpp"
 #include "execution/task_watchdog.hpp"
 #include "execution/worker_thread.hpp"
-#include "identity/input_files.hpp"
 #include "network/transport_factory.hpp"
 #include "output/local_outputs.hpp"
 #include "platform/cpu_quota.hpp"
 #include "reprise/error.hpp"
+#include "runtime/file_hooks.hpp"
 #include "runtime/signal_handlers.hpp"
 #include "supervision/process_link.hpp"
 
@@ -64,9 +64,17 @@ NodeContext create_process_context() {
   if (std::getenv(agent_link_variable) != nullptr) {
     unsetenv(agent_link_variable);
     has_joined = true;
-    return join_run();
+    const RuntimeScope scope;
+    const bool has_file_server = install_file_hooks();
+    NodeContext context = join_run();
+    if (!has_file_server && context.options.node_index == 0) {
+      std::fputs(
+          "reprise: code outside tasks repeats its file operations on every node and in every recovery, because "
+          "libreprise-files.so is not active; start reprise inside the program's container\n",
+          stderr);
+    }
+    return context;
   }
-  set_input_file_receiver(std::make_shared<ProgramIdentity>(ComponentHashes{}, ProgramIdentity::Options{}));
   NodeContext context;
   limit_task_threads();
   context.options.worker_count = std::max(1U, get_allowed_core_count() / choose_task_thread_count());

@@ -1,7 +1,5 @@
 #include "runtime/process_lifecycle.hpp"
 
-#include <unistd.h>
-
 namespace reprise {
 
 ProcessLifecycle::ProcessLifecycle(Stream& stream, const TracerOptions& tracer_options)
@@ -16,7 +14,6 @@ ProcessLifecycle::ProcessLifecycle(Stream& stream, const TracerOptions& tracer_o
 }
 
 void ProcessLifecycle::enter_loop() {
-  close_setup_guard();
   if (!resumer_.can_skip_iterations()) return;
   if (stream_.context.program_timer) stream_.loop_start_time = stream_.context.program_timer->get_program_time();
   while (stream_.context.followed_checkpoint) stand_by();
@@ -62,7 +59,6 @@ void ProcessLifecycle::continue_fast_forward() {
 }
 
 void ProcessLifecycle::restore_checkpoint() {
-  close_setup_guard();
   // The processes of an epoch have come here in different ways, and must find the same boundaries from now on.
   const TracerOptions options = tracer_.get_options();
   tracer_.clear();
@@ -75,21 +71,9 @@ void ProcessLifecycle::restore_checkpoint() {
 }
 
 void ProcessLifecycle::stand_by() {
-  close_setup_guard();
   stream_.replace_context();
-  // The set-up code ends at the loop or at the first output.
-  if (setup_guard_ && !resumer_.has_loop() && !setup_guard_->has_output_before(stream_.position)) {
-    setup_guard_ = setup_guard_->get_standby_guard(getpid());
-    setup_guard_->open();
-  }
   resumer_.start_fast_forward();
   stream_.report_progress();
-}
-
-void ProcessLifecycle::close_setup_guard() {
-  if (!setup_guard_) return;
-  setup_guard_->close();
-  setup_guard_->process_name.clear();
 }
 
 }  // namespace reprise

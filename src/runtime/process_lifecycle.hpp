@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "engine/epoch_runtime.hpp"
-#include "output/setup_guard.hpp"
 
 namespace reprise {
 
@@ -51,12 +50,10 @@ class ProcessLifecycle {
   void restore_checkpoint();
   /// Blocks until the agent names the next checkpoint, and starts to fast-forward to it.
   void stand_by();
-  void close_setup_guard();
 
   Stream& stream_;
   Tracer tracer_;
   Resumer resumer_;
-  std::optional<output::SetupGuard> setup_guard_ = output::SetupGuard::read_environment();
   std::unique_ptr<EpochRuntime> epoch_;
   std::uint64_t skipped_boundary_count_ = 0;
 };

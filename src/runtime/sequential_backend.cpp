@@ -6,6 +6,7 @@
 #include "data/reduction.hpp"
 #include "diagnostics/token_file.hpp"
 #include "execution/invocation.hpp"
+#include "files/server_link.hpp"
 #include "runtime/backend.hpp"
 #include "stream/combination.hpp"
 #include "stream/resumer.hpp"
@@ -79,6 +80,13 @@ class SequentialBackend final : public Backend {
       resumer_.append_wait_result(future.value);
     }
     pass_candidate();
+  }
+
+  void wait_for_outputs(Duration min_duration) override {
+    stream_.context.clock->sleep_for(min_duration);
+    OutputService& outputs = *stream_.context.outputs;
+    while (!is_fast_forwarding() && !outputs.is_published(outputs.count_staged_tasks(stream_.position)))
+      stream_.context.clock->sleep_for(poll_interval);
   }
 
   bool exchange_loop_state(detail::LoopState& state) override {
@@ -234,6 +242,8 @@ class SequentialBackend final : public Backend {
     for (const FutureState& future : stream_.live_futures)
       future.append_entries(metadata.future_values, future.position);
     stream_.confirm_outputs(stream_.position);
+    files::merge_input_records(files::take_new_input_records());
+    metadata.input_records = files::get_input_records();
     service.finish_checkpoint(encode_metadata(metadata));
     checkpoint_position_ = stream_.position;
     if (kind != CheckpointKind::final) stream_.resume_program_timer();

@@ -61,6 +61,7 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
                           {"fields", metadata.fields},
                           {"digest_before_request", metadata.digest_before_request}};
   document["measurements"] = encode_measurements(metadata.measurements);
+  if (!metadata.input_records.empty()) document["input_records"] = to_binary(metadata.input_records);
   if (const auto& loop = metadata.loop) {
     document["loop"] = {{"first_call", loop->first_call},
                         {"stream", loop->stream},
@@ -104,6 +105,7 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
   document.at("components").get_to(metadata.components);
   metadata.initial_loop_values = from_binary(document.at("initial_loop_values"));
   document.at("launch_samples").get_to(metadata.launch_samples);
+  if (document.contains("input_records")) metadata.input_records = from_binary(document.at("input_records"));
   document.at("fields").get_to(metadata.fields);
   document.at("digest_before_request").get_to(metadata.digest_before_request);
   return metadata;

@@ -79,6 +79,7 @@ struct CheckpointMetadata {
   /// The argument digest before the request_checkpoint() that this checkpoint ends with, if it does.
   std::uint64_t digest_before_request = 0;
   SavedMeasurements measurements{};  ///< Since the start of the invocation. Reprise 0.3.0 did not save them.
+  std::string input_records{};       ///< See files::InputRecords.
 };
 
 std::string encode_metadata(const CheckpointMetadata& metadata);

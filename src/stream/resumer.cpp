@@ -9,7 +9,6 @@
 #include <map>
 
 #include "data/bytes.hpp"
-#include "identity/input_files.hpp"
 
 namespace reprise {
 namespace {
@@ -68,11 +67,7 @@ void Resumer::load_target(const ResumePoint& point) {
   if (identity == nullptr) return;
   is_recovery_ = target_->invocation_id == identity->get_invocation_id();
   identity->add_components_of_checkpoint(target_->components, target_->invocation_id);
-  // A recovery checks a file only if a task declares it again, as a run without the fault would.
-  if (is_recovery_) return;
-  const RuntimeOptions& options = stream_.context.options;
-  if (const auto path = find_changed_input_file(target_->components, options.node_index, options.node_count))
-    refuse_changed_program(fmt::format("the content of the input file {} differs", *path));
+  files::expect_input_records(target_->input_records, target_->stream.position, !is_recovery_);
 }
 
 CheckpointMetadata Resumer::create_metadata() const {
@@ -170,6 +165,7 @@ void Resumer::restore_checkpoint() {
   stream_.set_mode(StreamMode::execute);
 
   stream_.context.checkpoints->finish_resume();
+  files::start_execution();
   stream_.report_progress();
 }
 
@@ -301,7 +297,8 @@ std::string Resumer::log_measurement(const std::function<std::string()>& measure
 }
 
 bool Resumer::can_skip_iterations() const {
-  return !stream_.context.supervisor || !stream_.context.supervisor->has_other_output_descriptor();
+  return !stream_.context.supervisor ||
+         (!stream_.context.supervisor->has_other_output_descriptor() && !files::can_write_unnoticed());
 }
 
 bool Resumer::exchange_loop_state(detail::LoopState& state) {
@@ -318,16 +315,18 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
       previous_loop_mark_ = loop_mark_ = target_->loop;
       jump_to(*loop_mark_, state);
       has_jumped_ = true;
+      files::report_skipped_launches();
       // The skipped iterations may have changed it.
       if (loop_mark_->float_environment) apply_float_environment(*loop_mark_->float_environment);
       return true;
     }
   }
-  // A jump re-creates neither handles nor another loop's variables. Without a mark here, a resume jumps to the
-  // previous one and fast-forwards from there.
+  // A jump re-creates neither handles, nor files, nor another loop's variables. Without a mark here, a resume jumps to
+  // the previous one and fast-forwards from there.
   if (state.site.line != loop_->site.line || std::strcmp(state.site.file, loop_->site.file) != 0) return false;
   if (!is_first_call && counter == loop_->first_counter) loop_->is_skippable = false;
   if (stream_.layout.node_index != 0 || live_digest != loop_->live_digest || !loop_->is_skippable) return false;
+  if (loop_->write_detector.has_written()) return false;
   previous_loop_mark_ = std::move(loop_mark_);
   if (stream_.context.checkpoints && !target_) {
     const std::uint64_t begin = loop_->first_call.log_size;

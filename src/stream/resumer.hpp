@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 
+#include "files/server_link.hpp"
 #include "reprise/detail/values.hpp"
 #include "stream/checkpoint_metadata.hpp"
 #include "stream/launch_samples.hpp"
@@ -67,6 +68,7 @@ class Resumer {
     /// False unless can_skip_iterations(), and once the counter has had its first value again: it then does not
     /// identify an iteration.
     bool is_skippable = true;
+    files::LoopWriteDetector write_detector{};
   };
 
   [[nodiscard]] ResumeReader* get_reader() const;

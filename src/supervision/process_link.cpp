@@ -16,7 +16,6 @@
 #include <thread>
 
 #include "execution/task_watchdog.hpp"
-#include "identity/input_files.hpp"
 #include "identity/loaded_code.hpp"
 #include "supervision/agent_link_serialization.hpp"
 #include "supervision/line_stream.hpp"
@@ -92,10 +91,8 @@ std::shared_ptr<ProgramIdentity> create_identity(const ProgramConfig& config, co
                                          std::_Exit(1);
                                        },
                                    .on_overwrite = [link](const Path& path) { link->send_message(CodeChange{path}); }};
-  auto identity = watch_process_identity({config.invocation_id, config.is_changed_program_accepted},
-                                         config.pin_directory, handlers);
-  set_input_file_receiver(identity);
-  return identity;
+  return watch_process_identity({config.invocation_id, config.is_changed_program_accepted}, config.pin_directory,
+                                handlers);
 }
 
 class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_this<ProcessAgentLink> {

@@ -128,6 +128,14 @@ std::uint64_t Tracer::count_unreleased_positions() {
   return draft_.position_count;
 }
 
+std::uint64_t Tracer::peek_unreleased_positions() const {
+  if (predicted_ == nullptr) return draft_.position_count;
+  std::uint64_t count = 0;
+  for_each_launch({predicted_->words.data(), cursor_},
+                  [&](LaunchView launch) { count += launch.get_position_count(); });
+  return count;
+}
+
 std::uint64_t Tracer::encode_owner(LaunchView launch) const {
   if (launch.is_index() || layout_.node_count == 1) return detail::action_is_local;
   const Placement placement = place_task(registry_, launch, 0);

@@ -63,6 +63,8 @@ class Tracer {
   [[nodiscard]] std::uint64_t get_boundary_digest() const { return boundary_digest_; }
   /// Positions taken by the unreleased launches, once the stream has left the prediction.
   std::uint64_t count_unreleased_positions();
+  /// The same number, but the prediction stays.
+  [[nodiscard]] std::uint64_t peek_unreleased_positions() const;
   [[nodiscard]] const TracerOptions& get_options() const { return options_; }
   std::deque<Fragment>& get_fragments() { return fragments_.get_entries(); }
   std::deque<Trace>& get_traces() { return traces_.get_entries(); }

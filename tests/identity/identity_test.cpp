@@ -258,7 +258,7 @@ TEST_F(IdentityTest, InputFileThatChangesDuringTheRunIsRefused) {
                    write_file(directory / "input.txt", "2\n");
                    kill(program, SIGKILL);
                  }),
-                 AllOf(HasSubstr("add_increments"), HasSubstr("input.txt")));
+                 HasSubstr("the input file input.txt has changed"));
 }
 
 }  // namespace

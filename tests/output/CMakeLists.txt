@@ -13,7 +13,3 @@ endforeach()
 reprise_add_test(output_command_test SOURCES output_command_test.cpp ${PROJECT_SOURCE_DIR}/src/cli/port_reservation.cpp
                  DEPENDS reprise_cli output_program overwriting_program PROCESSORS 2)
 reprise_add_test(field_store_test SOURCES field_store_test.cpp LIBRARIES runtime_test_harness LABEL sanitize)
-add_executable(clearing_program clearing_program.cpp)
-target_link_libraries(clearing_program PRIVATE reprise::reprise)
-set_target_properties(clearing_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
-reprise_add_test(repeated_setup_test SOURCES repeated_setup_test.cpp DEPENDS reprise_cli clearing_program PROCESSORS 2)

@@ -5,6 +5,10 @@ add_executable(promise_recorder recorder.cpp launch_table.cpp)
 set_target_properties(promise_recorder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 target_link_libraries(promise_recorder PRIVATE reprise::reprise nlohmann_json::nlohmann_json)
 
+add_executable(file_program file_program.cpp)
+set_target_properties(file_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+target_link_libraries(file_program PRIVATE reprise::reprise)
+
 set(python ${Python3_EXECUTABLE} -B)
 set(drive_faults ${python} ${CMAKE_CURRENT_SOURCE_DIR}/drive_faults.py --build-directory ${PROJECT_BINARY_DIR})
 add_test(NAME Promises.CheckerRejectsCorruptedRecords
@@ -19,6 +23,12 @@ add_test(NAME Promises.HoldWithMigrationAndLocalOutput COMMAND ${drive_grid_faul
 
 set(compare_runs ${python} ${CMAKE_CURRENT_SOURCE_DIR}/comparison_test.py ${PROJECT_BINARY_DIR})
 add_test(NAME Promises.HoldForHotStarts COMMAND ${compare_runs} -k hot_start)
+foreach(name OnSharedFiles OnSeparateDisks WithTheRunDirectoryElsewhere ForFortranFiles)
+  string(REGEX REPLACE "(.)([A-Z])" "\\1_\\2" pattern ${name})
+  string(TOLOWER ${pattern} pattern)
+  add_test(NAME Promises.HoldOutsideTasks${name}
+           COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/outside_tasks_test.py ${PROJECT_BINARY_DIR} -k ${pattern})
+endforeach()
 if(TARGET reprise_python)
   add_test(NAME Promises.HoldForPython COMMAND ${compare_runs} -k python)
   set_property(TEST Promises.HoldForPython PROPERTY ENVIRONMENT REPRISE_PYTHON=${Python_EXECUTABLE}

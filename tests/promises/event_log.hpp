@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <chrono>
@@ -20,10 +21,10 @@ inline double get_unix_time() {
 class EventLog {
  public:
   explicit EventLog(const std::filesystem::path& directory) {
-    create_directories(directory);
     const auto path =
         directory / ("program-" + std::to_string(get_unix_time()) + "-" + std::to_string(getpid()) + ".jsonl");
-    descriptor_ = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0644);
+    // Through the C library, only rank 0 would create a real file.
+    descriptor_ = syscall(SYS_openat, AT_FDCWD, path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_APPEND | O_CLOEXEC, 0644);
     if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "cannot create " + path.string());
     append_event({"start", get_unix_time()});
   }

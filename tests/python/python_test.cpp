@@ -39,8 +39,8 @@ print(runtime.read(field[tiles[0]]))
 END
 for module in early.py late.py; do
   echo 'VALUE = 1' | tee early.py > late.py
-  reprise run --workers 1 --standby off -- $python -B model.py $module 2> errors || echo refused
-  grep -q "input file .*/$module" errors && echo named
+  REPRISE_DIRECT_PATHS=$module reprise run --workers 1 --standby off -- $python -B model.py $module 2> errors || echo refused
+  grep -q "input file $module" errors && echo named
 done)script");
   EXPECT_EQ(output, "refused\nnamed\nrefused\nnamed\n");
 }

@@ -14,11 +14,13 @@ STANDARD_LIBRARY = sysconfig.get_path("stdlib")
 
 
 def declare_module_file(file_name: object) -> None:
-    """Ignores the standard library and installed packages, which may be upgraded before a resume."""
+    """Ignores the standard library. An installed package is only read, so --accept-changed-program covers it."""
     if not isinstance(file_name, str) or not os.path.isfile(file_name):
         return
     path = Path(file_name)
-    if {"site-packages", "dist-packages"}.isdisjoint(path.parts) and not path.is_relative_to(STANDARD_LIBRARY):
+    if not {"site-packages", "dist-packages"}.isdisjoint(path.parts):
+        path.open("rb").close()  # Python itself reads only the cached bytecode.
+    elif not path.is_relative_to(STANDARD_LIBRARY):
         declare_input_file(file_name)
 
 

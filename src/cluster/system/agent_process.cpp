@@ -38,12 +38,6 @@ bool is_superseded(const Event& queued_event, const Event& event) {
   return queued.node_index == diagnostics->node_index && queued.name == diagnostics->name;
 }
 
-Path get_guard_directory(const AgentConfig& agent) {
-  const Path parent = agent.shared_directory.empty() ? absolute(Path(agent.directory)).parent_path()
-                                                     : absolute(Path(agent.shared_directory));
-  return parent / output::guard_directory_name;
-}
-
 class SystemHost final : public Host {
  public:
   SystemHost(const ProcessConfig& config, std::function<void(const Event&)> deliver_event)
@@ -67,11 +61,8 @@ class SystemHost final : public Host {
     ProgramConfig pinned_config = config;
     auto options = prepare_program_command(config_.agent, config_.command, pinned_config,
                                            [this](std::string text) { emit_event(LogMessage{std::move(text)}); });
-    guard_.invocation_id = config.invocation_id;
-    output::SetupGuard guard = guard_;
-    if (!config.resume_record.empty()) guard.process_name = std::to_string(++guarded_process_count_);
     return start_system_program(std::move(options), pinned_config, Path(config_.agent.directory) / "program.log",
-                                std::move(guard), [this] { wake_agent(); });
+                                std::make_unique<ProgramFiles>(config_.agent, config), [this] { wake_agent(); });
   }
 
   std::unique_ptr<StoreProcess> start_store_member(const StoreMember& member,
@@ -98,7 +89,6 @@ class SystemHost final : public Host {
   }
 
   void emit_event(Event event) override {
-    if (auto* outcome = std::get_if<Outcome>(&event)) report_lost_outputs(*outcome);
     const std::scoped_lock lock(mutex_);
     events_.remove_if([&](const Event& queued) { return &queued != &events_.front() && is_superseded(queued, event); });
     if (std::holds_alternative<LogMessage>(event) && events_.size() >= max_queued_event_count) return;
@@ -119,16 +109,6 @@ class SystemHost final : public Host {
   }
 
  private:
-  /// A follower may have removed a file after the program's last check.
-  void report_lost_outputs(Outcome& outcome) const {
-    guard_.close_node_guards();
-    const auto message = guard_.describe_lost_outputs();
-    if (!message || (outcome.exit_status != 0 && !outcome.is_stopped)) return;
-    outcome.exit_status = 1;
-    outcome.is_stopped = false;
-    outcome.message = *message;
-  }
-
   void wake_agent() {
     const std::scoped_lock lock(wake_mutex_);
     if (wake_) wake_();
@@ -180,8 +160,6 @@ class SystemHost final : public Host {
   }
 
   const ProcessConfig& config_;
-  output::SetupGuard guard_{get_guard_directory(config_.agent), 0, config_.agent.id, getpid()};
-  std::uint64_t guarded_process_count_ = 0;
   std::function<void(const Event&)> deliver_event_;
   std::atomic<bool> is_termination_requested_ = false;
   std::mutex wake_mutex_;
@@ -207,6 +185,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
+  prepare_program_files(config.agent);
   SystemHost host(config, deliver_event);
   Outcome outcome;
   try {
@@ -219,6 +198,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + ": " + error.what()});
   }
   clean_up_outputs(get_system_disk(), config.agent, outcome);
+  clean_up_program_files(config.agent);
   host.flush_events();
   std::_Exit(get_exit_status(outcome));
 }

@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
-#include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -38,8 +37,6 @@ std::vector<char*> get_pointers(std::vector<std::string>& strings) {
   prctl(PR_SET_PDEATHSIG, options.parent_death_signal);
   prctl(PR_SET_TIMERSLACK, options.timer_slack.count());
   if (getppid() != parent) _exit(1);
-  if (eventfd_t count = 0; options.start_descriptor >= 0)
-    TEMP_FAILURE_RETRY(eventfd_read(options.start_descriptor, &count));
   for (auto& [source, target] : options.descriptors) source = fcntl(source, F_DUPFD_CLOEXEC, first_scratch_descriptor);
   for (const auto& [source, target] : options.descriptors) dup2(source, target);
   for (int signal_number = 1; signal_number < NSIG; ++signal_number) std::signal(signal_number, SIG_DFL);

@@ -32,9 +32,8 @@ class ChildProcess {
     std::string removed_variable_prefix;
     int parent_death_signal = SIGKILL;  ///< Sent when the creating thread ends.
     bool is_sigterm_ignored = false;
-    Duration timer_slack{};     ///< How late the kernel may end the child's timeouts; 0 for the default.
-    std::string executable{};   ///< If empty, the first argument is searched in PATH.
-    int start_descriptor = -1;  ///< If set, the child reads this eventfd before it executes the program.
+    Duration timer_slack{};    ///< How late the kernel may end the child's timeouts; 0 for the default.
+    std::string executable{};  ///< If empty, the first argument is searched in PATH.
   };
 
   /// If the program cannot be executed, the child says so on its standard error and exits with status 127.

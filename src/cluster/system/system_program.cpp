@@ -38,18 +38,15 @@ struct ProgramSettings {
   std::function<void()> wake;
   Path log_path;
   std::string mark_prefix;
-  output::SetupGuard guard;
+  std::unique_ptr<ProgramFiles> files;
 };
 
 class SystemProgram final : public Program {
  public:
-  /// `start_notifier` is signalled once the guard is open. It is set only for a new process that repeats its set-up.
-  SystemProgram(std::unique_ptr<ChildProcess> process, StreamEnds streams, ProgramSettings settings,
-                std::optional<Descriptor> start_notifier = {})
-      : settings_(std::move(settings)),
-        streams_(std::move(streams)),
-        process_(std::move(process)),
-        start_notifier_(std::move(start_notifier)) {
+  SystemProgram(std::unique_ptr<ChildProcess> process, StreamEnds streams, ProgramSettings settings)
+      : settings_(std::move(settings)), streams_(std::move(streams)), process_(std::move(process)) {
+    settings_.files->start_serving(process_->get_pid(),
+                                   [this](ProgramMessage message) { push_event(std::move(message)); });
     auto [exit_notifier, exit_signaller] = create_pipe();
     exit_notifier_ = std::move(exit_notifier);
     waiter_ = std::thread([pid = process_->get_pid(), signaller = std::move(exit_signaller)] {
@@ -72,7 +69,10 @@ class SystemProgram final : public Program {
     reader_.join();
   }
 
-  void send_command(const ProgramCommand& command) override { send_message(command); }
+  void send_command(const ProgramCommand& command) override {
+    settings_.files->observe_command(command);
+    send_message(command);
+  }
 
   void send_config(const ProgramConfig& config) override {
     ProgramConfig resolved_config = config;
@@ -81,6 +81,7 @@ class SystemProgram final : public Program {
     for (StoragePeer& peer : resolved_config.storage_peers) peer.address.host = get_numeric_host(peer.address.host);
     is_output_printed_ = config.options.node_index == 0 && !config.is_follower;
     is_output_logged_ = !config.is_follower;
+    settings_.files->observe_config(config);
     send_message(resolved_config);
   }
 
@@ -142,6 +143,7 @@ class SystemProgram final : public Program {
   void parse_messages(StreamReaders& readers) {
     while (const auto line = readers[link_stream].take_line()) {
       auto message = decode_line<ProgramMessage>(*line);
+      settings_.files->observe_message(message);
       for (int count = 0; count < max_drain_read_count && std::holds_alternative<ProgramFailure>(message); ++count) {
         for (const StreamIndex index : {output_stream, error_stream}) read_text(index, readers[index]);
       }
@@ -174,10 +176,6 @@ class SystemProgram final : public Program {
   }
 
   void read_streams() {
-    if (start_notifier_) {
-      settings_.guard.open();
-      eventfd_write(start_notifier_->get(), 1);
-    }
     std::array<int, stream_count> descriptors{};
     std::ranges::transform(streams_, descriptors.begin(), &Descriptor::get);
     StreamReaders readers{LineReader(descriptors[link_stream]), LineReader(descriptors[output_stream]),
@@ -203,8 +201,7 @@ class SystemProgram final : public Program {
       has_exited = sources.back().revents != 0;
     }
     kill(-process_->get_pid(), SIGKILL);  // A surviving descendant could write to the pipes forever.
-    if (start_notifier_) settings_.guard.close();
-    settings_.guard.get_standby_guard(process_->get_pid()).close();
+    settings_.files->stop_serving();
     for (std::size_t index = 0; index < stream_count; ++index) {
       while (read_stream(index, readers)) continue;
     }
@@ -215,7 +212,6 @@ class SystemProgram final : public Program {
   ProgramSettings settings_;
   StreamEnds streams_;
   std::unique_ptr<ChildProcess> process_;
-  std::optional<Descriptor> start_notifier_;
   std::atomic<bool> is_output_printed_ = false;
   std::atomic<bool> is_output_logged_ = true;
   Duration output_delay_{0};
@@ -234,7 +230,7 @@ class SystemProgram final : public Program {
 }  // namespace
 
 std::unique_ptr<Program> start_system_program(ChildProcess::Options options, const ProgramConfig& config, Path log_path,
-                                              output::SetupGuard guard, std::function<void()> wake) {
+                                              std::unique_ptr<ProgramFiles> files, std::function<void()> wake) {
   StreamEnds agent_ends;
   StreamEnds program_ends;
   for (std::size_t index = 0; index < stream_count; ++index)
@@ -251,13 +247,10 @@ std::unique_ptr<Program> start_system_program(ChildProcess::Options options, con
   if (std::getenv("PYTHONHASHSEED") == nullptr) options.added_variables.emplace_back("PYTHONHASHSEED=0");
   // A batch scheduler signals every process, and the program must live to write the final checkpoint.
   options.is_sigterm_ignored = true;
-  options.added_variables.push_back(guard.format_variable());
-  std::optional<Descriptor> start_notifier;
-  if (!guard.process_name.empty()) options.start_descriptor = start_notifier.emplace(eventfd(0, EFD_CLOEXEC)).get();
+  std::ranges::move(files->get_variables(), std::back_inserter(options.added_variables));
   auto program = std::make_unique<SystemProgram>(
       std::make_unique<ChildProcess>(std::move(options)), std::move(agent_ends),
-      ProgramSettings{std::move(wake), std::move(log_path), config.output_mark_prefix, std::move(guard)},
-      std::move(start_notifier));
+      ProgramSettings{std::move(wake), std::move(log_path), config.output_mark_prefix, std::move(files)});
   ProgramConfig first_config = config;
   first_config.start_time = get_system_clock().get_time();
   program->send_config(first_config);

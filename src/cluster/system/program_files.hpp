@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <mutex>
+
+#include "cluster/agent_config.hpp"
+#include "supervision/agent_link.hpp"
+
+namespace reprise::files {
+class FileServer;
+}
+
+namespace reprise::cluster {
+
+/// Connects the FileServer of one program with the messages between the program and its agent. Thread-safe.
+class ProgramFiles {
+ public:
+  ProgramFiles(const AgentConfig& agent, const ProgramConfig& config);
+  ~ProgramFiles();
+
+  /// NAME=VALUE, for the environment of the program.
+  std::vector<std::string> get_variables();
+  /// After an error, this calls `add_message` as if the program had sent one, and kills the program.
+  void start_serving(pid_t program_pid, std::function<void(ProgramMessage)> add_message);
+  /// Call this once the program has ended.
+  void stop_serving();
+
+  void observe_config(const ProgramConfig& config);
+  void observe_command(const ProgramCommand& command);
+  void observe_message(const ProgramMessage& message);
+
+ private:
+  std::atomic<bool> can_reject_checkpoint_ = false;
+  std::mutex mutex_;
+  std::vector<std::uint64_t> kept_positions_;  ///< Of the commit record that is not acknowledged yet.
+  std::unique_ptr<files::FileServer> server_;
+};
+
+// An agent calls these at its start and at its end.
+void prepare_program_files(const AgentConfig& agent);
+void clean_up_program_files(const AgentConfig& agent);
+
+}  // namespace reprise::cluster

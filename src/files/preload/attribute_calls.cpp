@@ -1,0 +1,175 @@
+// The functions that read or change the attributes of a file, or resolve its path.
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/statvfs.h>
+#include <sys/time.h>
+#include <sys/xattr.h>
+#include <utime.h>
+
+#include <cstdlib>
+
+#include "files/preload/server_calls.hpp"
+
+using namespace reprise::files;
+
+namespace {
+
+/// For a pair of functions like getxattr() and lgetxattr(), whose first parameter is the path.
+template <class Function, class... Arguments>
+auto call_variant(Operation operation, int flags, Function following, Function not_following, const char* path,
+                  Arguments... arguments) {
+  return call_on_file(operation, {AT_FDCWD, path}, flags, [&](int, const char* file, int file_flags) {
+    return (file_flags == 0 ? following : not_following)(file, arguments...);
+  });
+}
+
+template <class Function, class... Arguments>
+auto look_up_with(Function function, const char* path, Arguments... arguments) {
+  return call_variant(Operation::look_up, 0, function, function, path, arguments...);
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-identifier-naming)
+extern "C" {
+
+int fstatat(int directory, const char* path, struct stat* status, int flags) noexcept {
+  return call_on_file(Operation::look_up, {directory, path}, flags, [&](int parent, const char* file, int file_flags) {
+    return REPRISE_NEXT(fstatat)(parent, file, status, file_flags);
+  });
+}
+int stat(const char* path, struct stat* status) noexcept { return look_up_with(REPRISE_NEXT(stat), path, status); }
+int lstat(const char* path, struct stat* status) noexcept {
+  return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
+}
+REPRISE_ALIAS(fstatat64, fstatat);
+REPRISE_ALIAS(stat64, stat);
+REPRISE_ALIAS(lstat64, lstat);
+
+// Binaries that were built for glibc 2.32 or earlier call these.
+int __xstat(int /*version*/, const char* path, struct stat* status) { return stat(path, status); }
+int __lxstat(int /*version*/, const char* path, struct stat* status) { return lstat(path, status); }
+int __fxstatat(int /*version*/, int directory, const char* path, struct stat* status, int flags) {
+  return fstatat(directory, path, status, flags);
+}
+REPRISE_ALIAS(__xstat64, __xstat);
+REPRISE_ALIAS(__lxstat64, __lxstat);
+REPRISE_ALIAS(__fxstatat64, __fxstatat);
+
+int statx(int directory, const char* path, int flags, unsigned mask, struct statx* status) noexcept {
+  return call_on_file(Operation::look_up, {directory, path}, flags, [&](int parent, const char* file, int file_flags) {
+    return REPRISE_NEXT(statx)(parent, file, file_flags, mask, status);
+  });
+}
+
+int faccessat(int directory, const char* path, int mode, int flags) noexcept {
+  return call_on_file(Operation::look_up, {directory, path}, flags, [&](int parent, const char* file, int file_flags) {
+    return REPRISE_NEXT(faccessat)(parent, file, mode, file_flags);
+  });
+}
+int access(const char* path, int mode) noexcept { return look_up_with(REPRISE_NEXT(access), path, mode); }
+int euidaccess(const char* path, int mode) noexcept { return look_up_with(REPRISE_NEXT(euidaccess), path, mode); }
+REPRISE_ALIAS(eaccess, euidaccess);
+
+int statfs(const char* path, struct statfs* status) noexcept {
+  return look_up_with(REPRISE_NEXT(statfs), path, status);
+}
+int statvfs(const char* path, struct statvfs* status) noexcept {
+  return look_up_with(REPRISE_NEXT(statvfs), path, status);
+}
+long pathconf(const char* path, int name) noexcept { return look_up_with(REPRISE_NEXT(pathconf), path, name); }
+REPRISE_ALIAS(statfs64, statfs);
+REPRISE_ALIAS(statvfs64, statvfs);
+
+ssize_t readlinkat(int directory, const char* path, char* buffer, size_t size) noexcept {
+  const ServerCall reply(Operation::look_up, {directory, path}, AT_SYMLINK_NOFOLLOW);
+  if (reply.is_direct()) return REPRISE_NEXT(readlinkat)(directory, reply.get_path(), buffer, size);
+  if (reply.get_result() != 0) return -1;
+  const ssize_t result = REPRISE_NEXT(readlinkat)(reply.descriptor, "", buffer, size);
+  if (result < 0 && errno == ENOENT) errno = EINVAL;  // The file is no symbolic link.
+  return result;
+}
+ssize_t readlink(const char* path, char* buffer, size_t size) noexcept {
+  return readlinkat(AT_FDCWD, path, buffer, size);
+}
+ssize_t __readlink_chk(const char* path, char* buffer, size_t size, size_t buffer_size) {
+  return readlink(path, buffer, std::min(size, buffer_size));
+}
+
+char* realpath(const char* path, char* buffer) noexcept {
+  const ServerCall reply(Operation::canonicalize, {AT_FDCWD, path});
+  if (reply.get_result() != 0) return nullptr;
+  // dlsym() would return the version of realpath() that needs a buffer.
+  char* result = reply.is_direct() ? REPRISE_NEXT(canonicalize_file_name)(reply.get_path()) : strdup(reply.get_path());
+  if (result == nullptr || buffer == nullptr) return result;
+  *stpncpy(buffer, result, strnlen(result, PATH_MAX - 1)) = '\0';
+  std::free(result);
+  return buffer;
+}
+char* canonicalize_file_name(const char* path) noexcept { return realpath(path, nullptr); }
+char* __realpath_chk(const char* path, char* buffer, size_t buffer_size) {
+  if (buffer_size < PATH_MAX) std::abort();
+  return realpath(path, buffer);
+}
+
+int fchmodat(int directory, const char* path, mode_t mode, int flags) noexcept {
+  return call_on_file(Operation::change_attributes, {directory, path}, flags,
+                      [&](int parent, const char* file, int file_flags) {
+                        return REPRISE_NEXT(fchmodat)(parent, file, mode, file_flags);
+                      });
+}
+int chmod(const char* path, mode_t mode) noexcept { return fchmodat(AT_FDCWD, path, mode, 0); }
+int lchmod(const char* path, mode_t mode) noexcept { return fchmodat(AT_FDCWD, path, mode, AT_SYMLINK_NOFOLLOW); }
+
+int fchownat(int directory, const char* path, uid_t user, gid_t group, int flags) noexcept {
+  return call_on_file(Operation::change_attributes, {directory, path}, flags,
+                      [&](int parent, const char* file, int file_flags) {
+                        return REPRISE_NEXT(fchownat)(parent, file, user, group, file_flags);
+                      });
+}
+int chown(const char* path, uid_t user, gid_t group) noexcept { return fchownat(AT_FDCWD, path, user, group, 0); }
+int lchown(const char* path, uid_t user, gid_t group) noexcept {
+  return fchownat(AT_FDCWD, path, user, group, AT_SYMLINK_NOFOLLOW);
+}
+
+int utimensat(int directory, const char* path, const timespec times[2], int flags) noexcept {
+  return call_on_file(Operation::change_attributes, {directory, path}, flags,
+                      [&](int parent, const char* file, int file_flags) {
+                        return REPRISE_NEXT(utimensat)(parent, file, times, file_flags);
+                      });
+}
+int utimes(const char* path, const timeval times[2]) noexcept {
+  return call_variant(Operation::change_attributes, 0, REPRISE_NEXT(utimes), REPRISE_NEXT(utimes), path, times);
+}
+int utime(const char* path, const utimbuf* times) noexcept {
+  return call_variant(Operation::change_attributes, 0, REPRISE_NEXT(utime), REPRISE_NEXT(utime), path, times);
+}
+
+ssize_t getxattr(const char* path, const char* name, void* value, size_t size) noexcept {
+  return look_up_with(REPRISE_NEXT(getxattr), path, name, value, size);
+}
+ssize_t lgetxattr(const char* path, const char* name, void* value, size_t size) noexcept {
+  return call_variant(Operation::look_up, AT_SYMLINK_NOFOLLOW, REPRISE_NEXT(getxattr), REPRISE_NEXT(lgetxattr), path,
+                      name, value, size);
+}
+ssize_t listxattr(const char* path, char* names, size_t size) noexcept {
+  return look_up_with(REPRISE_NEXT(listxattr), path, names, size);
+}
+ssize_t llistxattr(const char* path, char* names, size_t size) noexcept {
+  return call_variant(Operation::look_up, AT_SYMLINK_NOFOLLOW, REPRISE_NEXT(listxattr), REPRISE_NEXT(llistxattr), path,
+                      names, size);
+}
+int setxattr(const char* path, const char* name, const void* value, size_t size, int flags) noexcept {
+  return call_variant(Operation::change_attributes, 0, REPRISE_NEXT(setxattr), REPRISE_NEXT(lsetxattr), path, name,
+                      value, size, flags);
+}
+int lsetxattr(const char* path, const char* name, const void* value, size_t size, int flags) noexcept {
+  return call_variant(Operation::change_attributes, AT_SYMLINK_NOFOLLOW, REPRISE_NEXT(setxattr),
+                      REPRISE_NEXT(lsetxattr), path, name, value, size, flags);
+}
+int removexattr(const char* path, const char* name) noexcept {
+  return call_variant(Operation::change_attributes, 0, REPRISE_NEXT(removexattr), REPRISE_NEXT(lremovexattr), path,
+                      name);
+}
+}
+// NOLINTEND(readability-identifier-naming)

@@ -1,0 +1,172 @@
+// Fortran opens its input files for reading and writing. Copying each of them would be far too slow, so the server
+// returns a deferred descriptor, which is read-only. These functions make the native call, and turn to the server only
+// for the first read from such a descriptor and after the first write has failed.
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/sendfile.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
+
+#include "files/preload/server_calls.hpp"
+
+namespace reprise::files {
+namespace {
+
+/// A flag stays set if its descriptor is closed unread. The server then ignores the report.
+std::array<std::atomic<bool>, 4096> is_read_watched;
+
+/// Returns false, with errno unchanged, unless the server has replaced the file behind `descriptor`.
+bool update_deferred_descriptor(Operation operation, int descriptor) {
+  const int previous_error = errno;
+  const auto flags = static_cast<int>(syscall(SYS_fcntl, descriptor, F_GETFL));
+  errno = previous_error;
+  if (flags < 0 || (flags & O_ACCMODE) != O_RDONLY) return false;
+  const ServerCall reply(operation, {descriptor}, flags);
+  return reply.descriptor >= 0 && lseek(reply.descriptor, lseek(descriptor, 0, SEEK_CUR), SEEK_SET) >= 0 &&
+         dup3(reply.descriptor, descriptor, syscall(SYS_fcntl, descriptor, F_GETFD) == FD_CLOEXEC ? O_CLOEXEC : 0) >= 0;
+}
+
+void report_first_read(int descriptor) {
+  if (descriptor < 0 || descriptor >= std::ssize(is_read_watched) ||
+      !is_read_watched[descriptor].load(std::memory_order_relaxed)) [[likely]] {
+    return;
+  }
+  is_read_watched[descriptor] = false;
+  report_read(descriptor);
+}
+
+/// `read_only_error` is the errno with which `call` fails on a read-only descriptor.
+template <class Call>
+auto call_writing(int descriptor, int read_only_error, const Call& call) {
+  const auto result = call();
+  return result == -1 && errno == read_only_error && make_writable(descriptor) ? call() : result;
+}
+
+}  // namespace
+
+void watch_first_read(int descriptor) {
+  if (descriptor >= std::ssize(is_read_watched)) {
+    report_read(descriptor);
+  } else if (descriptor >= 0) {
+    is_read_watched[descriptor] = true;
+  }
+}
+
+void report_read(int descriptor) { update_deferred_descriptor(Operation::record_read, descriptor); }
+
+bool make_writable(int descriptor) { return update_deferred_descriptor(Operation::make_writable, descriptor); }
+
+}  // namespace reprise::files
+
+using namespace reprise::files;
+
+extern "C" {
+
+ssize_t read(int descriptor, void* buffer, size_t size) {
+  report_first_read(descriptor);
+  return REPRISE_NEXT(read)(descriptor, buffer, size);
+}
+
+ssize_t __read_chk(int descriptor, void* buffer, size_t size, size_t buffer_size) {  // NOLINT(*-identifier-naming)
+  if (size > buffer_size) std::abort();
+  return read(descriptor, buffer, size);
+}
+
+ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
+  report_first_read(descriptor);
+  return REPRISE_NEXT(pread)(descriptor, buffer, size, offset);
+}
+REPRISE_ALIAS(pread64, pread);
+
+ssize_t readv(int descriptor, const iovec* parts, int part_count) {
+  report_first_read(descriptor);
+  return REPRISE_NEXT(readv)(descriptor, parts, part_count);
+}
+
+ssize_t write(int descriptor, const void* buffer, size_t size) {
+  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(write)(descriptor, buffer, size); });
+}
+
+ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
+  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(pwrite)(descriptor, buffer, size, offset); });
+}
+REPRISE_ALIAS(pwrite64, pwrite);
+
+ssize_t writev(int descriptor, const iovec* parts, int part_count) {
+  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(writev)(descriptor, parts, part_count); });
+}
+
+ssize_t pwritev(int descriptor, const iovec* parts, int part_count, off_t offset) {
+  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(pwritev)(descriptor, parts, part_count, offset); });
+}
+REPRISE_ALIAS(pwritev64, pwritev);
+
+ssize_t sendfile(int destination, int source, off_t* offset, size_t size) noexcept {
+  report_first_read(source);
+  return call_writing(destination, EBADF, [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
+}
+REPRISE_ALIAS(sendfile64, sendfile);
+
+ssize_t copy_file_range(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
+                        unsigned flags) {
+  report_first_read(source);
+  return call_writing(destination, EBADF, [&] {
+    return REPRISE_NEXT(copy_file_range)(source, source_offset, destination, destination_offset, size, flags);
+  });
+}
+
+int ftruncate(int descriptor, off_t length) noexcept {
+  return call_writing(descriptor, EINVAL, [&] { return REPRISE_NEXT(ftruncate)(descriptor, length); });
+}
+REPRISE_ALIAS(ftruncate64, ftruncate);
+
+int fallocate(int descriptor, int mode, off_t offset, off_t length) {
+  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(fallocate)(descriptor, mode, offset, length); });
+}
+REPRISE_ALIAS(fallocate64, fallocate);
+
+int posix_fallocate(int descriptor, off_t offset, off_t length) {
+  make_writable(descriptor);
+  return REPRISE_NEXT(posix_fallocate)(descriptor, offset, length);
+}
+REPRISE_ALIAS(posix_fallocate64, posix_fallocate);
+
+int flock(int descriptor, int operation) noexcept {
+  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(flock)(descriptor, operation); });
+}
+
+int lockf(int descriptor, int command, off_t length) {
+  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(lockf)(descriptor, command, length); });
+}
+REPRISE_ALIAS(lockf64, lockf);
+
+int fcntl(int descriptor, int command, ...) {
+  va_list arguments;
+  va_start(arguments, command);
+  void* argument = va_arg(arguments, void*);
+  va_end(arguments);
+  // A lock belongs to the file, so the file must not be replaced afterwards.
+  if (command == F_SETLK || command == F_SETLKW || command == F_OFD_SETLK || command == F_OFD_SETLKW)
+    make_writable(descriptor);
+  return REPRISE_NEXT(fcntl)(descriptor, command, argument);
+}
+REPRISE_ALIAS(fcntl64, fcntl);
+
+void* mmap(void* address, size_t length, int protection, int flags, int descriptor, off_t offset) noexcept {
+  report_first_read(descriptor);
+  const auto map_file = [&] { return REPRISE_NEXT(mmap)(address, length, protection, flags, descriptor, offset); };
+  void* result = map_file();
+  return result == MAP_FAILED && errno == EACCES && make_writable(descriptor) ? map_file() : result;
+}
+REPRISE_ALIAS(mmap64, mmap);
+
+FILE* fdopen(int descriptor, const char* mode) noexcept {
+  report_first_read(descriptor);
+  if (std::strpbrk(mode, "wa+") != nullptr) make_writable(descriptor);
+  return REPRISE_NEXT(fdopen)(descriptor, mode);
+}
+}

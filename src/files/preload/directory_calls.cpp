@@ -1,0 +1,240 @@
+// The functions that list or enter a directory. A listing comes from the server, sorted by name. The C library's own
+// traversals call its internal functions, so they are built here from the interposed ones.
+#include <dirent.h>
+#include <ftw.h>
+#include <glob.h>
+#include <sys/mman.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <new>
+
+#include "files/preload/server_calls.hpp"
+
+using namespace reprise::files;
+
+namespace {
+
+/// The entries of an open directory stream. Listings form a list that only grows, so that it needs no lock.
+struct Listing {
+  std::atomic<DIR*> stream;  ///< Null if this object is unused.
+  Listing* next = nullptr;
+  char* records = nullptr;  ///< Null if the C library lists the directory.
+  std::size_t size = 0;
+  std::size_t offset = 0;
+};
+
+std::atomic<Listing*> first_listing = nullptr;
+
+Listing* find_listing(DIR* stream) {
+  Listing* listing = first_listing;
+  while (listing != nullptr && listing->stream != stream) listing = listing->next;
+  return listing;
+}
+
+Listing* allocate_listing(DIR* stream) {
+  while (Listing* listing = find_listing(nullptr)) {
+    if (DIR* unused = nullptr; listing->stream.compare_exchange_strong(unused, stream)) return listing;
+  }
+  void* memory = std::malloc(sizeof(Listing));
+  if (memory == nullptr) std::abort();
+  auto* listing = new (memory) Listing{stream, first_listing};
+  while (!first_listing.compare_exchange_weak(listing->next, listing)) continue;
+  return listing;
+}
+
+/// Returns null, and sets errno, after an error.
+Listing* load_listing(DIR* stream) {
+  const ServerCall reply(Operation::list_directory, {dirfd(stream), "."});
+  if (reply.get_result() != 0) return nullptr;
+  void* records = reply.is_direct()
+                      ? nullptr
+                      : mmap(nullptr, reply.value, PROT_READ | PROT_WRITE, MAP_PRIVATE, reply.descriptor, 0);
+  if (records == MAP_FAILED) return nullptr;
+  Listing* listing = allocate_listing(stream);
+  listing->records = static_cast<char*>(records);
+  listing->size = reply.value;
+  listing->offset = 0;
+  return listing;
+}
+
+void release_listing(DIR* stream) {
+  Listing* listing = stream != nullptr ? find_listing(stream) : nullptr;
+  if (listing == nullptr) return;
+  if (listing->records != nullptr) munmap(listing->records, listing->size);
+  listing->stream = nullptr;
+}
+
+int is_proper_entry(const dirent* entry) {
+  return std::strcmp(entry->d_name, ".") != 0 && std::strcmp(entry->d_name, "..") != 0 ? 1 : 0;
+}
+
+/// A directory that nftw() is traversing.
+struct Ancestor {
+  const struct stat& status;
+  const Ancestor* parent;
+};
+
+template <class Visit>
+int walk_tree(const char* path, int flags, int level, const Ancestor* parent, const Visit& visit) {
+  const char* separator = std::strrchr(path, '/');
+  FTW position{separator == nullptr ? 0 : static_cast<int>(separator + 1 - path), level};
+  struct stat status {};
+  if (((flags & FTW_PHYS) != 0 ? lstat(path, &status) : stat(path, &status)) != 0) {
+    if (lstat(path, &status) == 0) return visit(path, &status, FTW_SLN, &position);
+    return level == 0 ? -1 : visit(path, &status, FTW_NS, &position);
+  }
+  if ((flags & FTW_MOUNT) != 0 && parent != nullptr && parent->status.st_dev != status.st_dev) return 0;
+  if (!S_ISDIR(status.st_mode)) return visit(path, &status, S_ISLNK(status.st_mode) ? FTW_SL : FTW_F, &position);
+  for (const Ancestor* ancestor = parent; ancestor != nullptr; ancestor = ancestor->parent) {
+    if (ancestor->status.st_dev == status.st_dev && ancestor->status.st_ino == status.st_ino) return 0;
+  }
+  if (access(path, R_OK) != 0) return visit(path, &status, FTW_DNR, &position);
+  int result = (flags & FTW_DEPTH) == 0 ? visit(path, &status, FTW_D, &position) : 0;
+  if (result != 0) return result;
+
+  const bool has_actions = (flags & FTW_ACTIONRETVAL) != 0;
+  const Ancestor self{status, parent};
+  dirent** entries = nullptr;
+  const int entry_count = scandir(path, &entries, is_proper_entry, nullptr);
+  for (int index = 0; index < entry_count; std::free(entries[index++])) {
+    if (result != 0) continue;
+    char* child = nullptr;
+    if (asprintf(&child, std::string_view(path).ends_with('/') ? "%s%s" : "%s/%s", path, entries[index]->d_name) < 0)
+      std::abort();
+    result = walk_tree(child, flags, level + 1, &self, visit);
+    if (has_actions && result == FTW_SKIP_SUBTREE) result = 0;
+    std::free(child);
+  }
+  std::free(static_cast<void*>(entries));
+  if (has_actions && result == FTW_SKIP_SIBLINGS) result = 0;
+  return result == 0 && (flags & FTW_DEPTH) != 0 ? visit(path, &status, FTW_DP, &position) : result;
+}
+
+}  // namespace
+
+extern "C" {
+
+DIR* opendir(const char* path) {
+  ServerCall reply(Operation::open, {AT_FDCWD, path}, O_RDONLY | O_DIRECTORY);
+  if (reply.is_direct()) return REPRISE_NEXT(opendir)(reply.get_path());
+  DIR* stream = reply.get_result() == 0 ? fdopendir(reply.descriptor) : nullptr;
+  if (stream != nullptr) reply.descriptor = -1;
+  return stream;
+}
+
+dirent* readdir(DIR* stream) {
+  Listing* listing = find_listing(stream);
+  if (listing == nullptr && !is_intercepting()) return REPRISE_NEXT(readdir)(stream);
+  if (listing == nullptr) listing = load_listing(stream);
+  if (listing == nullptr) return nullptr;
+  if (listing->records == nullptr) return REPRISE_NEXT(readdir)(stream);
+  auto* entry = reinterpret_cast<dirent*>(listing->records + listing->offset);
+  listing->offset += entry->d_reclen;
+  return entry->d_reclen != 0 ? entry : nullptr;
+}
+REPRISE_ALIAS(readdir64, readdir);
+
+long telldir(DIR* stream) noexcept {
+  const Listing* listing = find_listing(stream);
+  return listing != nullptr && listing->records != nullptr ? listing->offset : REPRISE_NEXT(telldir)(stream);
+}
+
+void seekdir(DIR* stream, long offset) noexcept {
+  Listing* listing = find_listing(stream);
+  if (listing == nullptr || listing->records == nullptr) return REPRISE_NEXT(seekdir)(stream, offset);
+  listing->offset = offset;
+}
+
+void rewinddir(DIR* stream) noexcept {
+  release_listing(stream);
+  REPRISE_NEXT(rewinddir)(stream);
+}
+
+int closedir(DIR* stream) {
+  release_listing(stream);
+  return REPRISE_NEXT(closedir)(stream);
+}
+
+int scandir(const char* path, dirent*** result, int (*is_selected)(const dirent*),
+            int (*compare)(const dirent**, const dirent**)) {
+  if (!is_intercepting()) return REPRISE_NEXT(scandir)(path, result, is_selected, compare);
+  DIR* stream = opendir(path);
+  if (stream == nullptr) return -1;
+  dirent** entries = nullptr;
+  int entry_count = 0;
+  while (const dirent* entry = readdir(stream)) {
+    if (is_selected != nullptr && is_selected(entry) == 0) continue;
+    entries = static_cast<dirent**>(reallocarray(static_cast<void*>(entries), entry_count + 1, sizeof(void*)));
+    void* copy = std::malloc(entry->d_reclen);
+    if (entries == nullptr || copy == nullptr) std::abort();
+    entries[entry_count++] = static_cast<dirent*>(std::memcpy(copy, entry, entry->d_reclen));
+  }
+  closedir(stream);
+  if (compare != nullptr) {
+    std::sort(entries, entries + entry_count,
+              [&](const dirent* left, const dirent* right) { return compare(&left, &right) < 0; });
+  }
+  *result = entries;
+  return entry_count;
+}
+REPRISE_ALIAS(scandir64, scandir);
+
+int glob(const char* pattern, int flags, int (*handle_error)(const char*, int), glob_t* result) noexcept {
+  if (is_intercepting() && (flags & GLOB_ALTDIRFUNC) == 0) {
+    flags |= GLOB_ALTDIRFUNC;
+    result->gl_opendir = [](const char* path) -> void* { return opendir(path); };
+    result->gl_readdir = [](void* stream) { return readdir(static_cast<DIR*>(stream)); };
+    result->gl_closedir = [](void* stream) { closedir(static_cast<DIR*>(stream)); };
+    result->gl_stat = stat;
+    result->gl_lstat = lstat;
+  }
+  return REPRISE_NEXT(glob)(pattern, flags, handle_error, result);
+}
+REPRISE_ALIAS(glob64, glob);
+
+int nftw(const char* root, int (*visit)(const char*, const struct stat*, int, FTW*), int descriptor_limit, int flags) {
+  if (!is_intercepting()) return REPRISE_NEXT(nftw)(root, visit, descriptor_limit, flags);
+  const int start_directory = (flags & FTW_CHDIR) != 0 ? REPRISE_NEXT(open)(".", O_PATH | O_CLOEXEC) : -1;
+  const int result = walk_tree(root, flags, 0, nullptr, [&](const char* path, auto* status, int type, FTW* position) {
+    if (start_directory < 0 || position->base == 0) return visit(path, status, type, position);
+    char* parent = strndup(path, position->base);
+    const int visit_result = chdir(parent) == 0 ? visit(path, status, type, position) : -1;
+    std::free(parent);
+    return fchdir(start_directory) == 0 ? visit_result : -1;
+  });
+  if (start_directory >= 0) close(start_directory);
+  return (flags & FTW_ACTIONRETVAL) != 0 && (result == FTW_SKIP_SUBTREE || result == FTW_SKIP_SIBLINGS) ? 0 : result;
+}
+REPRISE_ALIAS(nftw64, nftw);
+
+int ftw(const char* root, int (*visit)(const char*, const struct stat*, int), int descriptor_limit) {
+  if (!is_intercepting()) return REPRISE_NEXT(ftw)(root, visit, descriptor_limit);
+  return walk_tree(root, 0, 0, nullptr, [&](const char* path, auto* status, int type, FTW*) {
+    return visit(path, status, type == FTW_SLN ? FTW_NS : type);
+  });
+}
+REPRISE_ALIAS(ftw64, ftw);
+
+int chdir(const char* path) noexcept {
+  const ServerCall reply(Operation::locate, {AT_FDCWD, path});
+  return reply.get_result() != 0 ? -1 : REPRISE_NEXT(chdir)(reply.get_path());
+}
+
+char* getcwd(char* buffer, size_t size) noexcept {
+  ServerCall reply(Operation::get_working_directory, {AT_FDCWD, "."});
+  if (reply.is_direct() || reply.error != 0) return REPRISE_NEXT(getcwd)(buffer, size);
+  reply.text[std::max<std::size_t>(1, std::strlen(reply.text.data()) - std::strlen("/."))] = '\0';
+  const std::size_t path_size = std::strlen(reply.get_path()) + 1;
+  if (size < path_size && (buffer != nullptr || size != 0)) {
+    errno = ERANGE;
+    return nullptr;
+  }
+  void* result = buffer != nullptr ? buffer : std::malloc(std::max(size, path_size));
+  return static_cast<char*>(result != nullptr ? std::memcpy(result, reply.get_path(), path_size) : nullptr);
+}
+char* __getcwd_chk(char* buffer, size_t size, size_t buffer_size) {  // NOLINT(readability-identifier-naming)
+  return getcwd(buffer, std::min(size, buffer_size));
+}
+char* get_current_dir_name() noexcept { return getcwd(nullptr, 0); }
+}

@@ -1,0 +1,211 @@
+// The functions that start a thread or a process, or load code. A new thread or process inherits its creator's scope,
+// and a process keeps this library even if it gets another environment.
+#include <alloca.h>
+#include <pthread.h>
+#include <spawn.h>
+
+#include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
+
+#include "files/preload/server_calls.hpp"
+
+using namespace reprise::files;
+
+namespace {
+
+constexpr const char* preload_variable = "LD_PRELOAD";
+
+const char* library_path = preload_library_name;
+
+[[gnu::constructor]] void find_library_path() {
+  if (Dl_info information; dladdr(&library_path, &information) != 0) library_path = information.dli_fname;
+}
+
+/// Returns null unless `assignment` is "`name`=VALUE".
+const char* get_value(const char* assignment, std::string_view name) {
+  return std::strncmp(assignment, name.data(), name.size()) == 0 && assignment[name.size()] == '='
+             ? assignment + name.size() + 1
+             : nullptr;
+}
+
+/// Returns `start(path, variables)`, with the executable's path in the view and with the variables of this library.
+template <class Start>
+int start_program(const char* path, bool is_searched, char* const* variables, const Start& start) {
+  if (!is_intercepting()) return start(path, variables);
+  std::size_t variable_count = 0;
+  while (variables != nullptr && variables[variable_count] != nullptr) ++variable_count;
+  auto** const new_variables = static_cast<const char**>(alloca((variable_count + 4) * sizeof(char*)));
+  const char** end = new_variables;
+  const char* libraries = "";
+  bool has_server = false;
+  for (std::size_t index = 0; index < variable_count; ++index) {
+    has_server |= get_value(variables[index], server_variable) != nullptr;
+    if (const char* value = get_value(variables[index], preload_variable)) {
+      libraries = value;
+    } else {
+      *end++ = variables[index];
+    }
+  }
+  auto* preload = static_cast<char*>(alloca(std::strlen(libraries) + std::strlen(library_path) + 16));
+  char* preload_end = stpcpy(stpcpy(stpcpy(preload, preload_variable), "="), libraries);
+  if (std::strstr(libraries, preload_library_name) == nullptr) stpcpy(stpcpy(preload_end, ":"), library_path);
+  *end++ = preload;
+  if (!has_server) *end++ = get_server_assignment();
+  std::array<char, 32> task_assignment{};
+  stpcpy(stpcpy(task_assignment.data(), task_process_variable), "=1");
+  if (describe_caller().scope == Scope::task) *end++ = task_assignment.data();
+  *end = nullptr;
+
+  const bool is_name = is_searched && std::strchr(path, '/') == nullptr;
+  const ServerCall reply(Operation::locate, {AT_FDCWD, is_name ? "" : path});
+  return start(is_name ? path : reply.get_path(), const_cast<char* const*>(new_variables));
+}
+
+/// Returns `run(command)`. The shell of system() and popen() is started by calls that cannot be interposed.
+template <class Run>
+auto run_shell_command(const char* command, const Run& run) {
+  prepare_child_process();
+  if (command == nullptr || !is_intercepting() || describe_caller().scope != Scope::task) return run(command);
+  char* task_command = nullptr;
+  if (asprintf(&task_command, "export %s=1; %s", task_process_variable, command) < 0) std::abort();
+  const auto result = run(task_command);
+  std::free(task_command);
+  return result;
+}
+
+/// Returns `execute(arguments)`. Afterwards, `list` is past the null pointer that ends the arguments.
+template <class Execute>
+int execute_argument_list(const char* first_argument, va_list& list, const Execute& execute) {
+  va_list copy;
+  va_copy(copy, list);
+  std::size_t argument_count = 1;
+  while (va_arg(copy, char*) != nullptr) ++argument_count;
+  va_end(copy);
+  auto** const arguments = static_cast<char**>(alloca((argument_count + 1) * sizeof(char*)));
+  arguments[0] = const_cast<char*>(first_argument);
+  for (std::size_t index = 1; index <= argument_count; ++index) arguments[index] = va_arg(list, char*);
+  return execute(arguments);
+}
+
+struct ThreadStart {
+  void* (*function)(void*);
+  void* argument;
+  Scope scope;
+};
+
+void* run_thread(void* memory) {
+  const ThreadStart start = *static_cast<ThreadStart*>(memory);
+  std::free(memory);
+  inherited_scope = start.scope;
+  return start.function(start.argument);
+}
+
+/// The result is valid until the thread's next call.
+[[gnu::noinline]] const char* locate_library(const char* path) {
+  [[gnu::tls_model("initial-exec")]] static thread_local char* located_path = nullptr;
+  if (path == nullptr || std::strchr(path, '/') == nullptr) return path;
+  const ServerCall reply(Operation::locate, {AT_FDCWD, path});
+  if (reply.get_path() == path) return path;
+  std::free(std::exchange(located_path, strdup(reply.get_path())));
+  return located_path;
+}
+
+}  // namespace
+
+extern "C" {
+
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*function)(void*),
+                   void* argument) noexcept {
+  const Scope scope = describe_caller().scope;
+  if (scope == Scope::program) return REPRISE_NEXT(pthread_create)(thread, attributes, function, argument);
+  auto* start = static_cast<ThreadStart*>(std::malloc(sizeof(ThreadStart)));
+  if (start == nullptr) return EAGAIN;
+  *start = {function, argument, scope};
+  const int error = REPRISE_NEXT(pthread_create)(thread, attributes, run_thread, start);
+  if (error != 0) std::free(start);
+  return error;
+}
+
+pid_t fork() noexcept {
+  prepare_child_process();
+  return REPRISE_NEXT(fork)();
+}
+
+int system(const char* command) { return run_shell_command(command, REPRISE_NEXT(system)); }
+
+FILE* popen(const char* command, const char* mode) {
+  return run_shell_command(command, [&](const char* text) { return REPRISE_NEXT(popen)(text, mode); });
+}
+
+int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
+                const posix_spawnattr_t* attributes, char* const arguments[], char* const variables[]) {
+  prepare_child_process();
+  return start_program(path, false, variables, [&](const char* file, char* const* new_variables) {
+    return REPRISE_NEXT(posix_spawn)(pid, file, actions, attributes, arguments, new_variables);
+  });
+}
+
+int posix_spawnp(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
+                 const posix_spawnattr_t* attributes, char* const arguments[], char* const variables[]) {
+  prepare_child_process();
+  return start_program(path, true, variables, [&](const char* file, char* const* new_variables) {
+    return REPRISE_NEXT(posix_spawnp)(pid, file, actions, attributes, arguments, new_variables);
+  });
+}
+
+// The child opens the file through an internal call, so the file is created in the view now.
+int posix_spawn_file_actions_addopen(posix_spawn_file_actions_t* actions, int descriptor, const char* path, int flags,
+                                     mode_t mode) noexcept {
+  const auto add_action = REPRISE_NEXT(posix_spawn_file_actions_addopen);
+  const ServerCall opened(Operation::open, {AT_FDCWD, path}, flags, mode);
+  if (opened.is_direct()) return add_action(actions, descriptor, opened.get_path(), flags, mode);
+  if (opened.error != 0) return add_action(actions, descriptor, "", flags, mode);
+  if (opened.outcome == Outcome::deferred) make_writable(opened.descriptor);
+  const ServerCall located(Operation::locate, {AT_FDCWD, path});
+  return add_action(actions, descriptor, located.get_path(), flags & ~O_EXCL, mode);
+}
+
+int execve(const char* path, char* const arguments[], char* const variables[]) noexcept {
+  return start_program(path, false, variables, [&](const char* file, char* const* new_variables) {
+    return REPRISE_NEXT(execve)(file, arguments, new_variables);
+  });
+}
+
+int execvpe(const char* path, char* const arguments[], char* const variables[]) noexcept {
+  return start_program(path, true, variables, [&](const char* file, char* const* new_variables) {
+    return REPRISE_NEXT(execvpe)(file, arguments, new_variables);
+  });
+}
+
+int execv(const char* path, char* const arguments[]) noexcept { return execve(path, arguments, environ); }
+int execvp(const char* path, char* const arguments[]) noexcept { return execvpe(path, arguments, environ); }
+
+int execl(const char* path, const char* argument, ...) noexcept {
+  va_list list;
+  va_start(list, argument);
+  const int result = execute_argument_list(argument, list, [&](char** arguments) { return execv(path, arguments); });
+  va_end(list);
+  return result;
+}
+
+int execlp(const char* path, const char* argument, ...) noexcept {
+  va_list list;
+  va_start(list, argument);
+  const int result = execute_argument_list(argument, list, [&](char** arguments) { return execvp(path, arguments); });
+  va_end(list);
+  return result;
+}
+
+int execle(const char* path, const char* argument, ...) noexcept {
+  va_list list;
+  va_start(list, argument);
+  const int result = execute_argument_list(
+      argument, list, [&](char** arguments) { return execve(path, arguments, va_arg(list, char* const*)); });
+  va_end(list);
+  return result;
+}
+
+// The C library takes the search path from the return address, so this must be a tail call.
+void* dlopen(const char* path, int flags) noexcept { return REPRISE_NEXT(dlopen)(locate_library(path), flags); }
+}

@@ -1,0 +1,148 @@
+#include "files/preload/server_calls.hpp"
+
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+
+#include <charconv>
+#include <cstddef>
+#include <cstdlib>
+#include <ctime>
+
+namespace reprise::files {
+namespace {
+
+enum class Connection : std::uint8_t { unknown, absent, present };
+
+std::atomic<Connection> connection = Connection::unknown;
+std::array<char, 96> server_assignment;
+bool is_task_process = false;
+std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
+
+/// The constructor of another library may open a file before that of this one runs.
+[[gnu::constructor]] void read_environment() {
+  if (connection != Connection::unknown || environ == nullptr) return;
+  const char* address = std::getenv(server_variable);
+  struct stat mount_namespace {};
+  // In another mount namespace, a path does not name the same file as it does for the server.
+  if (address == nullptr || std::strlen(server_variable) + std::strlen(address) + 2 > server_assignment.size() ||
+      syscall(SYS_newfstatat, AT_FDCWD, "/proc/self/ns/mnt", &mount_namespace, 0) != 0 ||
+      mount_namespace.st_ino != std::strtoull(address, nullptr, 10)) {
+    connection = Connection::absent;
+    return;
+  }
+  stpcpy(stpcpy(stpcpy(server_assignment.data(), server_variable), "="), address);
+  is_task_process = std::getenv(task_process_variable) != nullptr;
+  connection = Connection::present;
+}
+
+/// Returns an errno value. The system calls bypass the interceptors of sanitizers, and are no cancellation points.
+int exchange_messages(int socket, RequestHeader& request, const char* path, const char* second_path,
+                      ReceivedReply& reply) {
+  sockaddr_un address{AF_UNIX, {}};
+  const char* address_end = stpcpy(&address.sun_path[1], std::strchr(server_assignment.data(), '=') + 1);
+  if (TEMP_FAILURE_RETRY(syscall(SYS_connect, socket, &address, address_end - reinterpret_cast<char*>(&address))) != 0)
+    return EIO;
+  std::array parts{iovec{&request, sizeof request}, iovec{const_cast<char*>(path), std::strlen(path) + 1},
+                   iovec{const_cast<char*>(second_path), std::strlen(second_path) + 1}};
+  if (parts[1].iov_len > PATH_MAX || parts[2].iov_len > PATH_MAX) return ENAMETOOLONG;
+  msghdr message{};
+  message.msg_iov = parts.data();
+  message.msg_iovlen = parts.size();
+  if (TEMP_FAILURE_RETRY(syscall(SYS_sendmsg, socket, &message, MSG_NOSIGNAL)) < 0) return EIO;
+
+  ReplyHeader header;
+  parts = {iovec{&header, sizeof header}, iovec{reply.text.data(), reply.text.size() - 1}, iovec{}};
+  DescriptorMessage control;
+  control.prepare_receiving(message);
+  const long size = TEMP_FAILURE_RETRY(syscall(SYS_recvmsg, socket, &message, MSG_CMSG_CLOEXEC));
+  if (size < static_cast<long>(sizeof header)) return EIO;
+  if ((message.msg_flags & MSG_CTRUNC) != 0) return EMFILE;
+  static_cast<ReplyHeader&>(reply) = header;
+  reply.text[size - sizeof header] = '\0';
+  reply.descriptor = DescriptorMessage::get_descriptor(message);
+  return header.error;
+}
+
+std::uint64_t get_milliseconds() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000 + time.tv_nsec / 1'000'000;
+}
+
+void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply) {
+  const int previous_error = errno;
+  for (const std::uint64_t start_time = get_milliseconds();;) {
+    reply.outcome = Outcome::done;
+    reply.text[0] = '\0';
+    const auto socket = static_cast<int>(syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+    reply.error = socket < 0 ? errno : exchange_messages(socket, request, path, second_path, reply);
+    syscall(SYS_close, socket);
+    if (reply.outcome != Outcome::retry) break;
+    const int delay_milliseconds = static_cast<int>(std::min<std::uint64_t>(request.waited_milliseconds / 8, 50));
+    if (request.caller.can_wait) {
+      runtime_hooks.load()->wait_for_outputs(delay_milliseconds);
+    } else {
+      usleep(1000 * delay_milliseconds + 200);
+    }
+    request.waited_milliseconds = get_milliseconds() - start_time;
+  }
+  errno = previous_error;
+}
+
+bool has_server() { return get_server_assignment() != nullptr; }
+void set_hooks(const RuntimeHooks* hooks) { runtime_hooks = hooks; }
+
+bool needs_server(Operation operation, const char* path, const char* second_path) {
+  if (path == nullptr || second_path == nullptr) return false;
+  if (operation == Operation::record_read || operation == Operation::make_writable) return true;
+  if (operation == Operation::link || operation == Operation::rename) return *second_path != '\0';
+  return *path != '\0' && !is_system_path(path);
+}
+
+}  // namespace
+
+constinit thread_local Scope inherited_scope = Scope::program;
+
+const char* get_server_assignment() {
+  read_environment();
+  return connection == Connection::present ? server_assignment.data() : nullptr;
+}
+
+Caller describe_caller() {
+  const RuntimeHooks* hooks = runtime_hooks;
+  Caller caller = hooks != nullptr ? hooks->describe_caller() : Caller{};
+  if (caller.scope == Scope::program) caller.scope = is_task_process ? Scope::task : inherited_scope;
+  return caller;
+}
+
+bool is_intercepting() { return get_server_assignment() != nullptr && describe_caller().scope != Scope::runtime; }
+
+void prepare_child_process() {
+  if (is_intercepting() && describe_caller().can_wait) runtime_hooks.load()->wait_for_outputs(0);
+}
+
+std::array<char, 32> format_descriptor_path(int descriptor) {
+  std::array<char, 32> path{};
+  std::to_chars(stpcpy(path.data(), "/proc/self/fd/"), &path.back(), descriptor);
+  return path;
+}
+
+ServerCall::ServerCall(Operation operation, PathAt target, int flags, std::uint64_t value, PathAt second_target)
+    : path_(target.path) {
+  outcome = Outcome::direct;
+  text[0] = '\0';
+  if (!needs_server(operation, target.path, second_target.path) || !is_intercepting()) return;
+  call_server({operation, describe_caller(), {target.directory, second_target.directory}, flags, value}, target.path,
+              second_target.path, *this);
+}
+
+ServerCall::~ServerCall() {
+  const int previous_error = errno;
+  if (descriptor >= 0) syscall(SYS_close, descriptor);
+  errno = previous_error;
+}
+
+extern "C" const PreloadInterface reprise_preload_interface{has_server, set_hooks, call_server};
+
+}  // namespace reprise::files

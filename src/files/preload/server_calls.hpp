@@ -1,0 +1,85 @@
+// What the interposed functions share. They may run in a signal handler, after vfork() or before any constructor, so
+// this code takes no lock and allocates no memory.
+#pragma once
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <utility>
+
+#include "files/protocol.hpp"
+
+/// The definition of `function` that this library hides.
+#define REPRISE_NEXT(function)                                                        \
+  (__extension__({                                                                    \
+    static std::atomic<void*> address;                                                \
+    if (address.load(std::memory_order_relaxed) == nullptr)                           \
+      address.store(dlsym(RTLD_NEXT, #function), std::memory_order_relaxed);          \
+    reinterpret_cast<decltype(&::function)>(address.load(std::memory_order_relaxed)); \
+  }))
+
+/// Exports `function` also as `name`. The large-file variants have the same binary interface on 64-bit systems.
+#define REPRISE_ALIAS(name, function) asm(".globl " #name "\n.set " #name ", " #function)
+
+namespace reprise::files {
+
+/// The scope of a thread or a process that a task or the runtime has started.
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local Scope inherited_scope;
+/// In the environment of a process that a task has started.
+inline constexpr const char* task_process_variable = "REPRISE_TASK_PROCESS";
+
+/// "NAME=VALUE" of `server_variable`, or null if the process has no server.
+const char* get_server_assignment();
+Caller describe_caller();
+/// Whether the calls of this thread go to the server.
+bool is_intercepting();
+/// Lets a new process see the output files of all earlier launches.
+void prepare_child_process();
+
+/// "/proc/self/fd/N".
+std::array<char, 32> format_descriptor_path(int descriptor);
+
+struct PathAt {
+  int directory = AT_FDCWD;
+  const char* path = "";
+};
+
+/// One request, and its reply. The outcome is Outcome::direct, with no request, if the server is not concerned.
+class ServerCall : public ReceivedReply {
+ public:
+  ServerCall(Operation operation, PathAt target, int flags = 0, std::uint64_t value = 0, PathAt second_target = {});
+  ServerCall(const ServerCall&) = delete;
+  ~ServerCall();
+
+  [[nodiscard]] bool is_direct() const { return outcome == Outcome::direct; }
+  /// The reply's path, or else the request's.
+  [[nodiscard]] const char* get_path() const { return text[0] != '\0' ? text.data() : path_; }
+  /// Returns 0, or sets errno and returns -1.
+  [[nodiscard]] int get_result() const {
+    if (error != 0) errno = error;
+    return error != 0 ? -1 : 0;
+  }
+
+ private:
+  const char* path_;
+};
+
+/// Returns `call(directory, path, flags)` for the file that `target` and the AT_ `flags` name in this process's view.
+template <class Call>
+auto call_on_file(Operation operation, PathAt target, int flags, const Call& call) -> decltype(call(0, "", 0)) {
+  const ServerCall reply(operation, target, flags);
+  if (reply.is_direct()) return call(target.directory, reply.get_path(), flags);
+  if (reply.get_result() != 0) return -1;
+  return call(AT_FDCWD, format_descriptor_path(reply.descriptor).data(), flags & ~AT_SYMLINK_NOFOLLOW);
+}
+
+/// Tells the server that the program reads from the deferred `descriptor`.
+void report_read(int descriptor);
+/// Calls report_read() before the next read from `descriptor`.
+void watch_first_read(int descriptor);
+/// Replaces a deferred descriptor by a writable one. Returns false, with errno unchanged, for any other descriptor.
+bool make_writable(int descriptor);
+
+}  // namespace reprise::files

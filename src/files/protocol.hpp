@@ -1,0 +1,166 @@
+// The messages between the preloaded library and the FileServer of its agent, and the library's interface to the
+// runtime. The library depends on nothing but libc, so this header does not either.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <climits>
+#include <cstdint>
+#include <cstring>
+#include <string_view>
+
+namespace reprise::files {
+
+inline constexpr const char* preload_library_name = "libreprise-files.so";
+/// "NAMESPACE-RANDOM": the server's abstract socket address, which starts with the inode of its mount namespace.
+inline constexpr const char* server_variable = "REPRISE_FILE_SERVER";
+/// Directories and files, separated by colons, on which every process acts directly.
+inline constexpr const char* direct_paths_variable = "REPRISE_DIRECT_PATHS";
+/// Entries of Reprise itself have this prefix. Listings omit them.
+inline constexpr std::string_view hidden_name_prefix = ".reprise-";
+
+inline constexpr std::uint64_t max_position = ~std::uint64_t{0};
+
+/// The code that makes a call.
+enum class Scope : std::uint8_t {
+  program,  ///< Code outside tasks.
+  task,
+  runtime  ///< Its calls go directly to the C library.
+};
+
+struct Caller {
+  Scope scope = Scope::program;
+  bool can_wait = false;  ///< The thread can call RuntimeHooks::wait_for_outputs.
+  /// Of the task, or of the program's next launch. It is max_position in another thread or process.
+  std::uint64_t position = max_position;
+  std::uint64_t oldest_task_position = max_position;  ///< Of this node's unfinished tasks.
+};
+
+enum class Operation : std::uint8_t {
+  // On a path. Unless stated, `flags` are the AT_ flags of the system call.
+  open,               ///< `flags` are those of open(2), and `value` is the mode.
+  look_up,            ///< Returns a descriptor with the file's attributes.
+  change_attributes,  ///< Returns the descriptor on which to change them.
+  locate,             ///< Returns a path that the kernel can execute, load or enter.
+  canonicalize,
+  get_working_directory,  ///< Returns the absolute path of ".".
+  list_directory,         ///< Returns a file of dirent64 records.
+  make_directory,         ///< `value` is the mode, and `flags` is O_EXCL for a temporary directory.
+  make_special_file,
+  remove,
+  rename,  ///< `flags` are those of renameat2(2).
+  link,
+  symlink,  ///< The second path is the link's content.
+  declare_input,
+  declare_output,  ///< `value` is the point count of an index launch, or 0. `flags` is O_DIRECTORY for a store.
+
+  // On the deferred descriptor `directories[0]`, which the descriptor of the reply replaces.
+  record_read,
+  make_writable,
+
+  // From the runtime. Records travel in a file: the descriptor `directories[0]`, or that of the reply.
+  get_counters,
+  report_published_outputs,
+  expect_records,  ///< `value` is the checkpoint's position, and `flags` is 1 if an earlier invocation has saved it.
+  start_execution,
+  take_new_records,
+  merge_records,
+  get_all_records,
+  count_changes,  ///< Returns max_position while a file is open for writing.
+  skip_to_position,
+  finish_hashing
+};
+
+/// Followed by two paths, each with its NUL.
+struct RequestHeader {
+  Operation operation = Operation::look_up;
+  Caller caller{};
+  std::array<int, 2> directories{};  ///< The descriptors at which the relative paths start, or AT_FDCWD.
+  int flags = 0;
+  std::uint64_t value = 0;
+  std::uint64_t waited_milliseconds = 0;
+};
+
+enum class Outcome : std::uint8_t {
+  done,
+  deferred,  ///< The descriptor is read-only until Operation::make_writable.
+  direct,    ///< The caller makes the call itself, on the reply's text if there is one.
+  retry      ///< The caller waits for output files or for rank 0, and asks again.
+};
+
+/// Followed by a text.
+struct ReplyHeader {
+  Outcome outcome = Outcome::done;
+  int error = 0;
+  std::uint64_t value = 0;
+};
+
+struct ReceivedReply : ReplyHeader {
+  int descriptor = -1;  ///< The receiver closes it.
+  std::array<char, PATH_MAX> text;
+};
+
+/// Shared memory, from which the runtime learns whether a request is necessary.
+struct Counters {
+  std::atomic<std::uint64_t> record_count;        ///< Grows with each new or changed input record.
+  std::atomic<std::uint64_t> write_access_count;  ///< Grows with each call that may change a file.
+};
+
+struct RuntimeHooks {
+  Caller (*describe_caller)();
+  /// Runs tasks until the output files of all earlier launches are published, and for at least `min_milliseconds`.
+  void (*wait_for_outputs)(int min_milliseconds);
+};
+
+/// The library exports one of these as `interface_symbol`.
+struct PreloadInterface {
+  bool (*has_server)();
+  void (*set_hooks)(const RuntimeHooks* hooks);
+  /// Repeats the request while its outcome is Outcome::retry.
+  void (*call_server)(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply);
+};
+inline constexpr const char* interface_symbol = "reprise_preload_interface";
+
+/// Whether `path` is `directory` or lies below it.
+inline bool is_within(std::string_view path, std::string_view directory) {
+  return path.starts_with(directory) && (path.size() == directory.size() || path[directory.size()] == '/');
+}
+
+/// Whether the absolute `path` belongs to the operating system, so that it may differ between machines.
+inline bool is_system_path(std::string_view path) {
+  constexpr std::array<std::string_view, 16> directories{
+      "/proc",    "/sys",      "/dev",     "/etc",       "/bin",         "/sbin",      "/lib",         "/lib64",
+      "/usr/bin", "/usr/sbin", "/usr/lib", "/usr/lib64", "/usr/libexec", "/usr/share", "/usr/include", "/var/cache"};
+  return !is_within(path, "/dev/shm") &&
+         std::ranges::any_of(directories, [&](std::string_view directory) { return is_within(path, directory); });
+}
+
+/// The control data of a message that carries at most one descriptor.
+class DescriptorMessage {
+ public:
+  void prepare_receiving(msghdr& message) {
+    message.msg_control = bytes_.data();
+    message.msg_controllen = bytes_.size();
+  }
+  void attach_descriptor(msghdr& message, int descriptor) {
+    prepare_receiving(message);
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_len = CMSG_LEN(sizeof descriptor);
+    header->cmsg_level = SOL_SOCKET;
+    header->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
+  }
+  static int get_descriptor(msghdr& message) {
+    int descriptor = -1;
+    if (cmsghdr* header = CMSG_FIRSTHDR(&message)) std::memcpy(&descriptor, CMSG_DATA(header), sizeof descriptor);
+    return descriptor;
+  }
+
+ private:
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> bytes_{};
+};
+
+}  // namespace reprise::files

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "files/server/version_journal.hpp"
+#include "platform/descriptor.hpp"
+
+namespace reprise::files {
+
+/// Identifies the content of an input file, at a cost that does not grow with its size.
+struct Fingerprint {
+  std::uint64_t size = 0;
+  std::uint64_t hash = 0;  ///< Of samples, if the file is large.
+  std::int64_t modification_time = 0;
+  std::uint64_t token = 0;  ///< Of the journal. Times are comparable only within one file system.
+};
+
+/// Computes and compares fingerprints. The whole content of a large file is hashed in the background, and is read again
+/// only if its modification time changes.
+class ContentHashes {
+ public:
+  explicit ContentHashes(VersionJournal& journal) : journal_(journal) {}
+
+  Fingerprint compute_fingerprint(const FileState& file);
+  /// Returns why the first `expected.size` bytes of `file` are not the expected ones, or an empty text.
+  /// `is_thorough` is false if another node reads the whole of a large file.
+  std::string find_difference(const FileState& file, const Fingerprint& expected, bool is_thorough);
+  void start_hashing(const std::string& location, const Fingerprint& fingerprint);
+  /// Blocks until the background thread is idle, for at most a few seconds.
+  void wait_for_hashing();
+
+ private:
+  void hash_files(const std::stop_token& stop);
+
+  VersionJournal& journal_;
+  std::mutex mutex_;
+  std::condition_variable_any has_changed_;
+  std::deque<std::pair<std::string, Fingerprint>> files_;  ///< The first is being hashed.
+  std::jthread thread_;
+};
+
+}  // namespace reprise::files

@@ -1,0 +1,312 @@
+#include "files/server/file_calls.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <cstddef>
+
+namespace reprise::files {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool is_direct(const FileState& file) { return file.source == FileSource::direct; }
+bool is_task(const Access& access) { return access.caller.scope == Scope::task; }
+bool should_follow(int flags) { return (flags & AT_SYMLINK_NOFOLLOW) == 0; }
+
+FileReply reply_directly(const FileState& file) { return {.outcome = Outcome::direct, .text = file.path}; }
+
+/// Throws RetryRequest if the writer has replaced the real file since it was resolved.
+Descriptor open_location(const FileState& file, int flags) {
+  Descriptor descriptor(open(file.location.c_str(), (flags & ~(O_CREAT | O_EXCL | O_TRUNC)) | O_NOFOLLOW | O_CLOEXEC));
+  const int error = errno;
+  if (file.source == FileSource::original && file.location == file.first_path &&
+      (descriptor.get() < 0 ? read_attributes(file.location) : read_attributes(descriptor)) != file) {
+    throw RetryRequest{};
+  }
+  if (descriptor.get() < 0) throw_errno(error);
+  return descriptor;
+}
+
+/// Creation applies the agent's mask, or a default ACL, unless the program has set a mask of its own.
+void apply_umask(const std::string& location, mode_t mode, pid_t pid) {
+  static const mode_t own_mask = read_umask(getpid());
+  if (const mode_t mask = read_umask(pid); mask != own_mask) chmod(location.c_str(), mode & ~mask);
+}
+
+void append_directory_record(std::string& records, const std::string& name, FileKind kind) {
+  constexpr std::array<unsigned char, 5> types{DT_UNKNOWN, DT_REG, DT_DIR, DT_LNK, DT_UNKNOWN};
+  dirent64 record{};
+  record.d_reclen = (offsetof(dirent64, d_name) + name.size() + alignof(dirent64)) & ~(alignof(dirent64) - 1);
+  record.d_ino = record.d_off = records.size() + record.d_reclen;
+  record.d_type = types[static_cast<std::size_t>(kind)];
+  name.copy(record.d_name, sizeof record.d_name - 1);
+  records.append(reinterpret_cast<const char*>(&record), record.d_reclen);
+}
+
+}  // namespace
+
+FileState FileCalls::find_existing_file(const std::string& path, bool should_follow, const Access& access) {
+  FileState file = view_.resolve_path(path, should_follow, access);
+  view_.record_lookup(file, access);
+  if (!file.exists() && !is_direct(file)) throw_errno(ENOENT);
+  return file;
+}
+
+std::string FileCalls::locate_directory(const FileState& directory) {
+  if (view_.role.is_writer() && read_attributes(directory.path).is_directory()) return directory.path;
+  const bool is_read_only = access(directory.path.c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS);
+  return editor_.get_private_files().get_proxy(directory.path, is_read_only ? 0555 : directory.mode | S_IRWXU);
+}
+
+/// The writer gets this error from the real call, and the other processes must get it too.
+void FileCalls::check_directory_is_writable(const FileState& file) const {
+  if (access((get_parent_path(file.path) + '/').c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS))
+    throw_errno(errno);
+}
+
+FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_removal) {
+  if (is_direct(file)) return reply_directly(file);
+  if (file.source == FileSource::program && file.exists()) {
+    if (view_.role.is_writer()) return reply_directly(file);
+    throw Error(fmt::format("a task changes {}, which code outside tasks has written; declare an output file instead",
+                            view_.format_path(file.path)));
+  }
+  if (is_removal) {
+    view_.changes.erase(file.path);
+    view_.usages.erase(file.path);
+    return reply_directly(file);
+  }
+  view_.announce_directories(file.path);
+  fs::create_directories(get_parent_path(file.path) + '/');
+  view_.changes[file.path] = {FileSource::task};
+  return reply_directly(file);
+}
+
+FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, const Access& access) {
+  const bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
+  const bool is_writing = (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0;
+  const FileState file = view_.resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive, access);
+  if (is_direct(file)) return reply_directly(file);
+  if ((flags & O_TMPFILE) == O_TMPFILE) throw_errno(EOPNOTSUPP);
+  if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) view_.record_lookup(file, access);
+  if (!file.exists() && (flags & O_CREAT) == 0) throw_errno(ENOENT);
+  if (file.exists() && is_exclusive) throw_errno(EEXIST);
+  if (file.is_directory() || path.ends_with('/')) {
+    if (is_writing || (flags & O_CREAT) != 0) throw_errno(EISDIR);
+    return {.descriptor = open_path(locate_directory(file), flags)};
+  }
+  if ((flags & O_DIRECTORY) != 0) throw_errno(ENOTDIR);
+  if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
+  if (file.kind == FileKind::symlink) throw_errno(ELOOP);
+  if (is_task(access) && file.source == FileSource::program) view_.usages[file.path].is_read = true;
+  if (file.exists() && !is_writing) return {.descriptor = open_location(view_.record_read(file, access), flags)};
+
+  if (!file.exists()) check_directory_is_writable(file);
+  if (file.exists() && ::access(file.location.c_str(), W_OK) != 0 && errno != ENOENT) throw_errno(errno);
+  const bool may_only_read = file.exists() && (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
+  if (may_only_read && (file.is_versioned() || (is_task(access) && file.source == FileSource::program))) {
+    // A library may open a file that it then replaces without reading it, as HDF5 does.
+    Descriptor descriptor = file.location.empty() ? open_path(get_descriptor_path(create_placeholder(file)), O_RDONLY)
+                                                  : open_location(file, flags & ~O_ACCMODE);
+    deferred_files_[read_file_id(get_descriptor_path(descriptor))] = file;
+    if (!is_task(access)) ++counters_.write_access_count;
+    return {Outcome::deferred, std::move(descriptor)};
+  }
+  if (is_task(access)) return prepare_direct_change(file);
+  return {.descriptor = open_for_writing(file, flags, mode, access)};
+}
+
+Descriptor FileCalls::open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access) {
+  Descriptor descriptor;
+  if (file.source == FileSource::program && file.exists()) {
+    descriptor = open_location(file, flags);
+    editor_.prepare_modification(file, access, flags);
+    if ((flags & O_TRUNC) != 0) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
+    return descriptor;
+  }
+  const bool needs_content = file.exists() && (flags & O_TRUNC) == 0;
+  const Descriptor content =
+      needs_content ? open_location(view_.require_content(file, access), O_RDONLY) : Descriptor();
+  editor_.replace_file(file, access, (flags & O_EXCL) != 0, [&](const std::string& location) {
+    if (needs_content) copy_open_file(content, location, view_.format_path(file.path));
+    descriptor = open_path(location, flags | O_CREAT, mode);
+    if (file.exists()) {
+      fchmod(descriptor.get(), file.mode);
+    } else {
+      apply_umask(location, mode, access.pid);
+    }
+  });
+  // The checkpoint's record of a missing file serves a machine without the journal, on which one may be left over.
+  if ((flags & O_TRUNC) != 0) view_.records.forget_lookup(file.path);
+  return descriptor;
+}
+
+FileReply FileCalls::record_deferred_read(FileId id, const Access& access) {
+  const auto deferred = deferred_files_.find(id);
+  if (deferred == deferred_files_.end()) return {};
+  const FileState file = view_.resolve_path(deferred->second.path, false, access);
+  if (!file.is_versioned() || !file.exists()) return {};
+  const FileState located_file = view_.record_read(file, access);
+  if (!deferred->second.location.empty()) return {};
+  Descriptor descriptor = open_location(located_file, O_RDONLY);
+  deferred_files_[read_file_id(get_descriptor_path(descriptor))] = located_file;
+  return {.descriptor = std::move(descriptor)};
+}
+
+FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
+  const auto deferred = deferred_files_.find(id);
+  if (deferred == deferred_files_.end()) return {};
+  const FileState file = view_.resolve_path(deferred->second.path, false, access);
+  if (file.kind != FileKind::regular) {
+    throw Error(fmt::format("the program first writes to the open file {} after it has renamed or removed it",
+                            view_.format_path(file.path)));
+  }
+  flags = (flags & ~O_ACCMODE) | O_RDWR;
+  return {.descriptor = is_task(access) ? open_path(prepare_direct_change(file).text, flags)
+                                        : open_for_writing(file, flags, 0, access)};
+}
+
+bool FileCalls::is_open_for_writing(const OpenFile& file) const {
+  if (deferred_files_.contains(file.id)) return true;
+  const auto change = view_.changes.find(file.path);
+  return file.is_writable && (is_within(file.path, view_.options.private_directory) ||
+                              (change != view_.changes.end() && change->second.source == FileSource::program));
+}
+
+FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_changing, const Access& access) {
+  const FileState file = find_existing_file(path, should_follow(flags), access);
+  if (is_direct(file) || (is_changing && is_task(access))) return reply_directly(file);
+  if (file.is_directory()) return {.descriptor = open_path(locate_directory(file), O_PATH)};
+  if (file.location.empty() || (is_changing && file.source != FileSource::program && !view_.role.is_writer()))
+    return {.descriptor = create_placeholder(file)};
+  return {.descriptor = open_location(file, O_PATH)};
+}
+
+FileReply FileCalls::locate_file(const std::string& path, const Access& access) {
+  const FileState file = view_.resolve_path(path, true, access);
+  if (is_direct(file)) return reply_directly(file);
+  if (!file.exists()) throw_errno(ENOENT);
+  if (file.is_directory()) {
+    const bool is_real = file.source == FileSource::original && read_attributes(file.path).is_directory();
+    return {.text = is_real ? file.path : locate_directory(file)};
+  }
+  // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
+  if (file.location == file.path) return {.text = read_file_id(path) == read_file_id(file.path) ? "" : file.path};
+  const std::string directory = editor_.get_private_files().allocate_location();
+  fs::create_directory(directory);
+  const std::string location = directory + '/' + get_file_name(path);
+  link_or_copy_file(view_.require_content(file, access).location, location, view_.format_path(file.path));
+  return {.text = location};
+}
+
+FileReply FileCalls::canonicalize_path(const std::string& path, const Access& access) {
+  const FileState file = view_.resolve_path(path, true, access);
+  if (is_direct(file)) return reply_directly(file);
+  if (!file.is_directory()) view_.record_lookup(file, access);
+  if (!file.exists()) throw_errno(ENOENT);
+  return {.text = file.path};
+}
+
+FileReply FileCalls::list_directory(const std::string& path, const Access& access) {
+  const FileState directory = view_.resolve_path(path, true, access);
+  if (is_direct(directory)) return reply_directly(directory);
+  std::string records;
+  for (const char* name : {".", ".."}) append_directory_record(records, name, FileKind::directory);
+  if (directory.is_directory()) {
+    for (const auto& [name, kind] : view_.list_directory(directory, access))
+      append_directory_record(records, name, kind);
+  }
+  records.append(sizeof(dirent64),
+                 '\0');  // It ends the list, and lets a caller copy the last record as a whole struct.
+  return {.descriptor = create_memory_file(records), .value = records.size()};
+}
+
+FileReply FileCalls::make_directory(const std::string& path, int flags, mode_t mode, const Access& access) {
+  const FileState file = view_.resolve_path(path.substr(0, path.find_last_not_of('/') + 1), false, access);
+  if (is_direct(file)) return reply_directly(file);
+  view_.record_lookup(file, access);
+  if (file.exists()) throw_errno(EEXIST);
+  if (is_task(access)) return prepare_direct_change(file);
+  check_directory_is_writable(file);
+  editor_.create_directory(file, access, mode, flags == O_EXCL);
+  apply_umask(locate_directory(file), mode, access.pid);
+  return {};
+}
+
+FileReply FileCalls::make_special_file(const std::string& path, const Access& access) {
+  const FileState file = view_.resolve_path(path, false, access);
+  return file.exists() ? reply_directly(file) : prepare_direct_change(file);
+}
+
+FileReply FileCalls::remove_file(const std::string& path, int flags, const Access& access) {
+  const FileState file = find_existing_file(path, false, access);
+  if (is_direct(file) || is_task(access)) return prepare_direct_change(file, true);
+  if (file.is_directory() != ((flags & AT_REMOVEDIR) != 0)) throw_errno(file.is_directory() ? EISDIR : ENOTDIR);
+  if (file.is_directory() && !view_.list_directory(file, access).empty()) throw_errno(ENOTEMPTY);
+  check_directory_is_writable(file);
+  editor_.remove_entry(file, access);
+  return {};
+}
+
+FileReply FileCalls::rename_file(const std::string& old_path, const std::string& new_path, int flags,
+                                 const Access& access) {
+  const FileState source = find_existing_file(old_path, false, access);
+  const FileState destination = view_.resolve_path(new_path, false, access);
+  if (is_task(access) || (is_direct(source) && is_direct(destination))) {
+    prepare_direct_change(source, true);
+    return prepare_direct_change(destination);
+  }
+  if (is_direct(source) || is_direct(destination)) throw_errno(EXDEV);
+  if ((flags & ~RENAME_NOREPLACE) != 0) throw_errno(EINVAL);
+  if (flags != 0) view_.record_lookup(destination, access);
+  if (flags != 0 && destination.exists()) throw_errno(EEXIST);
+  if (source.path == destination.path) return {};
+  if (is_within(destination.path, source.path)) throw_errno(EINVAL);
+  if (destination.exists() && destination.is_directory() != source.is_directory())
+    throw_errno(source.is_directory() ? ENOTDIR : EISDIR);
+  if (destination.is_directory() && !view_.list_directory(destination, access).empty()) throw_errno(ENOTEMPTY);
+  check_directory_is_writable(source);
+  check_directory_is_writable(destination);
+  editor_.move_entry(source, destination, access);
+  return {};
+}
+
+FileReply FileCalls::link_file(const std::string& old_path, const std::string& new_path, int flags,
+                               const Access& access) {
+  const FileState source = find_existing_file(old_path, (flags & AT_SYMLINK_FOLLOW) != 0, access);
+  const FileState destination = view_.resolve_path(new_path, false, access);
+  const bool is_real = is_direct(source) || source.location == source.path;
+  if (is_real && (is_task(access) || is_direct(destination))) return prepare_direct_change(destination);
+  if (is_task(access) || is_direct(source) || is_direct(destination)) throw_errno(EXDEV);
+  view_.record_lookup(destination, access);
+  if (destination.exists()) throw_errno(EEXIST);
+  if (source.is_directory()) throw_errno(EPERM);
+  check_directory_is_writable(destination);
+  editor_.link_entry(source, destination, access);
+  return {};
+}
+
+FileReply FileCalls::make_symlink(const std::string& path, const std::string& content, const Access& access) {
+  const FileState file = view_.resolve_path(path, false, access);
+  view_.record_lookup(file, access);
+  if (file.exists()) throw_errno(EEXIST);
+  if (is_direct(file) || is_task(access)) return prepare_direct_change(file);
+  if (content.empty()) throw_errno(ENOENT);
+  check_directory_is_writable(file);
+  editor_.replace_file(file, access, false,
+                       [&](const std::string& location) { fs::create_symlink(content, location); });
+  return {};
+}
+
+FileReply FileCalls::declare_input(const std::string& path, const Access& access) {
+  FileState file = find_existing_file(path, true, access);
+  if (is_direct(file)) file = view_.find_original(fs::canonical(file.path));
+  if (file.kind != FileKind::regular) throw_errno(file.is_directory() ? EISDIR : EINVAL);
+  view_.record_read(file, access, true);
+  return {};
+}
+
+}  // namespace reprise::files

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "files/server/view_editor.hpp"
+
+namespace reprise::files {
+
+struct FileReply {
+  Outcome outcome = Outcome::done;
+  Descriptor descriptor{};
+  std::string text{};
+  std::uint64_t value = 0;
+};
+
+/// The path calls of the C library on a view, with their POSIX errors as std::system_error. Paths are absolute.
+/// Operation describes the parameters. A task's changes go directly to the real files.
+class FileCalls {
+ public:
+  FileCalls(FileView& view, ViewEditor& editor, Counters& counters)
+      : view_(view), editor_(editor), counters_(counters) {}
+
+  FileReply open_file(const std::string& path, int flags, mode_t mode, const Access& access);
+  FileReply look_up_file(const std::string& path, int flags, bool is_changing, const Access& access);
+  FileReply locate_file(const std::string& path, const Access& access);
+  FileReply canonicalize_path(const std::string& path, const Access& access);
+  FileReply list_directory(const std::string& path, const Access& access);
+  FileReply make_directory(const std::string& path, int flags, mode_t mode, const Access& access);
+  FileReply make_special_file(const std::string& path, const Access& access);
+  FileReply remove_file(const std::string& path, int flags, const Access& access);
+  FileReply rename_file(const std::string& old_path, const std::string& new_path, int flags, const Access& access);
+  FileReply link_file(const std::string& old_path, const std::string& new_path, int flags, const Access& access);
+  FileReply make_symlink(const std::string& path, const std::string& content, const Access& access);
+  FileReply declare_input(const std::string& path, const Access& access);
+
+  // These do nothing unless `id` is that of a deferred descriptor.
+  FileReply record_deferred_read(FileId id, const Access& access);
+  FileReply make_writable(FileId id, int flags, const Access& access);
+
+  /// Whether the program may change a file of the view through `file`.
+  [[nodiscard]] bool is_open_for_writing(const OpenFile& file) const;
+
+ private:
+  FileState find_existing_file(const std::string& path, bool should_follow, const Access& access);
+  std::string locate_directory(const FileState& directory);
+  void check_directory_is_writable(const FileState& file) const;
+  Descriptor open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access);
+  FileReply prepare_direct_change(const FileState& file, bool is_removal = false);
+
+  FileView& view_;
+  ViewEditor& editor_;
+  Counters& counters_;
+  std::map<FileId, FileState> deferred_files_;
+};
+
+}  // namespace reprise::files

@@ -1,0 +1,306 @@
+#include "files/server/file_server.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/mman.h>
+#include <sys/un.h>
+
+#include <random>
+
+namespace reprise::files {
+namespace {
+
+constexpr int space_check_milliseconds = 1000;
+constexpr const char* former_writer_message = "the process has changed real files, so it can continue only as rank 0";
+
+std::string generate_address() {
+  std::random_device device;
+  return fmt::format("{}-{:08x}{:08x}", read_file_id("/proc/self/ns/mnt").second, device(), device());
+}
+
+Descriptor listen_at(const std::string& name) {
+  Descriptor listener(check_system_call(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
+  sockaddr_un address{AF_UNIX, {}};
+  const socklen_t size = offsetof(sockaddr_un, sun_path) + 1 + name.copy(&address.sun_path[1], name.size());
+  check_system_call(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), size), "cannot bind", name);
+  check_system_call(listen(listener.get(), SOMAXCONN), "cannot listen at", name);
+  return listener;
+}
+
+Counters* map_counters(const Descriptor& file) {
+  void* memory = mmap(nullptr, sizeof(Counters), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (memory == MAP_FAILED) throw_errno(errno);
+  return static_cast<Counters*>(memory);
+}
+
+void send_reply(const Descriptor& connection, FileReply& reply, int error) {
+  ReplyHeader header{reply.outcome, error, reply.value};
+  std::array parts{iovec{&header, sizeof header}, iovec{reply.text.data(), reply.text.size()}};
+  msghdr message{};
+  message.msg_iov = parts.data();
+  message.msg_iovlen = parts.size();
+  DescriptorMessage control;
+  if (reply.descriptor.get() >= 0) control.attach_descriptor(message, reply.descriptor.get());
+  sendmsg(connection.get(), &message, MSG_NOSIGNAL);
+}
+
+std::string get_peer_descriptor_path(pid_t pid, int descriptor) {
+  return descriptor == AT_FDCWD ? fmt::format("/proc/{}/cwd", pid) : fmt::format("/proc/{}/fd/{}", pid, descriptor);
+}
+
+std::string extend_inherited_variable(const char* name, const std::string& value) {
+  const char* inherited = std::getenv(name);
+  return inherited == nullptr ? fmt::format("{}={}", name, value) : fmt::format("{}={}:{}", name, inherited, value);
+}
+
+}  // namespace
+
+FileServer::FileServer(ViewOptions options)
+    : address_(generate_address()),
+      listener_(listen_at(address_)),
+      notifier_(eventfd(0, EFD_CLOEXEC)),
+      counter_file_(create_memory_file(std::string(sizeof(Counters), '\0'))),
+      counters_(map_counters(counter_file_), [](Counters* counters) { munmap(counters, sizeof(Counters)); }),
+      view_(std::move(options), *counters_) {}
+
+void FileServer::stop_serving() {
+  if (!thread_.joinable()) return;
+  is_stopping_ = true;
+  eventfd_write(notifier_.get(), 1);
+  thread_.join();
+  try {
+    editor_.install_remaining_copies();
+  } catch (const std::exception& error) {
+    handle_failure_(error.what(), std::nullopt);
+  } catch (const RetryRequest&) {  // A later epoch writes the files.
+  }
+}
+
+std::vector<std::string> FileServer::get_variables(const Path& library_directory) {
+  Path library = library_directory / preload_library_name;
+  check_system_call(access(library.c_str(), R_OK), "cannot find", library);
+  if (library.native().find_first_of(" :") != std::string::npos) {  // These separate the entries of LD_PRELOAD.
+    library_directory_ = open_path(library_directory, O_PATH);
+    library = Path(get_peer_descriptor_path(getpid(), library_directory_.get())) / preload_library_name;
+  }
+  return {fmt::format("{}={}", server_variable, address_), extend_inherited_variable("LD_PRELOAD", library),
+          extend_inherited_variable("ASAN_OPTIONS", "verify_asan_link_order=0")};
+}
+
+void FileServer::set_role(ViewRole role) {
+  const std::scoped_lock lock(command_mutex_);
+  next_role_ = role;
+}
+
+void FileServer::start_serving(pid_t program_pid, FailureHandler handle_failure) {
+  program_pid_ = program_pid;
+  handle_failure_ = std::move(handle_failure);
+  thread_ = std::jthread([this] { serve_requests(); });
+}
+
+void FileServer::sync_journal() {
+  std::unique_lock lock(view_mutex_);
+  const auto sync_entries = view_.journal.prepare_sync();
+  lock.unlock();
+  sync_entries();
+}
+
+void FileServer::release_versions(std::vector<std::uint64_t> kept_positions) {
+  const std::scoped_lock lock(command_mutex_);
+  kept_positions_ = std::move(kept_positions);
+  eventfd_write(notifier_.get(), 1);
+}
+
+void FileServer::serve_requests() {
+  std::vector<Descriptor> connections;  // A process may be suspended before it has sent its request.
+  int timeout = -1;
+  while (!is_stopping_) {
+    std::vector<pollfd> sources{{notifier_.get(), POLLIN, 0}, {listener_.get(), POLLIN, 0}};
+    for (const Descriptor& connection : connections) sources.push_back({connection.get(), POLLIN, 0});
+    if (poll(sources.data(), sources.size(), timeout) < 0) continue;
+    const std::scoped_lock lock(view_mutex_);
+    for (std::size_t index = connections.size(); index-- != 0;) {
+      if (sources[index + 2].revents == 0) continue;
+      serve_connection(connections[index]);
+      connections.erase(connections.begin() + index);
+    }
+    if (sources[1].revents != 0) {
+      Descriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+      if (connection.get() >= 0) connections.push_back(std::move(connection));
+    }
+    if (eventfd_t count = 0; sources[0].revents != 0) eventfd_read(notifier_.get(), &count);
+    if (connections.empty()) perform_maintenance();
+    // Only a fast-forward installs its copies.
+    timeout = !view_.role.is_executing && editor_.get_private_files().has_copies() ? space_check_milliseconds : -1;
+  }
+}
+
+void FileServer::perform_maintenance() {
+  if (!view_.role.is_executing) editor_.get_private_files().check_free_space();
+  std::unique_lock lock(command_mutex_);
+  const std::vector<std::uint64_t> kept_positions = std::exchange(kept_positions_, {});
+  lock.unlock();
+  try {
+    if (!kept_positions.empty()) view_.journal.release_contents(kept_positions);
+  } catch (const std::exception&) {  // The contents only take up space.
+  }
+}
+
+void FileServer::serve_connection(const Descriptor& connection) {
+  ucred peer{};
+  socklen_t peer_size = sizeof peer;
+  std::array<char, sizeof(RequestHeader) + 2 * PATH_MAX + 2> bytes{};
+  if (getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &peer_size) != 0 || peer.uid != geteuid() ||
+      recv(connection.get(), bytes.data(), bytes.size() - 2, 0) < static_cast<ssize_t>(sizeof(RequestHeader))) {
+    return;
+  }
+  RequestHeader header;
+  std::memcpy(&header, bytes.data(), sizeof header);
+  const char* first_path = &bytes[sizeof header];
+  FileReply reply;
+  int error_number = 0;
+  try {
+    reply = handle_request({header, peer.pid, {first_path, first_path + std::strlen(first_path) + 1}});
+  } catch (const RetryRequest&) {
+    reply.outcome = Outcome::retry;
+  } catch (const std::system_error& error) {
+    error_number = error.code().value();
+  } catch (const std::exception& error) {
+    const bool is_mismatch = !view_.role.is_executing && dynamic_cast<const ChangedInputError*>(&error) != nullptr;
+    handle_failure_(error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt);
+    error_number = EIO;
+  }
+  send_reply(connection, reply, error_number);
+}
+
+std::string FileServer::get_absolute_path(const Request& request, std::size_t index) {
+  const std::string& path = request.paths[index];
+  if (path.starts_with('/')) return path;
+  const std::string link = get_peer_descriptor_path(request.pid, request.directories[index]);
+  std::error_code error;
+  std::string directory = std::filesystem::read_symlink(link, error);
+  if (error) throw_errno(EBADF);
+  // The writer may have removed the real directory already.
+  if (constexpr std::string_view suffix = " (deleted)";
+      directory.ends_with(suffix) && !read_attributes(directory).exists())
+    directory.resize(directory.size() - suffix.size());
+  return editor_.get_private_files().translate_proxy(directory) + '/' + path;
+}
+
+FileReply FileServer::handle_request(Request request) {
+  if (const std::scoped_lock lock(command_mutex_); next_role_) {
+    has_real_files_ |= view_.role.is_writer() && editor_.get_change_count() != 0;
+    view_.role = *std::exchange(next_role_, std::nullopt);
+    view_.published_position = 0;
+  }
+  Caller& caller = request.caller;
+  if (caller.position == max_position) {
+    caller.position = issuing_thread_.position;
+    caller.oldest_task_position = issuing_thread_.oldest_task_position;
+  } else if (caller.scope != Scope::task) {
+    issuing_thread_ = caller;
+  }
+  const Access access{caller, request.pid, request.waited_milliseconds};
+  const auto read_records = [&] {
+    return read_bytes(open_path(get_peer_descriptor_path(request.pid, request.directories[0]), O_RDONLY));
+  };
+  switch (request.operation) {
+    case Operation::get_working_directory:
+      return {.text = get_absolute_path(request, 0)};
+    case Operation::declare_output:
+      outputs_.declare_output(get_absolute_path(request, 0), request.value, request.flags == O_DIRECTORY, access);
+      return {};
+    case Operation::get_counters:
+      return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDONLY)};
+    case Operation::report_published_outputs:
+      view_.published_position = caller.position;
+      return {};
+    case Operation::expect_records:
+      if (has_real_files_ && request.value > caller.position) throw Error(former_writer_message);
+      view_.records.expect_records(read_records(), request.value, request.flags != 0);
+      return {};
+    case Operation::start_execution:
+      return start_execution(request);
+    case Operation::take_new_records:
+      return {.descriptor = create_memory_file(view_.records.take_new_records())};
+    case Operation::merge_records:
+      view_.records.merge_records(read_records());
+      return {};
+    case Operation::get_all_records:
+      return {.descriptor = create_memory_file(view_.records.encode_known_records())};
+    case Operation::count_changes: {
+      const bool has_open_file = std::ranges::any_of(list_open_files(program_pid_, request.pid),
+                                                     std::bind_front(&FileCalls::is_open_for_writing, &calls_));
+      return {.value = has_open_file ? max_position : editor_.get_change_count()};
+    }
+    case Operation::skip_to_position:
+      outputs_.add_declared_outputs();
+      editor_.skip_to_position(caller.position);
+      return {};
+    case Operation::finish_hashing:
+      view_.records.wait_for_hashing();
+      return {};
+    default:
+      outputs_.add_declared_outputs();
+      return handle_path_request(request, access);
+  }
+}
+
+FileReply FileServer::handle_path_request(const Request& request, const Access& access) {
+  const int flags = request.flags;
+  if (request.operation == Operation::record_read || request.operation == Operation::make_writable) {
+    const FileId id = read_file_id(get_peer_descriptor_path(request.pid, request.directories[0]));
+    return request.operation == Operation::record_read ? calls_.record_deferred_read(id, access)
+                                                       : calls_.make_writable(id, flags, access);
+  }
+  const std::string path = get_absolute_path(request, 0);
+  switch (request.operation) {
+    case Operation::open:
+      return calls_.open_file(path, flags, request.value, access);
+    case Operation::look_up:
+    case Operation::change_attributes:
+      return calls_.look_up_file(path, flags, request.operation == Operation::change_attributes, access);
+    case Operation::locate:
+      return calls_.locate_file(path, access);
+    case Operation::canonicalize:
+      return calls_.canonicalize_path(path, access);
+    case Operation::list_directory:
+      return calls_.list_directory(path, access);
+    case Operation::make_directory:
+      return calls_.make_directory(path, flags, request.value, access);
+    case Operation::make_special_file:
+      return calls_.make_special_file(path, access);
+    case Operation::remove:
+      return calls_.remove_file(path, flags, access);
+    case Operation::rename:
+      return calls_.rename_file(path, get_absolute_path(request, 1), flags, access);
+    case Operation::link:
+      return calls_.link_file(path, get_absolute_path(request, 1), flags, access);
+    case Operation::symlink:
+      return calls_.make_symlink(path, request.paths[1], access);
+    case Operation::declare_input:
+      return calls_.declare_input(path, access);
+    default:
+      throw_errno(ENOSYS);
+  }
+}
+
+FileReply FileServer::start_execution(const Request& request) try {
+  if (has_real_files_ && !view_.role.has_rank_zero) throw Error(former_writer_message);
+  // The new epoch restores the output files of its checkpoint, also those that the program has since removed or
+  // renamed.
+  if (view_.role.has_rank_zero && editor_.has_changed_outputs() && view_.published_position == 0) throw RetryRequest{};
+  view_.role.is_executing = true;
+  if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};
+  outputs_.add_declared_outputs();
+  std::string reopened_files;
+  for (const auto& [descriptor, path] : editor_.install_changes(list_open_files(program_pid_, request.pid)))
+    reopened_files += fmt::format("{}{}{}", descriptor, path, '\0');
+  return {.descriptor = create_memory_file(reopened_files)};
+} catch (const std::system_error& error) {
+  throw Error(fmt::format("cannot install the files that code outside tasks has written: {}", error.what()));
+}
+
+}  // namespace reprise::files

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "files/server/file_calls.hpp"
+#include "files/server/task_outputs.hpp"
+
+namespace reprise::files {
+
+/// Serves the file calls of one program and its descendants, on a thread of its agent. Thread-safe.
+class FileServer {
+ public:
+  /// Must end the program. `position` is set if an input has changed that the fast-forward first uses there.
+  using FailureHandler = std::function<void(const std::string& message, std::optional<std::uint64_t> position)>;
+
+  explicit FileServer(ViewOptions options);
+  ~FileServer() { stop_serving(); }
+
+  /// NAME=VALUE, for the environment of the program.
+  [[nodiscard]] std::vector<std::string> get_variables(const Path& library_directory);
+  /// Call this for each configuration of the program.
+  void set_role(ViewRole role);
+  void start_serving(pid_t program_pid, FailureHandler handle_failure);
+  /// The program must have ended.
+  void stop_serving();
+  /// Must precede the commit of a checkpoint.
+  void sync_journal();
+  /// `kept_positions` are those of the acknowledged checkpoint, and then of the earlier kept ones.
+  void release_versions(std::vector<std::uint64_t> kept_positions);
+
+ private:
+  struct Request : RequestHeader {
+    pid_t pid = 0;
+    std::array<std::string, 2> paths{};
+  };
+
+  void serve_requests();
+  void serve_connection(const Descriptor& connection);
+  void perform_maintenance();
+  FileReply handle_request(Request request);
+  FileReply handle_path_request(const Request& request, const Access& access);
+  FileReply start_execution(const Request& request);
+  /// Makes path `index` of the request absolute.
+  std::string get_absolute_path(const Request& request, std::size_t index);
+
+  std::string address_;
+  Descriptor listener_;
+  Descriptor notifier_;
+  Descriptor library_directory_;
+  Descriptor counter_file_;
+  std::unique_ptr<Counters, void (*)(Counters*)> counters_;
+  pid_t program_pid_ = 0;
+  FailureHandler handle_failure_;
+
+  // A request may block on a disk for long, so the agent's other threads use only these.
+  std::mutex command_mutex_;
+  std::optional<ViewRole> next_role_;
+  std::vector<std::uint64_t> kept_positions_;
+  std::atomic<bool> is_stopping_ = false;
+
+  std::mutex view_mutex_;
+  FileView view_;
+  ViewEditor editor_{view_, *counters_};
+  TaskOutputs outputs_{view_, editor_};
+  FileCalls calls_{view_, editor_, *counters_};
+  Caller issuing_thread_{.position = 0};  ///< At its latest request.
+  bool has_real_files_ = false;           ///< It was the writer of an earlier epoch.
+  std::jthread thread_;
+};
+
+}  // namespace reprise::files

@@ -1,0 +1,91 @@
+// The types that the parts of the file server share.
+#pragma once
+
+#include <cstdint>
+#include <ranges>
+#include <string>
+#include <system_error>
+
+#include "files/protocol.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::files {
+
+/// The values are part of the journal's format.
+enum class FileKind : std::uint8_t { absent, regular, directory, symlink, special };
+
+struct FileAttributes {
+  FileKind kind = FileKind::absent;
+  std::uint32_t mode = 0;
+  std::uint64_t size = 0;
+  std::int64_t modification_time = 0;  ///< In nanoseconds.
+
+  [[nodiscard]] bool exists() const { return kind != FileKind::absent; }
+  [[nodiscard]] bool is_directory() const { return kind == FileKind::directory; }
+  bool operator==(const FileAttributes&) const = default;
+};
+
+/// Who has produced a file, or its absence.
+enum class FileSource : std::uint8_t {
+  original,  ///< Not this run.
+  output,    ///< A task that declares it.
+  program,   ///< Code outside tasks.
+  task,      ///< A task of this node that does not declare it.
+  direct     ///< Unknown: the path is not part of the view.
+};
+
+/// What a process sees at a path.
+struct FileState : FileAttributes {
+  std::string path{};  ///< Absolute, and without symbolic links.
+  FileSource source = FileSource::original;
+  std::string location{};  ///< Where its content is. Empty if this node does not have it.
+
+  // Of an original or an output.
+  std::string first_path{};   ///< Its path before the program renamed it.
+  std::uint64_t version = 0;  ///< The stream position after the launch of an output, or 0.
+  bool is_complete = false;   ///< The directory has no entries but those in the journal.
+
+  [[nodiscard]] bool is_versioned() const { return source == FileSource::original || source == FileSource::output; }
+};
+
+/// The part that a process plays in its epoch.
+struct ViewRole {
+  std::uint64_t epoch = 0;
+  bool has_rank_zero = false;
+  bool is_executing = false;         ///< False during a fast-forward.
+  std::uint64_t start_position = 0;  ///< Of the checkpoint that the epoch starts from.
+  bool is_changed_input_accepted = false;
+
+  /// Whether the process changes the real files.
+  [[nodiscard]] bool is_writer() const { return has_rank_zero && is_executing; }
+};
+
+/// Ends a request with Outcome::retry.
+struct RetryRequest {};
+
+/// An input differs from what the run has seen. An earlier checkpoint may still match.
+struct ChangedInputError : Error {
+  using Error::Error;
+};
+
+/// Ends a request with an errno value.
+[[noreturn]] inline void throw_errno(int error) { throw std::system_error(error, std::generic_category()); }
+
+inline std::string get_parent_path(const std::string& path) { return path.substr(0, path.rfind('/')); }
+inline std::string get_file_name(const std::string& path) { return path.substr(path.rfind('/') + 1); }
+
+/// Stored paths are relative to the working directory, which may differ between nodes and move between invocations.
+inline std::string shorten_path(const std::string& path, const std::string& working_directory) {
+  return path.starts_with(working_directory + '/') ? path.substr(working_directory.size() + 1) : path;
+}
+inline std::string expand_path(const std::string& path, const std::string& working_directory) {
+  return path.starts_with('/') ? path : working_directory + '/' + path;
+}
+
+/// The entries of a map by path that lie below `directory`.
+template <class Map>
+auto get_descendants(Map& entries, const std::string& directory) {
+  return std::ranges::subrange(entries.lower_bound(directory + '/'), entries.lower_bound(directory + char{'/' + 1}));
+}
+
+}  // namespace reprise::files

@@ -1,0 +1,69 @@
+// Where the files of a view are stored: the private copies of a process, and the real files that the writer changes.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "files/server/version_journal.hpp"
+
+namespace reprise::files {
+
+/// The directory that holds a process's own copies. Its functions throw Error if that disk fails.
+class PrivateFiles {
+ public:
+  explicit PrivateFiles(std::string directory) : directory_(std::move(directory)) {}
+  PrivateFiles(const PrivateFiles&) = delete;
+  ~PrivateFiles();
+
+  /// Returns an unused location.
+  std::string allocate_location();
+  /// An empty directory that stands for the view's directory `path` in descriptors and as the working directory.
+  const std::string& get_proxy(const std::string& path, mode_t mode);
+  /// Returns null if `path` has no proxy.
+  [[nodiscard]] const std::string* find_proxy(const std::string& path) const;
+  void rename_proxy(const std::string& old_path, const std::string& new_path);
+  void remove_proxy(const std::string& path);
+  /// Returns the path for which `location` is the proxy, or else `location`.
+  [[nodiscard]] std::string translate_proxy(const std::string& location) const;
+
+  /// Writes to the copies are native, so the only sign of a failed one is a full disk. Call this periodically.
+  void check_free_space();
+  [[nodiscard]] bool has_copies() const { return location_count_ != 0; }
+  /// Throws Error, which names `path`, if the disk has been full.
+  void require_complete_copies(const std::string& path);
+
+ private:
+  const std::string directory_;
+  std::uint64_t location_count_ = 0;
+  std::map<std::string, std::string> proxies_;
+  std::map<std::string, std::string> paths_by_proxy_;
+  bool has_been_full_ = false;
+};
+
+/// Changes real directory entries. Each one passes through the epoch's fence directory, which the next writer removes,
+/// so a writer that returns from a pause cannot complete a change that it has begun.
+class RealFiles {
+ public:
+  RealFiles(VersionJournal& journal, const ViewRole& role) : journal_(journal), role_(role) {}
+
+  /// Throws RetryRequest if a later epoch has a writer.
+  void check_epoch() { journal_.claim_epoch(role_.epoch, role_.start_position); }
+  /// Returns an unused hidden path beside `path`, whose missing directories it creates.
+  std::string allocate_location(const std::string& path);
+  /// Replaces whatever is at `path`.
+  void move_file(const std::string& location, const std::string& path);
+  void remove_file(const std::string& path);
+  void remove_tree(const std::string& path);
+  void create_directory(const std::string& path, mode_t mode);
+  /// A directory stays if it holds the staged or published files of later launches.
+  void remove_directory(const std::string& path);
+
+ private:
+  /// Returns the file's new location, which is the old one if it is on another file system than the journal.
+  std::string move_into_fence(const std::string& location);
+
+  VersionJournal& journal_;
+  const ViewRole& role_;
+};
+
+}  // namespace reprise::files

@@ -1,0 +1,347 @@
+#include "files/server/file_view.hpp"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+namespace {
+
+constexpr int max_symlink_count = 40;
+/// Tasks of other nodes may have read a replaced original. One up to this size is kept in case they have.
+constexpr std::uint64_t max_unread_kept_bytes = std::uint64_t{16} << 20;
+/// For a thread or a process that cannot make the runtime publish an output file.
+constexpr std::uint64_t publication_timeout_milliseconds = 30'000;
+constexpr std::uint64_t writer_timeout_milliseconds = 600'000;
+
+std::string get_absence_note_name(const std::string& path) {
+  return fmt::format("absent-{:016x}", XXH3_64bits(path.data(), path.size()));
+}
+
+/// Python lists the directories of its search path, and must find a module that the user has added.
+bool is_python_entry(const std::string& name) { return name.ends_with(".py") || name.ends_with(".dist-info"); }
+
+}  // namespace
+
+FileView::FileView(ViewOptions view_options, Counters& counters)
+    : options(std::move(view_options)),
+      journal(options.journal_parent_directory, options.history_id, options.working_directory),
+      records(journal, role, options.working_directory, counters.record_count,
+              std::bind_front(&FileView::find_original, this)) {}
+
+bool FileView::is_direct(const std::string& path) const {
+  const std::string name = get_file_name(path);
+  return name.starts_with(hidden_name_prefix) || name == "__pycache__" || path.ends_with("-packages/reprise") ||
+         path == options.journal_parent_directory ||
+         (name.starts_with("node-") && get_parent_path(path) == options.run_directory) ||
+         std::ranges::count(options.direct_paths, path) != 0;
+}
+
+FileState FileView::resolve_path(const std::string& path, bool should_follow, const Access& access) {
+  std::deque<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
+  should_follow |= path.ends_with('/');
+  std::vector<FileState> states{{{FileKind::directory}}};
+  for (int symlink_count = 0; !names.empty();) {
+    const FileState& directory = states.back();
+    if (!directory.is_directory() && access.caller.scope != Scope::runtime) {
+      record_lookup(directory, access);
+      throw_errno(directory.exists() ? ENOTDIR : ENOENT);
+    }
+    const std::string name = std::move(names.front());
+    names.pop_front();
+    if (name == ".." && states.size() > 1) states.pop_back();
+    if (name == "." || name == "..") continue;
+
+    const std::string entry_path = directory.path + '/' + name;
+    std::string whole_path = entry_path;
+    for (const std::string& later_name : names) whole_path += '/' + later_name;
+    if ((is_direct(entry_path) || is_system_path(whole_path)) && !is_within(options.working_directory, entry_path))
+      return {{}, whole_path, FileSource::direct};
+    FileState state = resolve_entry(directory, name, access);
+    if (state.kind != FileKind::symlink || (names.empty() && !should_follow)) {
+      states.push_back(std::move(state));
+      continue;
+    }
+    if (++symlink_count > max_symlink_count) throw_errno(ELOOP);
+    std::error_code error;
+    const std::string target = std::filesystem::read_symlink(state.location, error);
+    if (error && state.location == state.first_path) throw RetryRequest{};  // The writer has just removed it.
+    if (error) throw std::system_error(error);
+    const std::vector<std::string> target_names = absl::StrSplit(target, '/', absl::SkipEmpty());
+    names.insert(names.begin(), target_names.begin(), target_names.end());
+    if (target.starts_with('/')) states.resize(1);
+  }
+  FileState state = std::move(states.back());
+  if (path.ends_with('/') && state.exists() && !state.is_directory()) throw_errno(ENOTDIR);
+  if (state.path.empty()) state.path.push_back('/');
+  if (state.path == "/" || state.kind == FileKind::special) state.source = FileSource::direct;
+  return state;
+}
+
+FileState FileView::resolve_entry(const FileState& directory, const std::string& name, const Access& access) {
+  FileState file{{}, directory.path + '/' + name};
+  if (access.caller.scope == Scope::task) {
+    for (const auto& [end_position, state] : states_for_tasks) {
+      if (access.caller.position < end_position && state.path == file.path) return state;
+    }
+  }
+  file.first_path = file.path;
+  const auto change = changes.find(file.path);
+  if (change != changes.end()) {
+    const auto& [source, kind, location, first_path, version, is_temporary, end_position] = change->second;
+    file = {{kind, kind == FileKind::directory ? 0755U : 0644U}, file.path, source, location, first_path, version};
+  } else if (!directory.is_directory()) {
+    return file;
+  } else if (directory.source == FileSource::output || directory.source == FileSource::task) {
+    file.source = directory.source;
+    file.version = directory.version;
+  }
+  if (file.source == FileSource::task) file.location = file.path;
+  if (file.is_versioned()) {
+    resolve_version(file, change == changes.end() && directory.is_complete, access);
+  } else if (!file.location.empty()) {
+    static_cast<FileAttributes&>(file) = read_attributes(file.location);
+  }
+  return file;
+}
+
+FileState FileView::find_original(const std::string& path) {
+  FileState file{{}, path, FileSource::original, "", path};
+  resolve_version(file, false, internal_access);
+  return file;
+}
+
+std::uint64_t FileView::get_lookup_position(const FileState& file) const {
+  return file.first_path == file.path ? std::max(file.version, skipped_position) : file.version;
+}
+
+const KeptVersion* FileView::find_kept_version(const FileState& file) const {
+  const KeptVersion* kept = journal.find_version(file.first_path, get_lookup_position(file));
+  // The writer of this epoch may not have removed the outputs of the failed one yet.
+  const bool is_obsolete =
+      kept != nullptr && (kept->version < file.version ||
+                          (role.is_executing && kept->version > role.start_position && kept->epoch < role.epoch));
+  return is_obsolete ? nullptr : kept;
+}
+
+void FileView::resolve_version(FileState& file, bool is_parent_complete, const Access& access) {
+  // Only the writer knows the attributes of an output, since the real file may be another version.
+  const bool needs_writer = file.source == FileSource::output && access.caller.scope == Scope::program;
+  if (needs_writer) journal.read_new_entries(file.first_path);
+  while (true) {
+    if (const KeptVersion* kept = find_kept_version(file)) return apply_kept_version(file, *kept, access);
+    if (is_parent_complete) return;
+    if (needs_writer) return resolve_output_for_program(file, access);
+    if (resolve_real_file(file, access)) return;
+  }
+}
+
+void FileView::apply_kept_version(FileState& file, const KeptVersion& kept, const Access& access) const {
+  static_cast<FileAttributes&>(file) = kept;
+  file.is_complete = kept.is_complete;
+  file.location = journal.get_content_path(kept);
+  if (file.location.empty() && kept.end_position == max_position &&
+      (role.is_writer() || access.caller.scope != Scope::program || file.source == FileSource::original)) {
+    file.location = file.first_path;
+  }
+}
+
+bool FileView::resolve_real_file(FileState& file, const Access& access) {
+  const std::string& path = file.first_path;
+  FileAttributes attributes = read_attributes(path);
+  Usage& usage = usages[path];
+  // The writer adds to the journal first, so the real file is the right version if the journal has none after this
+  // look.
+  if (usage.confirmed_attributes != attributes) {
+    if (journal.read_new_entries(path)) return false;
+    if (attributes.is_directory() && file.source == FileSource::original && skipped_position == 0 &&
+        journal.read_note(get_absence_note_name(format_path(path)))) {
+      attributes = {};
+    } else {
+      usage.confirmed_attributes = attributes;
+    }
+  }
+  if (!role.is_executing && access.caller.scope == Scope::program && is_input(file) &&
+      records.was_absent(path, access.caller.position)) {
+    attributes = {};
+  }
+  if (file.source == FileSource::original && !usage.original_attributes) usage.original_attributes = attributes;
+  static_cast<FileAttributes&>(file) = attributes;
+  file.location = path;
+  return true;
+}
+
+void FileView::resolve_output_for_program(FileState& file, const Access& access) {
+  if (!role.is_writer()) {
+    wait_for_writer(file, access);
+    file.is_complete = true;  // This node sees an empty file or directory, whose content it cannot read.
+    return;
+  }
+  if (file.version > published_position &&
+      (access.caller.can_wait ||
+       (!read_attributes(file.first_path).exists() && access.waited_milliseconds < publication_timeout_milliseconds))) {
+    throw RetryRequest{};
+  }
+  resolve_version(file, false, internal_access);
+  keep_tree(file, {});
+  file.is_complete = file.is_directory();
+}
+
+void FileView::wait_for_writer(const FileState& file, const Access& access) const {
+  if (!role.is_executing || role.has_rank_zero) return;
+  // The writer claims the journal at the launch, and so before the output is confirmed.
+  if (file.version > published_position && access.caller.can_wait) throw RetryRequest{};
+  if (journal.get_writer_epoch() < role.epoch) return;
+  if (access.waited_milliseconds < writer_timeout_milliseconds) throw RetryRequest{};
+  throw Error(fmt::format("code outside tasks uses the output file {} on this node, but not on rank 0",
+                          format_path(file.path)));
+}
+
+std::map<std::string, FileKind> FileView::list_directory(const FileState& directory, const Access& access) {
+  std::map<std::string, FileKind> entries;
+  if (!directory.is_complete) entries = read_directory(directory.path);
+  journal.read_new_entries(directory.path);
+  const auto add_names = [&](const auto& entries_by_path) {
+    for (const auto& entry : get_descendants(entries_by_path, directory.path)) {
+      if (entry.first.rfind('/') == directory.path.size()) entries[get_file_name(entry.first)] = FileKind::absent;
+    }
+  };
+  add_names(changes);
+  add_names(journal.get_versions());
+
+  std::set<std::string> original_names;
+  for (auto& [name, kind] : entries) {
+    const std::string path = directory.path + '/' + name;
+    if (name.starts_with(hidden_name_prefix) || path == options.run_directory) {
+      kind = FileKind::absent;
+    } else if (kind == FileKind::absent || kind == FileKind::directory) {
+      kind = resolve_entry(directory, name, access).kind;
+    }
+    if (kind != FileKind::absent && !changes.contains(path) && !is_direct(path)) original_names.insert(name);
+  }
+  std::erase_if(entries, [](const auto& entry) { return entry.second == FileKind::absent; });
+  if (access.caller.scope == Scope::program) repeat_listing(directory, original_names, entries);
+  return entries;
+}
+
+bool FileView::is_listed(const std::string& directory) const {
+  const auto usage = usages.find(directory);
+  return usage != usages.end() && usage->second.listing_count != 0;
+}
+
+void FileView::repeat_listing(const FileState& directory, const std::set<std::string>& original_names,
+                              std::map<std::string, FileKind>& entries) {
+  const std::uint64_t ordinal = usages[directory.path].listing_count++;
+  if (directory.source == FileSource::output || directory.source == FileSource::task || skipped_position != 0 ||
+      directory.path == options.run_directory || std::ranges::any_of(original_names, is_python_entry)) {
+    return;
+  }
+  const std::set<std::string>* first_names = journal.find_listing(directory.path, ordinal);
+  if (role.is_writer() && (first_names == nullptr || *first_names != original_names)) {
+    journal.claim_epoch(role.epoch, role.start_position);
+    journal.add_listing(directory.path, ordinal, original_names);
+  }
+  if (role.is_executing || first_names == nullptr) return;
+  for (const std::string& name : original_names) {
+    if (!first_names->contains(name)) entries.erase(name);
+  }
+  for (const std::string& name : *first_names) {
+    if (original_names.contains(name) || role.is_changed_input_accepted) continue;
+    throw ChangedInputError(fmt::format(
+        "the run has listed {}, which is missing now. Restore it, or pass --resume --accept-changed-program",
+        format_path(directory.path + '/' + name)));
+  }
+}
+
+/// After a jump, a file that seems original may be an output of the skipped launches.
+bool FileView::is_input(const FileState& file) const {
+  if (file.source != FileSource::original) return false;
+  if (skipped_position == 0) return true;
+  const auto usage = usages.find(file.first_path);
+  return !journal.get_versions().contains(file.first_path) &&
+         (usage == usages.end() || !usage->second.original_attributes || usage->second.original_attributes->exists());
+}
+
+void FileView::record_lookup(const FileState& file, const Access& access) {
+  if (!file.is_versioned() || access.caller.scope == Scope::runtime) return;
+  usages[file.first_path].is_observed = true;
+  if (access.caller.scope == Scope::program && is_input(file)) records.record_lookup(file, access.caller.position);
+}
+
+FileState FileView::require_content(FileState file, const Access& access) {
+  const bool is_program = access.caller.scope == Scope::program;
+  if (file.is_versioned()) {
+    Usage& usage = usages[file.first_path];
+    usage.is_observed = usage.is_read = true;
+    usage.is_read_by_program |= is_program;
+  }
+  if (file.is_versioned() && is_program && role.is_writer() && find_kept_version(file) != nullptr) {
+    keep_version(file, {.needs_content = true});
+  } else if (file.source == FileSource::output && is_program && file.location.empty()) {
+    wait_for_writer(file, access);
+  }
+  if (!file.location.empty()) return file;
+  if (file.source == FileSource::output && is_program) {
+    throw Error(
+        fmt::format("code outside tasks reads the output file {}, which needs a working directory that all "
+                    "nodes share; use load_fields or a task's result instead",
+                    format_path(file.path)));
+  }
+  throw Error(fmt::format("{} reads a version of {} that the run has replaced and not kept",
+                          is_program ? "the program" : "a task", format_path(file.path)));
+}
+
+FileState FileView::record_read(const FileState& file, const Access& access, bool is_declared) {
+  FileState located_file = require_content(file, access);
+  if (is_input(located_file)) records.record_read(located_file, access.caller.position, is_declared);
+  return located_file;
+}
+
+void FileView::keep_version(const FileState& file, const Retention& retention) {
+  journal.claim_epoch(role.epoch, role.start_position);
+  const KeptVersion* previous = find_kept_version(file);
+  // A path without entries has not been replaced by a skipped launch.
+  const bool has_entries = journal.get_versions().contains(file.first_path);
+  KeptVersion kept = previous != nullptr
+                         ? *previous
+                         : KeptVersion{file, file.first_path, has_entries ? get_lookup_position(file) : file.version};
+  if (retention.end_position != max_position && file.path == file.first_path)
+    kept.end_position = retention.end_position;
+  kept.expiry_position = retention.expiry_position;
+  kept.is_complete |= file.is_complete;
+  kept.is_temporary = retention.is_temporary;
+  const Usage& usage = usages[file.first_path];
+  kept.is_permanent |= usage.is_read_by_program || file.kind == FileKind::symlink;
+
+  const bool is_replaced = retention.end_position != max_position;
+  const bool is_required = retention.needs_content || kept.is_permanent || (is_replaced && usage.is_read);
+  const bool is_useful = is_replaced && file.source == FileSource::original && file.size <= max_unread_kept_bytes;
+  if (file.exists() && !file.is_directory() && kept.content_name.empty() && !file.location.empty() &&
+      (is_required || is_useful)) {
+    kept.content_name = journal.keep_content(file.location, format_path(file.path), is_required);
+  }
+  if (previous == nullptr || *previous != kept) journal.add_version(std::move(kept));
+}
+
+void FileView::keep_tree(FileState file, const Retention& retention) {
+  if (file.is_directory()) {
+    for (const auto& [name, kind] : list_directory(file, internal_access))
+      keep_tree(resolve_entry(file, name, internal_access), retention);
+    file.is_complete = true;
+  }
+  if (file.is_versioned()) keep_version(file, retention);
+}
+
+void FileView::announce_directories(const std::string& path) {
+  for (std::string directory = get_parent_path(path); !directory.empty(); directory = get_parent_path(directory)) {
+    const auto usage = usages.find(directory);
+    if (usage != usages.end() && usage->second.is_observed && usage->second.original_attributes == FileAttributes{} &&
+        announced_directories_.insert(directory).second) {
+      journal.write_note(get_absence_note_name(format_path(directory)), 1);
+    }
+  }
+}
+
+}  // namespace reprise::files

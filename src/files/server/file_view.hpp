@@ -1,0 +1,121 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "files/server/input_records.hpp"
+
+namespace reprise::files {
+
+struct ViewOptions {
+  std::string working_directory;
+  std::string run_directory;
+  std::string journal_parent_directory;
+  std::string private_directory;  ///< For the copies of this process. It is created on demand, and removed at the end.
+  std::string history_id;
+  std::vector<std::string> direct_paths{};
+};
+
+/// The request that is being served.
+struct Access {
+  Caller caller{};  ///< With a position. Scope::runtime looks at files without recording or waiting.
+  pid_t pid = 0;
+  std::uint64_t waited_milliseconds = 0;
+};
+
+inline constexpr Access internal_access{{Scope::runtime}};
+
+/// The files as the sequential program would see them at this process's position: the originals, with the changes of
+/// the process's own code outside tasks and the outputs of its launches so far. The real files may be ahead or behind.
+class FileView {
+ public:
+  /// What this process has done to a path.
+  struct Change {
+    FileSource source = FileSource::program;
+    FileKind kind = FileKind::absent;
+    std::string location{};    ///< Of the program's file.
+    std::string first_path{};  ///< Of an output or a renamed original.
+    std::uint64_t version = 0;
+    bool is_temporary = false;  ///< See KeptVersion.
+    /// One more than the stream position of the program's last change other than the creation of a directory, or 0.
+    std::uint64_t end_position = 0;
+  };
+
+  /// What this process has learned about the original or the output at a path.
+  struct Usage {
+    std::optional<FileAttributes> original_attributes;
+    std::optional<FileAttributes> confirmed_attributes;  ///< Of the real file, when the journal last had no entry.
+    std::uint64_t listing_count = 0;
+    bool is_observed = false;
+    bool is_read = false;
+    bool is_read_by_program = false;
+  };
+
+  FileView(ViewOptions options, Counters& counters);
+
+  const ViewOptions options;
+  ViewRole role;
+  VersionJournal journal;
+  InputRecords records;
+  std::map<std::string, Change> changes;
+  std::map<std::string, Usage> usages;
+  /// The states that unfinished tasks still see, each with the position at which the program changed it.
+  std::deque<std::pair<std::uint64_t, FileState>> states_for_tasks;
+  std::uint64_t published_position = 0;  ///< The outputs up to this version are published.
+  std::uint64_t skipped_position = 0;    ///< The process has jumped here, and has not seen the launches before it.
+
+  /// Resolves an absolute path. If a directory is missing, this throws ENOENT unless the scope is Scope::runtime.
+  FileState resolve_path(const std::string& path, bool should_follow, const Access& access);
+  /// The original at `path`, whatever this process has done to it.
+  FileState find_original(const std::string& path);
+  /// Sorted by name.
+  std::map<std::string, FileKind> list_directory(const FileState& directory, const Access& access);
+  [[nodiscard]] bool is_listed(const std::string& directory) const;
+  FileState resolve_entry(const FileState& directory, const std::string& name, const Access& access);
+
+  /// The program depends on whether `file` exists.
+  void record_lookup(const FileState& file, const Access& access);
+  /// The program or a task depends on the content of `file`. Returns `file` with a location, or throws Error.
+  FileState record_read(const FileState& file, const Access& access, bool is_declared = false);
+  /// As record_read(), but for a file that the program changes, whose content may differ between machines.
+  FileState require_content(FileState file, const Access& access);
+
+  /// What a KeptVersion needs besides the file's attributes.
+  struct Retention {
+    std::uint64_t end_position = max_position;
+    std::uint64_t expiry_position = max_position;
+    bool needs_content = false;
+    bool is_temporary = false;
+  };
+  /// For the writer. Adds `file` to the journal, or updates its entry.
+  void keep_version(const FileState& file, const Retention& retention);
+  /// As keep_version(), with everything below a directory.
+  void keep_tree(FileState file, const Retention& retention);
+  /// Tells the other nodes that this one may create the real directories above `path` before they get here.
+  void announce_directories(const std::string& path);
+  [[nodiscard]] std::string format_path(const std::string& path) const {
+    return shorten_path(path, options.working_directory);
+  }
+
+ private:
+  [[nodiscard]] bool is_direct(const std::string& path) const;
+  [[nodiscard]] bool is_input(const FileState& file) const;
+  [[nodiscard]] std::uint64_t get_lookup_position(const FileState& file) const;
+  [[nodiscard]] const KeptVersion* find_kept_version(const FileState& file) const;
+  /// Sets the attributes and the location of an original or an output.
+  void resolve_version(FileState& file, bool is_parent_complete, const Access& access);
+  void apply_kept_version(FileState& file, const KeptVersion& kept, const Access& access) const;
+  /// Returns false if the journal has got an entry for the file meanwhile.
+  bool resolve_real_file(FileState& file, const Access& access);
+  void resolve_output_for_program(FileState& file, const Access& access);
+  /// Throws RetryRequest if the writer shares the journal, and may still add `file` to it.
+  void wait_for_writer(const FileState& file, const Access& access) const;
+  void repeat_listing(const FileState& directory, const std::set<std::string>& original_names,
+                      std::map<std::string, FileKind>& entries);
+
+  std::set<std::string> announced_directories_;
+};
+
+}  // namespace reprise::files

@@ -1,0 +1,184 @@
+#include "files/server/input_records.hpp"
+
+#include <fmt/format.h>
+
+#include "encoding/document.hpp"
+
+namespace reprise::files {
+namespace {
+
+auto get_fields(auto& record) {
+  auto& fingerprint = record.fingerprint;
+  return std::tie(record.absent_position, record.present_position, record.read_position, fingerprint.size,
+                  fingerprint.hash, fingerprint.modification_time, fingerprint.token, record.has_appeared,
+                  record.is_declared);
+}
+
+bool has_equal_content(const Fingerprint& left, const Fingerprint& right) {
+  return left.size == right.size && left.hash == right.hash;
+}
+
+}  // namespace
+
+InputRecords::InputRecords(VersionJournal& journal, const ViewRole& role, std::string working_directory,
+                           std::atomic<std::uint64_t>& record_count, OriginalLookup find_original)
+    : journal_(journal),
+      role_(role),
+      working_directory_(std::move(working_directory)),
+      record_count_(record_count),
+      find_original_(std::move(find_original)) {}
+
+void InputRecords::record_lookup(const FileState& file, std::uint64_t position) {
+  InputRecord record = own_records_[file.first_path];
+  if (record.is_present() || (record.is_absent() && !file.exists())) return;
+  (file.exists() ? record.present_position : record.absent_position) = position;
+  add_own_record(file.first_path, record);
+}
+
+void InputRecords::record_read(const FileState& file, std::uint64_t position, bool is_declared) {
+  InputRecord record = own_records_[file.first_path];
+  if (!record.is_read()) {
+    record.fingerprint = hashes_.compute_fingerprint(file);
+  } else if (file.size != record.fingerprint.size || file.modification_time != record.fingerprint.modification_time) {
+    verify_content(file, record, false);
+  } else if (record.read_position <= position && (record.is_declared || !is_declared)) {
+    return;
+  }
+  record.present_position = std::min(record.present_position, position);
+  record.read_position = std::min(record.read_position, position);
+  record.is_declared |= is_declared;
+  add_own_record(file.first_path, record);
+  if (role_.has_rank_zero) hashes_.start_hashing(file.location, record.fingerprint);
+}
+
+void InputRecords::add_own_record(const std::string& path, InputRecord record) {
+  record.has_appeared = record.is_absent() && record.is_present();
+  record.fingerprint.token = journal_.get_token();
+  verify_record(path, record);
+  own_records_[path] = record;
+  // Machines may differ in the files that the program only finds, such as the output of an earlier run.
+  if (!role_.has_rank_zero && !record.is_absent() && !record.is_read()) return;
+  unsent_paths_.insert(path);
+  ++record_count_;
+}
+
+void InputRecords::forget_lookup(const std::string& path) {
+  if (!unsent_paths_.contains(path) || own_records_.at(path).is_read()) return;
+  unsent_paths_.erase(path);
+  own_records_.erase(path);
+}
+
+bool InputRecords::was_absent(const std::string& path, std::uint64_t position) const {
+  const auto known = known_records_.find(path);
+  return known != known_records_.end() && known->second.is_absent() && position < known->second.present_position;
+}
+
+void InputRecords::verify_record(const std::string& path, const InputRecord& record) {
+  const auto entry = known_records_.find(path);
+  if (entry == known_records_.end()) return;
+  InputRecord& known = entry->second;
+  const bool is_same_file_system = known.fingerprint.token == record.fingerprint.token;
+  if (record.is_absent() && !record.is_present() && !known.is_absent() && (known.is_read() || is_same_file_system))
+    refuse_input(path, known, "it is missing");
+  if (!record.is_absent() && was_absent(path, record.present_position) && (record.is_read() || is_same_file_system))
+    refuse_input(path, known, "it exists, and did not when the run first looked for it");
+  if (!record.is_read() || !known.is_read()) return;
+  if (has_equal_content(record.fingerprint, known.fingerprint) &&
+      (!is_same_file_system || record.fingerprint.modification_time == known.fingerprint.modification_time)) {
+    return;
+  }
+  verify_content(find_original_(path), known, is_resume_);
+  if (!has_equal_content(record.fingerprint, known.fingerprint)) refuse_input(path, known, "its content differs");
+}
+
+void InputRecords::verify_content(const FileState& file, InputRecord& known, bool may_have_grown) {
+  if (file.kind != FileKind::regular || file.location.empty()) refuse_input(file.first_path, known, "it is missing");
+  const std::string difference =
+      hashes_.find_difference(file, known.fingerprint, role_.has_rank_zero || !may_have_grown);
+  if (!difference.empty()) refuse_input(file.first_path, known, difference);
+  if (file.size != known.fingerprint.size && !may_have_grown) {
+    throw ChangedInputError(
+        fmt::format("the input file {} has grown from {} to {} bytes during the run; --resume accepts that",
+                    shorten_path(file.first_path, working_directory_), known.fingerprint.size, file.size));
+  }
+  known.fingerprint = hashes_.compute_fingerprint(file);
+}
+
+void InputRecords::refuse_input(const std::string& path, const InputRecord& known, std::string_view cause) const {
+  throw ChangedInputError(fmt::format("the input file {} has changed, or differs between nodes: {}. Restore it{}",
+                                      shorten_path(path, working_directory_), cause,
+                                      known.is_declared ? "" : ", or pass --resume --accept-changed-program"));
+}
+
+void InputRecords::expect_records(std::string_view bytes, std::uint64_t position, bool is_resume) {
+  known_records_ = decode_records(bytes);
+  is_resume_ = is_resume;
+  ++record_count_;
+  for (auto& [path, known] : known_records_) {
+    // Issuing runs ahead, so a checkpoint also has records from after its position.
+    for (std::uint64_t* first : {&known.absent_position, &known.present_position, &known.read_position}) {
+      if (*first >= position) *first = max_position;
+    }
+    if (is_resume && role_.is_changed_input_accepted && !known.is_declared && known.is_present()) known = {};
+  }
+  std::erase_if(known_records_,
+                [](const auto& entry) { return !entry.second.is_absent() && !entry.second.is_present(); });
+  for (const auto& [path, record] : own_records_) verify_record(path, record);
+  if (!role_.has_rank_zero) return;
+  // A fast-forward runs no task, so it does not read their inputs. One that no longer exists cannot affect the result.
+  for (auto& [path, known] : known_records_) {
+    if (!known.is_read() || journal_.get_versions().contains(path)) continue;
+    if (is_resume) {
+      if (const FileState file = find_original_(path); file.exists()) verify_content(file, known, true);
+    }
+    hashes_.start_hashing(path, known.fingerprint);
+  }
+}
+
+std::string InputRecords::take_new_records() {
+  Records records;
+  for (const std::string& path : std::exchange(unsent_paths_, {})) records[path] = own_records_.at(path);
+  return encode_records(records);
+}
+
+void InputRecords::merge_records(std::string_view bytes) {
+  for (const auto& [path, record] : decode_records(bytes)) {
+    InputRecord& known = known_records_[path];
+    if (known.is_read() && record.is_read() && !has_equal_content(known.fingerprint, record.fingerprint))
+      refuse_input(path, known, "its content differs");
+    if (!known.is_read() && record.is_read()) hashes_.start_hashing(path, record.fingerprint);
+    if (!known.is_read() && (record.is_read() || known.fingerprint.token != journal_.get_token()))
+      known.fingerprint = record.fingerprint;
+    known.absent_position = std::min(known.absent_position, record.absent_position);
+    known.present_position = std::min(known.present_position, record.present_position);
+    known.read_position = std::min(known.read_position, record.read_position);
+    known.has_appeared |= record.has_appeared;
+    known.is_declared |= record.is_declared;
+    if (known.is_read() && known.is_absent() && !known.has_appeared) {
+      throw ChangedInputError(fmt::format("some nodes have read the input file {}, but others have not found it",
+                                          shorten_path(path, working_directory_)));
+    }
+  }
+  ++record_count_;
+}
+
+std::string InputRecords::encode_records(const Records& records) const {
+  if (records.empty()) return "";
+  nlohmann::json document;
+  for (const auto& [path, record] : records) document[shorten_path(path, working_directory_)] = get_fields(record);
+  return encode_message_pack(document);
+}
+
+InputRecords::Records InputRecords::decode_records(std::string_view bytes) const {
+  Records records;
+  if (bytes.empty()) return records;
+  const nlohmann::json document = decode_message_pack(bytes);
+  for (const auto& entry : document.items()) {
+    std::size_t index = 0;
+    std::apply([&](auto&... fields) { (entry.value().at(index++).get_to(fields), ...); },
+               get_fields(records[expand_path(entry.key(), working_directory_)]));
+  }
+  return records;
+}
+
+}  // namespace reprise::files

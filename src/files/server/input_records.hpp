@@ -1,0 +1,74 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "files/server/content_hashes.hpp"
+
+namespace reprise::files {
+
+/// What the run has seen of a file that it has not produced. Each position is the first of its kind, or max_position.
+struct InputRecord {
+  std::uint64_t absent_position = max_position;
+  std::uint64_t present_position = max_position;
+  std::uint64_t read_position = max_position;
+  Fingerprint fingerprint{};  ///< Only its token is set unless the file was read.
+  bool has_appeared = false;  ///< One process has seen it absent, and later present.
+  bool is_declared = false;
+
+  [[nodiscard]] bool is_absent() const { return absent_position != max_position; }
+  [[nodiscard]] bool is_present() const { return present_position != max_position; }
+  [[nodiscard]] bool is_read() const { return read_position != max_position; }
+};
+
+/// Records the inputs of one process, and compares them with those of the checkpoint and of the other nodes. A
+/// difference throws ChangedInputError. docs/checkpoint-format.md describes the encoding.
+class InputRecords {
+ public:
+  /// Returns the original at a path, even if the run has replaced it since.
+  using OriginalLookup = std::function<FileState(const std::string& path)>;
+
+  InputRecords(VersionJournal& journal, const ViewRole& role, std::string working_directory,
+               std::atomic<std::uint64_t>& record_count, OriginalLookup find_original);
+
+  void record_lookup(const FileState& file, std::uint64_t position);
+  void record_read(const FileState& file, std::uint64_t position, bool is_declared);
+  /// Forgets a look-up that no checkpoint has yet, because the journal keeps its answer.
+  void forget_lookup(const std::string& path);
+  /// Whether the run that saved the checkpoint had found no file at `path` up to `position`.
+  [[nodiscard]] bool was_absent(const std::string& path, std::uint64_t position) const;
+
+  /// Sets the records of the checkpoint at `position`. With `is_resume`, an earlier invocation has saved it.
+  void expect_records(std::string_view bytes, std::uint64_t position, bool is_resume);
+  /// Returns an empty text if this process has seen nothing new since the last call.
+  std::string take_new_records();
+  /// Adds the result of another node's take_new_records().
+  void merge_records(std::string_view bytes);
+  [[nodiscard]] std::string encode_known_records() const { return encode_records(known_records_); }
+  void wait_for_hashing() { hashes_.wait_for_hashing(); }
+
+ private:
+  using Records = std::map<std::string, InputRecord>;
+
+  void add_own_record(const std::string& path, InputRecord record);
+  void verify_record(const std::string& path, const InputRecord& record);
+  /// Replaces the fingerprint of `known` if the file is an equal copy, or has grown before a resume.
+  void verify_content(const FileState& file, InputRecord& known, bool may_have_grown);
+  [[noreturn]] void refuse_input(const std::string& path, const InputRecord& known, std::string_view cause) const;
+  [[nodiscard]] std::string encode_records(const Records& records) const;
+  [[nodiscard]] Records decode_records(std::string_view bytes) const;
+
+  VersionJournal& journal_;
+  const ViewRole& role_;
+  const std::string working_directory_;
+  std::atomic<std::uint64_t>& record_count_;
+  const OriginalLookup find_original_;
+  ContentHashes hashes_{journal_};
+  Records own_records_;
+  Records known_records_;  ///< From the checkpoint, and on rank 0 also from all nodes.
+  std::set<std::string> unsent_paths_;
+  bool is_resume_ = false;
+};
+
+}  // namespace reprise::files

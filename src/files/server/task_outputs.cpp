@@ -1,0 +1,124 @@
+#include "files/server/task_outputs.hpp"
+
+namespace reprise::files {
+namespace {
+
+/// A journal that has no writer after this time is on another file system than the writer's.
+constexpr std::uint64_t claim_timeout_milliseconds = 2000;
+constexpr std::uint64_t progress_timeout_milliseconds = 60'000;
+
+std::string format_point_path(std::string path, std::uint64_t point_count, std::uint64_t point) {
+  if (const std::size_t offset = path.find("{}"); point_count != 0 && offset != std::string::npos)
+    path.replace(offset, 2, std::to_string(point));
+  return path;
+}
+
+}  // namespace
+
+void TaskOutputs::declare_output(const std::string& path, std::uint64_t point_count, bool is_store,
+                                 const Access& access) {
+  const OutputDeclaration output{path, point_count, access.caller.position, is_store};
+  const std::string first_path = format_point_path(path, point_count, 0);
+  bool is_visible = false;
+  if (view_.role.is_writer()) {
+    try {
+      if (view_.journal.get_writer_epoch() < view_.role.epoch) editor_.get_real_files().check_epoch();
+    } catch (const Error&) {  // A full disk matters only once a version must be kept.
+    }
+    is_visible = read_attributes(first_path).exists();
+  }
+  if (view_.role.is_executing && !view_.usages.empty()) {
+    const std::string directory = view_.resolve_path(get_parent_path(first_path), true, internal_access).path;
+    const std::string resolved_path = directory + '/' + get_file_name(first_path);
+    prepare_real_path(first_path, resolved_path, is_store, access);
+    view_.announce_directories(resolved_path);
+    is_visible |=
+        view_.usages.contains(resolved_path) || view_.changes.contains(resolved_path) || view_.is_listed(directory);
+  }
+  if (!is_visible && !declared_outputs_.empty() && declared_outputs_.back().path == path &&
+      declared_outputs_.back().point_count == point_count) {
+    declared_outputs_.back() = output;
+  } else if (!is_visible) {
+    declared_outputs_.push_back(output);
+  } else {
+    add_declared_outputs();
+    add_output(output, view_.role.is_writer());
+  }
+}
+
+void TaskOutputs::prepare_real_path(const std::string& path, const std::string& resolved_path, bool is_store,
+                                    const Access& access) {
+  VersionJournal& journal = view_.journal;
+  const bool is_writer = view_.role.is_writer();
+  std::uint64_t end_position = 0;
+  bool is_obstructed = false;
+  for (const std::string& whole_path : {path, resolved_path}) {
+    for (std::string prefix = whole_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
+      const auto change = view_.changes.find(prefix);
+      if (change != view_.changes.end()) end_position = std::max(end_position, change->second.end_position);
+      if (!journal.get_versions().contains(prefix)) continue;
+      // A failed epoch may have left another kind of file.
+      const FileKind kind = read_attributes(prefix).kind;
+      if (kind == FileKind::absent ||
+          kind == (is_store || prefix != whole_path ? FileKind::directory : FileKind::regular) ||
+          kind == view_.resolve_path(prefix, false, internal_access).kind) {
+        continue;
+      }
+      if (is_writer) editor_.get_real_files().remove_tree(prefix);
+      is_obstructed = true;
+    }
+  }
+  if (is_writer && journal.get_writer_position() < editor_.get_end_position()) {
+    editor_.get_real_files().check_epoch();
+    journal.set_writer_position(editor_.get_end_position());
+  }
+  const auto is_ready = [&] { return !is_obstructed && journal.get_writer_position() >= end_position; };
+  if (is_writer || (is_ready() && (end_position == 0 || journal.get_writer_epoch() >= view_.role.epoch))) return;
+  journal.read_new_entries(path);
+  const bool has_writer = journal.get_writer_epoch() >= view_.role.epoch;
+  is_journal_private_ =
+      !has_writer && (is_journal_private_ || access.waited_milliseconds >= claim_timeout_milliseconds);
+  if (has_writer ? !is_ready() && access.waited_milliseconds < progress_timeout_milliseconds : !is_journal_private_)
+    throw RetryRequest{};
+}
+
+void TaskOutputs::add_declared_outputs() {
+  for (const OutputDeclaration& output : std::exchange(declared_outputs_, {})) add_output(output, false);
+}
+
+void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
+  const bool is_pattern = output.path != format_point_path(output.path, output.point_count, 0);
+  bool is_observed = false;
+  for (std::uint64_t point = 0; point < (is_pattern ? output.point_count : 1); ++point) {
+    const FileState file =
+        view_.resolve_path(format_point_path(output.path, output.point_count, point), true, internal_access);
+    if (file.source == FileSource::direct) continue;
+    const auto member_usages = get_descendants(view_.usages, file.path);
+    const bool is_used = view_.usages[file.path].is_observed ||
+                         std::ranges::any_of(member_usages, [](const auto& entry) { return entry.second.is_observed; });
+    // Other nodes read the other chunks of a store.
+    const bool is_loaded = std::ranges::any_of(member_usages, [](const auto& entry) { return entry.second.is_read; });
+    const bool is_noticeable = file.source == FileSource::original &&
+                               (file.kind == FileKind::regular || view_.is_listed(get_parent_path(file.path)));
+    if (should_keep_versions && (is_used || is_noticeable || file.first_path != file.path))
+      view_.keep_tree(file, {output.position, output.position, is_loaded});
+    is_observed |= is_used;
+
+    for (auto& [path, usage] : get_descendants(view_.usages, file.path)) usage = {usage.original_attributes, {}};
+    view_.usages[file.path] = {is_used || is_noticeable ? view_.usages[file.path].original_attributes : std::nullopt,
+                               {}};
+    const auto members = get_descendants(view_.changes, file.path);
+    view_.changes.erase(members.begin(), members.end());
+    for (std::string directory = get_parent_path(file.path); !directory.empty();
+         directory = get_parent_path(directory)) {
+      if (view_.resolve_path(directory, false, internal_access).exists()) break;
+      view_.changes[directory] = {.kind = FileKind::directory, .end_position = view_.changes[directory].end_position};
+    }
+    editor_.set_change(file.path, {FileSource::output, output.is_store ? FileKind::directory : FileKind::regular, "",
+                                   file.path, output.position + 1});
+  }
+  if (should_keep_versions && is_observed) view_.journal.prepare_sync()();
+} catch (const std::system_error&) {  // The path is invalid, which the task reports.
+}
+
+}  // namespace reprise::files

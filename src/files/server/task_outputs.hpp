@@ -1,0 +1,37 @@
+#pragma once
+
+#include "files/server/view_editor.hpp"
+
+namespace reprise::files {
+
+/// Puts the output files of launches into a view, in program order with the changes of code outside tasks.
+class TaskOutputs {
+ public:
+  TaskOutputs(FileView& view, ViewEditor& editor) : view_(view), editor_(editor) {}
+
+  /// The next launch writes `path`. In an index launch, each of the `point_count` points replaces "{}" in it.
+  void declare_output(const std::string& path, std::uint64_t point_count, bool is_store, const Access& access);
+  /// Adds the declared outputs to the view. Most programs never look at them, so call this once one uses a file.
+  void add_declared_outputs();
+
+ private:
+  struct OutputDeclaration {
+    std::string path;
+    std::uint64_t point_count;
+    std::uint64_t position;
+    bool is_store;
+  };
+
+  /// A task stages its file beside the real path, so that must lead where it does in the view. The writer ensures that,
+  /// and any other process throws RetryRequest until it has.
+  void prepare_real_path(const std::string& path, const std::string& resolved_path, bool is_store,
+                         const Access& access);
+  void add_output(const OutputDeclaration& output, bool should_keep_versions);
+
+  FileView& view_;
+  ViewEditor& editor_;
+  std::vector<OutputDeclaration> declared_outputs_;
+  bool is_journal_private_ = false;
+};
+
+}  // namespace reprise::files

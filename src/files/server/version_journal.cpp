@@ -1,0 +1,302 @@
+// The journal's directory holds:
+//   entries          MessagePack arrays, each after its size and checksum. Only the writer appends to it
+//   content/NAME     kept files
+//   notes/NAME       symbolic links to numbers
+//   fence-EPOCH/     see RealFiles
+#include "files/server/version_journal.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include <random>
+
+#include "encoding/document.hpp"
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeptVersion, kind, mode, size, modification_time, version, end_position,
+                                   expiry_position, is_permanent, is_complete, is_temporary, content_name)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+/// An entry is [type, epoch, path, ...].
+enum class EntryType : std::uint8_t { claim, version, removal, listing, progress };
+
+struct EntryHeader {
+  std::uint64_t size;
+  std::uint64_t checksum;
+};
+
+constexpr const char* entries_name = "entries";
+constexpr const char* usage_note_name = "has-versions";
+
+Path get_link_path(const Path& home_directory, const Path& working_directory) {
+  return working_directory / fmt::format("{}files-{}", hidden_name_prefix, home_directory.filename().string());
+}
+
+/// Creation, unlike a look-up, is never answered from the cache of a network file system.
+void create_link(const Path& home_directory, const Path& working_directory) {
+  const Path link = get_link_path(home_directory, working_directory);
+  std::error_code error;
+  if (exists(home_directory / entries_name, error) ||
+      read_file_id(home_directory).first == read_file_id(working_directory).first) {
+    create_symlink(home_directory, link, error);
+  } else {
+    mkdir(link.c_str(), 0700);  // Other nodes may share the working directory, but not the run directory.
+  }
+}
+
+std::vector<Path> list_paths(const Path& directory) {
+  std::vector<Path> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error), end; entry != end; entry.increment(error))
+    paths.push_back(*entry);
+  return paths;
+}
+
+}  // namespace
+
+VersionJournal::VersionJournal(const Path& parent_directory, const std::string& history_id,
+                               std::string working_directory)
+    : home_directory_(parent_directory / fmt::format("{:016x}", XXH3_64bits(history_id.data(), history_id.size()))),
+      working_directory_(std::move(working_directory)) {}
+
+// A process that only reads must work on a full disk, so errors appear when the writer appends.
+void VersionJournal::open_directory() {
+  if (!directory_.empty()) return;
+  std::error_code error;
+  fs::create_directories(home_directory_.parent_path(), error);
+  mkdir(home_directory_.c_str(), 0700);  // The kept files may come from a private directory.
+  create_link(home_directory_, working_directory_);
+  directory_ = canonical(get_link_path(home_directory_, working_directory_), error);
+  if (error) directory_ = home_directory_;
+  for (const char* name : {"content", "notes"}) mkdir((directory_ / name).c_str(), 0700);
+  const Descriptor entries(open((directory_ / entries_name).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
+}
+
+std::uint64_t VersionJournal::get_token() {
+  if (token_ == 0) {
+    std::random_device device;
+    token_ = std::uniform_int_distribution<std::uint64_t>(1)(device);
+    write_note("token", token_);
+    token_ = read_note("token").value_or(token_);
+  }
+  return token_;
+}
+
+void VersionJournal::write_note(const std::string& name, std::uint64_t value) {
+  open_directory();
+  std::error_code error;
+  fs::create_symlink(std::to_string(value), directory_ / "notes" / name, error);
+}
+
+std::optional<std::uint64_t> VersionJournal::read_note(const std::string& name) {
+  open_directory();
+  std::error_code error;
+  const Path text = read_symlink(directory_ / "notes" / name, error);
+  return error ? std::nullopt : std::optional(std::strtoull(text.c_str(), nullptr, 10));
+}
+
+bool VersionJournal::read_new_entries(const std::string& path) {
+  open_directory();
+  // A network file system revalidates its cache when a file is opened.
+  const Descriptor file(open((directory_ / entries_name).c_str(), O_RDONLY | O_CLOEXEC));
+  const std::string bytes = file.get() < 0 ? "" : read_bytes(file, read_size_);
+  bool is_concerned = false;
+  for (std::string_view rest = bytes; rest.size() >= sizeof(EntryHeader);) {
+    EntryHeader header{};
+    std::memcpy(&header, rest.data(), sizeof header);
+    const std::string_view payload = rest.substr(sizeof header, header.size);
+    if (payload.size() != header.size || XXH3_64bits(payload.data(), payload.size()) != header.checksum) break;
+    const nlohmann::json entry = decode_message_pack(payload);
+    apply_entry(entry);
+    const std::string entry_path = expand_path(entry.at(2), working_directory_);
+    is_concerned |= entry.at(0) == EntryType::claim || is_within(path, entry_path) || is_within(entry_path, path);
+    rest.remove_prefix(sizeof header + payload.size());
+    read_size_ += sizeof header + payload.size();
+  }
+  return is_concerned;
+}
+
+void VersionJournal::apply_entry(const nlohmann::json& entry) {
+  const std::uint64_t epoch = entry.at(1);
+  if (epoch < writer_epoch_) return;
+  writer_epoch_ = epoch;
+  const std::string path = expand_path(entry.at(2), working_directory_);
+  switch (entry.at(0).get<EntryType>()) {
+    case EntryType::claim:  // The tasks after the checkpoint write their files again.
+      for (auto& [key, versions] : versions_) versions.erase(versions.upper_bound(entry.at(3)), versions.end());
+      [[fallthrough]];
+    case EntryType::progress:
+      writer_position_ = entry.at(3);
+      break;
+    case EntryType::version: {
+      KeptVersion version = entry.at(3);
+      version.path = path;
+      version.epoch = epoch;
+      expiring_versions_.erase({path, version.version});
+      if (!version.content_name.empty() && !version.is_permanent && version.expiry_position != max_position)
+        expiring_versions_.emplace(path, version.version);
+      versions_[path][version.version] = version;
+      break;
+    }
+    case EntryType::removal:
+      versions_.erase(path);
+      break;
+    case EntryType::listing: {
+      auto& listings = listings_[path];
+      listings.erase(listings.lower_bound(entry.at(3)), listings.end());
+      entry.at(4).get_to(listings[entry.at(3)]);
+    }
+  }
+}
+
+const KeptVersion* VersionJournal::find_version(const std::string& path, std::uint64_t position) const {
+  const auto versions = versions_.find(path);
+  if (versions == versions_.end()) return nullptr;
+  const auto later = versions->second.upper_bound(position);
+  if (later == versions->second.begin() || std::prev(later)->second.end_position < position) return nullptr;
+  return &std::prev(later)->second;
+}
+
+std::string VersionJournal::get_content_path(const KeptVersion& version) const {
+  return version.content_name.empty() ? "" : directory_ / "content" / version.content_name;
+}
+
+const std::set<std::string>* VersionJournal::find_listing(const std::string& directory, std::uint64_t ordinal) const {
+  const auto listings = listings_.find(directory);
+  if (listings == listings_.end()) return nullptr;
+  const auto later = listings->second.upper_bound(ordinal);
+  return later == listings->second.begin() ? nullptr : &std::prev(later)->second;
+}
+
+void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_position) try {
+  read_new_entries({});
+  if (writer_epoch_ > epoch) throw RetryRequest{};
+  if (claimed_epoch_ == epoch) return;
+  // A power loss may have torn the last entry.
+  if (file_size(directory_ / entries_name) > read_size_) resize_file(directory_ / entries_name, read_size_);
+  append_entry({EntryType::claim, epoch, "", start_position});
+  claimed_epoch_ = epoch;
+  for (const Path& path : list_paths(directory_)) {
+    if (path.filename().string().starts_with("fence-")) remove_all(path);
+  }
+  fs::create_directory(get_fence_directory());
+  std::set<std::string> content_names;
+  for (const auto& [path, versions] : versions_) {
+    for (const auto& [position, version] : versions) {
+      content_names.insert(version.content_name);
+      if (std::error_code ignored; version.is_temporary) fs::remove_all(path, ignored);
+    }
+  }
+  for (const Path& path : list_paths(directory_ / "content")) {
+    if (!content_names.contains(path.filename())) remove(path);
+  }
+} catch (const std::system_error& error) {
+  throw_write_error(error);
+}
+
+std::string VersionJournal::get_fence_directory() const { return directory_ / fmt::format("fence-{}", claimed_epoch_); }
+
+void VersionJournal::append_entry(const nlohmann::json& entry) try {
+  const std::string payload = encode_message_pack(entry);
+  const EntryHeader header{payload.size(), XXH3_64bits(payload.data(), payload.size())};
+  const std::string bytes = std::string(reinterpret_cast<const char*>(&header), sizeof header) + payload;
+  const Descriptor file = open_path(directory_ / entries_name, O_WRONLY | O_APPEND);
+  if (check_system_call(write(file.get(), bytes.data(), bytes.size()), "write") != std::ssize(bytes))
+    throw_errno(ENOSPC);
+  read_new_entries({});
+  if (entry.at(0) == EntryType::claim || entry.at(0) == EntryType::progress) return;
+  if (!read_note(usage_note_name)) {
+    write_note(usage_note_name, 1);
+    unsynced_paths_.insert({directory_, directory_.parent_path(), directory_.parent_path().parent_path()});
+  }
+  unsynced_paths_.insert(directory_ / entries_name);
+} catch (const std::system_error& error) {
+  throw_write_error(error);
+}
+
+void VersionJournal::throw_write_error(const std::system_error& error) const {
+  throw Error(fmt::format("cannot keep the earlier versions of files in {}: {}", directory_.string(), error.what()));
+}
+
+void VersionJournal::set_writer_position(std::uint64_t position) {
+  append_entry({EntryType::progress, claimed_epoch_, "", position});
+}
+
+void VersionJournal::add_version(KeptVersion version) {
+  append_entry({EntryType::version, claimed_epoch_, shorten_path(version.path, working_directory_), version});
+}
+
+void VersionJournal::remove_versions(const std::string& path) {
+  append_entry({EntryType::removal, claimed_epoch_, shorten_path(path, working_directory_)});
+}
+
+void VersionJournal::add_listing(const std::string& directory, std::uint64_t ordinal,
+                                 const std::set<std::string>& names) {
+  append_entry({EntryType::listing, claimed_epoch_, shorten_path(directory, working_directory_), ordinal, names});
+}
+
+std::string VersionJournal::keep_content(const std::string& location, const std::string& path, bool is_required) try {
+  const std::string name = fmt::format("{}-{}", claimed_epoch_, ++content_count_);
+  const Path content_path = directory_ / "content" / name;
+  if (link(location.c_str(), content_path.c_str()) != 0) {
+    if (!is_required) return "";
+    copy_file(location, content_path, path);
+    unsynced_paths_.insert(content_path);
+  }
+  unsynced_paths_.insert(content_path.parent_path());
+  return name;
+} catch (const std::system_error& error) {
+  throw_write_error(error);
+}
+
+void VersionJournal::release_contents(std::span<const std::uint64_t> kept_positions) {
+  if (claimed_epoch_ == 0 || expiring_versions_.empty()) return;
+  read_new_entries({});
+  if (writer_epoch_ != claimed_epoch_) return;
+  for (const auto& [path, position] : std::set(expiring_versions_)) {
+    if (!versions_[path].contains(position)) continue;
+    KeptVersion version = versions_[path][position];
+    const auto needs_content = [&](std::uint64_t kept) {
+      return kept >= version.version && kept <= version.expiry_position;
+    };
+    if (kept_positions.front() <= version.expiry_position || std::ranges::any_of(kept_positions, needs_content))
+      continue;
+    const std::string content_path = get_content_path(version);
+    version.content_name.clear();
+    add_version(version);
+    unlink(content_path.c_str());
+  }
+}
+
+std::function<void()> VersionJournal::prepare_sync() {
+  return [paths = std::exchange(unsynced_paths_, {})] {
+    for (const Path& path : paths) fsync(Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW)).get());
+  };
+}
+
+void link_journals(const Path& parent_directory, const Path& working_directory) {
+  std::error_code error;
+  for (const Path& home_directory : list_paths(parent_directory)) {
+    if (exists(home_directory / entries_name, error)) create_link(home_directory, working_directory);
+  }
+}
+
+void unlink_journals(const Path& parent_directory, const Path& working_directory) {
+  std::error_code error;
+  for (const Path& home_directory : list_paths(parent_directory)) {
+    const Path link = get_link_path(home_directory, working_directory);
+    if (is_symlink(link, error) ? equivalent(link, home_directory, error)
+                                : !is_symlink(link / "notes" / usage_note_name, error)) {
+      remove_all(link, error);
+    }
+  }
+}
+
+}  // namespace reprise::files

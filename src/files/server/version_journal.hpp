@@ -1,0 +1,107 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "files/server/file_state.hpp"
+#include "platform/disk.hpp"
+
+namespace reprise::files {
+
+/// In the run directory. It holds one journal for each history.
+inline constexpr const char* journal_directory_name = "file-versions";
+
+/// A version of a path that the real file system no longer shows, or whose attributes the other nodes need.
+struct KeptVersion : FileAttributes {
+  std::string path{};
+  std::uint64_t version = 0;                  ///< See FileState.
+  std::uint64_t end_position = max_position;  ///< Where the program has replaced, removed or renamed it.
+  /// The content is needed by the checkpoints up to this position, and by all of them if it is permanent.
+  std::uint64_t expiry_position = max_position;
+  bool is_permanent = false;
+  bool is_complete = false;    ///< See FileState.
+  bool is_temporary = false;   ///< The program has created the path exclusively, so a repeat may choose another name.
+  std::string content_name{};  ///< In the journal's directory. Empty if the content is not kept.
+  std::uint64_t epoch = 0;     ///< That wrote this entry.
+
+  bool operator==(const KeptVersion&) const = default;
+};
+
+/// The earlier versions of the files that a run has changed. The writer adds each before it changes the real file.
+/// Every process that sees the working directory finds the journal through a hidden link in it.
+class VersionJournal {
+ public:
+  using Versions = std::map<std::uint64_t, KeptVersion>;
+
+  /// Touches no file until it is used.
+  VersionJournal(const Path& parent_directory, const std::string& history_id, std::string working_directory);
+
+  /// Reads the entries that other processes have added. Returns whether one concerns `path`, or a path above or below.
+  bool read_new_entries(const std::string& path);
+  /// Equal for the processes that share this journal.
+  std::uint64_t get_token();
+  [[nodiscard]] std::uint64_t get_writer_epoch() const { return writer_epoch_; }
+  /// The writer has made the changes before this stream position.
+  [[nodiscard]] std::uint64_t get_writer_position() const { return writer_position_; }
+  [[nodiscard]] const std::map<std::string, Versions>& get_versions() const { return versions_; }
+  /// The version that `path` had at stream `position`, or null.
+  [[nodiscard]] const KeptVersion* find_version(const std::string& path, std::uint64_t position) const;
+  [[nodiscard]] std::string get_content_path(const KeptVersion& version) const;
+  /// The original entries that listing number `ordinal` of `directory` has found, or null.
+  [[nodiscard]] const std::set<std::string>* find_listing(const std::string& directory, std::uint64_t ordinal) const;
+
+  // Any process may write a note. The first value of a name stays.
+  void write_note(const std::string& name, std::uint64_t value);
+  std::optional<std::uint64_t> read_note(const std::string& name);
+
+  // For the writer. These throw Error if the journal cannot be written.
+
+  /// Makes `epoch` the writer's, unless it is already, and removes the temporary files of earlier writers.
+  /// Throws RetryRequest if a later epoch has a writer.
+  void claim_epoch(std::uint64_t epoch, std::uint64_t start_position);
+  /// A directory that exists until a later epoch is claimed.
+  [[nodiscard]] std::string get_fence_directory() const;
+  void set_writer_position(std::uint64_t position);
+  void add_version(KeptVersion version);
+  void remove_versions(const std::string& path);
+  void add_listing(const std::string& directory, std::uint64_t ordinal, const std::set<std::string>& names);
+  /// Links the file at `location` into the journal, and returns its name there. If no link is possible, the file is
+  /// copied if `is_required`, and otherwise the result is empty.
+  std::string keep_content(const std::string& location, const std::string& path, bool is_required);
+  /// Deletes the content that no checkpoint at `kept_positions`, nor a later one than the first of them, needs.
+  void release_contents(std::span<const std::uint64_t> kept_positions);
+  /// Returns a function that makes the entries so far durable. Any thread may call it.
+  std::function<void()> prepare_sync();
+
+ private:
+  void open_directory();
+  void apply_entry(const nlohmann::json& entry);
+  void append_entry(const nlohmann::json& entry);
+  [[noreturn]] void throw_write_error(const std::system_error& error) const;
+
+  const Path home_directory_;
+  const std::string working_directory_;
+  Path directory_;  ///< Empty until it is opened.
+  std::uint64_t token_ = 0;
+  std::uint64_t read_size_ = 0;
+  std::uint64_t writer_epoch_ = 0;
+  std::uint64_t writer_position_ = 0;
+  std::uint64_t claimed_epoch_ = 0;
+  std::uint64_t content_count_ = 0;
+  std::set<Path> unsynced_paths_;
+  std::map<std::string, Versions> versions_;
+  std::set<std::pair<std::string, std::uint64_t>> expiring_versions_;
+  std::map<std::string, std::map<std::uint64_t, std::set<std::string>>> listings_;
+};
+
+/// An agent calls this at its start, so that other nodes find the journals in `parent_directory`.
+void link_journals(const Path& parent_directory, const Path& working_directory);
+/// Removes the links, and a journal in `working_directory` that holds no version.
+void unlink_journals(const Path& parent_directory, const Path& working_directory);
+
+}  // namespace reprise::files

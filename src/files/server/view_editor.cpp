@@ -1,0 +1,244 @@
+#include "files/server/view_editor.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+namespace reprise::files {
+namespace {
+
+/// A file that no task has read yet is copied for the unfinished tasks only up to these sizes.
+constexpr std::uint64_t max_replaced_bytes_for_tasks = std::uint64_t{64} << 20;
+constexpr std::uint64_t max_modified_bytes_for_tasks = std::uint64_t{64} << 10;
+
+}  // namespace
+
+void ViewEditor::keep_for_tasks(const FileState& file, const Access& access, std::uint64_t max_unread_bytes) {
+  const Caller& caller = access.caller;
+  auto& states = view_.states_for_tasks;
+  for (; !states.empty() && states.front().first <= caller.oldest_task_position; states.pop_front())
+    unlink(states.front().second.location.c_str());
+  if (!view_.role.is_executing || caller.oldest_task_position >= caller.position || !file.exists() ||
+      file.source == FileSource::output) {
+    return;
+  }
+  FileState state = file;
+  state.location.clear();
+  if (!file.is_directory() && !file.location.empty() &&
+      (file.size <= max_unread_bytes || view_.usages[file.path].is_read)) {
+    state.location = private_files_.allocate_location();
+    try {
+      (file.source == FileSource::program ? copy_file : link_or_copy_file)(file.location, state.location, file.path);
+    } catch (const std::system_error&) {  // Handled below, unless the file is unreadable for the tasks too.
+    }
+    if (file.is_versioned() && read_attributes(file.location) != file) throw RetryRequest{};  // The writer was faster.
+  }
+  states.emplace_back(caller.position, std::move(state));
+}
+
+void ViewEditor::retire_entry(const FileState& file, const Access& access, bool is_moved, bool is_temporary) {
+  keep_for_tasks(file, access, max_replaced_bytes_for_tasks);
+  end_position_ = access.caller.position + 1;
+  has_changed_outputs_ |= file.source == FileSource::output;
+  if (!view_.role.is_writer() || !file.is_versioned()) return;
+  const std::uint64_t position = access.caller.position;
+  view_.keep_version(file, {position, is_moved ? max_position : position, is_moved, is_temporary});
+  // A power loss must not keep the change and lose the entry. While a directory is cleared, a repeat has the same
+  // result either way, and the next checkpoint syncs the entries.
+  const FileView::Usage& usage = view_.usages[file.first_path];
+  const bool is_clearing = file.exists() && !is_moved && !usage.is_read && view_.is_listed(get_parent_path(file.path));
+  if (usage.is_observed && !is_clearing && !is_temporary) view_.journal.prepare_sync()();
+}
+
+void ViewEditor::set_change(const std::string& path, FileView::Change change) {
+  FileView::Change& entry = view_.changes[path];
+  if (!entry.location.empty() && entry.location != path) unlink(entry.location.c_str());
+  const bool is_declaration = change.source == FileSource::output && change.first_path == path;
+  change.end_position = is_declaration || change.kind == FileKind::directory ? entry.end_position : end_position_;
+  if (!is_declaration || !entry.location.empty()) {
+    ++change_count_;
+    ++counters_.write_access_count;
+  }
+  entry = std::move(change);
+  // Python, for one, lists a directory again only if its time has changed.
+  if (const std::string* proxy = private_files_.find_proxy(get_parent_path(path)))
+    utimensat(AT_FDCWD, proxy->c_str(), nullptr, 0);
+}
+
+void ViewEditor::mark_removed(const std::string& path) {
+  const bool is_temporary = view_.changes[path].is_temporary;
+  set_change(path, {});
+  private_files_.remove_proxy(path);
+  if (!is_temporary) return;
+  // A program may use a new temporary name in every step.
+  view_.changes.erase(path);
+  view_.usages.erase(path);
+  view_.records.forget_lookup(path);
+  if (view_.role.is_writer()) view_.journal.remove_versions(path);
+}
+
+void ViewEditor::replace_file(const FileState& file, const Access& access, bool is_temporary,
+                              const std::function<void(const std::string& location)>& create) {
+  is_temporary &= file.source == FileSource::original;
+  retire_entry(file, access, false, is_temporary);
+  const bool is_writer = view_.role.is_writer();
+  const std::string location =
+      is_writer ? real_files_.allocate_location(file.path) : private_files_.allocate_location();
+  try {
+    create(location);
+    if (is_writer) real_files_.move_file(location, file.path);
+  } catch (const std::system_error& error) {
+    unlink(location.c_str());
+    if (is_writer) throw;
+    throw Error(fmt::format("cannot create this node's copy of {}: {}", view_.format_path(file.path), error.what()));
+  }
+  const std::string& final_location = is_writer ? file.path : location;
+  set_change(file.path,
+             {.kind = read_attributes(final_location).kind, .location = final_location, .is_temporary = is_temporary});
+}
+
+void ViewEditor::prepare_modification(const FileState& file, const Access& access, int open_flags) {
+  // A later writer gives the path a new inode, so a descriptor that was opened before this check cannot reach its file.
+  if (view_.role.is_writer()) real_files_.check_epoch();
+  if ((open_flags & O_TRUNC) != 0) {
+    keep_for_tasks(file, access, max_replaced_bytes_for_tasks);
+  } else if ((open_flags & O_APPEND) == 0) {
+    keep_for_tasks(file, access, max_modified_bytes_for_tasks);
+  }
+  ++change_count_;
+  ++counters_.write_access_count;
+}
+
+void ViewEditor::create_directory(const FileState& file, const Access& access, mode_t mode, bool is_temporary) {
+  retire_entry(file, access, false, is_temporary);
+  if (view_.role.is_writer()) {
+    real_files_.create_directory(file.path, mode);
+  } else {
+    private_files_.get_proxy(file.path, mode);
+  }
+  set_change(file.path, {.kind = FileKind::directory, .is_temporary = is_temporary});
+}
+
+void ViewEditor::remove_entry(const FileState& file, const Access& access) {
+  retire_entry(file, access);
+  if (view_.role.is_writer()) real_files_.remove_file(file.path);
+  mark_removed(file.path);
+}
+
+void ViewEditor::link_version(const FileState& source, const std::string& path) {
+  if (source.location.empty()) {
+    throw Error(fmt::format("the program renames {} to {}, but the machine of rank 0 does not have that file",
+                            view_.format_path(source.first_path), view_.format_path(path)));
+  }
+  const std::string location = real_files_.allocate_location(path);
+  link_or_copy_file(source.location, location, view_.format_path(path));
+  real_files_.move_file(location, path);
+}
+
+// A directory moves entry by entry, since the real one may already hold the files of later launches.
+void ViewEditor::move_entry(const FileState& source, const FileState& destination, const Access& access) {
+  if (source.is_directory()) {
+    if (!destination.exists()) create_directory(destination, access, source.mode | S_IRWXU, false);
+    for (const auto& [name, kind] : view_.list_directory(source, internal_access)) {
+      move_entry(view_.resolve_entry(source, name, access),
+                 view_.resolve_path(destination.path + '/' + name, false, access), access);
+    }
+    private_files_.rename_proxy(source.path, destination.path);
+    return remove_entry(source, access);
+  }
+  retire_entry(source, access, true);
+  retire_entry(destination, access);
+  const bool is_writer = view_.role.is_writer();
+  if (source.is_versioned()) {
+    if (is_writer) link_version(source, destination.path);
+    if (is_writer) real_files_.remove_file(source.path);
+    set_change(destination.path, {source.source, source.kind, "", source.first_path, source.version});
+  } else if (source.location == source.path && is_writer) {
+    real_files_.move_file(source.path, destination.path);
+    set_change(destination.path, {.kind = source.kind, .location = destination.path});
+  } else {
+    const std::string location = private_files_.allocate_location();
+    link_or_copy_file(source.location, location, view_.format_path(source.path));
+    if (is_writer) real_files_.remove_file(source.path);
+    set_change(destination.path, {.kind = source.kind, .location = location});
+  }
+  mark_removed(source.path);
+}
+
+void ViewEditor::link_entry(const FileState& source, const FileState& destination, const Access& access) {
+  if (!source.is_versioned()) {
+    return replace_file(destination, access, false, [&](const std::string& location) {
+      std::filesystem::create_hard_link(source.location, location);
+    });
+  }
+  retire_entry(destination, access);
+  view_.usages[source.first_path].is_read_by_program = true;  // Its content must outlast either path.
+  if (view_.role.is_writer()) {
+    view_.keep_version(source, {.needs_content = true});
+    link_version(source, destination.path);
+  }
+  set_change(destination.path, {source.source, source.kind, "", source.first_path, source.version});
+}
+
+void ViewEditor::skip_to_position(std::uint64_t position) {
+  std::erase_if(view_.changes, [](const auto& entry) { return entry.second.kind == FileKind::absent; });
+  view_.skipped_position = position;
+}
+
+void ViewEditor::keep_original(const std::string& path, const FileView::Change& change) {
+  const std::optional<FileAttributes> attributes = view_.usages[path].original_attributes;
+  if (!attributes || view_.journal.get_versions().contains(path)) return;
+  FileState original{*attributes, path, FileSource::original, read_attributes(path) == attributes ? path : "", path};
+  view_.keep_version(original, {0, 0, true, change.is_temporary});
+}
+
+void ViewEditor::install_copy(const std::string& path, FileView::Change& change) {
+  private_files_.require_complete_copies(view_.format_path(path));
+  const std::string location = real_files_.allocate_location(path);
+  link_or_copy_file(change.location, location, view_.format_path(path));
+  real_files_.move_file(location, path);
+}
+
+std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::vector<OpenFile>& open_files) {
+  std::vector<std::pair<int, std::string>> reopened_files;
+  if (view_.usages.empty() && view_.changes.empty()) return reopened_files;
+  real_files_.check_epoch();
+  // The journal of this machine lacks the originals if another machine had rank 0.
+  for (const auto& [path, change] : view_.changes) keep_original(path, change);
+  view_.journal.prepare_sync()();
+
+  for (auto& [path, change] : view_.changes) {
+    if (change.source == FileSource::program && change.kind == FileKind::directory) {
+      const std::string* proxy = private_files_.find_proxy(path);
+      real_files_.create_directory(path, proxy != nullptr ? read_attributes(*proxy).mode : 0777);
+    } else if (!change.location.empty() && change.location != path) {
+      install_copy(path, change);
+      const FileId id = read_file_id(change.location);
+      const auto is_stale = [&, installed_id = read_file_id(path)](const OpenFile& file) {
+        return file.id == id && id != installed_id && change.kind == FileKind::regular;
+      };
+      if (std::ranges::any_of(open_files, [&](const OpenFile& file) { return is_stale(file) && file.descriptor < 0; }))
+        continue;
+      for (const OpenFile& file : open_files) {
+        if (is_stale(file)) reopened_files.emplace_back(file.descriptor, path);
+      }
+      unlink(std::exchange(change.location, path).c_str());
+    } else if (!change.first_path.empty() && change.first_path != path) {
+      const FileState source = view_.resolve_path(path, false, internal_access);
+      if (source.exists()) view_.keep_version(source, {.needs_content = true});
+      link_version(source.exists() ? source : FileState{{}, path, change.source, "", change.first_path}, path);
+    }
+  }
+  for (const auto& [path, change] : view_.changes | std::views::reverse) {
+    if (change.source == FileSource::program && change.kind == FileKind::absent) real_files_.remove_file(path);
+  }
+  return reopened_files;
+}
+
+void ViewEditor::install_remaining_copies() {
+  for (auto& [path, change] : view_.changes) {
+    if (view_.role.is_writer() && !change.location.empty() && change.location != path) install_copy(path, change);
+  }
+}
+
+}  // namespace reprise::files

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <functional>
+
+#include "files/server/file_storage.hpp"
+#include "files/server/file_view.hpp"
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+
+/// Applies valid changes to a view: the writer's to the real files, after it has kept their earlier versions, and those
+/// of any other process to its private copies.
+class ViewEditor {
+ public:
+  ViewEditor(FileView& view, Counters& counters) : view_(view), counters_(counters) {}
+
+  PrivateFiles& get_private_files() { return private_files_; }
+  RealFiles& get_real_files() { return real_files_; }
+  /// Grows with each change, and each opening for one, that a repeat of the program must make again.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
+
+  /// Replaces `file` by the regular file or the symbolic link that `create` makes at the location that it receives.
+  void replace_file(const FileState& file, const Access& access, bool is_temporary,
+                    const std::function<void(const std::string& location)>& create);
+  /// Call this between opening the program's own `file` and changing its content.
+  void prepare_modification(const FileState& file, const Access& access, int open_flags);
+  void create_directory(const FileState& file, const Access& access, mode_t mode, bool is_temporary);
+  /// A directory must be empty.
+  void remove_entry(const FileState& file, const Access& access);
+  void move_entry(const FileState& source, const FileState& destination, const Access& access);
+  void link_entry(const FileState& source, const FileState& destination, const Access& access);
+
+  /// Only changes the view.
+  void set_change(const std::string& path, FileView::Change change);
+  /// The highest FileView::Change::end_position.
+  [[nodiscard]] std::uint64_t get_end_position() const { return end_position_; }
+  /// Whether the program has replaced, removed or renamed an output.
+  [[nodiscard]] bool has_changed_outputs() const { return has_changed_outputs_; }
+  /// The program jumps over launches, whose outputs may replace files that it has removed.
+  void skip_to_position(std::uint64_t position);
+
+  /// Makes the real files equal to the view, when the process becomes the writer. Returns the descriptors among
+  /// `open_files` that must be reopened, each with its path.
+  std::vector<std::pair<int, std::string>> install_changes(const std::vector<OpenFile>& open_files);
+  /// Installs the copies on another file system that a child process or a memory mapping had open until now.
+  void install_remaining_copies();
+
+ private:
+  /// Precedes each change of the entry `file`. With `is_moved`, its content lives on at another path.
+  void retire_entry(const FileState& file, const Access& access, bool is_moved = false, bool is_temporary = false);
+  void keep_for_tasks(const FileState& file, const Access& access, std::uint64_t max_unread_bytes);
+  void mark_removed(const std::string& path);
+  /// Gives the original or output `source` the further path `path`.
+  void link_version(const FileState& source, const std::string& path);
+  void keep_original(const std::string& path, const FileView::Change& change);
+  void install_copy(const std::string& path, FileView::Change& change);
+
+  FileView& view_;
+  Counters& counters_;
+  PrivateFiles private_files_{view_.options.private_directory};
+  RealFiles real_files_{view_.journal, view_.role};
+  std::uint64_t end_position_ = 0;
+  std::uint64_t change_count_ = 0;
+  bool has_changed_outputs_ = false;
+};
+
+}  // namespace reprise::files

@@ -1,0 +1,159 @@
+#include "files/server_link.hpp"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+
+#include <filesystem>
+#include <vector>
+
+#include "files/memory_file.hpp"
+#include "reprise/input_file.hpp"
+
+namespace reprise {
+namespace files {
+namespace {
+
+std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
+
+struct Reply {
+  Descriptor file;
+  std::uint64_t value = 0;
+};
+
+/// Returns null if the process has no server.
+const PreloadInterface* get_interface() {
+  static const auto* const interface = static_cast<const PreloadInterface*>(dlsym(RTLD_DEFAULT, interface_symbol));
+  return interface != nullptr && interface->has_server() ? interface : nullptr;
+}
+
+/// Throws std::system_error.
+Reply call_server(RequestHeader request, const std::string& path = "") {
+  if (const RuntimeHooks* hooks = runtime_hooks) {
+    const bool can_wait = request.caller.can_wait;
+    request.caller = hooks->describe_caller();
+    request.caller.can_wait |= can_wait;
+  }
+  ReceivedReply reply;
+  get_interface()->call_server(request, path.c_str(), "", reply);
+  if (reply.error != 0) throw std::system_error(reply.error, std::generic_category(), "a request to the file server");
+  return {Descriptor(reply.descriptor), reply.value};
+}
+
+const Counters& get_counters() {
+  static const Counters no_counters{};
+  if (get_interface() == nullptr) return no_counters;
+  static const void* const memory =
+      mmap(nullptr, sizeof(Counters), PROT_READ, MAP_SHARED, call_server({Operation::get_counters}).file.get(), 0);
+  if (memory == MAP_FAILED) throw Error("cannot map the counters of the file server");
+  return *static_cast<const Counters*>(memory);
+}
+
+/// Whether the two are duplicates, as after `> log 2>&1`.
+bool share_offset(int descriptor, int other_descriptor) {
+  const off_t other_offset = lseek(other_descriptor, 0, SEEK_CUR);
+  lseek(descriptor, 1, SEEK_CUR);
+  const bool has_moved = lseek(other_descriptor, 0, SEEK_CUR) != other_offset;
+  lseek(descriptor, -1, SEEK_CUR);
+  return has_moved;
+}
+
+}  // namespace
+
+bool set_runtime_hooks(const RuntimeHooks& hooks) {
+  if (get_interface() == nullptr) return false;
+  get_interface()->set_hooks(runtime_hooks = &hooks);
+  return true;
+}
+
+void declare_output(std::string_view path, std::uint64_t point_count, bool is_store) try {
+  if (get_interface() == nullptr || path.empty() || path.size() >= PATH_MAX) return;
+  call_server({Operation::declare_output, {}, {AT_FDCWD}, is_store ? O_DIRECTORY : 0, point_count}, std::string(path));
+} catch (const std::system_error&) {  // The path is invalid, which the task reports.
+}
+
+void report_published_outputs() { call_server({Operation::report_published_outputs}); }
+
+void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume) {
+  if (get_interface() == nullptr) return;
+  call_server({Operation::expect_records, {}, {create_memory_file(records).get()}, is_resume ? 1 : 0, position});
+}
+
+void start_execution() {
+  if (get_interface() == nullptr) return;
+  // Each entry is a descriptor whose file was copied to another file system, and the new path with its NUL.
+  const std::string entries = read_bytes(call_server({Operation::start_execution, {.can_wait = true}}).file);
+  std::vector<std::pair<int, std::string>> files;
+  for (const char* entry = entries.c_str(); *entry != '\0'; entry += std::strlen(entry) + 1)
+    files.emplace_back(std::atoi(entry), std::strchr(entry, '/'));
+  while (!files.empty()) {
+    const auto [descriptor, path] = files.back();
+    const Descriptor file(check_system_call(open(path.c_str(), fcntl(descriptor, F_GETFL)), "cannot reopen", path));
+    lseek(file.get(), lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
+    std::erase_if(files, [&, last = descriptor](const auto& other) {
+      return (other.first == last || share_offset(last, other.first)) &&
+             check_system_call(dup3(file.get(), other.first, fcntl(other.first, F_GETFD) == 0 ? 0 : O_CLOEXEC),
+                               "cannot reopen", other.second) >= 0;
+    });
+  }
+}
+
+std::string take_new_input_records() {
+  static std::uint64_t record_count = 0;
+  if (get_counters().record_count == record_count) return "";
+  record_count = get_counters().record_count;
+  return read_bytes(call_server({Operation::take_new_records}).file);
+}
+
+void merge_input_records(std::string_view records) {
+  if (!records.empty()) call_server({Operation::merge_records, {}, {create_memory_file(records).get()}});
+}
+
+const std::string& get_input_records() {
+  static std::uint64_t record_count = 0;
+  static auto* const records = new std::string;  // A static Runtime saves its final checkpoint during exit().
+  if (get_counters().record_count == record_count) return *records;
+  record_count = get_counters().record_count;
+  return *records = read_bytes(call_server({Operation::get_all_records}).file);
+}
+
+void finish_input_hashing() {
+  if (get_counters().record_count != 0) call_server({Operation::finish_hashing});
+}
+
+bool can_write_unnoticed() {
+  if (get_interface() == nullptr) return false;
+  siginfo_t child{};
+  return waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 ||
+         (get_counters().write_access_count != 0 && call_server({Operation::count_changes}).value == max_position);
+}
+
+LoopWriteDetector::LoopWriteDetector() : write_access_count_(get_counters().write_access_count) {
+  if (write_access_count_ != 0) initial_change_count_ = call_server({Operation::count_changes}).value;
+}
+
+bool LoopWriteDetector::has_written() {
+  if (has_written_ || get_counters().write_access_count == write_access_count_) return has_written_;
+  write_access_count_ = get_counters().write_access_count;
+  return has_written_ = call_server({Operation::count_changes}).value != initial_change_count_;
+}
+
+void report_skipped_launches() {
+  if (get_interface() != nullptr) call_server({Operation::skip_to_position});
+}
+
+}  // namespace files
+
+void declare_input_file(std::string_view path) try {
+  if (files::get_interface() != nullptr) {
+    files::call_server({files::Operation::declare_input, {}, {AT_FDCWD}}, std::string(path));
+  } else {
+    std::ignore = std::filesystem::file_size(path);
+  }
+} catch (const std::system_error& error) {
+  throw Error(fmt::format("cannot read the input file {}: {}", path, error.code().message()));
+}
+
+}  // namespace reprise

@@ -1,0 +1,53 @@
+// What the runtime tells the FileServer of its agent. Without an agent, these functions do nothing. They are for the
+// issuing thread. If an input has changed, the agent ends the process during the call.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "files/protocol.hpp"
+
+namespace reprise::files {
+
+/// Returns false if the process has no server.
+bool set_runtime_hooks(const RuntimeHooks& hooks);
+
+/// The next launch writes `path`. `point_count` is 0 unless it is an index launch.
+void declare_output(std::string_view path, std::uint64_t point_count, bool is_store);
+/// The outputs of all launches so far are published.
+void report_published_outputs();
+
+/// `records` are those of the checkpoint at `position`, which an earlier invocation has saved if `is_resume`.
+void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume);
+/// Ends the fast-forward. On rank 0, the process's copies replace the real files.
+void start_execution();
+/// The inputs that this node has seen since the last call. Usually empty.
+std::string take_new_input_records();
+/// For rank 0. Adds a result of take_new_input_records().
+void merge_input_records(std::string_view records);
+/// For rank 0. The records for the next checkpoint.
+const std::string& get_input_records();
+/// Blocks for a few seconds at most, while large inputs are being hashed.
+void finish_input_hashing();
+
+/// Whether the program has a file open for writing, or a child process to which it may send data.
+bool can_write_unnoticed();
+
+/// Finds out whether the iterations of a loop can be skipped: they cannot once it has changed a file.
+class LoopWriteDetector {
+ public:
+  /// Construct this at the start of the loop.
+  LoopWriteDetector();
+  /// Cheap unless the program has opened a file for writing since the last call.
+  bool has_written();
+
+ private:
+  std::uint64_t write_access_count_ = 0;
+  std::uint64_t initial_change_count_ = 0;
+  bool has_written_ = false;
+};
+/// The program has jumped to its present position.
+void report_skipped_launches();
+
+}  // namespace reprise::files

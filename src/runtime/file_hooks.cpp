@@ -1,0 +1,61 @@
+#include "runtime/file_hooks.hpp"
+
+#include <unistd.h>
+
+#include "files/server_link.hpp"
+#include "runtime/frontend.hpp"
+
+namespace reprise {
+namespace {
+
+std::atomic<pid_t> runtime_pid = 0;
+std::atomic<detail::Frontend*> hooked_frontend = nullptr;
+
+files::Caller describe_caller() {
+  files::Caller caller{active_task.type != nullptr ? files::Scope::task
+                       : RuntimeScope::is_active() ? files::Scope::runtime
+                                                   : files::Scope::program};
+  if (caller.scope == files::Scope::task) caller.position = active_task.position;
+  detail::Frontend* frontend = hooked_frontend;
+  if (caller.position != files::max_position || frontend == nullptr || !RuntimeScope::is_issuing_thread())
+    return caller;
+  caller.position = frontend->position;
+  // A forked child has a copy of the runtime, which it must not use.
+  if (caller.scope != files::Scope::program || getpid() != runtime_pid) return caller;
+  caller.can_wait = true;
+  if (frontend->is_closed()) return caller;
+  caller.position += frontend->get_backend().count_unreleased_positions();
+  caller.oldest_task_position = std::min(frontend->position, frontend->get_backend().get_oldest_task_position());
+  return caller;
+}
+
+void wait_for_outputs(int min_milliseconds) try {
+  detail::Frontend& frontend = *hooked_frontend;
+  const std::chrono::milliseconds min_duration(min_milliseconds);
+  if (frontend.is_closed()) {
+    frontend.context.clock->sleep_for(min_duration);
+  } else {
+    frontend.call_backend([&](Backend& backend) { backend.wait_for_outputs(min_duration); });
+  }
+  files::report_published_outputs();
+} catch (const std::exception&) {
+  std::_Exit(1);  // The agent has the message, and an exception cannot pass through the C library.
+}
+
+constexpr files::RuntimeHooks hooks{describe_caller, wait_for_outputs};
+
+}  // namespace
+
+bool install_file_hooks() {
+  if (!files::set_runtime_hooks(hooks)) return false;
+  runtime_pid = getpid();
+  return true;
+}
+
+void set_hooked_frontend(detail::Frontend* frontend) { hooked_frontend = frontend; }
+
+void detail::IssueState::declare_output(const TaskType& task, std::string_view path, std::uint64_t point_count) {
+  if (active_task.type == nullptr) files::declare_output(path, point_count, task.is_internal);
+}
+
+}  // namespace reprise
