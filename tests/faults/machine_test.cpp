@@ -125,6 +125,7 @@ TEST(MachineRun, ANodeThatReturnsAfterTheEndOfTheRunExits) {
     EXPECT_THAT(read_file(run.get_node_directory(node) / "reprise.log"),
                 ::testing::HasSubstr("the other nodes have exited"));
   }
+  for (int node = 0; node < 5; ++node) run.expect_no_etcd_files(node);
 }
 
 TEST(MachineRun, AMinorityWaitsUntilAMajorityReturns) {

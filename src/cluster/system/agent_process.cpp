@@ -118,7 +118,7 @@ class SystemHost final : public Host {
     const std::scoped_lock lock(tls_mutex_);
     const AgentConfig& agent = config_.agent;
     if (tls_files_.key.empty() || !std::filesystem::exists(tls_files_.key)) {
-      tls_files_ = write_certificates(agent.secret, agent.nodes[agent.id].host, Path(agent.directory) / "tls");
+      tls_files_ = write_certificates(agent.secret, agent.nodes[agent.id].host, get_tls_directory(agent.directory));
     }
     return tls_files_;
   }
@@ -138,6 +138,7 @@ class SystemHost final : public Host {
     }
     // Direct children die with this process, but their descendants do not.
     for (const pid_t pid : list_child_processes()) kill(-pid, SIGKILL);
+    remove_etcd_files(config_.agent.directory);
     // On separate machines, the other nodes may go on using the temporary directories.
     if (config_.agent.is_local && sources[1].revents != 0)
       output::remove_listed_directories(get_system_disk(), config_.agent.directory);
@@ -197,6 +198,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
     outcome.exit_status = 1;
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + ": " + error.what()});
   }
+  remove_etcd_files(config.agent.directory);
   clean_up_outputs(get_system_disk(), config.agent, outcome);
   clean_up_program_files(config.agent);
   host.flush_events();
