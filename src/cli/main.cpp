@@ -114,13 +114,14 @@ void add_run_options(CLI::App& command, RunOptions& options) {
       ->capture_default_str();
   command.add_option("--option", options.runtime_options, "Set a runtime parameter: [NODE:]NAME=VALUE")
       ->allow_extra_args(false);
-  auto* endpoints = command.add_option("--etcd-endpoints", options.store_endpoints, "URLs of the site's etcd")
+  auto* endpoints = command.add_option("--etcd-endpoints", options.metadata_store_endpoints, "URLs of the site's etcd")
                         ->delimiter(',')
                         ->allow_extra_args(false);
   for (const auto& [name, path, description] :
-       {std::tuple("--etcd-ca-file", &options.store_tls.authority, "The authority of the site's etcd"),
-        std::tuple("--etcd-cert-file", &options.store_tls.certificate, "The client certificate for the site's etcd"),
-        std::tuple("--etcd-key-file", &options.store_tls.key, "The key of that certificate")}) {
+       {std::tuple("--etcd-ca-file", &options.metadata_store_tls.authority, "The authority of the site's etcd"),
+        std::tuple("--etcd-cert-file", &options.metadata_store_tls.certificate,
+                   "The client certificate for the site's etcd"),
+        std::tuple("--etcd-key-file", &options.metadata_store_tls.key, "The key of that certificate")}) {
     command.add_option(name, *path, description)->check(CLI::ExistingFile)->needs(endpoints);
   }
   command.add_option("program", options.command, "The program and its arguments, after --")->required();

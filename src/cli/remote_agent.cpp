@@ -74,7 +74,7 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
                     request.working_directory);
   RunOptions options;
   options.command = request.command;
-  options.store_endpoints = request.store_endpoints;
+  options.metadata_store_endpoints = request.metadata_store_endpoints;
   check_environment(options);
   const std::string host = select_host(request);
   if (!request.checkpoint_directory.empty() && !is_directory(Path(request.checkpoint_directory))) {

@@ -83,7 +83,7 @@ int run_remote_nodes(RemotePlan plan) {
   request.run_directory = fs::absolute(options.run_directory);
   request.checkpoint_directory = options.checkpoint_directory;
   request.command = options.command;
-  request.store_endpoints = options.store_endpoints;
+  request.metadata_store_endpoints = options.metadata_store_endpoints;
   request.node_count = plan.nodes.size();
   request.is_resume = options.is_resume;
   request.is_overwrite = options.is_overwrite;

@@ -62,7 +62,7 @@ std::uint32_t choose_task_thread_count(const RunOptions& options, std::size_t co
 
 cluster::ProcessConfig create_process_config(const RunOptions& options, const std::vector<Address>& nodes, NodeId id,
                                              std::size_t colocated_count, std::size_t core_count) {
-  cluster::ProcessConfig config{{}, options.command, options.store_endpoints, options.store_tls};
+  cluster::ProcessConfig config{{}, options.command, options.metadata_store_endpoints, options.metadata_store_tls};
   cluster::AgentConfig& agent = config.agent;
   agent.id = id;
   agent.nodes = nodes;
@@ -78,7 +78,7 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   agent.kept_checkpoint_count = options.kept_checkpoint_count;
   agent.is_changed_program_accepted = options.is_changed_program_accepted;
   agent.is_math_portable = options.is_math_portable;
-  agent.is_store_external = !options.store_endpoints.empty();
+  agent.is_metadata_store_external = !options.metadata_store_endpoints.empty();
   agent.is_shared_memory_enabled = options.transport == "auto";
   if (options.checkpoint_interval_seconds)
     agent.checkpoint_interval = to_duration(*options.checkpoint_interval_seconds);
@@ -113,7 +113,7 @@ void check_environment(const RunOptions& options) {
     throw std::invalid_argument(fmt::format("cannot find an executable program \"{}\"{}", program,
                                             cluster::find_executable("./" + program) ? "; use ./" + program : ""));
   }
-  if (options.store_endpoints.empty() && !cluster::find_executable("etcd")) {
+  if (options.metadata_store_endpoints.empty() && !cluster::find_executable("etcd")) {
     throw std::invalid_argument("etcd is not on PATH; install it (Debian: etcd-server) or pass --etcd-endpoints");
   }
   check_report_path(options);

@@ -38,8 +38,8 @@ struct RunOptions {
   std::optional<double> startup_timeout_seconds;
   std::string report_path;
   bool is_quiet = false;
-  std::vector<std::string> store_endpoints;
-  cluster::TlsFiles store_tls;
+  std::vector<std::string> metadata_store_endpoints;
+  cluster::TlsFiles metadata_store_tls;
 };
 
 /// The configuration of node `id` of `nodes`, apart from its secret. `core_count` cores are divided

@@ -137,7 +137,7 @@ void RunRecorder::write_status() {
                             {"message", status_.message},
                             {"epoch", status_.epoch},
                             {"last_acknowledged_position", status_.last_acknowledged_position},
-                            {"etcd_nodes", status_.store_nodes},
+                            {"etcd_nodes", status_.metadata_store_nodes},
                             {"hosts", hosts},
                             {"workers", status_.active_nodes},
                             {"pids", status_.pids},

@@ -110,7 +110,7 @@ class Agent {
     if (last_tick_time_ - previous_time > node_.timeout.get_duration()) node_.pause_end_time = last_tick_time_;
     tick_time_ = last_tick_time_ + config_.get_heartbeat_interval();
     node_.peers.close_unanswered_connections();
-    node_.check_store_member();
+    node_.check_metadata_store_member();
     if (Membership* membership = find_membership()) {
       membership->member.handle_tick();
       if (membership->coordinator) membership->coordinator->handle_tick();

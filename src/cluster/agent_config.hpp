@@ -11,7 +11,7 @@
 namespace reprise::cluster {
 
 /// A node listens on consecutive ports, in this order.
-enum class Service : std::uint16_t { agent, storage, transport, store_client, store_peer };
+enum class Service : std::uint16_t { agent, storage, transport, metadata_store_client, metadata_store_peer };
 inline constexpr std::uint16_t ports_per_node = 5;
 
 inline constexpr std::size_t max_small_run_node_count = 64;
@@ -42,7 +42,7 @@ struct AgentConfig {
   bool has_launcher = false;                   ///< One process receives all agents' events and removes repeated output.
   bool is_resume = false;                      ///< The run must start from a checkpoint.
   bool is_restart = false;                     ///< The launcher has restarted this agent within the run.
-  bool is_store_external = false;              ///< The site provides etcd, so the agents start no members.
+  bool is_metadata_store_external = false;     ///< The site provides etcd, so the agents start no members.
   OutputLocation output_location = OutputLocation::automatic;
   std::string resume_name;                             ///< The checkpoint of `--resume-from`, or empty.
   std::optional<std::uint32_t> kept_checkpoint_count;  ///< By default that of the resumed run, or 1.

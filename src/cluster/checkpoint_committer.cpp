@@ -11,7 +11,7 @@ namespace reprise::cluster {
 namespace {
 
 /// A run that ends sooner, without a checkpoint, never starts etcd.
-constexpr Duration store_start_delay = std::chrono::seconds(1);
+constexpr Duration metadata_store_start_delay = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -33,40 +33,40 @@ void CheckpointCommitter::distribute_checkpoint() {
 }
 
 void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
-  if (is_store_bypassed_) {
+  if (is_metadata_store_bypassed_) {
     // As after the loss of etcd's quorum, the members' promises fence the commit and their disks hold the record.
     if (next_checkpoint_) distribute_checkpoint();
     return;
   }
-  const Duration delay = std::min(store_start_delay, node_.config.checkpoint_interval / 2);
-  const bool is_needed = !state_.store.members.empty() || next_checkpoint_ || state_.sequence > 1 ||
+  const Duration delay = std::min(metadata_store_start_delay, node_.config.checkpoint_interval / 2);
+  const bool is_needed = !state_.metadata_store.members.empty() || next_checkpoint_ || state_.sequence > 1 ||
                          state_.is_stopping || (delay.count() != 0 && node_.get_time() - start_time_ >= delay);
   if (!is_needed) return;
-  StoreDriver::Goal goal{state_.history.run_id,
-                         {state_.epoch, member_.get_start().claim_token},
-                         "",
-                         {state_.spares.rbegin(), state_.spares.rend()},
-                         progress.failed_store_members};
+  MetadataStoreDriver::Goal goal{state_.history.run_id,
+                                 {state_.epoch, member_.get_start().claim_token},
+                                 "",
+                                 {state_.spares.rbegin(), state_.spares.rend()},
+                                 progress.failed_metadata_store_members};
   if (const auto& checkpoint = next_checkpoint_ ? next_checkpoint_ : state_.checkpoint)
     goal.record = encode(*checkpoint);
   // Spares host etcd first, beginning with the last to get a rank, and then the leaves of the tree.
   goal.hosts.insert(goal.hosts.end(), member_.get_active_nodes().rbegin(), member_.get_active_nodes().rend());
   for (const auto& [id, child] : member_.get_children()) {
     if (!child.is_spare) continue;
-    std::ranges::copy(child.subtree.progress.failed_store_members, std::back_inserter(goal.failed_members));
+    std::ranges::copy(child.subtree.progress.failed_metadata_store_members, std::back_inserter(goal.failed_members));
   }
-  node_.store_driver.set_goal(goal, state_.store);
+  node_.metadata_store_driver.set_goal(goal, state_.metadata_store);
 
-  const StoreDriver::Result result = node_.store_driver.get_result();
-  if (store_error_.empty() && !result.error.empty()) node_.log("waiting for etcd: " + result.error);
-  store_error_ = result.error;
+  const MetadataStoreDriver::Result result = node_.metadata_store_driver.get_result();
+  if (metadata_store_error_.empty() && !result.error.empty()) node_.log("waiting for etcd: " + result.error);
+  metadata_store_error_ = result.error;
   if (fatal_error_.empty() && (result.is_unusable || (result.is_overdue && state_.is_stopping))) {
-    const std::string& member_error = node_.get_store_member_error();
+    const std::string& member_error = node_.get_metadata_store_member_error();
     fatal_error_ = "cannot use etcd: " + (member_error.empty() ? result.error : member_error);
   }
-  if (result.config.version != state_.store.version) {
+  if (result.config.version != state_.metadata_store.version) {
     EpochState state = state_;
-    state.store = result.config;
+    state.metadata_store = result.config;
     member_.apply_state(std::move(state));
   }
   if (!result.contents) return;

@@ -9,7 +9,7 @@ namespace reprise::cluster {
 class CheckpointCommitter {
  public:
   CheckpointCommitter(Node& node, EpochMember& member) : node_(node), member_(member), start_time_(node.get_time()) {}
-  ~CheckpointCommitter() { node_.store_driver.clear_goal(); }
+  ~CheckpointCommitter() { node_.metadata_store_driver.clear_goal(); }
 
   void request_commit(std::string record) { requested_record_ = std::move(record); }
   /// The stream position of the record that waits for begin_commit().
@@ -17,7 +17,7 @@ class CheckpointCommitter {
   /// Call once standard output is printed up to `output`, the mark of the requested record.
   void begin_commit(const OutputPosition& output);
   /// The program has finished, so the run's own etcd is about to be deleted. Commits no longer wait for it.
-  void bypass_own_store() { is_store_bypassed_ = !node_.config.is_store_external; }
+  void bypass_own_store() { is_metadata_store_bypassed_ = !node_.config.is_metadata_store_external; }
 
   // `progress` is that of all active nodes.
 
@@ -35,10 +35,10 @@ class CheckpointCommitter {
   EpochMember& member_;
   const EpochState& state_ = member_.get_state();
   Duration start_time_;
-  bool is_store_bypassed_ = false;
+  bool is_metadata_store_bypassed_ = false;
   std::string requested_record_;
   std::optional<Checkpoint> next_checkpoint_;  ///< Being committed to the metadata store.
-  std::string store_error_;
+  std::string metadata_store_error_;
   std::string fatal_error_;
 };
 

@@ -24,8 +24,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineHashes, first_index, hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreMember, node, incarnation, name, is_founder, is_voter)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoreConfig, epoch, version, members)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreMember, node, incarnation, name, is_founder, is_voter)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time, mismatch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries)
@@ -33,23 +33,24 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_prog
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, is_in_progress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, store,
-                                   is_store_member_running, failure, silent_neighbours, shared_options, run_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, metadata_store,
+                                   is_metadata_store_member_running, failure, silent_neighbours, shared_options,
+                                   run_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
                                    removed_nodes, shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_count, printed_line_count, task_position,
-                                   store, failure)
+                                   metadata_store, failure)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, store, spares,
-                                   is_stopping, join_count, lagging_spares, follower_sequence)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, metadata_store,
+                                   spares, is_stopping, join_count, lagging_spares, follower_sequence)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
                                    task_position, heartbeat_delay, run_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
                                    has_runtime, has_exit_without_runtime, has_stopped, terminating_count,
-                                   failed_store_members, storage_status, storage_progress, is_all_standing_by,
+                                   failed_metadata_store_members, storage_status, storage_progress, is_all_standing_by,
                                    standby_state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress, report, heartbeat_delay,
                                    checkpoint_cost)
@@ -63,17 +64,17 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogMessage, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, report)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
-                                   spares, store_nodes)
+                                   spares, metadata_store_nodes)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_active_count, secret, directory,
                                    shared_directory, output_location, extra_directories, is_local, has_launcher,
-                                   is_resume, is_restart, is_store_external, options, is_shared_memory_enabled,
+                                   is_resume, is_restart, is_metadata_store_external, options, is_shared_memory_enabled,
                                    checkpoint_interval, failure_timeout, startup_timeout, is_changed_program_accepted,
                                    is_math_portable, has_fma, resume_name, kept_checkpoint_count,
                                    is_checkpoint_interval_adaptive, is_failure_timeout_adaptive, standby_mode,
                                    core_percent, task_thread_count, should_wait_for_debugger)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, store_endpoints, store_tls)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, metadata_store_endpoints, metadata_store_tls)
 
 template <class T>
 std::string encode(const T& value) {

@@ -25,7 +25,7 @@ Election::Election(Node& node, Probe probe, std::set<NodeId> expected_nodes, Dur
   handle_tick();
 }
 
-Election::~Election() { node_.store_driver.clear_goal(); }
+Election::~Election() { node_.metadata_store_driver.clear_goal(); }
 
 bool Election::is_viable() const {
   return node_.get_time() - start_time_ < node_.config.failure_timeout || !is_probing() ||
@@ -137,32 +137,32 @@ void Election::start_claim() {
   proposal_.claim_token = fmt::format("{:016x}", node_.generate_random_number());
   proposal_.run_id = best.state.history.run_id.empty() ? proposal_.claim_token : best.state.history.run_id;
   proposal_.epoch = node_.highest_claimed_epoch + 1;
-  StoreConfig& store = proposal_.store;
+  MetadataStoreConfig& metadata_store = proposal_.metadata_store;
   for (const auto& [peer, response] : responses_) {
     proposal_.epoch = std::max(proposal_.epoch, response.state.promised_epoch + 1);
-    if (is_newer_store(response.store, store)) store = response.store;
+    if (is_newer_metadata_store(response.metadata_store, metadata_store)) metadata_store = response.metadata_store;
   }
-  StoreConfig reachable_store;
-  for (const StoreMember& member : store.members) {
+  MetadataStoreConfig reachable_metadata_store;
+  for (const MetadataStoreMember& member : metadata_store.members) {
     const auto host = responses_.find(member.node);
-    if (member.is_voter && host != responses_.end() && host->second.is_store_member_running) {
-      reachable_store.members.push_back(member);
+    if (member.is_voter && host != responses_.end() && host->second.is_metadata_store_member_running) {
+      reachable_metadata_store.members.push_back(member);
     }
   }
-  const auto voter_count = std::ranges::count(store.members, true, &StoreMember::is_voter);
-  if (!node_.config.is_store_external && 2 * std::ssize(reachable_store.members) <= voter_count) {
-    store.members.clear();
+  const auto voter_count = std::ranges::count(metadata_store.members, true, &MetadataStoreMember::is_voter);
+  if (!node_.config.is_metadata_store_external && 2 * std::ssize(reachable_metadata_store.members) <= voter_count) {
+    metadata_store.members.clear();
     start_prepare();
     return;
   }
-  node_.store_driver.set_goal({proposal_.run_id, {proposal_.epoch, proposal_.claim_token}, "", {}, {}},
-                              reachable_store);
+  node_.metadata_store_driver.set_goal({proposal_.run_id, {proposal_.epoch, proposal_.claim_token}, "", {}, {}},
+                                       reachable_metadata_store);
   stage_ = Stage::claiming;
   progress_time_ = node_.get_time();
 }
 
 std::optional<Outcome> Election::check_claim() {
-  const StoreDriver::Result result = node_.store_driver.get_result();
+  const MetadataStoreDriver::Result result = node_.metadata_store_driver.get_result();
   if (result.contents && result.contents->claim.token == proposal_.claim_token) {
     if (!result.contents->record.empty()) proposal_.stored_checkpoint = decode<Checkpoint>(result.contents->record);
     start_prepare();
@@ -170,21 +170,22 @@ std::optional<Outcome> Election::check_claim() {
     // Another candidate holds this epoch. If it has failed, the next attempt must claim a higher one.
     node_.highest_claimed_epoch = result.contents->claim.epoch;
     stage_ = Stage::lost;
-  } else if (node_.config.is_store_external && !result.error.empty()) {
+  } else if (node_.config.is_metadata_store_external && !result.error.empty()) {
     const bool has_started = std::ranges::any_of(responses_, [](const auto& entry) { return entry.second.is_current; });
     if (result.is_overdue && !has_started) return Outcome{0, 1, false, "cannot use etcd: " + result.error, {}, {}};
     if (node_.get_time() - progress_time_ < node_.config.failure_timeout) return std::nullopt;
     node_.log("waiting for etcd: " + result.error);
     stage_ = Stage::lost;
-  } else if (!node_.config.is_store_external && node_.get_time() - progress_time_ > node_.config.failure_timeout / 2) {
-    proposal_.store.members.clear();  // The coordinator founds a new cluster.
+  } else if (!node_.config.is_metadata_store_external &&
+             node_.get_time() - progress_time_ > node_.config.failure_timeout / 2) {
+    proposal_.metadata_store.members.clear();  // The coordinator founds a new cluster.
     start_prepare();
   }
   return std::nullopt;
 }
 
 void Election::start_prepare() {
-  node_.store_driver.clear_goal();
+  node_.metadata_store_driver.clear_goal();
   const std::vector<NodeId> nodes = get_present_nodes();
   awaited_promises_.insert(nodes.begin(), nodes.end());
   responses_.clear();

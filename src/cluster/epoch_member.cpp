@@ -24,7 +24,7 @@ void merge_subtree(SubtreeState& total, const SubtreeState& part) {
   progress.has_exit_without_runtime |= other.has_exit_without_runtime;
   progress.has_stopped |= other.has_stopped;
   progress.terminating_count += other.terminating_count;
-  std::ranges::copy(other.failed_store_members, std::back_inserter(progress.failed_store_members));
+  std::ranges::copy(other.failed_metadata_store_members, std::back_inserter(progress.failed_metadata_store_members));
   if (progress.storage_status.empty()) progress.storage_status = other.storage_status;
   if (progress.storage_progress.empty()) progress.storage_progress = other.storage_progress;
   progress.is_all_standing_by &= other.is_all_standing_by;
@@ -70,7 +70,7 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   }
   update_storage_membership();
   save_state();
-  node.apply_store_config(state_.store);
+  node.apply_metadata_store_config(state_.metadata_store);
   if (state_.is_acknowledged && state_.checkpoint) update_standbys(state_.checkpoint->get_record());
   if (!rank) {
     probe_former_neighbours();
@@ -139,7 +139,7 @@ void EpochMember::apply_state(EpochState state) {
   node_.state.history = state_.history;
   if (state_.spares != previous.spares) update_storage_membership();
   if (state_.sequence != previous.sequence) save_state();
-  node_.apply_store_config(state_.store);
+  node_.apply_metadata_store_config(state_.metadata_store);
   const bool is_new = state_.sequence != previous.sequence || !previous.is_acknowledged;
   if (state_.is_acknowledged && is_new && state_.checkpoint) {
     const CommitRecord record = state_.checkpoint->get_record();
@@ -149,7 +149,7 @@ void EpochMember::apply_state(EpochState state) {
   }
   // The status must not lag behind an acknowledgement that the program has seen.
   const bool has_new_status =
-      is_new || state_.spares != previous.spares || state_.store.version != previous.store.version;
+      is_new || state_.spares != previous.spares || state_.metadata_store.version != previous.metadata_store.version;
   if (rank_ == 0 || (!node_.config.has_launcher && state_.is_acknowledged && has_new_status))
     node_.host.emit_event(create_status());
   if (program_) program_->send_command({acknowledged_position_, state_.is_stopping});
@@ -311,7 +311,8 @@ SubtreeState EpochMember::aggregate_subtree() const {
   total.progress.saved_sequence = saved_sequence_;
   total.progress.join_count = state_.join_count;
   total.progress.terminating_count = node_.host.is_termination_requested() ? 1 : 0;
-  if (const auto name = node_.get_failed_store_member()) total.progress.failed_store_members = {*name};
+  if (const auto name = node_.get_failed_metadata_store_member())
+    total.progress.failed_metadata_store_members = {*name};
   if (program_) {
     program_->fill_progress(total.progress);
     total.report = program_->get_run_report();
@@ -369,8 +370,8 @@ RunStatus EpochMember::create_status() const {
   status.pids.resize(status.active_nodes.size());
   for (const auto& [rank, pid] : process_ids_.pids_by_rank) status.pids.at(rank) = pid;
   status.spares = get_node_ids(state_.spares);
-  for (const StoreMember& member : state_.store.members) {
-    if (member.is_voter) status.store_nodes.push_back(member.node);
+  for (const MetadataStoreMember& member : state_.metadata_store.members) {
+    if (member.is_voter) status.metadata_store_nodes.push_back(member.node);
   }
   return status;
 }

@@ -189,7 +189,7 @@ std::optional<std::string> add_recovery(const AgentConfig& config, const EpochPr
     recovery.detection_time = failure->detection_time;
   }
   // The site's etcd does not depend on the nodes' disks.
-  const bool is_record_certain = config.is_store_external && proposal.stored_checkpoint;
+  const bool is_record_certain = config.is_metadata_store_external && proposal.stored_checkpoint;
   if (quorum.rollback_warning && !is_record_certain) recovery.cause += "; " + *quorum.rollback_warning;
   if (history.recoveries.size() >= max_recovery_count)
     history.recoveries.erase(history.recoveries.begin(), history.recoveries.end() - (max_recovery_count - 1));
@@ -255,7 +255,8 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
   if (!is_first_start && wait_time >= config.failure_timeout && tolerates_damage(2)) return true;
   if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
   // The site's etcd holds the newest record, under the run id of any earlier one.
-  return tolerates_damage(1) || (config.is_store_external && find_latest_state(config, responses).state.checkpoint);
+  return tolerates_damage(1) ||
+         (config.is_metadata_store_external && find_latest_state(config, responses).state.checkpoint);
 }
 
 const ProbeResponse& find_latest_state(const AgentConfig& config, const ProbeResponses& responses) {
@@ -271,7 +272,7 @@ StateSummary summarize_response(const ProbeResponse& response) {
   const NodeState& state = response.state;
   return {state.checkpoint,         state.history.acknowledged_task_count,
           state.printed_line_count, state.task_position,
-          response.store,           response.failure};
+          response.metadata_store,  response.failure};
 }
 
 void merge_summaries(StateSummary& total, const StateSummary& part) {
@@ -279,7 +280,7 @@ void merge_summaries(StateSummary& total, const StateSummary& part) {
   total.acknowledged_task_count = std::max(total.acknowledged_task_count, part.acknowledged_task_count);
   total.printed_line_count = std::max(total.printed_line_count, part.printed_line_count);
   total.task_position = std::max(total.task_position, part.task_position);
-  if (is_newer_store(part.store, total.store)) total.store = part.store;
+  if (is_newer_metadata_store(part.metadata_store, total.metadata_store)) total.metadata_store = part.metadata_store;
   if (part.failure && (!total.failure || part.failure->kind > total.failure->kind)) total.failure = part.failure;
 }
 
@@ -289,7 +290,7 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
   start.printed_line_count = quorum.summary.printed_line_count;
   EpochState& state = start.state;
   state.epoch = proposal.epoch;
-  state.store = proposal.store;
+  state.metadata_store = proposal.metadata_store;
   state.checkpoint = proposal.stored_checkpoint;
   keep_newer(state.checkpoint, quorum.summary.checkpoint);
   RunHistory& history = state.history = quorum.history;

@@ -24,7 +24,7 @@ struct EpochProposal {
   std::uint64_t epoch = 0;
   std::string claim_token;
   std::string run_id;
-  StoreConfig store;
+  MetadataStoreConfig metadata_store;
   std::optional<Checkpoint> stored_checkpoint;  ///< From the metadata store.
   Duration election_time{0};
 };

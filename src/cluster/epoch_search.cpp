@@ -71,8 +71,8 @@ ProbeResponse EpochSearch::create_response() const {
           config_.is_resume,
           node_.is_restart,
           node_.state,
-          node_.get_store_config(),
-          node_.is_store_member_running(),
+          node_.get_metadata_store_config(),
+          node_.is_metadata_store_member_running(),
           failure_,
           silent_neighbours_,
           list_shared_options(config_),
@@ -151,7 +151,7 @@ void EpochSearch::handle_probe(NodeId peer, const Probe& probe) {
   }
   if (probe.is_viable || config_.id >= independent_candidate_count) postpone_election(config_.failure_timeout);
   if (peer != config_.id) probe_expiry_time_ = node_.get_time() + config_.failure_timeout * 3 / 4;
-  node_.check_store_member();
+  node_.check_metadata_store_member();
   if (node_.state_file.get_error().empty()) node_.peers.send(peer, create_response());
 }
 

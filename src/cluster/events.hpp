@@ -29,7 +29,7 @@ struct RunStatus {
   std::vector<NodeId> active_nodes;  ///< By rank.
   std::vector<int> pids;             ///< By rank; 0 if unknown.
   std::vector<NodeId> spares;
-  std::vector<NodeId> store_nodes;  ///< The hosts of etcd's voting members.
+  std::vector<NodeId> metadata_store_nodes;  ///< The hosts of etcd's voting members.
 };
 
 using Event = std::variant<OutputLines, ErrorText, LogMessage, Progress, RunStatus, Diagnostics, Outcome>;

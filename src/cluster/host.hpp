@@ -41,9 +41,9 @@ class Program {
 };
 
 /// A member of the metadata store. The destructor kills it and deletes its data.
-class StoreProcess {
+class MetadataStoreProcess {
  public:
-  virtual ~StoreProcess() = default;
+  virtual ~MetadataStoreProcess() = default;
   /// False once it has exited or while it is suspended.
   virtual bool is_running() = 0;
   /// What it has reported before it exited by itself. Empty otherwise.
@@ -51,18 +51,18 @@ class StoreProcess {
 };
 
 /// A request to the metadata store has failed or timed out. It may still take effect.
-class StoreError : public std::runtime_error {
+class MetadataStoreError : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;
 };
 
 /// The store has refused a request, and will do so until someone changes its configuration.
-class StoreRefusal : public StoreError {
+class MetadataStoreRefusal : public MetadataStoreError {
  public:
-  using StoreError::StoreError;
+  using MetadataStoreError::MetadataStoreError;
 };
 
-/// A linearizable store of one epoch claim and one commit record. Calls block briefly, and throw StoreError.
+/// A linearizable store of one epoch claim and one commit record. Calls block briefly, and throw MetadataStoreError.
 class MetadataStore {
  public:
   struct Claim {
@@ -104,10 +104,11 @@ class Host {
   virtual void set_wake_function(std::function<void()> wake) = 0;
   virtual std::unique_ptr<Program> start_program(const ProgramConfig& config) = 0;
   /// Starts `member` with no data. A founder forms a new cluster; any other member joins the rest of `members`.
-  virtual std::unique_ptr<StoreProcess> start_store_member(const StoreMember& member,
-                                                           const std::vector<StoreMember>& members) = 0;
+  virtual std::unique_ptr<MetadataStoreProcess> start_metadata_store_member(
+      const MetadataStoreMember& member, const std::vector<MetadataStoreMember>& members) = 0;
   /// Called on a background thread. The result sends requests to the members on `nodes`, or to the site's endpoints.
-  virtual std::unique_ptr<MetadataStore> connect_store(const std::string& run_id, const std::vector<NodeId>& nodes) = 0;
+  virtual std::unique_ptr<MetadataStore> connect_metadata_store(const std::string& run_id,
+                                                                const std::vector<NodeId>& nodes) = 0;
   virtual void emit_event(Event event) = 0;
   /// Emitted events that would be lost if the agent were killed now.
   virtual std::size_t get_pending_event_count() = 0;

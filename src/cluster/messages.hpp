@@ -88,23 +88,23 @@ struct NodeState {
 };
 
 /// One etcd process. It never restarts: a replacement has a new name and an empty directory.
-struct StoreMember {
+struct MetadataStoreMember {
   NodeId node = 0;
   std::uint64_t incarnation = 0;
   std::string name;
   bool is_founder = false;
   bool is_voter = false;
-  bool operator==(const StoreMember&) const = default;
+  bool operator==(const MetadataStoreMember&) const = default;
 };
 
-struct StoreConfig {
+struct MetadataStoreConfig {
   std::uint64_t epoch = 0;    ///< The epoch of the last change.
   std::uint64_t version = 0;  ///< Counts the changes.
-  std::vector<StoreMember> members;
+  std::vector<MetadataStoreMember> members;
 };
 
-inline bool is_newer_store(const StoreConfig& store, const StoreConfig& other) {
-  return std::pair(store.epoch, store.version) > std::pair(other.epoch, other.version);
+inline bool is_newer_metadata_store(const MetadataStoreConfig& metadata_store, const MetadataStoreConfig& other) {
+  return std::pair(metadata_store.epoch, metadata_store.version) > std::pair(other.epoch, other.version);
 }
 
 struct Member {
@@ -175,8 +175,8 @@ struct ProbeResponse {
   bool is_resume = false;
   bool is_restart = false;
   NodeState state;
-  StoreConfig store;
-  bool is_store_member_running = false;
+  MetadataStoreConfig metadata_store;
+  bool is_metadata_store_member_running = false;
   std::optional<Failure> failure;         ///< What ended `state.last_epoch`.
   std::vector<NodeId> silent_neighbours;  ///< Those in the tree whose heartbeats were overdue at that time.
   std::map<std::string, std::uint64_t> shared_options{};  ///< From list_shared_options().
@@ -212,7 +212,7 @@ struct StateSummary {
   std::uint64_t acknowledged_task_count = 0;
   std::uint64_t printed_line_count = 0;
   std::uint64_t task_position = 0;
-  StoreConfig store;
+  MetadataStoreConfig metadata_store;
   std::optional<Failure> failure;  ///< The most specific account.
 };
 struct SubtreePromise {
@@ -234,7 +234,7 @@ struct EpochState {
   std::optional<Checkpoint> checkpoint;
   bool is_acknowledged = false;
   RunHistory history;
-  StoreConfig store;
+  MetadataStoreConfig metadata_store;
   std::vector<Member> spares;
   bool is_stopping = false;
   std::uint64_t join_count = 0;  ///< Requests to join. A member that reports this value was in the epoch after them.
@@ -274,7 +274,7 @@ struct SubtreeProgress {
   bool is_all_standing_by = false;
   StandbyState standby_state = StandbyState::starting;  ///< Of a spare.
   std::uint32_t terminating_count = 0;                  ///< Agents that have received SIGTERM.
-  std::vector<std::string> failed_store_members;
+  std::vector<std::string> failed_metadata_store_members;
   std::string storage_status;
   std::string storage_progress;
   bool operator==(const SubtreeProgress&) const = default;

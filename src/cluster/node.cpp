@@ -44,7 +44,7 @@ Node::Node(Platform& platform, const AgentConfig& config, Host& host)
       state(load_state(platform.get_disk(), config)),
       peers(platform, config, credentials),
       state_file(platform, config, [this] { peers.wake(); }),
-      store_driver(platform, config, host, [this] { peers.wake(); }),
+      metadata_store_driver(platform, config, host, [this] { peers.wake(); }),
       storage_server(start_storage_server(platform, config, credentials)) {
   host.set_wake_function([this] { peers.wake(); });
 }
@@ -66,27 +66,27 @@ void Node::confirm_printed_lines() {
     state.printed_line_count = printed_lines.get_line_count();
 }
 
-void Node::apply_store_config(const StoreConfig& new_store) {
-  store_ = new_store;
-  const auto member = std::ranges::find(store_.members, config.id, &StoreMember::node);
-  if (member != store_.members.end() && member->name == store_member_name_) return;
-  store_process_.reset();
+void Node::apply_metadata_store_config(const MetadataStoreConfig& new_metadata_store) {
+  metadata_store_ = new_metadata_store;
+  const auto member = std::ranges::find(metadata_store_.members, config.id, &MetadataStoreMember::node);
+  if (member != metadata_store_.members.end() && member->name == metadata_store_member_name_) return;
+  metadata_store_process_.reset();
   // A member that has voted is never started again: an empty or old log could make it forget its votes.
-  if (member == store_.members.end() || member->incarnation != incarnation) return;
-  store_member_name_ = member->name;
-  if (member->is_voter && !(member->is_founder && store_.members.size() == 1)) return;
-  store_process_ = host.start_store_member(*member, store_.members);
+  if (member == metadata_store_.members.end() || member->incarnation != incarnation) return;
+  metadata_store_member_name_ = member->name;
+  if (member->is_voter && !(member->is_founder && metadata_store_.members.size() == 1)) return;
+  metadata_store_process_ = host.start_metadata_store_member(*member, metadata_store_.members);
 }
 
-void Node::check_store_member() {
-  if (!store_process_ || store_process_->is_running()) return;
-  store_member_error_ = store_process_->read_exit_error();
-  store_process_.reset();
+void Node::check_metadata_store_member() {
+  if (!metadata_store_process_ || metadata_store_process_->is_running()) return;
+  metadata_store_member_error_ = metadata_store_process_->read_exit_error();
+  metadata_store_process_.reset();
 }
 
-std::optional<std::string> Node::get_failed_store_member() const {
-  const auto member = std::ranges::find(store_.members, config.id, &StoreMember::node);
-  if (member == store_.members.end() || store_process_) return std::nullopt;
+std::optional<std::string> Node::get_failed_metadata_store_member() const {
+  const auto member = std::ranges::find(metadata_store_.members, config.id, &MetadataStoreMember::node);
+  if (member == metadata_store_.members.end() || metadata_store_process_) return std::nullopt;
   return member->name;
 }
 

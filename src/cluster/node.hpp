@@ -6,10 +6,10 @@
 #include "cluster/checkpoint_schedule.hpp"
 #include "cluster/failure_timeout.hpp"
 #include "cluster/host.hpp"
+#include "cluster/metadata_store_driver.hpp"
 #include "cluster/peers.hpp"
 #include "cluster/standby_pool.hpp"
 #include "cluster/state_file.hpp"
-#include "cluster/store_driver.hpp"
 
 namespace reprise::cluster {
 
@@ -38,15 +38,15 @@ class Node {
   void confirm_printed_lines();
 
   /// Starts or stops this node's member of the metadata store.
-  void apply_store_config(const StoreConfig& new_store);
+  void apply_metadata_store_config(const MetadataStoreConfig& new_metadata_store);
   /// Call once in each heartbeat interval.
-  void check_store_member();
-  [[nodiscard]] const StoreConfig& get_store_config() const { return store_; }
-  [[nodiscard]] bool is_store_member_running() const { return store_process_ != nullptr; }
+  void check_metadata_store_member();
+  [[nodiscard]] const MetadataStoreConfig& get_metadata_store_config() const { return metadata_store_; }
+  [[nodiscard]] bool is_metadata_store_member_running() const { return metadata_store_process_ != nullptr; }
   /// Why the last member on this node exited by itself. Empty if it did not.
-  [[nodiscard]] const std::string& get_store_member_error() const { return store_member_error_; }
+  [[nodiscard]] const std::string& get_metadata_store_member_error() const { return metadata_store_member_error_; }
   /// The name of the member that this node should run but does not.
-  [[nodiscard]] std::optional<std::string> get_failed_store_member() const;
+  [[nodiscard]] std::optional<std::string> get_failed_metadata_store_member() const;
 
   Platform& platform;
   const AgentConfig& config;
@@ -63,7 +63,7 @@ class Node {
   std::set<NodeId> former_neighbours;
   Peers peers;
   StateFile state_file;
-  StoreDriver store_driver;
+  MetadataStoreDriver metadata_store_driver;
   std::unique_ptr<StorageServer> storage_server;
   FailureTimeout timeout{config};
   CheckpointCostMeter checkpoint_cost{config.core_percent};
@@ -73,10 +73,10 @@ class Node {
 
  private:
   std::optional<Duration> run_time_origin_;
-  StoreConfig store_;
-  std::string store_member_name_;
-  std::string store_member_error_;
-  std::unique_ptr<StoreProcess> store_process_;
+  MetadataStoreConfig metadata_store_;
+  std::string metadata_store_member_name_;
+  std::string metadata_store_member_error_;
+  std::unique_ptr<MetadataStoreProcess> metadata_store_process_;
 };
 
 std::vector<NodeId> get_node_ids(const std::vector<Member>& members);

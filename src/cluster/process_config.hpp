@@ -18,8 +18,8 @@ struct TlsFiles {
 struct ProcessConfig {
   AgentConfig agent;
   std::vector<std::string> command;
-  std::vector<std::string> store_endpoints;  ///< URLs of the site's etcd.
-  TlsFiles store_tls;                        ///< For `store_endpoints`.
+  std::vector<std::string> metadata_store_endpoints;  ///< URLs of the site's etcd.
+  TlsFiles metadata_store_tls;                        ///< For `metadata_store_endpoints`.
 };
 
 }  // namespace reprise::cluster

@@ -187,11 +187,11 @@ bool Succession::has_quorum() const { return is_quorum(node_.config, get_node_id
 // Restarted nodes trust the site's etcd in place of a quorum's promises. The agents' own etcd can learn of the epoch
 // later.
 bool Succession::claim_epoch() {
-  if (!node_.config.is_store_external) return true;
+  if (!node_.config.is_metadata_store_external) return true;
   claim_tick_count_ = std::max(claim_tick_count_, 1U);
   const MetadataStore::Claim claim{proposal_.epoch, proposal_.claim_token};
-  node_.store_driver.set_goal({proposal_.run_id, claim, "", {}, {}}, {});
-  const auto contents = node_.store_driver.get_result().contents;
+  node_.metadata_store_driver.set_goal({proposal_.run_id, claim, "", {}, {}}, {});
+  const auto contents = node_.metadata_store_driver.get_result().contents;
   if (!contents) return false;
   total_.is_refused = is_finished_ = contents->claim != claim;
   if (!contents->record.empty()) proposal_.stored_checkpoint = decode<Checkpoint>(contents->record);
@@ -210,7 +210,7 @@ EpochPlan Succession::create_plan() const {
     }
   }
   EpochProposal proposal = proposal_;
-  proposal.store = total_.summary.store;
+  proposal.metadata_store = total_.summary.metadata_store;
   EpochPlan plan = plan_epoch_state(node_.config, proposal, quorum);
   auto* start = std::get_if<EpochStart>(&plan);
   if (start == nullptr) return plan;

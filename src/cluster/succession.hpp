@@ -29,7 +29,7 @@ class Succession {
  public:
   /// Forwards `request` to this agent's children. The caller makes the promise.
   Succession(Node& node, SuccessionRequest request, const SilentTickCounts& former_neighbours);
-  ~Succession() { node_.store_driver.clear_goal(); }
+  ~Succession() { node_.metadata_store_driver.clear_goal(); }
   Succession(const Succession&) = delete;
   Succession& operator=(const Succession&) = delete;
 

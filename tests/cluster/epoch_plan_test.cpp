@@ -89,7 +89,7 @@ TEST(EpochPlan, ByDefaultRestartedNodesWaitForAQuorumThatSurvivesADamagedDisk) {
   EXPECT_FALSE(can_form_epoch(config, empty_disks, 29s));
   EXPECT_TRUE(can_form_epoch(config, empty_disks, 30s));
 
-  config.is_store_external = true;
+  config.is_metadata_store_external = true;
   EXPECT_TRUE(can_form_epoch(config, bare_quorum, 30s));
 }
 

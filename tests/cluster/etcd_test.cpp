@@ -21,15 +21,15 @@ class Etcd : public ::testing::Test {
     config.nodes = {{host, 7400}};
     config.listen_host = host;
     config.directory = directory.get_path();
-    url = get_etcd_url(config, 0, cluster::Service::store_client);
+    url = get_etcd_url(config, 0, cluster::Service::metadata_store_client);
     tls = cluster::write_certificates("the secret", host, directory / "tls");
-    const cluster::StoreMember member{0, 1, "founder", true, true};
+    const cluster::MetadataStoreMember member{0, 1, "founder", true, true};
     process = start_etcd(config, member, {member}, tls);
     store = connect_etcd(config, "run", {url}, tls);
     ASSERT_TRUE(wait_until([&] {
       try {
         return store->claim_epoch({1, "first"}).claim.token == "first";
-      } catch (const cluster::StoreError&) {
+      } catch (const cluster::MetadataStoreError&) {
         return false;
       }
     }));
@@ -41,7 +41,7 @@ class Etcd : public ::testing::Test {
   cluster::AgentConfig config;
   std::string url;
   cluster::TlsFiles tls;
-  std::unique_ptr<cluster::StoreProcess> process;
+  std::unique_ptr<cluster::MetadataStoreProcess> process;
   std::unique_ptr<MetadataStore> store;
 };
 
@@ -75,8 +75,9 @@ TEST_F(Etcd, AHigherEpochFencesTheCommitsOfALowerOne) {
 TEST_F(Etcd, RefusesClientsWithoutTheSecret) {
   cluster::TlsFiles other = cluster::write_certificates("another secret", config.listen_host, directory / "other");
   other.authority = tls.authority;
-  EXPECT_THROW(connect_etcd(config, "run", {url}, other)->claim_epoch({2, "x"}), cluster::StoreError);
-  EXPECT_THROW(connect_etcd(config, "run", {url}, {tls.authority, "", ""})->claim_epoch({2, "x"}), cluster::StoreError);
+  EXPECT_THROW(connect_etcd(config, "run", {url}, other)->claim_epoch({2, "x"}), cluster::MetadataStoreError);
+  EXPECT_THROW(connect_etcd(config, "run", {url}, {tls.authority, "", ""})->claim_epoch({2, "x"}),
+               cluster::MetadataStoreError);
   EXPECT_EQ(store->claim_epoch({1, "first"}).claim.epoch, 1);
 }
 

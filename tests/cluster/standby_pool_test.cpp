@@ -20,9 +20,9 @@ class MockHost : public Host {
  public:
   MOCK_METHOD(void, set_wake_function, (std::function<void()>), (override));
   MOCK_METHOD(std::unique_ptr<Program>, start_program, (const ProgramConfig&), (override));
-  MOCK_METHOD(std::unique_ptr<StoreProcess>, start_store_member, (const StoreMember&, const std::vector<StoreMember>&),
-              (override));
-  MOCK_METHOD(std::unique_ptr<MetadataStore>, connect_store, (const std::string&, const std::vector<NodeId>&),
+  MOCK_METHOD(std::unique_ptr<MetadataStoreProcess>, start_metadata_store_member,
+              (const MetadataStoreMember&, const std::vector<MetadataStoreMember>&), (override));
+  MOCK_METHOD(std::unique_ptr<MetadataStore>, connect_metadata_store, (const std::string&, const std::vector<NodeId>&),
               (override));
   MOCK_METHOD(void, emit_event, (Event), (override));
   MOCK_METHOD(std::size_t, get_pending_event_count, (), (override));

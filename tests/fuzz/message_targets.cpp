@@ -99,7 +99,7 @@ std::vector<std::string> create_agent_messages(std::index_sequence<Indices...> /
   cluster::EpochStart start{"token", {{1, 2}, {3, 4}}, 5, {}};
   start.state.checkpoint = {"record", {6, "partial line"}};
   start.state.history.recoveries.emplace_back();
-  start.state.store.members.emplace_back();
+  start.state.metadata_store.members.emplace_back();
   return {cluster::encode(cluster::Message(std::in_place_index<Indices>))..., cluster::encode(cluster::Message(start)),
           cluster::encode(cluster::Message(cluster::Promise{1, cluster::ProbeResponse{}})),
           decode_base64(cluster::encode_line(cluster::Event(cluster::OutputLines{1, {"line"}}))),

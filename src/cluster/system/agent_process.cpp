@@ -65,8 +65,8 @@ class SystemHost final : public Host {
                                 std::make_unique<ProgramFiles>(config_.agent, config), [this] { wake_agent(); });
   }
 
-  std::unique_ptr<StoreProcess> start_store_member(const StoreMember& member,
-                                                   const std::vector<StoreMember>& members) override {
+  std::unique_ptr<MetadataStoreProcess> start_metadata_store_member(
+      const MetadataStoreMember& member, const std::vector<MetadataStoreMember>& members) override {
     try {
       return start_etcd(config_.agent, member, members, create_tls_files());
     } catch (const std::system_error& error) {
@@ -75,16 +75,18 @@ class SystemHost final : public Host {
     }
   }
 
-  std::unique_ptr<MetadataStore> connect_store(const std::string& run_id, const std::vector<NodeId>& nodes) override {
+  std::unique_ptr<MetadataStore> connect_metadata_store(const std::string& run_id,
+                                                        const std::vector<NodeId>& nodes) override {
     const AgentConfig& agent = config_.agent;
-    if (agent.is_store_external) return connect_etcd(agent, run_id, config_.store_endpoints, config_.store_tls);
+    if (agent.is_metadata_store_external)
+      return connect_etcd(agent, run_id, config_.metadata_store_endpoints, config_.metadata_store_tls);
     std::vector<std::string> urls;
     urls.reserve(nodes.size());
-    for (const NodeId node : nodes) urls.push_back(get_etcd_url(agent, node, Service::store_client));
+    for (const NodeId node : nodes) urls.push_back(get_etcd_url(agent, node, Service::metadata_store_client));
     try {
       return connect_etcd(agent, run_id, urls, create_tls_files());
     } catch (const std::system_error& error) {
-      throw StoreError(error.what());
+      throw MetadataStoreError(error.what());
     }
   }
 

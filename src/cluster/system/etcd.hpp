@@ -15,8 +15,8 @@ std::unique_ptr<MetadataStore> connect_etcd(const AgentConfig& config, const std
                                             const std::vector<std::string>& urls, const TlsFiles& tls);
 
 /// Starts the etcd on PATH, which accepts only clients and peers with a certificate of `tls.authority`.
-std::unique_ptr<StoreProcess> start_etcd(const AgentConfig& config, const StoreMember& member,
-                                         const std::vector<StoreMember>& members, const TlsFiles& tls);
+std::unique_ptr<MetadataStoreProcess> start_etcd(const AgentConfig& config, const MetadataStoreMember& member,
+                                                 const std::vector<MetadataStoreMember>& members, const TlsFiles& tls);
 
 Path get_tls_directory(const Path& node_directory);
 /// Removes the data of a killed member, and the certificates with their private key.

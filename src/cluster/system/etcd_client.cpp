@@ -22,14 +22,15 @@ constexpr std::size_t max_response_bytes = std::size_t{16} << 20;
 std::unique_ptr<httplib::ClientImpl> create_client(const std::string& url, const TlsFiles& tls) {
   static const std::regex pattern(R"((?:(https?)://)?(?:\[([^\]]+)\]|([^:/\[\]]+))(?::(\d{1,5}))?/*)");
   std::smatch match;
-  if (!std::regex_match(url, match, pattern)) throw StoreRefusal(url + " is not http[s]://HOST[:PORT]");
+  if (!std::regex_match(url, match, pattern)) throw MetadataStoreRefusal(url + " is not http[s]://HOST[:PORT]");
   const std::string host = match.str(2) + match.str(3);
   const bool is_secure = match[1] == "https";
   const int port = match[4].matched ? std::stoi(match[4]) : is_secure ? 443 : 80;
   auto client = is_secure ? std::make_unique<httplib::SSLClient>(host, port, tls.certificate, tls.key)
                           : std::make_unique<httplib::ClientImpl>(host, port);
   client->set_hostname_addr_map({{host, get_numeric_host(host)}});
-  if (!client->is_valid()) throw StoreError(fmt::format("cannot use {} with certificate {}", url, tls.certificate));
+  if (!client->is_valid())
+    throw MetadataStoreError(fmt::format("cannot use {} with certificate {}", url, tls.certificate));
   if (!tls.authority.empty()) client->set_ca_cert_path(tls.authority);
   return client;
 }
@@ -110,7 +111,7 @@ class EtcdClient final : public MetadataStore {
     for (const Json& member : response.at("members")) {
       NodeId node = 0;
       const std::string url = member.at("peerURLs").at(0);
-      while (node < config_.nodes.size() && get_etcd_url(config_, node, Service::store_peer) != url) ++node;
+      while (node < config_.nodes.size() && get_etcd_url(config_, node, Service::metadata_store_peer) != url) ++node;
       members.push_back({std::stoull(member.at("ID").get<std::string>()), node, member.value("name", ""),
                          member.value("isLearner", false)});
     }
@@ -119,14 +120,14 @@ class EtcdClient final : public MetadataStore {
 
   void add_learner(NodeId node) override {
     post("cluster/member/add",
-         {{"peerURLs", Json::array({get_etcd_url(config_, node, Service::store_peer)})}, {"isLearner", true}});
+         {{"peerURLs", Json::array({get_etcd_url(config_, node, Service::metadata_store_peer)})}, {"isLearner", true}});
   }
 
   bool promote_member(std::uint64_t id) override {
     try {
       post("cluster/member/promote", {{"ID", std::to_string(id)}});
       return true;
-    } catch (const StoreError& error) {
+    } catch (const MetadataStoreError& error) {
       if (std::string_view(error.what()).find("in sync with leader") == std::string_view::npos) throw;
       return false;
     }
@@ -138,7 +139,7 @@ class EtcdClient final : public MetadataStore {
   /// Logs in first if the site's etcd has a user, which is given as for etcdctl.
   Json post(const std::string& path, const Json& content) {
     const char* user = std::getenv("ETCDCTL_USER");
-    if (config_.is_store_external && user != nullptr && token_.empty()) {
+    if (config_.is_metadata_store_external && user != nullptr && token_.empty()) {
       std::pair<std::string, std::string> login = absl::StrSplit(user, absl::MaxSplits(':', 1));
       if (const char* password = std::getenv("ETCDCTL_PASSWORD")) login = {user, password};
       token_ =
@@ -149,7 +150,7 @@ class EtcdClient final : public MetadataStore {
 
   /// After a failure, the next request goes to the next endpoint, with a new token.
   Json post_with_token(const std::string& path, const Json& content) {
-    if (clients_.empty()) throw StoreError("no etcd member is running");
+    if (clients_.empty()) throw MetadataStoreError("no etcd member is running");
     // etcd 3.4 ends its errors with a chunked trailer, at which httplib 0.11 discards the response.
     int status = 0;
     std::string text;
@@ -173,7 +174,7 @@ class EtcdClient final : public MetadataStore {
     const std::string& url = urls_[endpoint_index_];
     endpoint_index_ = (endpoint_index_ + 1) % clients_.size();
     token_.clear();
-    if (status == 0) throw StoreError(fmt::format("{} does not answer ({})", url, httplib::to_string(error)));
+    if (status == 0) throw MetadataStoreError(fmt::format("{} does not answer ({})", url, httplib::to_string(error)));
     if (body.contains("message") && body["message"].is_string()) {
       text = body["message"];
     } else if (status == 404) {
@@ -181,8 +182,8 @@ class EtcdClient final : public MetadataStore {
     }
     const std::string message =
         fmt::format("{} answers {} with status {}: {}", url, request.path, status, text.substr(0, 300));
-    if (config_.is_store_external && status / 100 == 4 && status != 408) throw StoreRefusal(message);
-    throw StoreError(message);
+    if (config_.is_metadata_store_external && status / 100 == 4 && status != 408) throw MetadataStoreRefusal(message);
+    throw MetadataStoreError(message);
   }
 
   /// The timeout follows the slowest recent responses, since the site's etcd may have a slow disk.

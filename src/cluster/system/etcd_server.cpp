@@ -18,12 +18,12 @@ namespace {
 
 constexpr const char* data_directory_name = "etcd";
 
-std::vector<std::string> create_arguments(const AgentConfig& config, const StoreMember& member,
-                                          const std::vector<StoreMember>& members, const TlsFiles& tls) {
+std::vector<std::string> create_arguments(const AgentConfig& config, const MetadataStoreMember& member,
+                                          const std::vector<MetadataStoreMember>& members, const TlsFiles& tls) {
   std::vector<std::string> cluster;
   cluster.reserve(members.size());
-  for (const StoreMember& other : members) {
-    cluster.push_back(other.name + '=' + get_etcd_url(config, other.node, Service::store_peer));
+  for (const MetadataStoreMember& other : members) {
+    cluster.push_back(other.name + '=' + get_etcd_url(config, other.node, Service::metadata_store_peer));
   }
   // A founder waits for up to one election timeout before it serves. Between machines, each heartbeat costs more.
   const auto heartbeat_ms =
@@ -34,10 +34,10 @@ std::vector<std::string> create_arguments(const AgentConfig& config, const Store
       "--initial-cluster=" + fmt::to_string(fmt::join(cluster, ",")),
       std::string("--initial-cluster-state=") + (member.is_founder ? "new" : "existing"),
       "--initial-cluster-token=" + member.name,
-      "--initial-advertise-peer-urls=" + get_etcd_url(config, config.id, Service::store_peer),
-      "--advertise-client-urls=" + get_etcd_url(config, config.id, Service::store_client),
-      "--listen-peer-urls=https://" + format_address(config.get_listen_address(Service::store_peer)),
-      "--listen-client-urls=https://" + format_address(config.get_listen_address(Service::store_client)),
+      "--initial-advertise-peer-urls=" + get_etcd_url(config, config.id, Service::metadata_store_peer),
+      "--advertise-client-urls=" + get_etcd_url(config, config.id, Service::metadata_store_client),
+      "--listen-peer-urls=https://" + format_address(config.get_listen_address(Service::metadata_store_peer)),
+      "--listen-client-urls=https://" + format_address(config.get_listen_address(Service::metadata_store_client)),
       fmt::format("--heartbeat-interval={}", heartbeat_ms),
       fmt::format("--election-timeout={}", 5 * heartbeat_ms),
       "--logger=zap",
@@ -144,7 +144,7 @@ class ScratchDirectory {
   std::optional<ChildProcess> remover_;
 };
 
-class EtcdProcess final : public StoreProcess {
+class EtcdProcess final : public MetadataStoreProcess {
  public:
   EtcdProcess(const AgentConfig& config, std::vector<std::string> arguments)
       : data_directory_(Path(config.directory) / data_directory_name), log_path_(Path(config.directory) / "etcd.log") {
@@ -199,8 +199,8 @@ void remove_etcd_files(const Path& node_directory) {
   std::filesystem::remove_all(node_directory / data_directory_name, ignored);
 }
 
-std::unique_ptr<StoreProcess> start_etcd(const AgentConfig& config, const StoreMember& member,
-                                         const std::vector<StoreMember>& members, const TlsFiles& tls) {
+std::unique_ptr<MetadataStoreProcess> start_etcd(const AgentConfig& config, const MetadataStoreMember& member,
+                                                 const std::vector<MetadataStoreMember>& members, const TlsFiles& tls) {
   return std::make_unique<EtcdProcess>(config, create_arguments(config, member, members, tls));
 }
 

@@ -35,7 +35,7 @@ bool may_wait_for_destroyed_nodes(const cluster::AgentConfig& config, const Surv
   const bool is_first_start = survivors.with_state.empty() && (!survivors.has_restart || config.is_resume);
   const std::set<NodeId>& voters = is_first_start ? survivors.all : survivors.with_state;
   if (!is_quorum(voters)) return true;
-  if (config.startup_timeout || (config.is_store_external && survivors.has_checkpoint)) return false;
+  if (config.startup_timeout || (config.is_metadata_store_external && survivors.has_checkpoint)) return false;
   return std::ranges::any_of(voters, [&](NodeId voter) {
     std::set<NodeId> others = voters;
     others.erase(voter);

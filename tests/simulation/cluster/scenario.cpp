@@ -34,7 +34,7 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   config.secret = "secret";
   config.directory = node_directory;
   if (random.draw_chance(0.2)) config.shared_directory = shared_directory;
-  config.is_store_external = random.draw_chance(0.15);
+  config.is_metadata_store_external = random.draw_chance(0.15);
   config.has_launcher = random.draw_chance(0.5);
   config.checkpoint_interval = random.draw_duration(300ms, 8s);
   config.options.mean_fragment_length = 4 << random.draw_integer(4);
@@ -78,7 +78,7 @@ class Scenario {
     cluster_.log(fmt::format("{} nodes, {} active nodes, {} launcher, {} checkpoints, {} etcd", config_.nodes.size(),
                              config_.target_active_count, config_.has_launcher ? "with" : "no",
                              config_.shared_directory.empty() ? "replicated" : "shared",
-                             config_.is_store_external ? "external" : "own"));
+                             config_.is_metadata_store_external ? "external" : "own"));
     start_run(false);
     inject_faults();
     for (int attempt = 0; !handle_outcome(); ++attempt) {
@@ -232,7 +232,7 @@ class Scenario {
       wait_for_outcome(random_.draw_duration(1ms, 30s));
       return;
     }
-    auto stage = static_cast<Stage>(random_.draw_integer(static_cast<int>(Stage::store_member_start) + 1));
+    auto stage = static_cast<Stage>(random_.draw_integer(static_cast<int>(Stage::metadata_store_member_start) + 1));
     if (cluster_.get_stage_count(Stage::migration_proposal) != 0 && random_.draw_chance(0.4))
       stage = Stage::migration_proposal;
     cluster_.wait_for_stage(stage, 20s);

@@ -144,10 +144,10 @@ cluster::NodeState read_initial_state(Simulation& simulation, Machine& machine, 
   return cluster::load_state(disk, config);
 }
 
-class StoreMemberProcess final : public cluster::StoreProcess {
+class MetadataStoreMemberProcess final : public cluster::MetadataStoreProcess {
  public:
-  explicit StoreMemberProcess(Process& process) : process_(process) {}
-  ~StoreMemberProcess() override { process_.kill(); }
+  explicit MetadataStoreMemberProcess(Process& process) : process_(process) {}
+  ~MetadataStoreMemberProcess() override { process_.kill(); }
   bool is_running() override { return process_.is_running() && !process_.is_paused(); }
 
  private:
@@ -254,19 +254,20 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
     return program;
   }
 
-  std::unique_ptr<cluster::StoreProcess> start_store_member(const cluster::StoreMember& member,
-                                                            const std::vector<cluster::StoreMember>& members) override {
+  std::unique_ptr<cluster::MetadataStoreProcess> start_metadata_store_member(
+      const cluster::MetadataStoreMember& member, const std::vector<cluster::MetadataStoreMember>& members) override {
     cluster_.log(
         fmt::format("node {} starts etcd {} {}", node_, member.is_founder ? "founder" : "learner", member.name));
-    ++cluster_.stage_counts_[Stage::store_member_start];
-    return std::make_unique<StoreMemberProcess>(
+    ++cluster_.stage_counts_[Stage::metadata_store_member_start];
+    return std::make_unique<MetadataStoreMemberProcess>(
         adopt_child(cluster_.etcd_.start_member(agent_.get_machine(), member, members)));
   }
 
-  std::unique_ptr<cluster::MetadataStore> connect_store(const std::string& run_id,
-                                                        const std::vector<NodeId>& nodes) override {
-    return cluster_.etcd_.connect(agent_.get_machine().get_host(), run_id,
-                                  cluster_.config_.is_store_external ? std::vector{external_store_node} : nodes);
+  std::unique_ptr<cluster::MetadataStore> connect_metadata_store(const std::string& run_id,
+                                                                 const std::vector<NodeId>& nodes) override {
+    return cluster_.etcd_.connect(
+        agent_.get_machine().get_host(), run_id,
+        cluster_.config_.is_metadata_store_external ? std::vector{external_store_node} : nodes);
   }
 
   void emit_event(cluster::Event event) override {
@@ -318,7 +319,7 @@ SimulatedCluster::SimulatedCluster(Simulation& simulation, cluster::AgentConfig 
     ++stage_counts_[Stage::publication];
     checker_.observe_publication(program->second, target);
   });
-  if (config_.is_store_external)
+  if (config_.is_metadata_store_external)
     etcd_.start_member(simulation.add_machine("etcd"), {external_store_node, 0, "site", true, true}, {});
 }
 

@@ -18,7 +18,7 @@ class SimulatedCluster {
     commit_request,
     acknowledgement,
     program_exit,
-    store_member_start,
+    metadata_store_member_start,
     promotion,  ///< Of a standby.
     handover,   ///< An active node stands by.
     migration_proposal,

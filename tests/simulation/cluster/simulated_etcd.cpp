@@ -6,7 +6,7 @@ namespace reprise::simulation {
 namespace {
 
 using namespace std::chrono_literals;
-using cluster::StoreError;
+using cluster::MetadataStoreError;
 
 constexpr Duration request_timeout = 1s;
 constexpr Duration max_request_delay = 10s;
@@ -52,7 +52,7 @@ class SimulatedEtcd::Client final : public cluster::MetadataStore {
       cluster.replicas.push_back({{id, node, "", true}});
       return true;
     });
-    if (!is_added) throw StoreError("the peer URL exists, or there are too many learners");
+    if (!is_added) throw MetadataStoreError("the peer URL exists, or there are too many learners");
   }
 
   bool promote_member(std::uint64_t id) override {
@@ -76,14 +76,14 @@ class SimulatedEtcd::Client final : public cluster::MetadataStore {
       cluster.replicas.erase(replica);
       return true;
     });
-    if (!is_removed) throw StoreError("the member is unknown or is the last voter");
+    if (!is_removed) throw MetadataStoreError("the member is unknown or is the last voter");
   }
 
  private:
   /// `operation` may outlive this call and this object.
   template <typename Result>
   Result call(std::function<Result(Cluster&)> operation) {
-    if (nodes_.empty()) throw StoreError("no endpoint");
+    if (nodes_.empty()) throw MetadataStoreError("no endpoint");
     Scheduler& scheduler = etcd_.simulation_.get_scheduler();
     const auto result = std::make_shared<std::optional<Result>>();
     const auto waiters = std::make_shared<WaitList>();
@@ -101,7 +101,7 @@ class SimulatedEtcd::Client final : public cluster::MetadataStore {
       if (etcd_.is_connected(host_, etcd_.find_process(nodes_[node_index_]))) return **result;
     }
     node_index_ = (node_index_ + 1) % nodes_.size();
-    throw StoreError("the request timed out");
+    throw MetadataStoreError("the request timed out");
   }
 
   SimulatedEtcd& etcd_;
@@ -111,8 +111,8 @@ class SimulatedEtcd::Client final : public cluster::MetadataStore {
   std::size_t node_index_ = 0;
 };
 
-Process& SimulatedEtcd::start_member(Machine& machine, const cluster::StoreMember& member,
-                                     const std::vector<cluster::StoreMember>& members) {
+Process& SimulatedEtcd::start_member(Machine& machine, const cluster::MetadataStoreMember& member,
+                                     const std::vector<cluster::MetadataStoreMember>& members) {
   Process& process = machine.start_process([this, member, members](Process& self) {
     self.get_clock().sleep_for(simulation_.get_scheduler().draw_duration(50ms, 1s));
     if (join_cluster(self, member, members)) self.get_clock().sleep_for(no_timeout);
@@ -121,15 +121,15 @@ Process& SimulatedEtcd::start_member(Machine& machine, const cluster::StoreMembe
   return process;
 }
 
-bool SimulatedEtcd::join_cluster(Process& process, const cluster::StoreMember& member,
-                                 const std::vector<cluster::StoreMember>& members) {
+bool SimulatedEtcd::join_cluster(Process& process, const cluster::MetadataStoreMember& member,
+                                 const std::vector<cluster::MetadataStoreMember>& members) {
   std::shared_ptr<Cluster>& own_cluster = servers_[member.node].cluster;
   if (member.is_founder) {
     own_cluster = std::make_shared<Cluster>();
     own_cluster->replicas.push_back({{++last_member_id_, member.node, member.name, false}, &process});
     return true;
   }
-  for (const cluster::StoreMember& other : members) {
+  for (const cluster::MetadataStoreMember& other : members) {
     Cluster* cluster = find_available_cluster(process.get_machine().get_host(), other.node);
     if (cluster == nullptr) continue;
     for (Replica& replica : cluster->replicas) {

@@ -15,8 +15,8 @@ class SimulatedEtcd {
   explicit SimulatedEtcd(Simulation& simulation) : simulation_(simulation) {}
 
   /// Returns the member's process, which runs until it is killed or removed, or fails to join.
-  Process& start_member(Machine& machine, const cluster::StoreMember& member,
-                        const std::vector<cluster::StoreMember>& members);
+  Process& start_member(Machine& machine, const cluster::MetadataStoreMember& member,
+                        const std::vector<cluster::MetadataStoreMember>& members);
   std::unique_ptr<cluster::MetadataStore> connect(const std::string& client_host, const std::string& run_id,
                                                   const std::vector<NodeId>& nodes);
   /// The newest member on `node`, or null.
@@ -37,8 +37,8 @@ class SimulatedEtcd {
   };
   class Client;
 
-  bool join_cluster(Process& process, const cluster::StoreMember& member,
-                    const std::vector<cluster::StoreMember>& members);
+  bool join_cluster(Process& process, const cluster::MetadataStoreMember& member,
+                    const std::vector<cluster::MetadataStoreMember>& members);
   [[nodiscard]] bool is_connected(const std::string& host, const Process* process) const;
   /// The cluster of the server on `node`, if `host` reaches that server and the server reaches a majority.
   [[nodiscard]] Cluster* find_available_cluster(const std::string& host, NodeId node) const;

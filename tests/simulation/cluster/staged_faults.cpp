@@ -80,7 +80,7 @@ bool inject_rollback_after_partition(Simulation& simulation, Random& random, Sim
   }
   if (is_injected) {
     simulation.run_for(stage_timeout);
-    if (!cluster.get_config().is_store_external && !cluster.get_outcome())
+    if (!cluster.get_config().is_metadata_store_external && !cluster.get_outcome())
       cluster.expect_status({"waiting for nodes", "only record"});
   }
   for (const NodeId node : quorum) cluster.start_agent(node, false);

@@ -1,4 +1,4 @@
-#include "cluster/store_driver.hpp"
+#include "cluster/metadata_store_driver.hpp"
 
 #include <fmt/format.h>
 
@@ -26,27 +26,27 @@ std::size_t get_target_member_count(std::size_t host_count) {
   return host_count < 16 ? 3 : max_member_count;
 }
 
-bool is_healthy(const StoreDriver::Goal& goal, const StoreMember& member) {
+bool is_healthy(const MetadataStoreDriver::Goal& goal, const MetadataStoreMember& member) {
   return std::ranges::count(goal.hosts, Member{member.node, member.incarnation}) != 0 &&
          std::ranges::count(goal.failed_members, member.name) == 0;
 }
 
-bool has_healthy_majority(const StoreDriver::Goal& goal, const StoreConfig& store) {
+bool has_healthy_majority(const MetadataStoreDriver::Goal& goal, const MetadataStoreConfig& metadata_store) {
   int balance = 0;
-  for (const StoreMember& member : store.members) {
+  for (const MetadataStoreMember& member : metadata_store.members) {
     if (member.is_voter) balance += is_healthy(goal, member) ? 1 : -1;
   }
   return balance > 0;
 }
 
-void record_change(const StoreDriver::Goal& goal, StoreConfig& store) {
-  store.epoch = goal.claim.epoch;
-  ++store.version;
+void record_change(const MetadataStoreDriver::Goal& goal, MetadataStoreConfig& metadata_store) {
+  metadata_store.epoch = goal.claim.epoch;
+  ++metadata_store.version;
 }
 
 }  // namespace
 
-StoreDriver::StoreDriver(Platform& platform, const AgentConfig& config, Host& host, std::function<void()> wake)
+MetadataStoreDriver::MetadataStoreDriver(Platform& platform, const AgentConfig& config, Host& host, std::function<void()> wake)
     : platform_(platform),
       config_(config),
       host_(host),
@@ -54,35 +54,35 @@ StoreDriver::StoreDriver(Platform& platform, const AgentConfig& config, Host& ho
       monitor_(platform.create_monitor()),
       outage_timeout_(2 * config.failure_timeout) {}
 
-StoreDriver::~StoreDriver() {
+MetadataStoreDriver::~MetadataStoreDriver() {
   const std::scoped_lock lock(*monitor_);
   is_closing_ = true;
   monitor_->notify_all();
 }
 
-void StoreDriver::set_goal(const Goal& goal, const StoreConfig& store) {
+void MetadataStoreDriver::set_goal(const Goal& goal, const MetadataStoreConfig& metadata_store) {
   if (!thread_) thread_ = platform_.start_thread([this] { run_reconciliation_loop(); });
   const std::scoped_lock lock(*monitor_);
   if (goal_ == goal) return;
-  if (!goal_ || goal_->claim != goal.claim) result_ = {std::nullopt, store, ""};
+  if (!goal_ || goal_->claim != goal.claim) result_ = {std::nullopt, metadata_store, ""};
   goal_ = goal;
   ++goal_version_;
   monitor_->notify_all();
 }
 
-void StoreDriver::clear_goal() {
+void MetadataStoreDriver::clear_goal() {
   const std::scoped_lock lock(*monitor_);
   goal_.reset();
   result_ = {};
   ++goal_version_;
 }
 
-StoreDriver::Result StoreDriver::get_result() {
+MetadataStoreDriver::Result MetadataStoreDriver::get_result() {
   const std::scoped_lock lock(*monitor_);
   return result_;
 }
 
-void StoreDriver::run_reconciliation_loop() {
+void MetadataStoreDriver::run_reconciliation_loop() {
   Clock& clock = platform_.get_clock();
   std::unique_lock lock(*monitor_);
   MetadataStore::Claim previous_claim;
@@ -102,9 +102,9 @@ void StoreDriver::run_reconciliation_loop() {
     bool is_reached = false;
     try {
       is_reached = advance(goal, result);
-    } catch (const StoreError& error) {
+    } catch (const MetadataStoreError& error) {
       last_error_ = error.what();
-      is_refused_ = dynamic_cast<const StoreRefusal*>(&error) != nullptr;
+      is_refused_ = dynamic_cast<const MetadataStoreRefusal*>(&error) != nullptr;
       // A pause of this process is no outage of the store.
       outage_time_ += std::min(clock.get_time() - start_time, min_overdue_time / 2) + retry_interval;
     }
@@ -119,7 +119,7 @@ void StoreDriver::run_reconciliation_loop() {
   }
 }
 
-void StoreDriver::classify_outage(Result& result) const {
+void MetadataStoreDriver::classify_outage(Result& result) const {
   const bool cannot_start = !has_succeeded_ && founder_count_ > max_founder_count;
   const Duration max_time =
       is_refused_ ? config_.failure_timeout : std::max(max_outage_time, 8 * config_.failure_timeout);
@@ -128,8 +128,8 @@ void StoreDriver::classify_outage(Result& result) const {
   result.error = result.is_unusable || outage_time_ > config_.failure_timeout ? last_error_ : "";
 }
 
-bool StoreDriver::advance(const Goal& goal, Result& result) {
-  const bool is_managing = !goal.hosts.empty() && !config_.is_store_external;
+bool MetadataStoreDriver::advance(const Goal& goal, Result& result) {
+  const bool is_managing = !goal.hosts.empty() && !config_.is_metadata_store_external;
   const bool is_timed_out = platform_.get_clock().get_time() - success_time_ > outage_timeout_;
   if (is_managing && (is_timed_out || !has_healthy_majority(goal, result.config))) {
     found_cluster(goal, result, is_timed_out);
@@ -137,12 +137,12 @@ bool StoreDriver::advance(const Goal& goal, Result& result) {
   }
 
   connect(goal, result.config);
-  result.contents = store_->claim_epoch(goal.claim);
+  result.contents = metadata_store_->claim_epoch(goal.claim);
   success_time_ = platform_.get_clock().get_time();
   has_succeeded_ = true;
   const bool is_claimed = result.contents->claim == goal.claim;
   const bool needs_commit = is_claimed && !goal.record.empty() && result.contents->record != goal.record;
-  if (needs_commit && store_->commit_record(*result.contents, goal.record)) result.contents->record = goal.record;
+  if (needs_commit && metadata_store_->commit_record(*result.contents, goal.record)) result.contents->record = goal.record;
   founder_count_ = 0;
   outage_time_ = {};
   if (!is_claimed) return true;
@@ -150,9 +150,9 @@ bool StoreDriver::advance(const Goal& goal, Result& result) {
 }
 
 // A new cluster loses nothing: a quorum of agents holds the promise for this epoch and every acknowledged record.
-void StoreDriver::found_cluster(const Goal& goal, Result& result, bool is_timed_out) {
+void MetadataStoreDriver::found_cluster(const Goal& goal, Result& result, bool is_timed_out) {
   if (is_timed_out) outage_timeout_ = std::min(2 * outage_timeout_, 16 * config_.failure_timeout);
-  for (const StoreMember& member : result.config.members) {
+  for (const MetadataStoreMember& member : result.config.members) {
     if (is_timed_out || !is_healthy(goal, member)) ++failure_counts_[member.node];
   }
   result.config.members.clear();
@@ -166,69 +166,69 @@ void StoreDriver::found_cluster(const Goal& goal, Result& result, bool is_timed_
   success_time_ = platform_.get_clock().get_time();
 }
 
-void StoreDriver::connect(const Goal& goal, const StoreConfig& store) {
+void MetadataStoreDriver::connect(const Goal& goal, const MetadataStoreConfig& metadata_store) {
   std::pair<std::string, std::vector<NodeId>> key(goal.run_id, {});
-  for (const StoreMember& member : store.members) {
+  for (const MetadataStoreMember& member : metadata_store.members) {
     if (member.is_voter && (goal.hosts.empty() || is_healthy(goal, member))) key.second.push_back(member.node);
   }
-  if (!store_ || key != connection_key_) store_ = host_.connect_store(key.first, key.second);
+  if (!metadata_store_ || key != connection_key_) metadata_store_ = host_.connect_metadata_store(key.first, key.second);
   connection_key_ = std::move(key);
 }
 
 /// Makes at most one change. Returns whether the membership is complete.
-bool StoreDriver::repair_membership(const Goal& goal, StoreConfig& store) {
-  const auto listed_members = store_->list_members();
-  const auto is_listed = [&](const StoreMember& member) {
+bool MetadataStoreDriver::repair_membership(const Goal& goal, MetadataStoreConfig& metadata_store) {
+  const auto listed_members = metadata_store_->list_members();
+  const auto is_listed = [&](const MetadataStoreMember& member) {
     return std::ranges::any_of(listed_members, [&](const MetadataStore::MemberInfo& listed) {
       return listed.node == member.node && (listed.name.empty() || listed.name == member.name);
     });
   };
-  if (std::ranges::none_of(store.members, is_listed)) throw StoreError("a member of a previous etcd cluster answered");
-  if (std::erase_if(store.members, std::not_fn(is_listed)) != 0) {
-    record_change(goal, store);
+  if (std::ranges::none_of(metadata_store.members, is_listed)) throw MetadataStoreError("a member of a previous etcd cluster answered");
+  if (std::erase_if(metadata_store.members, std::not_fn(is_listed)) != 0) {
+    record_change(goal, metadata_store);
     return false;
   }
 
   const Duration now = platform_.get_clock().get_time();
   for (const auto& listed : listed_members) {
-    const auto member = std::ranges::find(store.members, listed.node, &StoreMember::node);
-    if (member == store.members.end() || !is_healthy(goal, *member) ||
+    const auto member = std::ranges::find(metadata_store.members, listed.node, &MetadataStoreMember::node);
+    if (member == metadata_store.members.end() || !is_healthy(goal, *member) ||
         (listed.is_learner && now - learner_start_time_ > outage_timeout_)) {
-      store_->remove_member(listed.id);
+      metadata_store_->remove_member(listed.id);
       ++failure_counts_[listed.node];
       return false;
     }
   }
   for (const auto& listed : listed_members) {
-    const auto member = std::ranges::find(store.members, listed.node, &StoreMember::node);
+    const auto member = std::ranges::find(metadata_store.members, listed.node, &MetadataStoreMember::node);
     if (member->is_voter) continue;
-    if (!listed.is_learner || (!listed.name.empty() && store_->promote_member(listed.id))) {
+    if (!listed.is_learner || (!listed.name.empty() && metadata_store_->promote_member(listed.id))) {
       member->is_voter = true;
-      record_change(goal, store);
+      record_change(goal, metadata_store);
     }
     return false;
   }
 
-  if (store.members.size() >= get_target_member_count(goal.hosts.size())) return true;
-  const Member host = choose_host(goal, store);
-  store_->add_learner(host.node);
+  if (metadata_store.members.size() >= get_target_member_count(goal.hosts.size())) return true;
+  const Member host = choose_host(goal, metadata_store);
+  metadata_store_->add_learner(host.node);
   learner_start_time_ = now;
-  add_member(goal, store, host, false);
+  add_member(goal, metadata_store, host, false);
   return false;
 }
 
-Member StoreDriver::choose_host(const Goal& goal, const StoreConfig& store) const {
+Member MetadataStoreDriver::choose_host(const Goal& goal, const MetadataStoreConfig& metadata_store) const {
   return *std::ranges::min_element(goal.hosts, {}, [&](const Member& host) {
     const auto failures = failure_counts_.find(host.node);
-    return std::pair(std::ranges::count(store.members, host.node, &StoreMember::node),
+    return std::pair(std::ranges::count(metadata_store.members, host.node, &MetadataStoreMember::node),
                      failures == failure_counts_.end() ? 0 : failures->second);
   });
 }
 
-void StoreDriver::add_member(const Goal& goal, StoreConfig& store, const Member& host, bool is_founder) {
-  record_change(goal, store);
-  store.members.push_back({host.node, host.incarnation,
-                           fmt::format("node{}-{}-{}", host.node, goal.claim.token, store.version), is_founder,
+void MetadataStoreDriver::add_member(const Goal& goal, MetadataStoreConfig& metadata_store, const Member& host, bool is_founder) {
+  record_change(goal, metadata_store);
+  metadata_store.members.push_back({host.node, host.incarnation,
+                           fmt::format("node{}-{}-{}", host.node, goal.claim.token, metadata_store.version), is_founder,
                            is_founder});
 }
 

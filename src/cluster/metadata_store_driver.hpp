@@ -10,7 +10,7 @@
 namespace reprise::cluster {
 
 /// Runs the blocking requests to the metadata store on a background thread. It keeps working towards the last goal.
-class StoreDriver {
+class MetadataStoreDriver {
  public:
   struct Goal {
     std::string run_id;
@@ -23,18 +23,18 @@ class StoreDriver {
   };
   struct Result {
     std::optional<MetadataStore::Contents> contents;  ///< After the last attempt to claim the epoch.
-    StoreConfig config;
+    MetadataStoreConfig config;
     std::string error;         ///< Set while the store has been unavailable for a failure timeout.
     bool is_overdue = false;   ///< A run that is starting or stopping should not wait for the store any longer.
     bool is_unusable = false;  ///< No run should.
   };
 
   /// `wake` is called whenever the result may have changed.
-  StoreDriver(Platform& platform, const AgentConfig& config, Host& host, std::function<void()> wake);
-  ~StoreDriver();
+  MetadataStoreDriver(Platform& platform, const AgentConfig& config, Host& host, std::function<void()> wake);
+  ~MetadataStoreDriver();
 
-  /// `store` is the membership to start from. It is ignored while `goal.claim` is unchanged.
-  void set_goal(const Goal& goal, const StoreConfig& store);
+  /// `metadata_store` is the membership to start from. It is ignored while `goal.claim` is unchanged.
+  void set_goal(const Goal& goal, const MetadataStoreConfig& metadata_store);
   void clear_goal();
   Result get_result();
 
@@ -44,11 +44,11 @@ class StoreDriver {
   bool advance(const Goal& goal, Result& result);
   void found_cluster(const Goal& goal, Result& result, bool is_timed_out);
   void classify_outage(Result& result) const;
-  bool repair_membership(const Goal& goal, StoreConfig& store);
+  bool repair_membership(const Goal& goal, MetadataStoreConfig& metadata_store);
   /// The first host without a member among those on which members have failed least often.
-  [[nodiscard]] Member choose_host(const Goal& goal, const StoreConfig& store) const;
-  void add_member(const Goal& goal, StoreConfig& store, const Member& host, bool is_founder);
-  void connect(const Goal& goal, const StoreConfig& store);
+  [[nodiscard]] Member choose_host(const Goal& goal, const MetadataStoreConfig& metadata_store) const;
+  void add_member(const Goal& goal, MetadataStoreConfig& metadata_store, const Member& host, bool is_founder);
+  void connect(const Goal& goal, const MetadataStoreConfig& metadata_store);
 
   Platform& platform_;
   const AgentConfig& config_;
@@ -62,7 +62,7 @@ class StoreDriver {
   bool is_closing_ = false;
 
   // Used by the background thread only.
-  std::unique_ptr<MetadataStore> store_;
+  std::unique_ptr<MetadataStore> metadata_store_;
   std::pair<std::string, std::vector<NodeId>> connection_key_;
   Duration success_time_{0};
   Duration learner_start_time_{0};
@@ -73,7 +73,7 @@ class StoreDriver {
   std::size_t founder_count_ = 0;
   Duration outage_time_{0};  ///< Without the time in which there was no goal.
   std::string last_error_;
-  bool is_refused_ = false;  ///< `last_error_` is a StoreRefusal.
+  bool is_refused_ = false;  ///< `last_error_` is a MetadataStoreRefusal.
 
   std::unique_ptr<Thread> thread_;
 };
