@@ -43,7 +43,9 @@ inline double square(double value) { return value * value; }
 /// Calls `body(i)`. The iterations must be independent.
 template <class Body>
 inline void for_each_index(Index begin, Index end, Body body) {
+#ifndef __clang__
 #pragma GCC ivdep
+#endif
   for (Index i = begin; i < end; ++i) body(i);
 }
 

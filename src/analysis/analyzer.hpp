@@ -13,7 +13,7 @@ namespace reprise {
 class Analyzer {
  public:
   Analyzer(const Registry& registry, LocalData& local_data, NodeLayout layout, std::uint32_t worker_count,
-           std::uint32_t window_size, std::size_t strip_bytes = 32 << 10)
+           std::uint32_t window_size, std::size_t strip_bytes)
       : registry_(registry),
         local_data_(local_data),
         layout_(layout),

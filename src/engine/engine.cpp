@@ -34,7 +34,8 @@ ExecutionOptions get_execution_options(Stream& stream) {
           .outputs = context.outputs.get(),
           .checkpoints = context.checkpoints.get(),
           .profiler = stream.diagnostics.get_profiler(),
-          .is_checked = options.is_checked};
+          .is_checked = options.is_checked,
+          .strip_bytes = options.strip_bytes};
 }
 
 }  // namespace
@@ -44,7 +45,7 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
       tracer_(tracer),
       local_data_(stream.registry, stream.tile_map, stream.layout),
       analyzer_(stream.registry, local_data_, stream.layout, stream.context.options.worker_count,
-                get_window_size(stream.context.options)),
+                get_window_size(stream.context.options), stream.context.options.strip_bytes),
       replayer_(analyzer_, local_data_,
                 {.is_enabled = !stream.context.options.is_replay_disabled,
                  // A launch that runs here takes about four times more memory recorded than as words.

@@ -73,8 +73,8 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
       if (options_.profiler != nullptr) [[unlikely]] {
         options_.profiler->record_issue(operation.index, plan, record, operation.position, distances);
       }
-      if (plan.kind == OperationKind::task && record->future_count == 0 && record->result == nullptr && !is_depth_first)
-          [[likely]] {
+      if (plan.kind == OperationKind::task && record->future_count == 0 && record->result == nullptr &&
+          !is_depth_first && !plan.is_chained) [[likely]] {
         scheduler_.enqueue(operation, plan.worker);
       } else {
         gate_operation(operation);
@@ -95,6 +95,7 @@ void OperationIssuer::gate_operation(Operation& operation) {
   const std::uint64_t index = operation.index;
   operation.gate_count = 1;
   if (plan.kind == OperationKind::task) {
+    if (plan.is_chained) scheduler_.get_chains().link_task(operation, scheduler_.get_first_pending());
     if (plan.is_index && plan.task->has_result) {
       FutureState& results = get_state(operation.record->result);
       results.is_ready = false;
@@ -105,7 +106,7 @@ void OperationIssuer::gate_operation(Operation& operation) {
       ++operation.gate_count;
       get_state(future).call_when_ready([this, index] { open_gate(index); });
     }
-    if (operation.gate_count == 1 && !scheduler_.is_depth_first()) {
+    if (operation.gate_count == 1 && !scheduler_.is_depth_first() && !plan.is_chained) {
       scheduler_.enqueue(operation, plan.worker);
       return;
     }
@@ -119,7 +120,10 @@ void OperationIssuer::gate_operation(Operation& operation) {
 void OperationIssuer::open_gate(std::uint64_t index) {
   if (options_.profiler != nullptr) options_.profiler->record_gate(index);
   Operation& operation = scheduler_.get_operation(index);
-  if (--operation.gate_count == 0) scheduler_.activate(operation);
+  if (--operation.gate_count != 0) return;
+  // The checked mode needs whole tiles.
+  if (operation.plan->is_chained && !options_.is_checked) scheduler_.get_chains().open_gate(operation);
+  scheduler_.activate(operation);
 }
 
 }  // namespace reprise

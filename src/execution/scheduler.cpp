@@ -21,6 +21,7 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
     : runner_(runner),
       wake_issuer_(std::move(wake_issuer)),
       serve_network_(std::move(serve_network)),
+      messenger_(messenger),
       transfer_runner_(options, *this, messenger),
       window_size_(options.window_size),
       ring_mask_(2 * window_size_ - 1),
@@ -30,6 +31,7 @@ Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, M
       is_instrumented_(options.is_checked || options.profiler != nullptr),
       profiler_(options.profiler),
       ring_(2 * window_size_),
+      chains_(ring_, options.worker_count, options.strip_bytes),
       messages_(window_size_),
       workers_(options.worker_count),
       issued_count_(options.initial_position),
@@ -161,29 +163,51 @@ inline Operation* Scheduler::take_enqueued(Worker& worker) {
   return nullptr;
 }
 
+inline void Scheduler::run_general_operation(const Operation& operation, Worker& worker, bool is_sampled) {
+  const std::size_t worker_index = worker.scratch.worker_index;
+  if (profiler_ != nullptr) profiler_->record_start(operation.index, worker_index);
+  const Duration start_time = is_sampled ? sampler_->get_time() : Duration();
+  const auto after_strip = [this] {
+    // A peer would wait until the end of the chain for bytes that the transport could not take at once.
+    if (!is_concurrent_ && messenger_.get_backlog_bytes() != 0) messenger_.poll_quickly();
+  };
+  if (!operation.plan->is_chained || !chains_.run_chain(operation, worker_index, after_strip))
+    runner_.run_operation(operation, get_message(operation.index), worker.scratch);
+  if (is_sampled)
+    worker.sample_countdown = sampler_->add_sample(worker_index, *operation.plan, operation.position, start_time);
+  if (profiler_ != nullptr) profiler_->record_end(operation.index);
+}
+
+template <bool IsConcurrent>
+void Scheduler::finish_chain(Operation& task, Worker& worker) {
+  // In a queue, the next task would wait behind other chains although nothing of it is left to run.
+  for (Operation* next = &task; next != nullptr;) {
+    release_successors<IsConcurrent>(*std::exchange(next, nullptr), [&](Operation& successor) {
+      const bool has_run = next == nullptr && successor.plan->is_chained && chains_.has_run(successor);
+      if (has_run) next = &successor;
+      return has_run;
+    });
+    if (next != nullptr) run_general_operation(*next, worker, --worker.sample_countdown == 0 && sampler_);
+  }
+}
+
 template <bool IsConcurrent>
 inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
-  const std::uint64_t index = operation.index;
   const ProgressThread::Lease lease(IsConcurrent && &worker == workers_.data() ? progress_thread_.get() : nullptr);
   const bool is_sampled = operation.plan->kind == OperationKind::task && --worker.sample_countdown == 0 && sampler_;
   if (operation.plan->is_plain && !is_instrumented_ && !is_sampled) [[likely]] {
     OperationRunner::run_plain_task(operation);
   } else {
     worker.scratch.round = operation.get_round();
-    if (profiler_ != nullptr) profiler_->record_start(index, &worker - workers_.data());
-    const Duration start_time = is_sampled ? sampler_->get_time() : Duration();
-    runner_.run_operation(operation, get_message(index), worker.scratch);
-    if (is_sampled) {
-      worker.sample_countdown =
-          sampler_->add_sample(&worker - workers_.data(), *operation.plan, operation.position, start_time);
-    }
-    if (profiler_ != nullptr) profiler_->record_end(index);
+    run_general_operation(operation, worker, is_sampled);
+    if (operation.plan->is_chained) [[unlikely]]
+      return finish_chain<IsConcurrent>(operation, worker);
   }
   release_successors<IsConcurrent>(operation);
 }
 
-template <bool IsConcurrent>
-inline void Scheduler::release_successors(Operation& operation) {
+template <bool IsConcurrent, class Take>
+inline void Scheduler::release_successors(Operation& operation, const Take& take_successor) {
   const std::uint64_t index = operation.index;
   std::uint32_t waiter = 0;
   if constexpr (IsConcurrent) {
@@ -196,8 +220,10 @@ inline void Scheduler::release_successors(Operation& operation) {
   while (waiter != 0) {
     Operation& successor = ring_[waiter - 1];
     waiter = successor.next_waiter;
-    if (check_predecessors<IsConcurrent>(successor)) {
-      push_ready<IsConcurrent>(successor, successor.plan->kind == OperationKind::task && is_depth_first());
+    if (check_predecessors<IsConcurrent>(successor) && !take_successor(successor)) {
+      // A task at which a chain has ended starts a longer one once the other tiles have caught up.
+      const OperationPlan& plan = *successor.plan;
+      push_ready<IsConcurrent>(successor, plan.kind == OperationKind::task && !plan.is_chained && is_depth_first());
     }
   }
 }

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "analysis/recording.hpp"
+#include "execution/chain_runner.hpp"
 #include "execution/operation_runner.hpp"
 #include "execution/progress_thread.hpp"
 #include "execution/spin_policy.hpp"
@@ -63,6 +64,7 @@ class Scheduler {
   std::uint64_t get_oldest_position() {
     return first_pending_ == issued_count_ ? ~std::uint64_t{0} : get_operation(first_pending_).position;
   }
+  ChainRunner& get_chains() { return chains_; }
   /// Where a receive or a fold finds its message.
   std::string& get_message(std::uint64_t index) { return messages_[index & (window_size_ - 1)]; }
 
@@ -200,8 +202,17 @@ class Scheduler {
   std::size_t run_on_issuer(std::size_t limit);
   template <bool IsConcurrent>
   void run_operation(Operation& operation, Worker& worker);
+  /// Runs `operation` in any way but the fastest, without finishing it.
+  void run_general_operation(const Operation& operation, Worker& worker, bool is_sampled);
+  struct TakeNone {
+    bool operator()(const Operation& /*successor*/) const { return false; }
+  };
+  /// Queues each successor that becomes ready, unless `take_successor` returns true for it.
+  template <bool IsConcurrent, class Take = TakeNone>
+  void release_successors(Operation& operation, const Take& take_successor = {});
+  /// Finishes the chained `task`, and the later tasks of its chain.
   template <bool IsConcurrent>
-  void release_successors(Operation& operation);
+  void finish_chain(Operation& task, Worker& worker);
   [[nodiscard]] bool has_ready_transfers() const { return first_ready_transfer_.load() != 0; }
   std::size_t run_ready_transfers();
   void record_failure();
@@ -217,6 +228,7 @@ class Scheduler {
   OperationRunner& runner_;
   std::function<void()> wake_issuer_;
   std::function<void()> serve_network_;
+  Messenger& messenger_;
   TransferRunner transfer_runner_;
   std::uint64_t window_size_;
   std::uint64_t ring_mask_;
@@ -230,6 +242,7 @@ class Scheduler {
   std::optional<TaskSampler> sampler_;
   /// Twice the window, so the slot of a predecessor within the window is never reused while its successor is pending.
   std::vector<Operation> ring_;
+  ChainRunner chains_;
   std::vector<std::string> messages_;
   std::vector<Worker> workers_;
   std::unique_ptr<ProgressThread> progress_thread_;

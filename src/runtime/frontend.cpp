@@ -55,7 +55,7 @@ const TaskType& Frontend::define_task(std::string_view name, TaskType task) {
   for (auto [entry, end] = defined_tasks_.equal_range(name); entry != end; ++entry) {
     const TaskType& other = entry->second;
     if (other.invoke == task.invoke && other.user_data == task.user_data && other.has_result == task.has_result &&
-        other.result_type == task.result_type) {
+        other.result_type == task.result_type && other.radius == task.radius) {
       return other;
     }
   }

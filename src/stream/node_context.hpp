@@ -42,6 +42,7 @@ struct RuntimeOptions {
   std::size_t profile_event_limit = 0;  ///< Events that this node keeps; 0: by the node count. May differ.
 
   // For tests and benchmarks.
+  std::size_t strip_bytes = 32 << 10;  ///< Of one view in one call of a splittable task. May differ.
   std::string token_path{};            ///< If not empty, the sequential mode writes its token stream to this file.
   bool is_hash_constant = false;       ///< Every token hashes alike, so only exact comparison tells launches apart.
   bool is_replay_disabled = false;     ///< This node analyzes everything, with unchanged boundaries. May differ.
