@@ -24,7 +24,6 @@ struct ExecutionOptions {
   Profiler* profiler = nullptr;  ///< Optional.
   bool is_checked = false;
   std::size_t strip_bytes = 0;
-  std::size_t strip_bytes = 0;
 };
 
 /// What one instance of an operation adds to its plan.
@@ -49,6 +48,43 @@ class OperationRunner {
  public:
   OperationRunner(const ExecutionOptions& options, Messenger& messenger, std::function<void()> notify_issuer)
       : options_(options), messenger_(messenger), notify_issuer_(std::move(notify_issuer)) {}
+
+  static TaskContext create_context(const OperationInput& input) {
+    const OperationPlan& plan = *input.plan;
+    return {.views = {plan.views, plan.access_count},
+            .access_types = plan.access_types,
+            .record = input.record,
+            .point = plan.point};
+  }
+  static void run_plain_task(const OperationInput& input) {
+    TaskContext context = create_context(input);
+    active_task.position = input.position;
+    invoke_task(*input.plan->task, context, input.plan->is_index, false, false);
+  }
+  /// Consumes `message` if the operation is a fold.
+  void run_operation(const OperationInput& input, std::string& message, WorkerScratch& scratch);
+
+  [[nodiscard]] bool has_posted_results() const {
+    return std::ranges::any_of(mailboxes_, [](const Mailbox& mailbox) { return mailbox.has_results.load(); });
+  }
+  /// Delivers what other workers have posted. An operation posts before it finishes.
+  void deliver_posted_results();
+
+ private:
+  /// Bytes for a future if `future` is set, or else for the message `key` to node `destination`.
+  struct Result {
+    detail::FutureHeader* future;
+    std::uint32_t destination;
+    MessageKey key;
+    Round round = 0;
+  };
+
+  /// What one worker has posted.
+  struct alignas(64) Mailbox {
+    std::atomic<bool> is_locked = false;
+    std::atomic<bool> has_results = false;
+    std::vector<std::pair<Result, std::string>> results;
+  };
 
   void run_task(const OperationInput& input, WorkerScratch& scratch);
   void send_reduction(const OperationInput& input, std::size_t access, WorkerScratch& scratch);
