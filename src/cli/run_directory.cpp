@@ -10,6 +10,7 @@
 #include <regex>
 
 #include "cluster/system/child_process.hpp"
+#include "files/server/version_journal.hpp"
 #include "output/temporary_directories.hpp"
 
 namespace reprise::cli {
@@ -46,6 +47,7 @@ Descriptor prepare_directory(const RunOptions& options, const Path& directory) {
     throw std::invalid_argument(directory.string() +
                                 " holds an earlier run; pass --resume to continue it or --overwrite to delete it");
   }
+  files::remove_journals(directory / files::journal_directory_name);
   for (const Path& path : run_files) remove_all(path);
   return lock;
 }

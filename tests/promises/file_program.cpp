@@ -79,9 +79,16 @@ class FileProgram {
 
   std::string draw_directory() {
     std::string path = "data/d" + std::to_string(draw(3));
-    return draw(4) == 0 ? path + "/d" + std::to_string(draw(2)) : path;
+    if (draw(4) == 0) path += "/d" + std::to_string(draw(2));
+    drawn_paths_ += ' ' + path;
+    return path;
   }
-  std::string draw_file() { return (draw(3) == 0 ? "data" : draw_directory()) + "/f" + std::to_string(draw(4)); }
+  std::string draw_file() {
+    const std::string name = "/f" + std::to_string(draw(4));
+    const std::string directory = draw(3) == 0 ? "data" : draw_directory();
+    drawn_paths_ += (directory == "data" ? " data" : "") + name;
+    return directory + name;
+  }
 
   void wait_for_tasks() {
     try {
@@ -98,7 +105,7 @@ class FileProgram {
                                : group < 5 ? change_entry(path)
                                : group < 8 ? inspect_file(path)
                                            : use_task_file();
-    std::cout << group << ' ' << path << ' ' << result << '\n';
+    std::cout << ++operation_count_ << std::exchange(drawn_paths_, {}) << ": " << result << '\n';
     result_hash_ = result_hash_ * 31 + hash_text(result);
   }
 
@@ -233,6 +240,8 @@ class FileProgram {
   const Options options_;
   std::mt19937 random_;
   std::uint64_t result_hash_ = 0;
+  std::uint64_t operation_count_ = 0;
+  std::string drawn_paths_;  ///< For the current operation.
   std::optional<reprise::Runtime> runtime_;
   reprise::Partition tiles_;
   reprise::Field<std::uint64_t> state_;

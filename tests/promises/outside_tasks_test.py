@@ -89,10 +89,11 @@ class Machines:
 
 class OutsideTasksTest(unittest.TestCase):
     build_directory: Path
+    parent_directory: str
     reprise: str
 
     def create_directory(self) -> Path:
-        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        directory = Path(tempfile.mkdtemp(dir=self.parent_directory))
         create_inputs(directory)
         return directory
 
@@ -119,11 +120,11 @@ class OutsideTasksTest(unittest.TestCase):
             run = Run(self.reprise, directory, [*PARALLEL_OPTIONS, "--spares", "1", "--overwrite"], program)
             self.addCleanup(run.process.kill)
             run.inject_faults(faults)
-            self.assertEqual(run.process.wait(STALL_TIMEOUT_SECONDS), 0)
+            self.assertEqual(run.process.wait(STALL_TIMEOUT_SECONDS), 0, directory)
             if run_parent:
                 shutil.rmtree(next(directory.glob(".reprise-files-*")))  # The journal stays on this file system.
             for line, expected_line in zip(*((path / "stdout").read_text().split("\n") for path in (directory, expected))):
-                self.assertEqual(line, expected_line)
+                self.assertEqual(line, expected_line, directory)
             self.assertEqual(read_tree(directory).items() ^ read_tree(expected).items(), set())
 
     def compare_run_on_machines(self, program: list[str]) -> None:
@@ -164,4 +165,7 @@ class OutsideTasksTest(unittest.TestCase):
 if __name__ == "__main__":
     OutsideTasksTest.build_directory = Path(sys.argv.pop(1)).resolve()
     OutsideTasksTest.reprise = str(OutsideTasksTest.build_directory / "bin/reprise")
-    unittest.main()
+    OutsideTasksTest.parent_directory = tempfile.mkdtemp(prefix="reprise-promises-")
+    if not unittest.main(exit=False).result.wasSuccessful():
+        sys.exit(f"the runs are in {OutsideTasksTest.parent_directory}")
+    shutil.rmtree(OutsideTasksTest.parent_directory)

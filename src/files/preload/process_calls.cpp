@@ -67,8 +67,15 @@ template <class Run>
 auto run_shell_command(const char* command, const Run& run) {
   prepare_child_process();
   if (command == nullptr || !is_intercepting() || describe_caller().scope != Scope::task) return run(command);
-  char* task_command = nullptr;
-  if (asprintf(&task_command, "export %s=1; %s", task_process_variable, command) < 0) std::abort();
+  // The shell itself must have the variable, since it opens the files of redirections.
+  auto* task_command = static_cast<char*>(std::malloc(4 * std::strlen(command) + 64));
+  if (task_command == nullptr) std::abort();
+  char* end = stpcpy(stpcpy(task_command, task_process_variable), "=1 exec /bin/sh -c '");
+  for (; *command != '\0'; ++command) {
+    if (*command == '\'') end = stpcpy(end, "'\\'");
+    *end++ = *command;
+  }
+  stpcpy(end, "'");
   const auto result = run(task_command);
   std::free(task_command);
   return result;

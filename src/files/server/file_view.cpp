@@ -90,7 +90,8 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
   file.first_path = file.path;
   const auto change = changes.find(file.path);
   if (change != changes.end()) {
-    const auto& [source, kind, location, first_path, version, is_temporary, end_position] = change->second;
+    const auto& [source, kind, location, first_path, version, is_temporary, end_position, was_original] =
+        change->second;
     file = {{kind, kind == FileKind::directory ? 0755U : 0644U}, file.path, source, location, first_path, version};
   } else if (!directory.is_directory()) {
     return file;
@@ -279,8 +280,10 @@ FileState FileView::require_content(FileState file, const Access& access) {
   }
   if (file.is_versioned() && is_program && role.is_writer() && find_kept_version(file) != nullptr) {
     keep_version(file, {.needs_content = true});
-  } else if (file.source == FileSource::output && is_program && file.location.empty()) {
-    wait_for_writer(file, access);
+    apply_kept_version(file, *find_kept_version(file), access);
+  } else if (file.source == FileSource::output && is_program) {
+    if (const KeptVersion* kept = find_kept_version(file); kept == nullptr || !kept->is_permanent)
+      wait_for_writer(file, access);
   }
   if (!file.location.empty()) return file;
   if (file.source == FileSource::output && is_program) {
@@ -313,6 +316,11 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
   kept.is_complete |= file.is_complete;
   kept.is_temporary = retention.is_temporary;
   const Usage& usage = usages[file.first_path];
+  if (file.source == FileSource::output && usage.is_read_by_program && !kept.is_permanent && !file.location.empty() &&
+      file.kind == FileKind::regular) {
+    // Compressors refuse a file that has a second link.
+    kept.content_name = journal.keep_content(file.location, format_path(file.path), KeepingMethod::copy);
+  }
   kept.is_permanent |= usage.is_read_by_program || file.kind == FileKind::symlink;
 
   const bool is_replaced = retention.end_position != max_position;
@@ -320,7 +328,8 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
   const bool is_useful = is_replaced && file.source == FileSource::original && file.size <= max_unread_kept_bytes;
   if (file.exists() && !file.is_directory() && kept.content_name.empty() && !file.location.empty() &&
       (is_required || is_useful)) {
-    kept.content_name = journal.keep_content(file.location, format_path(file.path), is_required);
+    kept.content_name = journal.keep_content(file.location, format_path(file.path),
+                                             is_required ? KeepingMethod::link_or_copy : KeepingMethod::link);
   }
   if (previous == nullptr || *previous != kept) journal.add_version(std::move(kept));
 }

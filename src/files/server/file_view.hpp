@@ -41,6 +41,7 @@ class FileView {
     bool is_temporary = false;  ///< See KeptVersion.
     /// One more than the stream position of the program's last change other than the creation of a directory, or 0.
     std::uint64_t end_position = 0;
+    bool was_original = false;  ///< Of a removed file.
   };
 
   /// What this process has learned about the original or the output at a path.

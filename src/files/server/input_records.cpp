@@ -124,7 +124,8 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   std::erase_if(known_records_,
                 [](const auto& entry) { return !entry.second.is_absent() && !entry.second.is_present(); });
   for (const auto& [path, record] : own_records_) verify_record(path, record);
-  if (!role_.has_rank_zero) return;
+  if (!role_.has_rank_zero || known_records_.empty()) return;
+  journal_.read_new_entries({});
   // A fast-forward runs no task, so it does not read their inputs. One that no longer exists cannot affect the result.
   for (auto& [path, known] : known_records_) {
     if (!known.is_read() || journal_.get_versions().contains(path)) continue;

@@ -3,6 +3,7 @@
 //   content/NAME     kept files
 //   notes/NAME       symbolic links to numbers
 //   fence-EPOCH/     see RealFiles
+// Its home in the run directory also holds `location`, the path of the working directory.
 #include "files/server/version_journal.hpp"
 
 #include <fcntl.h>
@@ -10,6 +11,7 @@
 #include <sys/stat.h>
 #include <xxhash.h>
 
+#include <fstream>
 #include <random>
 
 #include "encoding/document.hpp"
@@ -33,6 +35,7 @@ struct EntryHeader {
 };
 
 constexpr const char* entries_name = "entries";
+constexpr const char* location_name = "location";
 constexpr const char* usage_note_name = "has-versions";
 
 Path get_link_path(const Path& home_directory, const Path& working_directory) {
@@ -49,6 +52,8 @@ void create_link(const Path& home_directory, const Path& working_directory) {
   } else {
     mkdir(link.c_str(), 0700);  // Other nodes may share the working directory, but not the run directory.
   }
+  if (!exists(home_directory / location_name, error))
+    std::ofstream(home_directory / location_name) << working_directory;
 }
 
 std::vector<Path> list_paths(const Path& directory) {
@@ -71,7 +76,8 @@ void VersionJournal::open_directory() {
   if (!directory_.empty()) return;
   std::error_code error;
   fs::create_directories(home_directory_.parent_path(), error);
-  mkdir(home_directory_.c_str(), 0700);  // The kept files may come from a private directory.
+  // The kept files may come from a private directory.
+  if (mkdir(home_directory_.c_str(), 0700) == 0) remove_journals(home_directory_.parent_path(), home_directory_);
   create_link(home_directory_, working_directory_);
   directory_ = canonical(get_link_path(home_directory_, working_directory_), error);
   if (error) directory_ = home_directory_;
@@ -242,11 +248,12 @@ void VersionJournal::add_listing(const std::string& directory, std::uint64_t ord
   append_entry({EntryType::listing, claimed_epoch_, shorten_path(directory, working_directory_), ordinal, names});
 }
 
-std::string VersionJournal::keep_content(const std::string& location, const std::string& path, bool is_required) try {
+std::string VersionJournal::keep_content(const std::string& location, const std::string& path,
+                                         KeepingMethod method) try {
   const std::string name = fmt::format("{}-{}", claimed_epoch_, ++content_count_);
   const Path content_path = directory_ / "content" / name;
-  if (link(location.c_str(), content_path.c_str()) != 0) {
-    if (!is_required) return "";
+  if (method == KeepingMethod::copy || link(location.c_str(), content_path.c_str()) != 0) {
+    if (method == KeepingMethod::link) return "";
     copy_file(location, content_path, path);
     unsynced_paths_.insert(content_path);
   }
@@ -285,6 +292,16 @@ void link_journals(const Path& parent_directory, const Path& working_directory) 
   std::error_code error;
   for (const Path& home_directory : list_paths(parent_directory)) {
     if (exists(home_directory / entries_name, error)) create_link(home_directory, working_directory);
+  }
+}
+
+void remove_journals(const Path& parent_directory, const Path& kept_home_directory) {
+  std::error_code error;
+  for (const Path& home_directory : list_paths(parent_directory)) {
+    if (home_directory == kept_home_directory) continue;
+    if (Path working_directory; std::ifstream(home_directory / location_name) >> working_directory)
+      remove_all(get_link_path(home_directory, working_directory), error);
+    remove_all(home_directory, error);
   }
 }
 

@@ -32,6 +32,8 @@ struct KeptVersion : FileAttributes {
   bool operator==(const KeptVersion&) const = default;
 };
 
+enum class KeepingMethod : std::uint8_t { link, link_or_copy, copy };
+
 /// The earlier versions of the files that a run has changed. The writer adds each before it changes the real file.
 /// Every process that sees the working directory finds the journal through a hidden link in it.
 class VersionJournal {
@@ -70,9 +72,8 @@ class VersionJournal {
   void add_version(KeptVersion version);
   void remove_versions(const std::string& path);
   void add_listing(const std::string& directory, std::uint64_t ordinal, const std::set<std::string>& names);
-  /// Links the file at `location` into the journal, and returns its name there. If no link is possible, the file is
-  /// copied if `is_required`, and otherwise the result is empty.
-  std::string keep_content(const std::string& location, const std::string& path, bool is_required);
+  /// Adds the file at `location`, and returns its name in the journal, or an empty text if no link is possible.
+  std::string keep_content(const std::string& location, const std::string& path, KeepingMethod method);
   /// Deletes the content that no checkpoint at `kept_positions`, nor a later one than the first of them, needs.
   void release_contents(std::span<const std::uint64_t> kept_positions);
   /// Returns a function that makes the entries so far durable. Any thread may call it.
@@ -101,6 +102,8 @@ class VersionJournal {
 
 /// An agent calls this at its start, so that other nodes find the journals in `parent_directory`.
 void link_journals(const Path& parent_directory, const Path& working_directory);
+/// Deletes the journals of a run, wherever they are, except that of `kept_home_directory`.
+void remove_journals(const Path& parent_directory, const Path& kept_home_directory = {});
 /// Removes the links, and a journal in `working_directory` that holds no version.
 void unlink_journals(const Path& parent_directory, const Path& working_directory);
 

@@ -65,9 +65,11 @@ void ViewEditor::set_change(const std::string& path, FileView::Change change) {
     utimensat(AT_FDCWD, proxy->c_str(), nullptr, 0);
 }
 
-void ViewEditor::mark_removed(const std::string& path) {
+void ViewEditor::mark_removed(const FileState& file) {
+  const std::string& path = file.path;
+  const bool was_original = file.source == FileSource::original && file.first_path == path;
   const bool is_temporary = view_.changes[path].is_temporary;
-  set_change(path, {});
+  set_change(path, {.was_original = was_original});
   private_files_.remove_proxy(path);
   if (!is_temporary) return;
   // A program may use a new temporary name in every step.
@@ -122,7 +124,7 @@ void ViewEditor::create_directory(const FileState& file, const Access& access, m
 void ViewEditor::remove_entry(const FileState& file, const Access& access) {
   retire_entry(file, access);
   if (view_.role.is_writer()) real_files_.remove_file(file.path);
-  mark_removed(file.path);
+  mark_removed(file);
 }
 
 void ViewEditor::link_version(const FileState& source, const std::string& path) {
@@ -162,7 +164,7 @@ void ViewEditor::move_entry(const FileState& source, const FileState& destinatio
     if (is_writer) real_files_.remove_file(source.path);
     set_change(destination.path, {.kind = source.kind, .location = location});
   }
-  mark_removed(source.path);
+  mark_removed(source);
 }
 
 void ViewEditor::link_entry(const FileState& source, const FileState& destination, const Access& access) {
@@ -230,7 +232,9 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
     }
   }
   for (const auto& [path, change] : view_.changes | std::views::reverse) {
-    if (change.source == FileSource::program && change.kind == FileKind::absent) real_files_.remove_file(path);
+    if (change.source != FileSource::program || change.kind != FileKind::absent) continue;
+    // Another file in the place of a removed original is the user's, or one that the program will write again.
+    if (!change.was_original || read_attributes(path) == view_.find_original(path)) real_files_.remove_file(path);
   }
   return reopened_files;
 }

@@ -49,7 +49,7 @@ class ViewEditor {
   /// Precedes each change of the entry `file`. With `is_moved`, its content lives on at another path.
   void retire_entry(const FileState& file, const Access& access, bool is_moved = false, bool is_temporary = false);
   void keep_for_tasks(const FileState& file, const Access& access, std::uint64_t max_unread_bytes);
-  void mark_removed(const std::string& path);
+  void mark_removed(const FileState& file);
   /// Gives the original or output `source` the further path `path`.
   void link_version(const FileState& source, const std::string& path);
   void keep_original(const std::string& path, const FileView::Change& change);

@@ -1,0 +1,94 @@
+// Usage: action_program ACTION...
+//
+//   sh:COMMAND       runs a shell command outside tasks, and prints its exit status
+//   task:COMMAND     runs it in a task of the last node, and prints what it has printed
+//   output:PATH      a task of the last node writes the number of the action. skipped:PATH has a false predicate
+//   save:PATH        adds 1 to the state, and saves it. load:PATH loads and prints it
+//   checkpoint:NAME  waits for a checkpoint
+//   crash:PATH       kills the first process that gets here and can create the directory PATH
+//   loop:COUNT       repeats the remaining actions with registered loop state. $STEP is the iteration
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+#include <iostream>
+#include <reprise/reprise.hpp>
+
+namespace {
+
+void increment_tile(reprise::ReadWrite<double> tile) { tile[0] += 1; }
+bool return_false() { return false; }
+
+void write_number(reprise::Read<double> /*tile*/, int number, reprise::OutputFile file) {
+  usleep(20'000);
+  std::ofstream(file.staging_path) << number << '\n';
+}
+
+std::vector<char> capture_command(reprise::Read<double> /*tile*/, std::string_view command) {
+  std::FILE* pipe = popen(std::string(command).c_str(), "r");
+  std::vector<char> text(4096);
+  text.resize(std::fread(text.data(), 1, text.size(), pipe));
+  pclose(pipe);
+  return text;
+}
+
+class ActionProgram {
+ public:
+  void run_actions(std::span<char*> actions) {
+    for (std::size_t index = 0; index < actions.size(); ++index) {
+      const std::string action = actions[index];
+      const std::string argument = action.substr(action.find(':') + 1);
+      if (!action.starts_with("loop:")) {
+        run_action(action.substr(0, action.find(':')), argument, index);
+        continue;
+      }
+      for (int step = 0; step < std::stoi(argument); ++step) {
+        runtime_.register_loop_state(step);
+        std::cerr << "iteration " << step << '\n';
+        step_ = step;
+        run_actions(actions.subspan(index + 1));
+      }
+      return;
+    }
+  }
+
+ private:
+  void run_action(const std::string& name, const std::string& argument, int number) {
+    if (name == "sh") {
+      const int status = std::system(("STEP=" + std::to_string(step_) + "; " + argument).c_str());
+      // All nodes must get the same status.
+      runtime_.launch<capture_command>(state_[tiles_[1]], ": " + std::to_string(status));
+      if (status != 0) std::cout << "status " << WEXITSTATUS(status) << '\n';
+    } else if (name == "task") {
+      const std::vector<char> text = runtime_.wait(runtime_.launch<capture_command>(state_[tiles_[1]], argument));
+      std::cout << std::string_view(text.data(), text.size());
+    } else if (name == "output") {
+      runtime_.launch<write_number>(state_[tiles_[1]], number, argument);
+    } else if (name == "skipped") {
+      runtime_.launch_if<write_number>(runtime_.launch<return_false>(), state_[tiles_[1]], number, argument);
+    } else if (name == "save") {
+      runtime_.launch_index<increment_tile>(2, state_[tiles_]);
+      runtime_.save_fields(argument, {{"state", state_}});
+    } else if (name == "load") {
+      runtime_.load_fields(argument, {{"state", state_}});
+      std::cout << "loaded " << runtime_.read(state_[tiles_[1]])[0] << '\n';
+    } else if (name == "checkpoint") {
+      runtime_.wait(argument.empty() ? runtime_.request_checkpoint() : runtime_.request_checkpoint(argument));
+    } else if (name == "crash" && syscall(SYS_mkdirat, AT_FDCWD, argument.c_str(), 0700) == 0) {
+      raise(SIGKILL);
+    }
+  }
+
+  reprise::Runtime runtime_;
+  reprise::Partition tiles_ = runtime_.create_partition(2, 2);
+  reprise::Field<double> state_ = runtime_.create_field<double>("state", tiles_);
+  int step_ = 0;
+};
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  ActionProgram().run_actions({arguments + 1, arguments + argument_count});
+}

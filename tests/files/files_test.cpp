@@ -1,0 +1,217 @@
+// Code outside tasks acts on files once, and a repeat reads what the run first read. tests/promises has random cases.
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "cluster/run_observer.hpp"
+
+namespace reprise::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+constexpr std::uintmax_t large_file_bytes = std::uintmax_t{40} << 20;
+
+class FilesTest : public ::testing::Test {
+ protected:
+  Arguments create_command(const Arguments& options, const Arguments& actions) {
+    const Arguments command{
+        get_program_path("reprise"), "run",        "--nodes=2", "--workers=1", "--checkpoint-interval=1000",
+        "--run-directory",           run_directory};
+    return concatenate(concatenate(concatenate(concatenate(command, options), {"--"}), wrapper),
+                       concatenate({REPRISE_BINARY_DIRECTORY "/test-bin/action_program"}, actions));
+  }
+
+  CommandResult run_program(const Arguments& actions, const Arguments& options = {}) {
+    return run_command(create_command(options, actions), default_timeout, directory.get_path());
+  }
+
+  /// The run must succeed.
+  std::string get_output(const Arguments& actions, const Arguments& options = {}) {
+    const CommandResult result = run_program(actions, options);
+    EXPECT_EQ(result.exit_status, 0) << result;
+    return result.standard_output;
+  }
+
+  void expect_refusal(const Arguments& actions, const Arguments& options, const std::string& message) {
+    const CommandResult result = run_program(actions, options);
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr(message));
+  }
+
+  std::string run_shell(const std::string& script) {
+    return run_command({"sh", "-c", script}, default_timeout, directory.get_path()).standard_output;
+  }
+
+  TemporaryDirectory directory;
+  TemporaryDirectory other_directory;
+  fs::path run_directory = other_directory / "run";
+  std::string crash = "crash:" + (other_directory / "crashed").string();
+  Arguments wrapper;
+};
+
+TEST_F(FilesTest, ClearingTheOutputDirectoryIsNotRepeated) {
+  for (const char* location : {"--output-location=auto", "--output-location=coordinator"}) {
+    run_shell("mkdir -p out; echo old > out/old");
+    Arguments actions{"sh:rm -rf out", "output:out/a", "output:out/b", "save:out/c.zarr", "checkpoint:", crash};
+    get_output(actions, {location, "--overwrite"});
+    run_shell("rm out/a; echo plot > out/plot");
+    actions.emplace_back("output:out/d");
+    get_output(actions, {location, "--resume"});
+    EXPECT_EQ(run_shell("ls -A . out"), ".:\nout\n\nout:\nb\nc.zarr\nd\nplot\n");
+  }
+}
+
+TEST_F(FilesTest, ALookupKeepsItsAnswerAfterTheRunCreatesTheFile) {
+  const Arguments actions{"sh:test -e restart", "sh:test -e state.zarr", "sh:echo 1 > restart",
+                          "save:state.zarr",    "checkpoint:",           crash,
+                          "sh:cat restart"};
+  EXPECT_EQ(get_output(actions), "status 1\nstatus 1\n1\n");
+}
+
+TEST_F(FilesTest, ARestartWithoutACheckpointSeesTheOriginals) {
+  write_file(directory / "counter", "5\n");
+  get_output({"sh:echo $(($(cat counter) + 1)) > next; mv next counter; echo row >> rows", crash});
+  EXPECT_EQ(run_shell("cat counter rows; ls -A"), "6\nrow\ncounter\nrows\n");
+}
+
+TEST_F(FilesTest, OutputsCanBeReadRenamedAndRemoved) {
+  const Arguments actions{"output:a",
+                          "sh:gzip a",
+                          "output:b",
+                          "sh:mv b latest",
+                          "save:new.zarr",
+                          "sh:mv new.zarr kept.zarr",
+                          "skipped:c",
+                          "sh:test -e c",
+                          "checkpoint:",
+                          "output:b",
+                          "sh:mv b latest",
+                          crash,
+                          "sh:zcat a.gz; cat latest",
+                          "load:kept.zarr"};
+  EXPECT_EQ(get_output(actions), "status 1\n0\n9\nloaded 1\n");
+  EXPECT_EQ(run_shell("ls -A"), "a.gz\nkept.zarr\nlatest\n");
+}
+
+TEST_F(FilesTest, AnOutputFollowsALinkThatTheProgramHasCreated) {
+  get_output({"sh:mkdir scratch; ln -s scratch out", "output:out/a"});
+  EXPECT_EQ(read_file(directory / "scratch/a"), "1\n");
+}
+
+TEST_F(FilesTest, TasksReadTheProgramsFilesAndKeepTheirOwnScratchFiles) {
+  const Arguments actions{"sh:mkdir work; echo table > work/table", "checkpoint:", crash,
+                          "task:cp work/table work/copy; cat work/copy"};
+  EXPECT_EQ(get_output(actions), "table\n");
+  EXPECT_EQ(read_file(directory / "work/copy"), "table\n");
+  expect_refusal({"sh:echo 1 > log", "task:echo 2 >> log"}, {"--overwrite"}, "a task changes log");
+}
+
+TEST_F(FilesTest, AGeneratedScriptRunsInADirectoryThatTheProgramHasCreated) {
+  const Arguments actions{
+      "sh:mkdir case; cd case; printf '#!/bin/sh\\nbasename $(pwd -P)' > name; chmod +x name; ./name",
+      "sh:umask 077; env -i /bin/sh -c 'echo once >> private'", "checkpoint:", crash};
+  EXPECT_EQ(get_output(actions), "case\n");
+  EXPECT_EQ(run_shell("cat private; stat -c %a private"), "once\n600\n");
+}
+
+TEST_F(FilesTest, ARedirectionOfAWrapperContinuesAfterARecovery) {
+  // With the run directory on another file system, the open copy cannot become the real file.
+  const fs::path memory_directory = "/dev/shm" / directory.get_path().filename();
+  for (const fs::path& parent : {other_directory.get_path(), memory_directory}) {
+    for (const char* script : {"exec \"$@\" > log", "\"$@\" | tee log"}) {
+      run_directory = parent / "run";
+      wrapper = {"bash", "-o", "pipefail", "-c", script, "sh"};
+      fs::remove(other_directory / "crashed");
+      get_output({"sh:echo 1", "checkpoint:", "sh:echo 2", crash, "sh:echo 3"}, {"--overwrite"});
+      EXPECT_EQ(read_file(directory / "log"), "1\n2\n3\n") << script << " in " << parent;
+    }
+  }
+  EXPECT_EQ(run_shell("ls -A | wc -l"), "2\n");  // --overwrite has removed the earlier journal.
+  remove_all(memory_directory);
+}
+
+TEST_F(FilesTest, ALogGrowsDuringTheRun) {
+  const std::string gate = other_directory / "gate";
+  BackgroundCommand command(
+      create_command({},
+                     {"sh:echo 1 >> log", "task:until [ -e " + gate + " ]; do sleep 0.01; done", "sh:echo 2 >> log"}),
+      directory.get_path());
+  ASSERT_TRUE(wait_until([&] { return exists(directory / "log") && read_file(directory / "log") == "1\n"; }));
+  std::ifstream log(directory / "log");
+  write_file(gate, "");
+  EXPECT_EQ(command.wait().exit_status, 0);
+  EXPECT_EQ((std::ostringstream() << log.rdbuf()).str(), "1\n2\n");
+}
+
+TEST_F(FilesTest, ALoopIsSkippedOnlyUpToItsFirstWrite) {
+  Arguments actions{"loop:8", "sh:[ $STEP -lt 5 ] || echo $STEP >> rows", "checkpoint:"};
+  get_output(actions);
+  actions[0] = "loop:9";
+  const CommandResult result = run_program(actions, {"--resume"});
+  EXPECT_THAT(result.standard_error, Not(HasSubstr("iteration 2")));
+  EXPECT_EQ(read_file(directory / "rows"), "5\n6\n7\n8\n") << result;
+}
+
+TEST_F(FilesTest, ASkippedLoopLoadsItsLatestStore) {
+  get_output({"save:state.zarr"});
+  Arguments actions{"loop:4", "load:state.zarr", "save:state.zarr", "checkpoint:"};
+  get_output(actions, {"--overwrite"});
+  actions[0] = "loop:6";
+  EXPECT_EQ(get_output(actions, {"--resume"}), "loaded 5\nloaded 6\n");
+  actions[0] = "loop:7";
+  EXPECT_EQ(get_output(actions, {"--resume"}), "loaded 7\n");
+}
+
+TEST_F(FilesTest, ReplacedStoresAreKeptOnlyForKeptCheckpoints) {
+  const Arguments actions{"save:state.zarr", "checkpoint:start", "loop:20", "load:state.zarr", "save:state.zarr"};
+  const std::string output = get_output(actions);
+  EXPECT_LE(std::stoi(run_shell("ls " + run_directory.string() + "/file-versions/*/content | wc -l")), 3 * 6);
+  EXPECT_EQ(get_output(actions, {"--resume-from=start"}), output);
+}
+
+TEST_F(FilesTest, ResumeAcceptsAnEqualCopyAndAppendedRowsOnly) {
+  for (const char* reader : {"sh:head -c 1 input", "task:head -c 1 input"}) {
+    for (const std::uintmax_t size : {std::uintmax_t{100}, large_file_bytes}) {
+      write_file(directory / "input", "\n");
+      resize_file(directory / "input", size);
+      const Arguments actions{reader, "checkpoint:"};
+      get_output(actions, {"--overwrite"});
+      run_shell("cp input copy; mv copy input");
+      get_output(actions, {"--resume"});
+      run_shell("echo row >> input");
+      get_output(actions, {"--resume"});
+      std::fstream(directory / "input").seekp(size / 2).put('x');  // It lies between the samples of the large file.
+      expect_refusal(actions, {"--resume"}, "the input file input has changed");
+      get_output(actions, {"--resume", "--accept-changed-program"});
+    }
+  }
+}
+
+TEST_F(FilesTest, ResumeNoticesAChangedStore) {
+  get_output({"save:initial.zarr", "save:other.zarr"});
+  get_output({"load:initial.zarr"}, {"--overwrite"});
+  run_shell("rm -r initial.zarr; mv other.zarr initial.zarr");
+  expect_refusal({"load:initial.zarr"}, {"--resume"}, "initial.zarr/state/0 has changed");
+  run_shell("rm -r initial.zarr");
+  get_output({"load:initial.zarr"}, {"--resume"});
+}
+
+TEST_F(FilesTest, ABranchMayChangeTheInputsAfterItsCheckpoint) {
+  const Arguments actions{"checkpoint:spun-up", "sh:cat scenario"};
+  write_file(directory / "scenario", "dry\n");
+  get_output(actions);
+  write_file(directory / "scenario", "wet\n");
+  EXPECT_EQ(get_output(actions, {"--resume-from=spun-up"}), "wet\n");
+}
+
+TEST_F(FilesTest, AHugeInputIsNotReadAsAWhole) {
+  write_file(directory / "forcing", "1\n");
+  resize_file(directory / "forcing", std::uintmax_t{4} << 40);
+  EXPECT_EQ(get_output({"sh:head -n 1 <> forcing", "sh:head -n 1 forcing", "checkpoint:", crash}), "1\n1\n");
+}
+
+}  // namespace
+}  // namespace reprise::testing
