@@ -269,6 +269,8 @@ class Runtime {
   /// For a field on a grid of several axes, returns the lengths of the box that `subset` is, with the first axis last,
   /// or only its size if it is no box.
   std::optional<std::vector<std::size_t>> find_box_shape(Handle field, Handle subset, CallSite site);
+  /// Whether the next call repeats one that Reprise 0.3 ran, and must pass the same bytes to match the checkpoint.
+  bool is_replaying_legacy_call();
   void destroy_dynamic_field(Handle field, CallSite site);
   /// The bytes that a read returns.
   std::size_t get_read_size(Handle field, Handle subset, CallSite site);

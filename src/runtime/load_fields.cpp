@@ -18,6 +18,9 @@ struct StoreView {
   zarr::MetadataFiles metadata;
   std::int64_t modification_time = 0;  ///< Set only in the wait logs of Reprise 0.3, which has no ChunkStamp.
   std::string error;
+
+  /// Reprise 0.3 loaded ranges of elements instead of boxes, replaced no value, and took small types for bytes.
+  [[nodiscard]] bool is_legacy() const { return modification_time != 0; }
   static auto get_fields(auto& self) { return std::tie(self.metadata, self.modification_time, self.error); }
 };
 
@@ -115,9 +118,14 @@ void load_piece(const TaskContext& context) {
   try {
     zarr::Array array = zarr::parse_metadata(arguments.view.metadata).arrays.at(0);
     array.component_count = context.access_types[0].element.size / array.get_scalar_size();
-    const zarr::PieceLayout layout(array, arguments.scalars_per_piece);
     if (std::error_code ignored; !exists(path / array.name, ignored)) throw DifferentChunk{};
-    zarr::read_piece(array, layout.get_box(arguments.first_piece + context.point), destination, read_chunk);
+    const std::size_t piece = arguments.first_piece + context.point;
+    if (arguments.view.is_legacy()) {
+      zarr::read_range(array, piece * arguments.scalars_per_piece, destination, read_chunk);
+    } else {
+      const zarr::PieceLayout layout(array, arguments.scalars_per_piece);
+      zarr::read_piece(array, layout.get_box(piece), destination, read_chunk);
+    }
     is_loaded = 1;
   } catch (const DifferentChunk&) {  // Node 0 loads the piece.
   } catch (const Error& error) {
@@ -151,7 +159,14 @@ StoreView fetch_store_view(Runtime& runtime, detail::Frontend& frontend, std::st
 
 zarr::Store parse_store_view(const StoreView& view) {
   if (!view.error.empty()) throw Error(view.error);
-  return zarr::parse_metadata(view.metadata);
+  zarr::Store store = zarr::parse_metadata(view.metadata);
+  if (!view.is_legacy()) return store;
+  for (zarr::Array& array : store.arrays) {
+    if (array.data_type == "|b1" || array.data_type == "|i1") array.data_type = "|u1";
+    array.is_foreign = false;
+    array.missing_values.clear();
+  }
+  return store;
 }
 
 /// Whether the bytes of `array` mean the same values in the field that `expected` describes.
@@ -176,14 +191,7 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
   }
   zarr::Array array = *entry;
   zarr::check_readable(array);
-  // C and Fortran save as bytes the types that cannot be reduced.
-  if (const ElementType type = frontend.registry.get_field(frontend.registry.find_field_key(field.field)).type;
-      !array.is_foreign && array.data_type == "|u1" && type.scalar == ScalarType::none &&
-      field.scalar == ScalarType::none) {
-    NamedField bytes = field;
-    bytes.scalar = ScalarType::uint8;
-    expected = describe_field(frontend, bytes);
-  }
+  if (!array.is_foreign && array.data_type == "|u1") expected = describe_untyped_field(frontend, field);
   if (!has_compatible_type(array, expected)) {
     throw Error(
         fmt::format("\"{}\" has the type {}, but the field has {}", field.name, array.data_type, expected.data_type));
@@ -235,10 +243,17 @@ class ArrayLoad {
         replacement_(match.replacement),
         site_(site) {
     arguments_.scalars_per_piece = zarr::choose_piece_size(match.array);
-    const zarr::PieceLayout layout(match.array, arguments_.scalars_per_piece);
     const ElementOrder order(field);
-    for (std::size_t piece = 0; piece < layout.get_piece_count(); ++piece) {
-      pieces_.push_back(register_subset(frontend, order.find_field_elements(layout.list_elements(piece))));
+    const auto add_piece = [&](const std::vector<ElementRange>& elements) {
+      pieces_.push_back(register_subset(frontend, order.find_field_elements(elements)));
+    };
+    if (arguments_.view.is_legacy()) {
+      const std::size_t length = arguments_.scalars_per_piece / match.array.component_count;
+      for (std::size_t begin = 0, end = match.array.get_element_count(); begin < end; begin += length)
+        add_piece({{begin, std::min(begin + length, end)}});
+    } else {
+      const zarr::PieceLayout layout(match.array, arguments_.scalars_per_piece);
+      for (std::size_t piece = 0; piece < layout.get_piece_count(); ++piece) add_piece(layout.list_elements(piece));
     }
     if (pieces_.empty()) return;
     const SubsetList list = runtime.create_subset_list(pieces_, site);
@@ -312,7 +327,7 @@ Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedFi
     for (const NamedField& field : fields) arrays.push_back(match_array(*frontend_, store, field));
   });
   std::vector<std::string> stamps;
-  if (view.modification_time == 0) {
+  if (!view.is_legacy()) {
     std::vector<std::string> names{std::string(path)};
     std::ranges::transform(fields, std::back_inserter(names), &NamedField::name);
     const std::string bytes = storage::encode(names);

@@ -85,6 +85,12 @@ Runtime::~Runtime() {
 
 void Runtime::finish() { frontend_->finish(); }
 
+bool Runtime::is_replaying_legacy_call() {
+  if (frontend_->position < frontend_->legacy_end_position)
+    frontend_->call_backend([](Backend& backend) { backend.flush_launches(); });  // Brings the position up to date.
+  return frontend_->position < frontend_->legacy_end_position;
+}
+
 const TaskType& Runtime::define_task(std::string_view name, void (*function)(const TaskContext&), void* user_data,
                                      std::optional<ElementType> result_type) {
   if (function == nullptr) throw Error(fmt::format("define_task: the function of task {} is null", name));

@@ -73,12 +73,24 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
   while (path.size() > 1 && path.ends_with('/')) path.remove_suffix(1);
   zarr::Store store{{}, attributes};
   storage::SaveArguments arguments;
+  const auto describe_arrays = [&](bool is_legacy) {
+    store.arrays.clear();
+    for (const NamedField& field : fields)
+      store.arrays.push_back(is_legacy ? describe_untyped_field(*frontend_, field) : describe_field(*frontend_, field));
+    arguments.metadata = zarr::format_metadata(store, !is_legacy);
+  };
+  const bool is_legacy_call = is_replaying_legacy_call();
   call_with_store_errors("save_fields", site, path, [&] {
     if (fields.size() > detail::max_access_count) {
       throw Error(fmt::format("{} fields exceed the limit of {}", fields.size(), detail::max_access_count));
     }
-    for (const NamedField& field : fields) store.arrays.push_back(describe_field(*frontend_, field));
-    arguments.metadata = zarr::format_metadata(store);
+    try {
+      describe_arrays(is_legacy_call);
+    } catch (const Error&) {
+      // The program of a resumed run cannot correct a description that Reprise 0.3 accepted: it is in the digest.
+      if (frontend_->legacy_end_position == 0) throw;
+      describe_arrays(true);
+    }
   });
   for (const zarr::Array& array : store.arrays) {
     arguments.arrays.push_back({array});

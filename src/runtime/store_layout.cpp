@@ -60,6 +60,13 @@ zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& f
   return array;
 }
 
+zarr::Array describe_untyped_field(const detail::Frontend& frontend, NamedField field) {
+  const std::uint32_t key = frontend.registry.find_field_key(field.field);
+  if (key != 0 && frontend.registry.get_field(key).type.scalar == ScalarType::none && field.scalar == ScalarType::none)
+    field.scalar = ScalarType::uint8;
+  return describe_field(frontend, field);
+}
+
 ElementOrder::ElementOrder(const NamedField& field) : ranges_(field.order) {
   for (const ElementRange range : ranges_) offsets_.push_back(offsets_.back() + range.end - range.begin);
 }

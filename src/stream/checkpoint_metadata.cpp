@@ -62,6 +62,7 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
                           {"digest_before_request", metadata.digest_before_request}};
   document["measurements"] = encode_measurements(metadata.measurements);
   if (!metadata.input_records.empty()) document["input_records"] = to_binary(metadata.input_records);
+  if (metadata.legacy_end_position) document["legacy_end_position"] = *metadata.legacy_end_position;
   if (const auto& loop = metadata.loop) {
     document["loop"] = {{"first_call", loop->first_call},
                         {"stream", loop->stream},
@@ -93,6 +94,9 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
       metadata.loop->float_environment = loop->at("float_environment").get<FloatEnvironment>();
   }
   if (document.contains("measurements")) metadata.measurements = decode_measurements(document.at("measurements"));
+  const auto legacy_end = document.find("legacy_end_position");
+  metadata.legacy_end_position =
+      legacy_end != document.end() ? std::optional(legacy_end->get<std::uint64_t>()) : std::nullopt;
   if (const auto map = document.find("tile_map"); map != document.end()) {
     TileMap& tile_map =
         metadata.tile_map.emplace(map->at("node_count").get<std::uint32_t>(), map->at("version").get<std::uint64_t>());

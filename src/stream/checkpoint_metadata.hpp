@@ -80,6 +80,8 @@ struct CheckpointMetadata {
   std::uint64_t digest_before_request = 0;
   SavedMeasurements measurements{};  ///< Since the start of the invocation. Reprise 0.3.0 did not save them.
   std::string input_records{};       ///< See files::InputRecords.
+  /// Stream::legacy_end_position. Absent if Reprise 0.3 or earlier wrote this checkpoint.
+  std::optional<std::uint64_t> legacy_end_position = 0;
 };
 
 std::string encode_metadata(const CheckpointMetadata& metadata);

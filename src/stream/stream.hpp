@@ -54,6 +54,8 @@ struct Stream {
   /// Position of the first unreleased launch. Each task takes one position, and so does each Call.
   std::uint64_t position;
   std::uint64_t token_digest = 0;
+  /// Reprise 0.3 or earlier ran the stream up to this position, so the digest has the calls as that version made them.
+  std::uint64_t legacy_end_position = 0;
   NodeReport report;
   DiagnosticsCollector diagnostics;
   TimeMarks time_marks{*context.clock, context.run_time_origin};

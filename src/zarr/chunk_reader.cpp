@@ -90,4 +90,17 @@ void read_piece(const Array& array, const Box& piece, std::span<std::byte> desti
   });
 }
 
+void read_range(const Array& array, std::size_t first_scalar, std::span<std::byte> destination,
+                const ChunkSource& read_chunk) {
+  Box rows{std::vector<std::size_t>(array.shape.size()), array.shape};
+  if (array.shape.empty()) return read_piece(array, rows, destination, read_chunk);
+  const std::size_t row_bytes = array.get_scalar_count() / array.shape[0] * array.get_scalar_size();
+  const std::size_t offset = first_scalar * array.get_scalar_size();
+  rows.begin[0] = offset / row_bytes / array.chunk_shape[0] * array.chunk_shape[0];
+  rows.shape[0] = divide_rounding_up(offset + destination.size(), row_bytes) - rows.begin[0];
+  std::vector<std::byte> bytes(rows.shape[0] * row_bytes);
+  read_piece(array, rows, bytes, read_chunk);
+  std::memcpy(destination.data(), &bytes[offset - rows.begin[0] * row_bytes], destination.size());
+}
+
 }  // namespace reprise::zarr

@@ -17,5 +17,8 @@ using ChunkSource = std::function<std::optional<std::string>(const std::string& 
 void check_readable(const Array& array);
 /// Fills `destination` with the scalars of a `piece` of a readable `array`, in row-major order.
 void read_piece(const Array& array, const Box& piece, std::span<std::byte> destination, const ChunkSource& read_chunk);
+/// The same for the scalars of the array from `first_scalar` on. It is slow if they are a small part of their chunks.
+void read_range(const Array& array, std::size_t first_scalar, std::span<std::byte> destination,
+                const ChunkSource& read_chunk);
 
 }  // namespace reprise::zarr

@@ -188,7 +188,7 @@ std::optional<std::string> find_missing_marker(const Array& array) {
   return encode_scalar(array.data_type, fill_value.is_null() ? json("NaN") : fill_value);
 }
 
-MetadataFiles format_metadata(Store store) {
+MetadataFiles format_metadata(Store store, bool should_convert_fill_values) {
   name_dimensions(store.arrays);
   json documents{{".zgroup", {{"zarr_format", 2}}}, {".zattrs", format_attributes(store.attributes)}};
   for (const Array& array : store.arrays) {
@@ -201,14 +201,11 @@ MetadataFiles format_metadata(Store store) {
     if (documents.contains(name + "/.zarray")) throw Error(fmt::format("two fields have the name \"{}\"", name));
     json attributes = format_attributes(array.attributes);
     attributes[dimensions_attribute] = array.dimensions;
-    documents[name + "/.zarray"] = {{"zarr_format", 2},
-                                    {"shape", array.shape},
-                                    {"chunks", array.chunk_shape},
-                                    {"dtype", array.data_type},
-                                    {"order", "C"},
-                                    {"compressor", nullptr},
-                                    {"filters", nullptr},
-                                    {"fill_value", format_fill_value(array)}};
+    const json fill_value =
+        should_convert_fill_values ? format_fill_value(array) : attributes.value(fill_value_attribute, json());
+    documents[name + "/.zarray"] = {
+        {"zarr_format", 2}, {"shape", array.shape},  {"chunks", array.chunk_shape}, {"dtype", array.data_type},
+        {"order", "C"},     {"compressor", nullptr}, {"filters", nullptr},          {"fill_value", fill_value}};
     attributes.erase(fill_value_attribute);
     documents[name + "/.zattrs"] = attributes;
   }

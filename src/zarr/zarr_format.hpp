@@ -63,7 +63,7 @@ Array describe_array(std::string name, ElementType type, std::vector<std::size_t
 /// Returns the bytes that mark a missing value in an `array` of describe_array(): its _FillValue, or else NaN if its
 /// type has one.
 std::optional<std::string> find_missing_marker(const Array& array);
-MetadataFiles format_metadata(Store store);
+MetadataFiles format_metadata(Store store, bool should_convert_fill_values = true);
 /// Returns the files that parse_metadata() needs.
 MetadataFiles read_metadata(const Path& path);
 Store parse_metadata(const MetadataFiles& files);

@@ -113,5 +113,27 @@ TEST_P(ReleasedNamedCheckpoint, ResumeFromItGivesTheSameValues) {
   EXPECT_THAT(get_output_after(19), ::testing::EndsWith(result.standard_output));
 }
 
+TEST(ReleasedStoreRun, ResumesTwiceAndSavesLaterStoresWithTheirTypes) {
+  if (std::string_view(REPRISE_PYTHON).empty()) GTEST_SKIP() << "the Python package is not built";
+  const fs::path sources = REPRISE_SOURCE_DIRECTORY "/tests/compatibility";
+  const TemporaryDirectory directory;
+  ASSERT_EQ(run_command({"tar", "xf", sources / "0.3.0/stores.tar.xz", "-C", directory.get_path()}).exit_status, 0);
+  copy(sources / "store_program.py", directory.get_path());
+  const std::string expected_output = read_file(directory / "expected.txt");
+  // The first run saves the checkpoint "late", whose digest covers the calls of both versions.
+  for (const std::string option : {"--resume", "--resume-from=late"}) {
+    const CommandResult result = run_command(
+        {"env", ("PYTHONPATH=" REPRISE_PYTHON_PATH), get_program_path("reprise"), "run", "--run-directory=run", option,
+         "--accept-changed-program", "--nodes=3", "--workers=1", "--", REPRISE_PYTHON, "-B", "store_program.py"},
+        default_timeout, directory.get_path());
+    ASSERT_EQ(result.exit_status, 0) << result;
+    EXPECT_THAT(result.standard_output, HasSubstr("\n150 "));
+    EXPECT_THAT(expected_output, ::testing::EndsWith(result.standard_output));
+  }
+  EXPECT_THAT(read_file(directory / "types_150.zarr/int16/.zarray"), HasSubstr(R"("dtype": "<i2")"));
+  EXPECT_THAT(read_file(directory / "types_150.zarr/int64/.zarray"), HasSubstr(R"("fill_value": -32768,)"));
+  EXPECT_EQ(read_file(directory / "bytes_150.zarr/.zmetadata"), read_file(directory / "bytes_30.zarr/.zmetadata"));
+}
+
 }  // namespace
 }  // namespace reprise::testing

@@ -50,3 +50,21 @@ for solver in explicit implicit; do
   cd ..
 done
 tar cJf "$target/coastal.tar.xz" --owner=0 --group=0 explicit implicit
+
+mkdir stores
+cd stores
+cp ../store_program.py .
+/usr/bin/python3 - <<'EOF'
+import numpy as np
+import zarr
+
+store = zarr.open_group("input.zarr")
+store.array("missing", [1, 2, -32767, 4, 5, 6], dtype="f8", fill_value=-32767).attrs["_ARRAY_DIMENSIONS"] = ["x"]
+store.array("columns", np.arange(2_400_000.0).reshape(1200, 2000), chunks=(1200, 300))
+store.array("layers", np.arange(180_000.0).reshape(2, 300, 300), chunks=(1, 100, 300))
+store.array("signed", np.arange(-3, 3), dtype="i1")
+EOF
+reprise run --sequential -- /usr/bin/python3 -B store_program.py >expected.txt
+rm -r {types,bytes}_*.zarr
+stop_run '^70 ' run -- /usr/bin/python3 -B store_program.py
+tar cJf "$target/stores.tar.xz" --owner=0 --group=0 --exclude=diagnostics expected.txt run {types,bytes}_*.zarr

@@ -287,6 +287,7 @@ TEST(StorePieces, CoverAnArrayAndReadEachChunkOnce) {
     std::map<std::string, std::uint32_t> unread_chunks;
     for (std::uint32_t chunk = 0; chunk < array.get_chunk_count(); ++chunk)
       unread_chunks[array.get_chunk_name(chunk)] = chunk;
+    const auto all_chunks = unread_chunks;
     const auto read_chunk = [&](const std::string& name) {
       const std::vector values(array.get_chunk_bytes() / 4, unread_chunks.at(name));
       unread_chunks.erase(name);
@@ -309,6 +310,12 @@ TEST(StorePieces, CoverAnArrayAndReadEachChunkOnce) {
         expected[dimension] = rest % array.shape[dimension] / array.chunk_shape[dimension];
       ASSERT_LT(actual[index], array.get_chunk_count()) << round;
       ASSERT_EQ(array.get_chunk_indices(actual[index]), expected) << round;
+    }
+    for (std::size_t begin = 0; begin < actual.size(); begin += 37) {
+      std::vector<std::uint32_t> values(std::min<std::size_t>(37, actual.size() - begin));
+      unread_chunks = all_chunks;
+      zarr::read_range(array, begin, std::as_writable_bytes(std::span(values)), read_chunk);
+      ASSERT_TRUE(std::ranges::equal(values, std::span(actual).subspan(begin, values.size()))) << round;
     }
   }
 }

@@ -118,7 +118,7 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
     def find_field(self, name: str, dtype: DTypeLike = None) -> Field:
         """The live field with this name, in any language. Elements that are structures need a dtype, or are bytes."""
         slot, generation, size, scalar, is_reducible = self._find_field(name)
-        base = np.dtype(SCALAR_DTYPES[scalar])
+        base = SCALAR_DTYPES[0 if not is_reducible and self._is_replaying_legacy_call() else scalar]
         element = np.dtype(dtype) if dtype is not None else np.dtype((base, (size // base.itemsize,)))
         if element.itemsize != size or (is_reducible and element.base != base):
             raise TypeError(f'an element of field "{name}" has {size} bytes of type {base}, which is not {element}')
@@ -126,6 +126,9 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
 
     def write(self, access: Access, values: ArrayLike) -> None:
         """Assigns values that the program holds. Does not block."""
+        if self._is_replaying_legacy_call():
+            self._write(access, np.ascontiguousarray(values, access.dtype.base))
+            return
         array = convert_values(values, access.dtype)
         shape = array.shape[:array.ndim - access.dtype.ndim]
         if len(shape) > 1 and (box_shape := self._find_box_shape(access)):
