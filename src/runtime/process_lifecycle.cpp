@@ -14,9 +14,7 @@ ProcessLifecycle::ProcessLifecycle(Stream& stream, const TracerOptions& tracer_o
 }
 
 void ProcessLifecycle::enter_loop() {
-  if (!resumer_.can_skip_iterations()) return;
-  if (stream_.context.program_timer) stream_.loop_start_time = stream_.context.program_timer->get_program_time();
-  while (stream_.context.followed_checkpoint) stand_by();
+  while (stream_.context.followed_checkpoint && resumer_.is_target_near_loop_mark()) stand_by();
 }
 
 void ProcessLifecycle::end_fast_forward() {

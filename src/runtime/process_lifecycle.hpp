@@ -35,7 +35,7 @@ class ProcessLifecycle {
     epoch_ ? epoch_->get_executor().make_progress() : continue_fast_forward();
     return_to_program();
   }
-  /// Call it at the first register_loop_state(). A follower stays here if it can jump to any later checkpoint.
+  /// Call it at the first register_loop_state(). A follower stays here while a jump gets it near its checkpoint.
   void enter_loop();
   /// Call it at the end of the program. A fast-forward must have reached a final checkpoint.
   void end_fast_forward();

@@ -36,7 +36,8 @@ nlohmann::json encode_measurements(const SavedMeasurements& saved) {
           {"migrations", {migrations.count, migrations.tile_count, migrations.bytes, migrations.duration.count()}},
           {"marks", to_binary(saved.marks)},
           {"loop_marks", to_binary(saved.loop_marks)},
-          {"run_time", saved.run_time.count()}};
+          {"run_time", saved.run_time.count()},
+          {"time_since_loop_mark", saved.time_since_loop_mark.count()}};
 }
 
 SavedMeasurements decode_measurements(const nlohmann::json& document) {
@@ -45,7 +46,8 @@ SavedMeasurements decode_measurements(const nlohmann::json& document) {
           {migrations.at(0), migrations.at(1), migrations.at(2), Duration(migrations.at(3).get<Duration::rep>())},
           from_binary(document.at("marks")),
           from_binary(document.at("loop_marks")),
-          Duration(document.at("run_time").get<Duration::rep>())};
+          Duration(document.at("run_time").get<Duration::rep>()),
+          Duration(document.at("time_since_loop_mark").get<Duration::rep>())};
 }
 
 }  // namespace

@@ -25,6 +25,8 @@ struct SavedMeasurements {
   std::string marks{};       ///< Those that the program has not collected. See TimeMarks.
   std::string loop_marks{};  ///< The last ones that it has collected since its first register_loop_state().
   Duration run_time{0};
+  Duration time_since_loop_mark{
+      0};  ///< The program time that a fast-forward repeats after its first register_loop_state().
 };
 
 /// The entry (see append_entry) that a node other than node 0 contributes to a checkpoint.

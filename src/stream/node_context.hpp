@@ -83,8 +83,9 @@ class Supervisor {
                                  std::uint64_t /*last_request_position*/) {}
   /// The final checkpoint of a requested stop is acknowledged. Does not return.
   [[noreturn]] virtual void stop_run() = 0;
-  /// Whether the program has opened another descriptor of standard output. The runtime cannot flush its buffer.
-  virtual bool has_other_output_descriptor() { return false; }
+  /// Whether the program has opened another descriptor or C stream of standard output, which the runtime does not
+  /// flush.
+  virtual bool has_other_output_stream() { return false; }
   /// Blocks for the next context, whose checkpoint is at `position` or later. The process must have no transport and no
   /// service.
   virtual NodeContext stand_by(std::uint64_t position);

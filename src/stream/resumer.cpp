@@ -14,6 +14,7 @@ namespace reprise {
 namespace {
 
 constexpr std::size_t max_loop_mark_bytes = 16384 * sizeof(double);
+constexpr Duration max_time_since_loop_mark = std::chrono::seconds(2);
 constexpr const char* digest_evidence = "the digest of the calls and their arguments differs";
 
 std::span<const ValueEntry> find_values(std::span<const ValueEntry> entries, const FutureState& future) {
@@ -92,6 +93,7 @@ CheckpointMetadata Resumer::create_metadata() const {
   metadata.legacy_end_position = stream_.legacy_end_position;
   metadata.measurements = {stream_.get_statistics(), stream_.report.migrations, {}, loop_time_marks_};
   stream_.time_marks.save_marks(metadata.measurements);
+  if (loop_) metadata.measurements.time_since_loop_mark = stream_.get_program_time() - loop_->previous_mark_time;
   return metadata;
 }
 
@@ -298,9 +300,8 @@ std::string Resumer::log_measurement(const std::function<std::string()>& measure
   return is_recovery_ && entry.starts_with(prefix) ? entry.substr(prefix.size()) : std::string();
 }
 
-bool Resumer::can_skip_iterations() const {
-  return !stream_.context.supervisor ||
-         (!stream_.context.supervisor->has_other_output_descriptor() && !files::can_write_unnoticed());
+bool Resumer::is_target_near_loop_mark() const {
+  return target_->measurements.time_since_loop_mark < max_time_since_loop_mark;
 }
 
 bool Resumer::exchange_loop_state(detail::LoopState& state) {
@@ -308,7 +309,8 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   const std::string_view counter = std::string_view(state.bytes).substr(0, state.counter_size);
   const bool is_first_call = !loop_;
   if (is_first_call) {
-    loop_ = {state.site, live_digest, get_stream_state(), std::string(counter), can_skip_iterations()};
+    loop_ = {state.site, live_digest, get_stream_state(), std::string(counter)};
+    loop_->start_time = loop_->previous_mark_time = loop_->mark_time = stream_.get_program_time();
     initial_loop_values_ = state.bytes;
     for (const DynamicFuture& future : state.futures)
       initial_loop_values_ += view_bytes(future.is_empty() ? 0 : future.get_header()->position + 1);
@@ -327,9 +329,15 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
   // the previous one and fast-forwards from there.
   if (state.site.line != loop_->site.line || std::strcmp(state.site.file, loop_->site.file) != 0) return false;
   if (!is_first_call && counter == loop_->first_counter) loop_->is_skippable = false;
+  // A program opens its log before the loop, or in the first iteration.
+  if (++loop_->iteration_count <= 2 && stream_.context.supervisor &&
+      stream_.context.supervisor->has_other_output_stream())
+    loop_->is_skippable = false;
   if (stream_.layout.node_index != 0 || live_digest != loop_->live_digest || !loop_->is_skippable) return false;
   if (loop_->write_detector.has_written()) return false;
   previous_loop_mark_ = std::move(loop_mark_);
+  loop_->previous_mark_time = std::exchange(loop_->mark_time, stream_.get_program_time());
+  stream_.skipped_time = loop_->previous_mark_time - loop_->start_time;
   if (stream_.context.checkpoints && !target_) {
     const std::uint64_t begin = loop_->first_call.log_size;
     stream_.context.checkpoints->discard_log(begin, previous_loop_mark_ ? previous_loop_mark_->stream.log_size : begin);

@@ -25,9 +25,8 @@ class Resumer {
   void start_fast_forward();
   /// Whether the program has registered loop state. A checkpoint's log then omits the values up to its loop mark.
   [[nodiscard]] bool has_loop() const { return loop_.has_value(); }
-  /// Whether a fast-forward may skip the iterations of a loop that starts here. It may not if a buffer that the runtime
-  /// cannot flush could hold the output of those iterations.
-  [[nodiscard]] bool can_skip_iterations() const;
+  /// Whether the fast-forward from the first register_loop_state() to the checkpoint is short.
+  [[nodiscard]] bool is_target_near_loop_mark() const;
 
   /// Positions left to skip, or the largest value if the node is not fast-forwarding.
   [[nodiscard]] std::uint64_t get_remaining_positions() const {
@@ -65,9 +64,14 @@ class Resumer {
     std::uint64_t live_digest;
     StreamState first_call;
     std::string first_counter;
-    /// False unless can_skip_iterations(), and once the counter has had its first value again: it then does not
-    /// identify an iteration.
+    /// False once the counter has had its first value again, so that it does not identify an iteration, or if a buffer
+    /// that the runtime cannot flush may hold the standard output of skipped iterations.
     bool is_skippable = true;
+    std::uint64_t iteration_count = 0;
+    // The program times of the first call, of `previous_loop_mark_` and of `loop_mark_`.
+    Duration start_time{0};
+    Duration previous_mark_time{0};
+    Duration mark_time{0};
     files::LoopWriteDetector write_detector{};
   };
 

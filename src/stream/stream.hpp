@@ -59,8 +59,7 @@ struct Stream {
   NodeReport report;
   DiagnosticsCollector diagnostics;
   TimeMarks time_marks{*context.clock, context.run_time_origin};
-  /// The program time at the start of a loop whose iterations a fast-forward skips.
-  std::optional<Duration> loop_start_time;
+  Duration skipped_time{0};  ///< The program time of the iterations that a fast-forward would jump over. Node 0 only.
 
   [[nodiscard]] bool is_following() const { return state.local_action_mask == 0; }
   void set_mode(StreamMode mode) {
@@ -107,6 +106,9 @@ struct Stream {
   }
 
   // See ProgramTimer.
+  [[nodiscard]] Duration get_program_time() const {
+    return context.program_timer ? context.program_timer->get_program_time() : Duration::zero();
+  }
   void pause_program_timer() const {
     if (context.program_timer) context.program_timer->pause();
   }
@@ -120,8 +122,7 @@ struct Stream {
             report.mismatch_count};
   }
   void report_progress() {
-    if (context.program_timer)
-      report.restart_time = loop_start_time.value_or(context.program_timer->get_program_time());
+    report.restart_time = get_program_time() - skipped_time;
     if (context.supervisor) context.supervisor->report_progress(report);
   }
   [[nodiscard]] bool is_report_due(Duration now) const { return now >= next_report_time_; }

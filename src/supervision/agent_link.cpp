@@ -37,7 +37,7 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
       link_->send_message(StandbyReady{position, 0, false});
     }
   }
-  bool has_other_output_descriptor() override { return link_->has_other_output_descriptor(); }
+  bool has_other_output_stream() override { return link_->has_other_output_stream(); }
   void report_progress(const NodeReport& report) override {
     if (epoch_ != 0) link_->send_message(report);
   }

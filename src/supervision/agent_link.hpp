@@ -133,8 +133,8 @@ class AgentLink {
   virtual ProgramConfig wait_for_config() = 0;
   /// Calls `handle_command` on another thread for each command up to the next ProgramConfig.
   virtual void deliver_commands(std::function<void(const ProgramCommand&)> handle_command) = 0;
-  /// See Supervisor::has_other_output_descriptor.
-  virtual bool has_other_output_descriptor() { return false; }
+  /// See Supervisor::has_other_output_stream.
+  virtual bool has_other_output_stream() { return false; }
   /// Receives each context that has a rank. The simulator adds its checks here.
   virtual void adapt_context(NodeContext& /*context*/) {}
 };

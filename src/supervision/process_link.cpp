@@ -21,6 +21,13 @@
 #include "supervision/line_stream.hpp"
 #include "supervision/program_streams.hpp"
 
+// glibc exports its list of open streams, but no header declares it.
+extern "C" {
+extern std::FILE* _IO_list_all;  // NOLINT
+void _IO_list_lock();            // NOLINT
+void _IO_list_unlock();          // NOLINT
+}
+
 namespace reprise {
 namespace {
 
@@ -65,6 +72,15 @@ ProgramMessage add_peak_rss(NodeReport report) {
   getrusage(RUSAGE_SELF, &usage);
   report.peak_rss_bytes = static_cast<std::uint64_t>(usage.ru_maxrss) * 1024;
   return report;
+}
+
+/// Whether the program has called fdopen(STDOUT_FILENO).
+bool has_second_stdout_stream() {
+  _IO_list_lock();
+  std::FILE* file = _IO_list_all;
+  while (file != nullptr && (file == stdout || fileno(file) != STDOUT_FILENO)) file = file->_chain;
+  _IO_list_unlock();
+  return file != nullptr;
 }
 
 /// The program's descriptors of the standard output that the agent reads.
@@ -112,7 +128,8 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
 
   [[noreturn]] void exit_program() override {
     // A fast-forward fills the buffers again, and the resumed run prints them where this one would have.
-    for (const int descriptor : list_output_descriptors()) close(descriptor);
+    const int null_device = open("/dev/null", O_WRONLY | O_CLOEXEC);
+    for (const int descriptor : list_output_descriptors()) dup2(null_device, descriptor);
     std::fflush(nullptr);
     std::_Exit(0);
   }
@@ -134,8 +151,9 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
     command_thread_ = get_system_platform().start_thread([this, handle_command] { read_commands(handle_command); });
   }
 
-  bool has_other_output_descriptor() override {
-    return std::ranges::any_of(list_output_descriptors(), [](int descriptor) { return descriptor > STDERR_FILENO; });
+  bool has_other_output_stream() override {
+    return has_second_stdout_stream() ||
+           std::ranges::any_of(list_output_descriptors(), [](int descriptor) { return descriptor > STDERR_FILENO; });
   }
 
   [[nodiscard]] const std::shared_ptr<ProgramTimer>& get_timer() const { return timer_; }

@@ -1,8 +1,10 @@
 // standby_program DIRECTORY STEP_COUNT [MODE]: a program for recoveries from standbys. Each step reads its argument
 // from the open file DIRECTORY/input, and uses a temporary subset and field. The arguments of a process change when it
-// receives SIGUSR1. MODE is "loop-state", "slow-set-up", "slow-steps", "thread", "shared-mapping" or "temporary-file".
+// receives SIGUSR1. MODE is "loop-state", "slow-set-up", "slow-steps", "slow-steps-after-loop", "thread",
+// "shared-mapping" or "temporary-file".
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -47,8 +49,9 @@ int main(int argument_count, char** arguments) {
   for (int step = 0; step < step_count; ++step) {
     if (mode == "loop-state") runtime.register_loop_state(step, current, next, sum);
     Word salt = is_diverging ? 1U << 8 : 0;
-    if (mode != "loop-state" && read(input, &salt, 1) != 1) return 3;
-    if (mode == "slow-steps") usleep(10000);
+    if (mode.find("loop") == std::string::npos && read(input, &salt, 1) != 1) return 3;
+    if (mode == "slow-steps-after-loop" && step < 10) runtime.register_loop_state(step, current, next, sum);
+    if (mode.starts_with("slow-steps")) usleep(10000);
     std::vector<reprise::Future<Word>> values;
     for (std::size_t tile = 0; tile < tile_count; ++tile)
       values.push_back(
@@ -61,6 +64,7 @@ int main(int argument_count, char** arguments) {
     runtime.launch<copy_first_element>(temporary[tiles[0]], current[subset]);
     runtime.destroy(temporary);
     runtime.destroy(subset);
+    if (step == 100) prctl(PR_SET_NAME, "after-step-100");
     if (step % 10 == 0) std::printf("step %d sum %s\n", step, std::to_string(runtime.wait(sum)).c_str());
   }
   std::printf("checksum %s\n", std::to_string(runtime.compute_checksum()).c_str());

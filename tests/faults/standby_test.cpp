@@ -155,6 +155,15 @@ TEST(AutomaticFollower, IsStartedOnceTheFastForwardIsSlow) {
   EXPECT_THAT(run.stop(), HasRecoveryCount(1U));
 }
 
+TEST(AutomaticFollower, MovesOnOnceTheProgramNoLongerRegistersLoopState) {
+  StandbyRun run("slow-steps-after-loop", frequent_checkpoints);
+  const pid_t follower = run.wait_for_follower(1);
+  EXPECT_TRUE(
+      wait_until([&] { return read_file("/proc/" + std::to_string(follower) + "/comm") == "after-step-100\n"; }));
+  run.expect_promotion(1);
+  EXPECT_THAT(run.stop(), HasRecoveryCount(1U));
+}
+
 /// The run times, in seconds, at which the followers get a target if there is a checkpoint in every second.
 std::vector<int> list_target_times(Duration set_up_time, Duration issue_time_per_second, int second_count) {
   cluster::FollowerSchedule schedule;

@@ -74,17 +74,18 @@ void use_child_process(reprise::Runtime& runtime) {
 }
 
 void print_to_c_stream(reprise::Runtime& runtime) {
-  std::FILE* log = fdopen(dup(STDOUT_FILENO), "w");
+  std::FILE* log = fdopen(STDOUT_FILENO, "w");
   run_steps(runtime, [&](int step, int sum) {
     std::printf("step %d\n", step);
     std::fprintf(log, "sum %150d\n", sum);
   });
-  std::fclose(log);
+  std::fflush(log);
 }
 
 void print_to_file_stream(reprise::Runtime& runtime) {
-  std::ofstream log("/dev/stdout", std::ios::app);
+  std::ofstream log;
   run_steps(runtime, [&](int step, int sum) {
+    if (!log.is_open()) log.open("/dev/stdout", std::ios::app);
     log << "sum " << sum << '\n';
     if (step % 15 == 0) log.flush();
   });
