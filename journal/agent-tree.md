@@ -67,3 +67,9 @@ survivor has seen the others' connections close. So an agent stops only if it wa
 the machines of a quorum then refuse connections for 10 s. It does not know the run's status, and exits with 143. Writing the
 outcome into a connection that is kept open for that purpose would give the true status, but not after a cut or the pause of a
 whole virtual machine, so it would be a second mechanism.
+
+## Checks
+
+About 5,000 simulated seeds passed, 1,650 of them in the new schedules `startup`, `concurrent` and `shutdown`. The three
+mutations of a succession are caught within 54 seeds. The mutation that promises one epoch to two candidates survived 6,000 seeds
+of `mixed`, presumably because etcd decides between most rivals first. `EpochSearch.PromisesEachEpochOnlyOnce` replaces it.
