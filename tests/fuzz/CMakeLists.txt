@@ -1,8 +1,8 @@
 add_library(fuzz_targets STATIC endpoint_targets.cpp message_targets.cpp checkpoint_targets.cpp coastal_targets.cpp
-                                output_targets.cpp command_targets.cpp explain_targets.cpp)
+                                output_targets.cpp command_targets.cpp explain_targets.cpp file_targets.cpp)
 target_sources(fuzz_targets INTERFACE ../coastal/leak_suppressions.cpp)
 target_include_directories(fuzz_targets PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(fuzz_targets PUBLIC reprise_commands coastal_mesh coastal_io)
+target_link_libraries(fuzz_targets PUBLIC reprise_commands reprise_file_server coastal_mesh coastal_io)
 
 reprise_add_test(fuzz_test SOURCES fuzz_test.cpp LIBRARIES fuzz_targets LABEL sanitize TIMEOUT 900)
 

@@ -22,11 +22,12 @@ std::vector<Target> list_coastal_targets();
 std::vector<Target> list_output_targets();
 std::vector<Target> list_command_targets();
 std::vector<Target> list_explain_targets();
+std::vector<Target> list_file_targets();
 
 inline std::vector<Target> list_targets() {
   std::vector<Target> targets;
   for (const auto list : {list_endpoint_targets, list_message_targets, list_checkpoint_targets, list_coastal_targets,
-                          list_command_targets, list_explain_targets, list_output_targets}) {
+                          list_command_targets, list_explain_targets, list_file_targets, list_output_targets}) {
     for (Target& target : list()) targets.push_back(std::move(target));
   }
   return targets;

@@ -1,0 +1,57 @@
+// What a run records about the files of its program. The paths in an input are never opened.
+#include <xxhash.h>
+
+#include "data/bytes.hpp"
+#include "encoding/document.hpp"
+#include "files/server/input_records.hpp"
+#include "fuzz/input_file.hpp"
+#include "fuzz/targets.hpp"
+
+namespace reprise::fuzzing {
+namespace {
+
+files::VersionJournal create_journal() {
+  static const testing::TemporaryDirectory directory;
+  return {directory / "journals", "history", directory.get_path()};
+}
+
+/// The input is one entry with a valid checksum, followed by itself as the raw rest of the file.
+void parse_version_journal(std::string_view input) {
+  files::VersionJournal journal = create_journal();
+  journal.get_token();
+  const std::array<std::uint64_t, 2> header{input.size(), XXH3_64bits(input.data(), input.size())};
+  replace_file(Path(journal.get_fence_directory()).parent_path() / "entries",
+               std::string(view_bytes(header)).append(input).append(input));
+  try_parse([&] { journal.read_new_entries("log.txt"); });
+}
+
+void parse_input_records(std::string_view input) {
+  const auto convert_records = [](std::string_view bytes) {
+    files::VersionJournal journal = create_journal();
+    const files::ViewRole role;
+    std::atomic<std::uint64_t> record_count = 0;
+    files::InputRecords records(journal, role, "/model", record_count, {});
+    records.expect_records(bytes, 100, true);
+    return records.encode_known_records();
+  };
+  std::string canonical;
+  if (try_parse([&] { canonical = convert_records(input); }))
+    require_property(try_parse([&] { convert_records(canonical); }), "the next checkpoint's records are readable");
+}
+
+std::string encode_seed(const char* text) { return encode_message_pack(nlohmann::json::parse(text)); }
+
+}  // namespace
+
+std::vector<Target> list_file_targets() {
+  return {
+      {"version_journal",
+       parse_version_journal,
+       {encode_seed(R"([0,1,"",5])"), encode_seed(R"([2,1,"log.txt"])"), encode_seed(R"([3,1,"output",1,["a","b"]])"),
+        encode_seed(R"([1,1,"log.txt",{"kind":1,"mode":420,"size":9,"modification_time":1,"version":2,)"
+                    R"("end_position":8,"expiry_position":9,"is_permanent":false,"is_complete":true,)"
+                    R"("is_temporary":false,"content_name":"1-1"}])")}},
+      {"input_records", parse_input_records, {encode_seed(R"({"tide.csv":[1,2,3,40,5,6,7,true,false]})")}}};
+}
+
+}  // namespace reprise::fuzzing
