@@ -106,9 +106,9 @@ void load_piece(const TaskContext& context) {
   const auto stamps = detail::decode_result<std::vector<ChunkStamp>>(stamp_bytes ? stamp_bytes.mapped() : "");
   const auto read_chunk = [&](const std::string& name) {
     const ChunkStamp stamp = read_chunk_stamp(path, name);
-    const auto expected = std::ranges::equal_range(stamps, stamp.name_hash, {}, &ChunkStamp::name_hash);
-    if (stamp_bytes && stamp != (expected.empty() ? ChunkStamp{stamp.name_hash} : expected.front()))
-      throw DifferentChunk{};
+    const auto expected = std::ranges::lower_bound(stamps, stamp.name_hash, {}, &ChunkStamp::name_hash);
+    const bool is_listed = expected != stamps.end() && expected->name_hash == stamp.name_hash;
+    if (stamp_bytes && stamp != (is_listed ? *expected : ChunkStamp{stamp.name_hash})) throw DifferentChunk{};
     Disk& disk = get_system_disk();
     return stamp.size != 0 || disk.exists(path / name) ? std::optional(read_file(disk, path / name)) : std::nullopt;
   };

@@ -120,7 +120,7 @@ TEST(MeshFile, ResumeAcceptsAMovedFileAndRefusesAChangedOne) {
         run_square(options, "square.14", square_mesh, concatenate(arguments, {"--station", "1,2"}))}) {
     EXPECT_NE(result.exit_status, 0);
     EXPECT_THAT(result.standard_error,
-                ::testing::ContainsRegex("the program or its input has changed|square.14 differs"))
+                ::testing::ContainsRegex("the program or its input has changed|square.14 has changed"))
         << result;
   }
   EXPECT_EQ(run_square(options, "moved.14", square_mesh, arguments).parse_summary().at("checksum"),
