@@ -57,7 +57,7 @@ enum class Operation : std::uint8_t {
   declare_input,
   declare_output,  ///< `value` is the point count of an index launch, or 0. `flags` is O_DIRECTORY for a store.
 
-  // On the deferred descriptor `directories[0]`, which the descriptor of the reply replaces.
+  // On the deferred descriptor `directories[0]`, which a descriptor in the reply replaces.
   record_read,
   make_writable,
 

@@ -36,6 +36,13 @@ void apply_umask(const std::string& location, mode_t mode, pid_t pid) {
   if (const mode_t mask = read_umask(pid); mask != own_mask) chmod(location.c_str(), mode & ~mask);
 }
 
+/// Throws RetryRequest for an unpublished output below `file`, which must not happen in the middle of a move.
+void resolve_tree(FileView& view, const FileState& file, const Access& access) {
+  if (!file.is_directory()) return;
+  for (const auto& [name, kind] : view.list_directory(file, internal_access))
+    resolve_tree(view, view.resolve_entry(file, name, access), access);
+}
+
 void append_directory_record(std::string& records, const std::string& name, FileKind kind) {
   constexpr std::array<unsigned char, 5> types{DT_UNKNOWN, DT_REG, DT_DIR, DT_LNK, DT_UNKNOWN};
   dirent64 record{};
@@ -85,6 +92,18 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
   return reply_directly(file);
 }
 
+Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const Access& access) {
+  // The journal gets the content of an output only when the writer reads it.
+  const bool may_move = file.source == FileSource::output && !view_.role.is_writer() && !is_task(access);
+  if (!may_move && !file.location.empty()) return open_location(file, flags);
+  return open_path(editor_.get_private_files().get_placeholder(file), flags);
+}
+
+Descriptor FileCalls::open_content(const FileState& file, int flags) {
+  const std::string* placeholder = editor_.get_private_files().fill_placeholder(file);
+  return placeholder != nullptr ? open_path(*placeholder, flags) : open_location(file, flags);
+}
+
 FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, const Access& access) {
   const bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
   const bool is_writing = (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0;
@@ -102,15 +121,14 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.source == FileSource::program) view_.usages[file.path].is_read = true;
-  if (file.exists() && !is_writing) return {.descriptor = open_location(view_.record_read(file, access), flags)};
+  if (file.exists() && !is_writing) return {.descriptor = open_content(view_.record_read(file, access), flags)};
 
   if (!file.exists()) check_directory_is_writable(file);
   if (file.exists() && ::access(file.location.c_str(), W_OK) != 0 && errno != ENOENT) throw_errno(errno);
   const bool may_only_read = file.exists() && (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
   if (may_only_read && (file.is_versioned() || (is_task(access) && file.source == FileSource::program))) {
     // A library may open a file that it then replaces without reading it, as HDF5 does.
-    Descriptor descriptor = file.location.empty() ? open_path(get_descriptor_path(create_placeholder(file)), O_RDONLY)
-                                                  : open_location(file, flags & ~O_ACCMODE);
+    Descriptor descriptor = open_unread_file(file, flags & ~(O_ACCMODE | O_CREAT), access);
     deferred_files_[read_file_id(get_descriptor_path(descriptor))] = file;
     if (!is_task(access)) ++counters_.write_access_count;
     return {Outcome::deferred, std::move(descriptor)};
@@ -148,12 +166,8 @@ FileReply FileCalls::record_deferred_read(FileId id, const Access& access) {
   const auto deferred = deferred_files_.find(id);
   if (deferred == deferred_files_.end()) return {};
   const FileState file = view_.resolve_path(deferred->second.path, false, access);
-  if (!file.is_versioned() || !file.exists()) return {};
-  const FileState located_file = view_.record_read(file, access);
-  if (!deferred->second.location.empty()) return {};
-  Descriptor descriptor = open_location(located_file, O_RDONLY);
-  deferred_files_[read_file_id(get_descriptor_path(descriptor))] = located_file;
-  return {.descriptor = std::move(descriptor)};
+  if (file.is_versioned() && file.exists()) open_content(view_.record_read(file, access), O_PATH);
+  return {};
 }
 
 FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
@@ -180,9 +194,9 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   const FileState file = find_existing_file(path, should_follow(flags), access);
   if (is_direct(file) || (is_changing && is_task(access))) return reply_directly(file);
   if (file.is_directory()) return {.descriptor = open_path(locate_directory(file), O_PATH)};
-  if (file.location.empty() || (is_changing && file.source != FileSource::program && !view_.role.is_writer()))
-    return {.descriptor = create_placeholder(file)};
-  return {.descriptor = open_location(file, O_PATH)};
+  if (is_changing && file.source != FileSource::program && !view_.role.is_writer())
+    return {.descriptor = create_memory_file({})};
+  return {.descriptor = open_unread_file(file, O_PATH, access)};
 }
 
 FileReply FileCalls::locate_file(const std::string& path, const Access& access) {
@@ -270,6 +284,7 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
   if (destination.is_directory() && !view_.list_directory(destination, access).empty()) throw_errno(ENOTEMPTY);
   check_directory_is_writable(source);
   check_directory_is_writable(destination);
+  resolve_tree(view_, source, access);
   editor_.move_entry(source, destination, access);
   return {};
 }

@@ -42,6 +42,8 @@ class FileCalls {
   FileState find_existing_file(const std::string& path, bool should_follow, const Access& access);
   std::string locate_directory(const FileState& directory);
   void check_directory_is_writable(const FileState& file) const;
+  Descriptor open_unread_file(const FileState& file, int flags, const Access& access);
+  Descriptor open_content(const FileState& file, int flags);
   Descriptor open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access);
   FileReply prepare_direct_change(const FileState& file, bool is_removal = false);
 

@@ -11,6 +11,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::uint64_t min_free_bytes = std::uint64_t{1} << 20;
+constexpr std::size_t max_placeholder_count = 8;
 
 }  // namespace
 
@@ -59,6 +60,26 @@ void PrivateFiles::remove_proxy(const std::string& path) {
 std::string PrivateFiles::translate_proxy(const std::string& location) const {
   const auto path = paths_by_proxy_.find(location);
   return path == paths_by_proxy_.end() ? location : path->second;
+}
+
+const std::string& PrivateFiles::get_placeholder(const FileState& file) {
+  const std::pair version(file.first_path, file.version);
+  const auto placeholder = std::ranges::find(placeholders_, version, &Placeholder::version);
+  if (placeholder != placeholders_.end()) return placeholder->location;
+  for (; placeholders_.size() >= max_placeholder_count; placeholders_.pop_front())
+    unlink(placeholders_.front().location.c_str());
+  const std::string location = allocate_location();
+  create_placeholder(location, file);
+  placeholders_.push_back({version, location});
+  return placeholders_.back().location;
+}
+
+const std::string* PrivateFiles::fill_placeholder(const FileState& file) {
+  const auto placeholder = std::ranges::find(placeholders_, std::pair(file.first_path, file.version), &Placeholder::version);
+  if (placeholder == placeholders_.end() || !file.is_versioned()) return nullptr;
+  if (!placeholder->is_filled) copy_file(file.location, placeholder->location, file.path);
+  placeholder->is_filled = true;
+  return &placeholder->location;
 }
 
 void PrivateFiles::check_free_space() {

@@ -1,6 +1,7 @@
 // Where the files of a view are stored: the private copies of a process, and the real files that the writer changes.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 
@@ -26,6 +27,11 @@ class PrivateFiles {
   /// Returns the path for which `location` is the proxy, or else `location`.
   [[nodiscard]] std::string translate_proxy(const std::string& location) const;
 
+  /// Stands for `file` until its content is read. `cp`, for one, needs the same inode from stat() and from open().
+  const std::string& get_placeholder(const FileState& file);
+  /// Returns null unless `file` has a placeholder.
+  const std::string* fill_placeholder(const FileState& file);
+
   /// Writes to the copies are native, so the only sign of a failed one is a full disk. Call this periodically.
   void check_free_space();
   [[nodiscard]] bool has_copies() const { return location_count_ != 0; }
@@ -33,7 +39,14 @@ class PrivateFiles {
   void require_complete_copies(const std::string& path);
 
  private:
+  struct Placeholder {
+    std::pair<std::string, std::uint64_t> version;
+    std::string location;
+    bool is_filled = false;
+  };
+
   const std::string directory_;
+  std::deque<Placeholder> placeholders_;  ///< The most recent ones.
   std::uint64_t location_count_ = 0;
   std::map<std::string, std::string> proxies_;
   std::map<std::string, std::string> paths_by_proxy_;

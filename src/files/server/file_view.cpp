@@ -218,7 +218,10 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     if (name.starts_with(hidden_name_prefix) || path == options.run_directory) {
       kind = FileKind::absent;
     } else if (kind == FileKind::absent || kind == FileKind::directory) {
-      kind = resolve_entry(directory, name, access).kind;
+      const auto change = changes.find(path);  // Scope::runtime would not wait for an unpublished output.
+      const bool is_assumed = access.caller.scope == Scope::runtime && change != changes.end() &&
+                              change->second.source == FileSource::output;
+      kind = is_assumed ? change->second.kind : resolve_entry(directory, name, access).kind;
     }
     if (kind != FileKind::absent && !changes.contains(path) && !is_direct(path)) original_names.insert(name);
   }
@@ -279,8 +282,9 @@ FileState FileView::require_content(FileState file, const Access& access) {
     usage.is_read_by_program |= is_program;
   }
   if (file.is_versioned() && is_program && role.is_writer() && find_kept_version(file) != nullptr) {
+    const bool is_real = read_file_id(file.location) == read_file_id(file.path) && !file.location.empty();
     keep_version(file, {.needs_content = true});
-    apply_kept_version(file, *find_kept_version(file), access);
+    file.location = is_real ? file.path : journal.get_content_path(*find_kept_version(file));
   } else if (file.source == FileSource::output && is_program) {
     if (const KeptVersion* kept = find_kept_version(file); kept == nullptr || !kept->is_permanent)
       wait_for_writer(file, access);
@@ -316,9 +320,11 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
   kept.is_complete |= file.is_complete;
   kept.is_temporary = retention.is_temporary;
   const Usage& usage = usages[file.first_path];
+  std::string linked_path;
   if (file.source == FileSource::output && usage.is_read_by_program && !kept.is_permanent && !file.location.empty() &&
       file.kind == FileKind::regular) {
     // Compressors refuse a file that has a second link.
+    linked_path = journal.get_content_path(kept);
     kept.content_name = journal.keep_content(file.location, format_path(file.path), KeepingMethod::copy);
   }
   kept.is_permanent |= usage.is_read_by_program || file.kind == FileKind::symlink;
@@ -332,6 +338,7 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
                                              is_required ? KeepingMethod::link_or_copy : KeepingMethod::link);
   }
   if (previous == nullptr || *previous != kept) journal.add_version(std::move(kept));
+  if (!linked_path.empty()) unlink(linked_path.c_str());
 }
 
 void FileView::keep_tree(FileState file, const Retention& retention) {

@@ -95,12 +95,11 @@ Descriptor open_path(const std::string& path, int flags, mode_t mode) {
 
 std::string get_descriptor_path(const Descriptor& file) { return fmt::format("/proc/self/fd/{}", file.get()); }
 
-Descriptor create_placeholder(const FileAttributes& attributes) {
-  Descriptor file = create_memory_file({});
+void create_placeholder(const std::string& path, const FileAttributes& attributes) {
+  const Descriptor file = open_path(path, O_WRONLY | O_CREAT, 0600);
   check_system_call(ftruncate(file.get(), attributes.size), "ftruncate");
   set_modification_time(get_descriptor_path(file), attributes.modification_time);
-  fchmod(file.get(), attributes.mode);
-  return file;
+  fchmod(file.get(), attributes.mode | S_IWUSR);
 }
 
 void copy_file(const std::string& source, const std::string& destination, const std::string& path) {
@@ -117,7 +116,7 @@ void copy_open_file(const Descriptor& source, const std::string& destination, co
         fmt::format("code outside tasks changes {}, which needs a copy of {} bytes, but {} has only {} free bytes",
                     path, attributes.size, directory, free_bytes));
   }
-  fs::copy_file(get_descriptor_path(source), destination);
+  fs::copy_file(get_descriptor_path(source), destination, fs::copy_options::overwrite_existing);
   set_modification_time(destination, attributes.modification_time);
 }
 

@@ -27,8 +27,8 @@ std::uint64_t measure_free_bytes(const std::string& directory);
 
 Descriptor open_path(const std::string& path, int flags, mode_t mode = 0);
 std::string get_descriptor_path(const Descriptor& file);
-/// A file without a name or content that has the size, mode and time of `attributes`.
-Descriptor create_placeholder(const FileAttributes& attributes);
+/// Creates a sparse file with the size, mode and time of `attributes`.
+void create_placeholder(const std::string& path, const FileAttributes& attributes);
 
 /// Copies a regular file or a symbolic link, with its mode and time. Throws Error, which names `path`, if the disk of
 /// `destination` lacks the space.

@@ -31,7 +31,10 @@ void ViewEditor::keep_for_tasks(const FileState& file, const Access& access, std
       (file.source == FileSource::program ? copy_file : link_or_copy_file)(file.location, state.location, file.path);
     } catch (const std::system_error&) {  // Handled below, unless the file is unreadable for the tasks too.
     }
-    if (file.is_versioned() && read_attributes(file.location) != file) throw RetryRequest{};  // The writer was faster.
+    if (file.location == file.first_path && read_attributes(file.location) != file) {  // The writer was faster.
+      unlink(state.location.c_str());
+      return keep_for_tasks(view_.resolve_path(file.path, false, internal_access), access, max_unread_bytes);
+    }
   }
   states.emplace_back(caller.position, std::move(state));
 }
@@ -139,11 +142,12 @@ void ViewEditor::link_version(const FileState& source, const std::string& path) 
 
 // A directory moves entry by entry, since the real one may already hold the files of later launches.
 void ViewEditor::move_entry(const FileState& source, const FileState& destination, const Access& access) {
+  if (!source.exists()) return;  // Its task was skipped.
   if (source.is_directory()) {
     if (!destination.exists()) create_directory(destination, access, source.mode | S_IRWXU, false);
     for (const auto& [name, kind] : view_.list_directory(source, internal_access)) {
       move_entry(view_.resolve_entry(source, name, access),
-                 view_.resolve_path(destination.path + '/' + name, false, access), access);
+                 view_.resolve_path(destination.path + '/' + name, false, internal_access), access);
     }
     private_files_.rename_proxy(source.path, destination.path);
     return remove_entry(source, access);
