@@ -283,8 +283,8 @@ void reprise_destroy_future(reprise_future* future);
 void reprise_request_checkpoint(reprise_future* result);
 /// As above, for a checkpoint that is kept until another one gets the same `name`.
 void reprise_request_named_checkpoint(const char* name, reprise_future* result);
-/// Call this in a task, or in the program, before it reads the file `path`. The run ends with an error if the content
-/// differs from that at an earlier call, on another node, or at `--resume`.
+/// Records `path` as an input, as opening it does, but also in a system directory, and so that no option accepts a
+/// change to it.
 void reprise_declare_input_file(const char* path);
 /// Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the loop
 /// counter and then every other variable that the loop changes. On resume, the first call overwrites them with their
