@@ -277,6 +277,11 @@ void define_future_calls(RuntimeClass& type) {
 }  // namespace reprise::python
 
 PYBIND11_MODULE(_reprise, module) {
+  reprise::detail::set_interpreter_lock(
+      []() -> void* { return Py_IsInitialized() != 0 && PyGILState_Check() != 0 ? PyEval_SaveThread() : nullptr; },
+      [](void* state) {
+        if (state != nullptr) PyEval_RestoreThread(static_cast<PyThreadState*>(state));
+      });
   using namespace reprise;
   using namespace reprise::python;
   py::register_exception<Error>(module, "Error", PyExc_RuntimeError);

@@ -10,4 +10,11 @@ namespace reprise {
 /// change to it. Throws Error unless it is a regular file. Thread-safe, and allowed in a task.
 void declare_input_file(std::string_view path);
 
+namespace detail {
+
+/// A file call of the program may run tasks while it waits for an output. An interpreter whose lock the tasks need sets
+/// `release_lock`, whose result is passed to `acquire_lock` after the wait.
+void set_interpreter_lock(void* (*release_lock)(), void (*acquire_lock)(void*));
+
+}  // namespace detail
 }  // namespace reprise

@@ -74,7 +74,9 @@ void declare_output(std::string_view path, std::uint64_t point_count, bool is_st
 } catch (const std::system_error&) {  // The path is invalid, which the task reports.
 }
 
-void report_published_outputs() { call_server({Operation::report_published_outputs}); }
+void report_published_outputs() {
+  if (get_interface() != nullptr) call_server({Operation::report_published_outputs});
+}
 
 void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume) {
   if (get_interface() == nullptr) return;

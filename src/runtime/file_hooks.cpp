@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "files/server_link.hpp"
+#include "reprise/input_file.hpp"
 #include "runtime/frontend.hpp"
 
 namespace reprise {
@@ -10,6 +11,8 @@ namespace {
 
 std::atomic<pid_t> runtime_pid = 0;
 std::atomic<detail::Frontend*> hooked_frontend = nullptr;
+void* (*release_interpreter_lock)() = []() -> void* { return nullptr; };
+void (*acquire_interpreter_lock)(void*) = [](void*) {};
 
 files::Caller describe_caller() {
   files::Caller caller{active_task.type != nullptr ? files::Scope::task
@@ -32,11 +35,13 @@ files::Caller describe_caller() {
 void wait_for_outputs(int min_milliseconds) try {
   detail::Frontend& frontend = *hooked_frontend;
   const std::chrono::milliseconds min_duration(min_milliseconds);
+  void* const lock_state = release_interpreter_lock();
   if (frontend.is_closed()) {
     frontend.context.clock->sleep_for(min_duration);
   } else {
     frontend.call_backend([&](Backend& backend) { backend.wait_for_outputs(min_duration); });
   }
+  acquire_interpreter_lock(lock_state);
   files::report_published_outputs();
 } catch (const std::exception&) {
   std::_Exit(1);  // The agent has the message, and an exception cannot pass through the C library.
@@ -53,6 +58,11 @@ bool install_file_hooks() {
 }
 
 void set_hooked_frontend(detail::Frontend* frontend) { hooked_frontend = frontend; }
+
+void detail::set_interpreter_lock(void* (*release_lock)(), void (*acquire_lock)(void*)) {
+  release_interpreter_lock = release_lock;
+  acquire_interpreter_lock = acquire_lock;
+}
 
 void detail::IssueState::declare_output(const TaskType& task, std::string_view path, std::uint64_t point_count) {
   if (active_task.type == nullptr) files::declare_output(path, point_count, task.is_internal);

@@ -46,6 +46,7 @@ void Frontend::fail(const std::string& message) {
 void Frontend::finish() {
   if (is_finished_) return;
   call_backend([](Backend& backend) { backend.finish(); });
+  files::report_published_outputs();
   files::finish_input_hashing();
   is_finished_ = true;
   close("the runtime was called after finish()");

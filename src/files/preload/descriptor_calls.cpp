@@ -48,11 +48,11 @@ auto call_writing(int descriptor, int read_only_error, const Call& call) {
 
 }  // namespace
 
-void watch_first_read(int descriptor) {
-  if (descriptor >= std::ssize(is_read_watched)) {
+void watch_first_read(int descriptor, bool is_watched) {
+  if (descriptor >= 0 && descriptor < std::ssize(is_read_watched)) {
+    is_read_watched[descriptor] = is_watched;
+  } else if (is_watched) {
     report_read(descriptor);
-  } else if (descriptor >= 0) {
-    is_read_watched[descriptor] = true;
   }
 }
 

@@ -18,7 +18,7 @@ int take_descriptor(const ServerCall& reply, int flags) {
   if (reply.get_result() != 0) return -1;
   const auto descriptor =
       static_cast<int>(syscall(SYS_fcntl, reply.descriptor, (flags & O_CLOEXEC) != 0 ? F_DUPFD_CLOEXEC : F_DUPFD, 0));
-  if (reply.outcome == Outcome::deferred) watch_first_read(descriptor);
+  watch_first_read(descriptor, reply.outcome == Outcome::deferred);
   return descriptor;
 }
 

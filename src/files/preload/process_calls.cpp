@@ -139,6 +139,25 @@ pid_t fork() noexcept {
   return REPRISE_NEXT(fork)();
 }
 
+#ifdef __x86_64__
+[[gnu::visibility("hidden"), gnu::used]] void* reprise_prepare_vfork() {
+  prepare_child_process();
+  return reinterpret_cast<void*>(REPRISE_NEXT(vfork));
+}
+// The child returns on its parent's stack, so vfork() must have no frame here.
+asm(R"(
+  .pushsection .text
+  .globl vfork
+  .type vfork, @function
+vfork:
+  push %rax
+  call reprise_prepare_vfork
+  pop %rcx
+  jmp *%rax
+  .popsection
+)");
+#endif
+
 int system(const char* command) { return run_shell_command(command, REPRISE_NEXT(system)); }
 
 FILE* popen(const char* command, const char* mode) {

@@ -77,8 +77,8 @@ auto call_on_file(Operation operation, PathAt target, int flags, const Call& cal
 
 /// Tells the server that the program reads from the deferred `descriptor`.
 void report_read(int descriptor);
-/// Calls report_read() before the next read from `descriptor`.
-void watch_first_read(int descriptor);
+/// Sets whether report_read() precedes the next read from `descriptor`.
+void watch_first_read(int descriptor, bool is_watched);
 /// Replaces a deferred descriptor by a writable one. Returns false, with errno unchanged, for any other descriptor.
 bool make_writable(int descriptor);
 

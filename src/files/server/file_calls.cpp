@@ -200,13 +200,14 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
 }
 
 FileReply FileCalls::locate_file(const std::string& path, const Access& access) {
-  const FileState file = view_.resolve_path(path, true, access);
+  FileState file = view_.resolve_path(path, true, access);
   if (is_direct(file)) return reply_directly(file);
   if (!file.exists()) throw_errno(ENOENT);
   if (file.is_directory()) {
     const bool is_real = file.source == FileSource::original && read_attributes(file.path).is_directory();
     return {.text = is_real ? file.path : locate_directory(file)};
   }
+  if (file.source == FileSource::output) file = view_.require_content(file, access);
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
   if (file.location == file.path) return {.text = read_file_id(path) == read_file_id(file.path) ? "" : file.path};
   const std::string directory = editor_.get_private_files().allocate_location();

@@ -132,7 +132,11 @@ void FileView::resolve_version(FileState& file, bool is_parent_complete, const A
   const bool needs_writer = file.source == FileSource::output && access.caller.scope == Scope::program;
   if (needs_writer) journal.read_new_entries(file.first_path);
   while (true) {
-    if (const KeptVersion* kept = find_kept_version(file)) return apply_kept_version(file, *kept, access);
+    if (const KeptVersion* kept = find_kept_version(file)) {
+      // The entry of a temporary file may be gone when this process becomes the writer.
+      if (kept->version == 0) usages[file.first_path].original_attributes = *kept;
+      return apply_kept_version(file, *kept, access);
+    }
     if (is_parent_complete) return;
     if (needs_writer) return resolve_output_for_program(file, access);
     if (resolve_real_file(file, access)) return;
@@ -283,7 +287,7 @@ FileState FileView::require_content(FileState file, const Access& access) {
   }
   if (file.is_versioned() && is_program && role.is_writer() && find_kept_version(file) != nullptr) {
     const bool is_real = read_file_id(file.location) == read_file_id(file.path) && !file.location.empty();
-    keep_version(file, {.needs_content = true});
+    keep_version(file, {.is_permanent = true});
     file.location = is_real ? file.path : journal.get_content_path(*find_kept_version(file));
   } else if (file.source == FileSource::output && is_program) {
     if (const KeptVersion* kept = find_kept_version(file); kept == nullptr || !kept->is_permanent)
@@ -321,13 +325,14 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
   kept.is_temporary = retention.is_temporary;
   const Usage& usage = usages[file.first_path];
   std::string linked_path;
-  if (file.source == FileSource::output && usage.is_read_by_program && !kept.is_permanent && !file.location.empty() &&
+  if (file.source == FileSource::output && retention.is_permanent && !kept.is_permanent && !file.location.empty() &&
       file.kind == FileKind::regular) {
     // Compressors refuse a file that has a second link.
     linked_path = journal.get_content_path(kept);
     kept.content_name = journal.keep_content(file.location, format_path(file.path), KeepingMethod::copy);
   }
-  kept.is_permanent |= usage.is_read_by_program || file.kind == FileKind::symlink;
+  kept.is_permanent |= retention.is_permanent || (file.source == FileSource::original && usage.is_read_by_program) ||
+                       file.kind == FileKind::symlink;
 
   const bool is_replaced = retention.end_position != max_position;
   const bool is_required = retention.needs_content || kept.is_permanent || (is_replaced && usage.is_read);

@@ -89,6 +89,7 @@ class FileView {
     std::uint64_t expiry_position = max_position;
     bool needs_content = false;
     bool is_temporary = false;
+    bool is_permanent = false;
   };
   /// For the writer. Adds `file` to the journal, or updates its entry.
   void keep_version(const FileState& file, const Retention& retention);

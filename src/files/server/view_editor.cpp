@@ -180,8 +180,8 @@ void ViewEditor::link_entry(const FileState& source, const FileState& destinatio
   retire_entry(destination, access);
   view_.usages[source.first_path].is_read_by_program = true;  // Its content must outlast either path.
   if (view_.role.is_writer()) {
-    view_.keep_version(source, {.needs_content = true});
     link_version(source, destination.path);
+    view_.keep_version(source, {.is_permanent = true});
   }
   set_change(destination.path, {source.source, source.kind, "", source.first_path, source.version});
 }
