@@ -67,7 +67,8 @@ void ContentHashes::start_hashing(const std::string& location, const Fingerprint
 
 void ContentHashes::wait_for_hashing() {
   std::unique_lock lock(mutex_);
-  has_changed_.wait_for(lock, hashing_timeout, [this] { return files_.empty(); });
+  has_changed_.wait_for(lock, hashing_timeout,
+                        [this] { return files_.empty() || files_.front().second.size > unthrottled_bytes; });
 }
 
 // The journal is open by now, so its notes may be used from this thread.

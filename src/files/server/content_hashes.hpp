@@ -29,7 +29,7 @@ class ContentHashes {
   /// `is_thorough` is false if another node reads the whole of a large file.
   std::string find_difference(const FileState& file, const Fingerprint& expected, bool is_thorough);
   void start_hashing(const std::string& location, const Fingerprint& fingerprint);
-  /// Blocks until the background thread is idle, for at most a few seconds.
+  /// Blocks for at most a few seconds while the background thread has a file that it may finish by then.
   void wait_for_hashing();
 
  private:
