@@ -1,0 +1,64 @@
+# Files outside tasks
+
+## Problem
+
+Every node, spare and recovery runs `main`. In 0.3.0, three nodes appended 450 rows instead of 150, a spare zeroed part of a
+log and of a NetCDF history, a recovery saved `time 7200` instead of 3600, and an edited parameter file changed the sum. All
+ended with status 0. `SetupGuard` and `OutputLinks` put back removed outputs afterwards, and only during the set-up.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Verdict |
+| --- | --- |
+| overlayfs or FUSE in a user namespace | Clusters disable them |
+| ptrace or seccomp notification | Also stops the runtime's own calls, and conflicts with debuggers |
+| Save the written files in checkpoints | Their cost would grow with the history file. A fast-forward regenerates the files anyway |
+| A preloaded library that holds the whole view | Children must share that view, and the code must be safe after `vfork` and in signal handlers |
+| **A thin preloaded library, and a server thread in the agent** | The server is ordinary C++, knows the role, and outlives the program. A path call costs a round trip |
+
+## Design
+
+A process's view is the originals, plus its own changes, plus the outputs of its launches so far. Only the originals cannot
+be regenerated, so rank 0 writes each to a journal before it changes the real file. A reader looks at the real file first
+and at the journal second, so it needs no lock.
+
+- **The journal is one file that exists before any look-up.** The guard polled for names, which NFS caches as absent for 30
+  to 60 s. Opening an existing file revalidates it. This is by nfs(5); it was not tested on NFS.
+- **It is found through the working directory,** since nodes may share that but not the run directory.
+- **Fencing.** A new writer gives every file a new inode, so a paused one writes to unlinked files. Renames and removals pass
+  through a directory that the next epoch deletes.
+- **Deferred descriptors.** Fortran opens inputs with `O_RDWR`. Copying at the open would copy a forcing file on every node, so
+  the descriptor is read-only until a write fails with `EBADF`.
+- **Tasks are not drained before a change.** That would end a fragment, and a file call that depends on the clock would then
+  make the nodes diverge. The server keeps the earlier content for tasks with an earlier position.
+- **Waiting for an output takes no stream position,** for the same reason, and so that old checkpoints match. The collective
+  that confirms outputs counts their tasks, since a predicate may skip some.
+- **Look-ups are not compared between machines.** After a first job, only the coordinator's disk has the old log.
+
+## What the random test found
+
+`tests/promises/file_program.cpp` passed its first seed with faults, and failed 5 of the next 12.
+
+| Wrong guess | Symptom | Fix |
+| --- | --- | --- |
+| A hard link keeps a version invisibly | `gzip` refuses a file with two links (a directed test) | An output that the program reads is kept as a copy |
+| `stat` needs only the right attributes | `cp` compares the inode with that of `open` | A placeholder is filled in place |
+| A request can be retried at any point | A directory was half moved | The whole tree is resolved first |
+| Only rank 0's order matters | A node that was ahead staged an output below a file that rank 0 had yet to remove | It waits for rank 0's position in the journal |
+| Repeating a removal is harmless | A resume deleted the user's new file of the same name (a directed test) | Only the same original is removed again |
+| `--sequential` without interposition is the oracle | It publishes outputs in the background | The oracle runs without `reprise`, and waits before each operation |
+
+## Cost
+
+Single runs on a machine with a load of 40 on 32 cores, so only their order of magnitude counts.
+
+| Each step | 0.3.0, 1 node | Now, 2 nodes |
+| --- | --- | --- |
+| Appends a row to a reopened file; the four quarters of 200,000 steps | 8, 9, 10, 9 µs | 98, 84, 120, 88 µs |
+| Writes a file and renames it over the last, with tasks in flight | 0.5 ms | 3.6 ms |
+
+A program that makes no path call and has no output pays one store for each task, and sends no request at a checkpoint. The
+second row includes two copies for the unfinished tasks; it was not profiled. Each checkpoint holds all input records, about
+70 bytes and the path for each file, so a run that reads 100,000 files would need them in the wait log instead.
