@@ -85,7 +85,14 @@ inline std::string expand_path(const std::string& path, const std::string& worki
 /// The entries of a map by path that lie below `directory`.
 template <class Map>
 auto get_descendants(Map& entries, const std::string& directory) {
-  return std::ranges::subrange(entries.lower_bound(directory + '/'), entries.lower_bound(directory + char{'/' + 1}));
+  // Clang 14 cannot compile the std::ranges::subrange of libstdc++.
+  using Iterator = decltype(entries.begin());
+  struct Range {
+    Iterator first, last;
+    [[nodiscard]] Iterator begin() const { return first; }
+    [[nodiscard]] Iterator end() const { return last; }
+  };
+  return Range{entries.lower_bound(directory + '/'), entries.lower_bound(directory + char{'/' + 1})};
 }
 
 }  // namespace reprise::files

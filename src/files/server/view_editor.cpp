@@ -220,7 +220,7 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
     } else if (!change.location.empty() && change.location != path) {
       install_copy(path, change);
       const FileId id = read_file_id(change.location);
-      const auto is_stale = [&, installed_id = read_file_id(path)](const OpenFile& file) {
+      const auto is_stale = [&, &change = change, installed_id = read_file_id(path)](const OpenFile& file) {
         return file.id == id && id != installed_id && change.kind == FileKind::regular;
       };
       if (std::ranges::any_of(open_files, [&](const OpenFile& file) { return is_stale(file) && file.descriptor < 0; }))
@@ -235,7 +235,8 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
       link_version(source.exists() ? source : FileState{{}, path, change.source, "", change.first_path}, path);
     }
   }
-  for (const auto& [path, change] : view_.changes | std::views::reverse) {
+  for (auto entry = view_.changes.rbegin(); entry != view_.changes.rend(); ++entry) {
+    const auto& [path, change] = *entry;
     if (change.source != FileSource::program || change.kind != FileKind::absent) continue;
     // Another file in the place of a removed original is the user's, or one that the program will write again.
     if (!change.was_original || read_attributes(path) == view_.find_original(path)) real_files_.remove_file(path);
