@@ -14,6 +14,22 @@ constexpr double min_sample_count = 12;
 constexpr std::uint64_t first_planned_window = 3;
 /// A new partition moves most tiles, so it must gain this much more than diffusion.
 constexpr double min_partition_gain = 0.03;
+constexpr double noise_factor = 2;
+
+/// 0 if the busier nodes hardly wait, and towards 1 if even they mostly wait for messages.
+double get_wait_share(double utilization) { return 1 - std::pow(std::min(utilization / 0.85, 1.0), 2); }
+
+/// A power mean over the nodes.
+double measure_utilization(const LoadWindow& window) {
+  constexpr double exponent = 8;
+  double total = 0;
+  for (const NodeLoad& node : window.nodes) {
+    double busy_seconds = node.overhead_seconds;
+    for (const TileLoad& load : node.tiles) busy_seconds += load.seconds;
+    total += std::pow(std::min(busy_seconds / node.worker_count / window.elapsed_seconds, 1.0), exponent);
+  }
+  return std::pow(total / static_cast<double>(window.nodes.size()), 1 / exponent);
+}
 
 /// Sorts `entries` by `get_key`, and adds up those with equal keys.
 template <class Entry, class GetKey, class Add>
@@ -98,15 +114,21 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   const LoadWindow merged = std::exchange(merged_window_, {});
   if (++window_count_ == 1) return {};
   model_.add_window(merged);
+  // One stalled node makes all others wait, but only during one window.
+  const double utilization = measure_utilization(merged);
+  wait_share_ = get_wait_share(std::max(utilization, previous_utilization_));
   std::vector<std::uint32_t> homes = model_.list_homes(tile_map);
-  const CostModel& cost_model = model_.update_cost_model(homes);
+  const CostModel& cost_model = model_.update_cost_model(homes, wait_share_);
   if (window_count_ < first_planned_window) return {};
 
   const Assignment current(cost_model, std::move(homes));
+  // Waits that uneven phases explain do not count.
+  previous_utilization_ = std::max(
+      utilization, current.get_phase_count() > 1 ? current.get_run_seconds() / model_.get_elapsed_seconds() : 0);
   const Assignment planned = plan_assignment(current);
-  // The highest of many noisy loads exceeds their mean, although the next window will not repeat it.
-  const double noise = model_.get_noise_seconds() * std::sqrt(2 * std::log(static_cast<double>(merged.nodes.size())));
-  if (!trigger_.should_migrate({model_.get_elapsed_seconds(), current.get_run_seconds(), planned.get_run_seconds(),
+  // Noise makes even loads look uneven. While the nodes mostly wait, the speeds are long averages, which have little.
+  const double noise = noise_factor * model_.get_noise_seconds() * (1 - wait_share_) * (1 - wait_share_);
+  if (!trigger_.should_migrate({model_.get_elapsed_seconds(), current.get_run_seconds() - planned.get_run_seconds(),
                                 noise, static_cast<double>(merged.position_count), get_migration_size(current, planned),
                                 field_bytes / std::max(1.0, static_cast<double>(cost_model.work.size())),
                                 model_.has_stream_changed()})) {
@@ -124,15 +146,13 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
 
 Assignment Balancer::plan_assignment(const Assignment& current) {
   if (method_ == BalancingMethod::partition) return partition_graph(current);
-  const double hidden_share = 1 - get_exposed_share(current.get_run_seconds(), model_.get_elapsed_seconds());
-  const double tolerance_seconds = model_.get_noise_seconds() + hidden_share * current.get_run_seconds() / 3;
   Assignment diffused = current;
-  diffuse_load(diffused, tolerance_seconds);
+  diffuse_load(diffused, wait_share_);
   if (method_ == BalancingMethod::diffusion || window_count_ < next_partition_window_) return diffused;
   Assignment partitioned = partition_graph(current);
-  diffuse_load(partitioned, tolerance_seconds);
+  diffuse_load(partitioned, wait_share_);
   if (diffused.get_run_seconds() - partitioned.get_run_seconds() >
-      min_partition_gain * diffused.get_run_seconds() + tolerance_seconds) {
+      (min_partition_gain + wait_share_ / 5) * diffused.get_run_seconds() + model_.get_noise_seconds()) {
     return partitioned;
   }
   next_partition_window_ = window_count_ + partition_interval_;

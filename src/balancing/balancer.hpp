@@ -33,6 +33,8 @@ class Balancer {
   std::uint64_t window_count_ = 0;
   std::uint64_t next_partition_window_ = 0;
   std::uint64_t partition_interval_ = 16;
+  double wait_share_ = 0;  ///< In the last window; see diffuse_load.
+  double previous_utilization_ = 0;
   MigrationTrigger trigger_;
 };
 

@@ -1,9 +1,20 @@
 #include "balancing/cost_model.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 namespace reprise {
+namespace {
+
+/// Several times faster than std::pow, which would take most of the planning time.
+double raise_to_power(double base, int exponent) {
+  double power = 1;
+  for (; exponent != 0; exponent /= 2, base *= base) power *= exponent % 2 != 0 ? base : 1;
+  return power;
+}
+
+}  // namespace
 
 Assignment::Assignment(const CostModel& model, std::vector<std::uint32_t> homes)
     : model_(&model), homes_(std::move(homes)), vertex_indices_(homes_.size()), nodes_(model.nodes.size()) {
@@ -67,15 +78,18 @@ void Assignment::move_vertex(std::uint32_t vertex, std::uint32_t destination) {
 double Assignment::get_phase_load(std::uint32_t node, std::size_t phase) const {
   const Node& state = nodes_[node];
   const CostModel::Node& machine = model_->nodes[node];
-  const double overhead =
-      machine.fixed_seconds + state.cut_seconds + model_->peer_seconds * static_cast<double>(state.peers.size());
-  return (machine.slowness * state.work[phase] / phase_shares_[phase] + std::max(overhead, 0.0)) / machine.worker_count;
+  const double message_seconds =
+      std::max(0.0, state.cut_seconds) + model_->peer_seconds * static_cast<double>(state.peers.size());
+  return (machine.slowness * (state.work[phase] / phase_shares_[phase] + message_seconds) + machine.fixed_seconds) /
+         machine.worker_count;
 }
 
-double Assignment::get_load(std::uint32_t node) const {
-  double load = 0;
-  for (std::size_t phase = 0; phase < phase_count_; ++phase) load = std::max(load, get_phase_load(node, phase));
-  return load;
+double Assignment::get_penalty(std::uint32_t node, double reference_load) const {
+  double penalty = 0;
+  for (std::size_t phase = 0; phase < phase_count_; ++phase)
+    penalty +=
+        phase_shares_[phase] * raise_to_power(get_phase_load(node, phase) / reference_load, model_->penalty_exponent);
+  return penalty;
 }
 
 double Assignment::get_run_seconds() const {
@@ -84,7 +98,11 @@ double Assignment::get_run_seconds() const {
     double max_load = 0;
     for (std::uint32_t node = 0; node < nodes_.size(); ++node)
       max_load = std::max(max_load, get_phase_load(node, phase));
-    seconds += phase_shares_[phase] * max_load;
+    double total = 0;
+    for (std::uint32_t node = 0; node < nodes_.size() && max_load > 0; ++node)
+      total += raise_to_power(get_phase_load(node, phase) / max_load, model_->penalty_exponent);
+    seconds += phase_shares_[phase] * max_load *
+               std::pow(total / static_cast<double>(nodes_.size()), 1.0 / model_->penalty_exponent);
   }
   return seconds;
 }

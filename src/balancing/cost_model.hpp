@@ -21,7 +21,7 @@ struct CostModel {
     double seconds = 0;        ///< What each of the two nodes spends if the edge is cut.
   };
   struct Node {
-    double slowness = 1;  ///< The factor by which tasks take longer than their work.
+    double slowness = 1;  ///< The factor by which tasks and messages take longer than on a typical node.
     double worker_count = 1;
     double fixed_seconds = 0;  ///< Issuing, collectives and other costs that stay when tiles move.
   };
@@ -32,6 +32,9 @@ struct CostModel {
   std::vector<Node> nodes;
   std::optional<std::uint32_t> pinned_vertex;
   double peer_seconds = 0;  ///< What a node spends for each peer.
+  /// Speeds vary, so every busy node is sometimes the slowest. A power mean of the loads with this exponent therefore
+  /// predicts a run's time better than their maximum.
+  int penalty_exponent = 8;
 
   [[nodiscard]] std::span<const Edge> get_edges(std::uint32_t vertex) const {
     return {edges.data() + edge_offsets[vertex], edges.data() + edge_offsets[vertex + 1]};
@@ -56,9 +59,9 @@ class Assignment {
   [[nodiscard]] double get_communication_seconds() const { return communication_seconds_; }
   /// The time of the run if every phase were as unbalanced as `phase` is on `node`.
   [[nodiscard]] double get_phase_load(std::uint32_t node, std::size_t phase) const;
-  /// The highest of the node's phase loads.
-  [[nodiscard]] double get_load(std::uint32_t node) const;
-  /// The sum over the phases of the slowest node's time.
+  /// The node's loads over `reference_load`, raised to `penalty_exponent` and averaged over the phases.
+  [[nodiscard]] double get_penalty(std::uint32_t node, double reference_load) const;
+  /// The sum over the phases of the power mean of the nodes' times.
   [[nodiscard]] double get_run_seconds() const;
   [[nodiscard]] std::size_t get_phase_count() const { return phase_count_; }
 

@@ -4,9 +4,8 @@
 
 namespace reprise {
 
-/// Lowers the highest load by moving few vertices, mostly across the boundaries between neighbouring nodes. The work is
-/// bounded by a multiple of the graph's size, so a large imbalance may take several calls. It stops within
-/// `tolerance_seconds` of the mean load.
-void diffuse_load(Assignment& assignment, double tolerance_seconds);
+/// Relieves the busiest nodes with few moves, mostly to neighbouring nodes. `wait_share` is the share of the time that
+/// the loads do not explain: the higher it is, the more unevenness remains, and the more a further peer costs.
+void diffuse_load(Assignment& assignment, double wait_share);
 
 }  // namespace reprise

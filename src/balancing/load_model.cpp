@@ -23,6 +23,17 @@ constexpr std::size_t max_degree = 96;
 constexpr double max_task_overhead_seconds = 1e-6;
 /// Waiting for a peer costs time that no node measures. This share of the mean load stands for it.
 constexpr double peer_wait_share = 0.003;
+/// A node measures what it spends on sending. Receiving costs as much, but mostly in the kernel or during a wait.
+constexpr double message_cost_factor = 2;
+/// For nodes that wait half of the time or more, and for nodes that never wait.
+constexpr double min_penalty_exponent = 8;
+constexpr double max_penalty_exponent = 24;
+/// A machine that has been slow for a moment is likely to be so again within this time.
+constexpr double penalty_memory_seconds = 8;
+/// One window counts as at most this many times slower than the filtered value.
+constexpr double max_slowness_jump = 2;
+/// Slow machines also vary more within a window, which this exponent of their slowness stands for.
+constexpr double risk_aversion = 1.5;
 
 using WeightedValues = std::vector<std::pair<double, double>>;
 
@@ -282,15 +293,28 @@ std::vector<std::uint32_t> LoadModel::list_homes(const TileMap& tile_map) const 
   return homes;
 }
 
-const CostModel& LoadModel::update_cost_model(const std::vector<std::uint32_t>& homes) {
+const CostModel& LoadModel::update_cost_model(const std::vector<std::uint32_t>& homes, double wait_share) {
   cost_model_.work.assign(tiles_.size(), {});
-  cost_model_.nodes.resize(nodes_.size());
+  cost_model_.penalty_exponent =
+      static_cast<int>(std::lerp(max_penalty_exponent, min_penalty_exponent, std::min(2 * wait_share, 1.0)));
+  cost_model_.nodes.clear();
+  for (Node& node : nodes_)
+    cost_model_.nodes.push_back({estimate_slowness(node, wait_share), static_cast<double>(node.totals.worker_count)});
   // The only tile of a partition stays on node 0, where programs run the tasks that need the coordinator's files.
   if (const auto entry = vertices_.find(get_tile_id(0, 1)); entry != vertices_.end())
     cost_model_.pinned_vertex = entry->second;
   if (std::exchange(has_stale_edges_, false)) build_edges();
   calibrate_overheads(homes);
   return cost_model_;
+}
+
+double LoadModel::estimate_slowness(Node& node, double wait_share) const {
+  const double slowness = node.slowness.get_value();
+  const double weight =
+      std::clamp(node.totals.elapsed_seconds / penalty_memory_seconds, 1 / static_cast<double>(window_count_), 1.0);
+  const double sample = std::min(node.latest_slowness, max_slowness_jump * slowness);
+  node.mean_penalty += weight * (std::pow(sample, min_penalty_exponent) - node.mean_penalty);
+  return std::lerp(slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent), wait_share);
 }
 
 void LoadModel::build_edges() {
@@ -349,14 +373,15 @@ void LoadModel::calibrate_overheads(const std::vector<std::uint32_t>& homes) {
   const auto divide = [](double total, double count) { return count > 0 ? total / count : 0; };
   // Peers and volume rise and fall together, so each explains half of the time for messages.
   const double message_seconds =
-      std::max(0.0, sum_nodes([&](const Node& node) { return get_rate(node, node.totals.message_seconds); }));
+      std::max(0.0, message_cost_factor * sum_nodes([&](const Node& node) {
+                      return get_rate(node, node.totals.message_seconds) / node.latest_slowness;
+                    }));
   const double peer_seconds = divide(
       message_seconds / 2, sum_nodes([&](const Node& node) { return volumes.get_peer_count(node.totals.node); }));
   const double volume_seconds = divide(
       message_seconds / 2, sum_nodes([&](const Node& node) { return volumes.get_cut_seconds(node.totals.node); }));
   const auto get_remainder = [&](const Node& node) {
-    return get_rate(node, node.totals.overhead_seconds) - volume_seconds * volumes.get_cut_seconds(node.totals.node) -
-           peer_seconds * static_cast<double>(volumes.get_peer_count(node.totals.node));
+    return get_rate(node, node.totals.overhead_seconds - node.totals.message_seconds);
   };
   const double task_seconds = std::clamp(divide(sum_nodes(get_remainder), sum_nodes(std::mem_fn(&Node::task_rate))),
                                          0.0, max_task_overhead_seconds);
@@ -366,8 +391,7 @@ void LoadModel::calibrate_overheads(const std::vector<std::uint32_t>& homes) {
     const double fixed_share = divide(get_remainder(node) - task_seconds * node.task_rate, elapsed_seconds_);
     if (window_count_ == 1) node.fixed_share.reset(fixed_share);
     node.fixed_share.add_sample(fixed_share, node_weight);
-    cost_model_.nodes[node.totals.node] = {node.slowness.get_value(), static_cast<double>(node.totals.worker_count),
-                                           node.fixed_share.get_value() * elapsed_seconds_};
+    cost_model_.nodes[node.totals.node].fixed_seconds = std::max(0.0, node.fixed_share.get_value()) * elapsed_seconds_;
   }
   double total_work = 0;
   for (std::size_t vertex = 0; vertex < tiles_.size(); ++vertex) {

@@ -41,8 +41,9 @@ class LoadModel {
   [[nodiscard]] TileId get_tile(std::uint32_t vertex) const { return tiles_[vertex].id; }
   /// The home of each vertex.
   [[nodiscard]] std::vector<std::uint32_t> list_homes(const TileMap& tile_map) const;
-  /// Call it once for each window, with the homes during that window.
-  const CostModel& update_cost_model(const std::vector<std::uint32_t>& homes);
+  /// Call it once for each window, with the homes during that window. The higher `wait_share` is, the less the
+  /// capacity of a node is worth, and the more it counts that the node has been slow at times.
+  const CostModel& update_cost_model(const std::vector<std::uint32_t>& homes, double wait_share);
   /// The elapsed seconds for each stream position in the last few windows.
   [[nodiscard]] double get_elapsed_seconds() const { return elapsed_seconds_; }
   /// Whether the last window has changed the number of tasks of a tile with a noticeable load.
@@ -80,6 +81,7 @@ class LoadModel {
     FilteredValue slowness;
     FilteredValue fixed_share;  ///< Of the elapsed time, which for each position is far longer in a set-up phase.
     double latest_slowness = 1;
+    double mean_penalty = 1;  ///< A long average of a high power of `latest_slowness`.
     double task_rate = 0;
     std::vector<std::uint32_t> vertices;  ///< The tiles that were last measured here.
   };
@@ -92,6 +94,7 @@ class LoadModel {
   void update_speeds();
   void correct_speeds_by_moves();
   void update_work(std::uint64_t position_count);
+  double estimate_slowness(Node& node, double wait_share) const;
   void build_edges();
   void calibrate_overheads(const std::vector<std::uint32_t>& homes);
 

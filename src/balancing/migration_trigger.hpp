@@ -1,12 +1,6 @@
 #pragma once
 
-#include <cstdint>
-
 namespace reprise {
-
-/// The share of a relief of the busiest node that shortens the run. If even that node waits for messages most of the
-/// time, those waits hide its load.
-double get_exposed_share(double busiest_seconds, double elapsed_seconds);
 
 /// Decides when a planned assignment is worth its migration: once the time that it would have saved equals the cost.
 class MigrationTrigger {
@@ -14,8 +8,7 @@ class MigrationTrigger {
   /// Times are seconds for each stream position.
   struct Plan {
     double elapsed_seconds = 0;
-    double current_seconds = 0;  ///< The cost model's time for the current assignment.
-    double planned_seconds = 0;
+    double predicted_gain = 0;
     double noise_seconds = 0;   ///< The gain that measurement errors alone would suggest.
     double position_count = 0;  ///< Of the window.
     double migration_size = 1;  ///< Proportional to the cost.
@@ -29,16 +22,10 @@ class MigrationTrigger {
   void record_migration(double seconds);
 
  private:
-  void evaluate_last_migration(const Plan& plan);
-
   double lost_seconds_ = 0;       ///< What the plans would have saved since they became worthwhile.
   double total_excess_gain_ = 0;  ///< By how much their gains have exceeded the threshold, summed over those windows.
-  double unit_migration_seconds_ = 0.002;
-  bool has_measured_migration_ = false;
-  /// The gain that recent migrations promised and did not deliver, as a share of the current time.
-  double unrealized_share_ = 0;
-  Plan last_plan_;
-  std::uint32_t remaining_evaluation_windows_ = 0;
+  double unit_migration_seconds_ = 0;  ///< 0 until it has been measured.
+  double last_migration_size_ = 1;
 };
 
 }  // namespace reprise

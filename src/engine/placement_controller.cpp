@@ -11,7 +11,7 @@ constexpr Duration min_window_duration = 150ms;
 constexpr Duration max_window_duration = 3s;
 /// A window lasts this many times as long as planning, so that node 0's share of time does not grow with the run's
 /// size.
-constexpr int planning_factor = 50;
+constexpr int planning_factor = 20;
 
 double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 

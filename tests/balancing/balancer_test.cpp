@@ -123,7 +123,7 @@ TEST(Assignment, UpdatesItsLoadsAsANewOneComputesThem) {
     assignment.move_vertex(random() % vertex_count, random() % model.nodes.size());
     const Assignment expected(model, assignment.get_homes());
     for (std::uint32_t node = 0; node < model.nodes.size(); ++node)
-      ASSERT_EQ(assignment.get_load(node), expected.get_load(node));
+      ASSERT_EQ(assignment.get_penalty(node, 1), expected.get_penalty(node, 1));
     ASSERT_EQ(assignment.get_communication_seconds(), expected.get_communication_seconds());
   }
 }
