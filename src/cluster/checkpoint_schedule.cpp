@@ -9,7 +9,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int interval_per_cost = 50;     ///< Checkpoints take at most 2% of the time.
+constexpr int interval_per_cost = 36;  ///< Unless failures are frequent, checkpoints take under 3% of the time.
+/// The prior for the time between failures of one node. The run's own history soon outweighs it.
+constexpr Duration node_failure_interval = 24h;
+/// The slowest node delays all others, and the network's processing is not measured. So a run loses about half of the
+/// time that saving takes, within these multiples of the mean CPU time: waiting for disks costs nothing.
+constexpr int min_cost_per_cpu_time = 4;
+constexpr int max_cost_per_cpu_time = 8;
 constexpr Duration min_interval = 950ms;  ///< Requests are made at ticks, which are 0.5 s apart.
 /// The disks and the network rest for this multiple of the time that saving took, up to `max_rest_time`.
 constexpr int rest_time_per_save_time = 2;
@@ -40,14 +46,15 @@ Duration CheckpointCostMeter::get_cost(std::uint64_t field_bytes) const {
   return std::min(*last_sample_, previous_sample_.value_or(*last_sample_ / first_checkpoint_factor));
 }
 
-bool CheckpointSchedule::take_request(Duration time, Duration cost) {
-  Duration interval = interval_per_cost * cost;
-  if (failure_interval_) {
-    // Young's interval minimizes the sum of the cost and the repeated work.
-    const auto failure_interval = static_cast<double>(std::max(*failure_interval_, time - start_time_).count());
-    interval =
-        std::min(interval, Duration(std::llround(std::sqrt(2 * failure_interval * static_cast<double>(cost.count())))));
-  }
+bool CheckpointSchedule::take_request(Duration time, Duration cpu_time) {
+  const Duration cost = std::clamp(save_time_ / 2, min_cost_per_cpu_time * cpu_time, max_cost_per_cpu_time * cpu_time);
+  const Duration failure_interval =
+      std::max(failure_interval_.value_or(node_failure_interval / node_count_), time - start_time_);
+  // Young's interval minimizes the sum of the cost and the repeated work. In a long run without failures it would make
+  // one failure cost minutes, to save a small share.
+  const Duration interval = std::min(interval_per_cost * cost,
+                                     Duration(std::llround(std::sqrt(2 * static_cast<double>(failure_interval.count()) *
+                                                                     static_cast<double>(cost.count())))));
   if (request_time_ || snapshot_end_time_ || time < earliest_time_ ||
       time - period_start_time_ < std::max(min_interval, interval))
     return false;
@@ -56,7 +63,8 @@ bool CheckpointSchedule::take_request(Duration time, Duration cost) {
 }
 
 void CheckpointSchedule::handle_commit_request(Duration time) {
-  earliest_time_ = time + std::min(max_rest_time, rest_time_per_save_time * (time - snapshot_end_time_.value_or(time)));
+  save_time_ = time - snapshot_end_time_.value_or(time);
+  earliest_time_ = time + std::min(max_rest_time, rest_time_per_save_time * save_time_);
 }
 
 void CheckpointSchedule::handle_acknowledgement() {

@@ -30,11 +30,17 @@ class CheckpointCostMeter {
 class CheckpointSchedule {
  public:
   /// `time` is when the programs began to run tasks. `failure_interval` is the time between the last two failures.
-  explicit CheckpointSchedule(Duration time, std::optional<Duration> failure_interval = std::nullopt)
-      : start_time_(time), failure_interval_(failure_interval), period_start_time_(time), earliest_time_(time) {}
+  explicit CheckpointSchedule(Duration time, std::optional<Duration> failure_interval = std::nullopt,
+                              std::size_t node_count = 1)
+      : start_time_(time),
+        failure_interval_(failure_interval),
+        node_count_(static_cast<int>(node_count)),
+        period_start_time_(time),
+        earliest_time_(time) {}
 
-  /// Returns true if a checkpoint is due, and then false until its acknowledgement. `cost` is the mean over the nodes.
-  bool take_request(Duration time, Duration cost);
+  /// Returns true if a checkpoint is due, and then false until its acknowledgement. `cpu_time` is the mean over the
+  /// nodes.
+  bool take_request(Duration time, Duration cpu_time);
   void handle_snapshot_end(Duration time) { snapshot_end_time_ = time; }
   /// All copies of the checkpoint are durable.
   void handle_commit_request(Duration time);
@@ -43,6 +49,8 @@ class CheckpointSchedule {
  private:
   Duration start_time_;
   std::optional<Duration> failure_interval_;
+  int node_count_;
+  Duration save_time_{0};  ///< Of the last checkpoint, from its snapshot until all copies were durable.
   Duration period_start_time_;
   Duration earliest_time_;
   std::optional<Duration> request_time_;

@@ -157,7 +157,7 @@ void Coordinator::process_events() {
   if (progress.is_all_running) {
     is_recovering_ = false;
     if (!schedule_ && node_.config.is_checkpoint_interval_adaptive)
-      schedule_.emplace(node_.get_time(), node_.failure_interval);
+      schedule_.emplace(node_.get_time(), node_.failure_interval, member_.get_active_nodes().size());
     recovery_timer_.handle_progress(program_.get_node_report().task_position);
   }
   if (progress.is_all_standing_by) return hand_over();
