@@ -15,6 +15,7 @@ constexpr std::uint64_t first_planned_window = 3;
 /// A new partition moves most tiles, so it must gain this much more than diffusion.
 constexpr double min_partition_gain = 0.03;
 constexpr double noise_factor = 2;
+constexpr double utilization_weight = 0.1;
 
 /// 0 if the busier nodes hardly wait, and towards 1 if even they mostly wait for messages.
 double get_wait_share(double utilization) { return 1 - std::pow(std::min(utilization / 0.85, 1.0), 2); }
@@ -114,17 +115,17 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   const LoadWindow merged = std::exchange(merged_window_, {});
   if (++window_count_ == 1) return {};
   model_.add_window(merged);
-  // One stalled node makes all others wait, but only during one window.
-  const double utilization = measure_utilization(merged);
-  wait_share_ = get_wait_share(std::max(utilization, previous_utilization_));
+  // Waits that uneven phases explain do not count.
+  utilization_.add_sample(std::max(measure_utilization(merged), phase_utilization_),
+                          std::max(utilization_weight, 2 / static_cast<double>(window_count_)));
+  wait_share_ = get_wait_share(utilization_.get_value());
   std::vector<std::uint32_t> homes = model_.list_homes(tile_map);
   const CostModel& cost_model = model_.update_cost_model(homes, wait_share_);
   if (window_count_ < first_planned_window) return {};
 
   const Assignment current(cost_model, std::move(homes));
-  // Waits that uneven phases explain do not count.
-  previous_utilization_ = std::max(
-      utilization, current.get_phase_count() > 1 ? current.get_run_seconds() / model_.get_elapsed_seconds() : 0);
+  phase_utilization_ =
+      current.get_phase_count() > 1 ? std::min(current.get_run_seconds() / model_.get_elapsed_seconds(), 1.0) : 0;
   const Assignment planned = plan_assignment(current);
   // Noise makes even loads look uneven. While the nodes mostly wait, the speeds are long averages, which have little.
   const double noise = noise_factor * model_.get_noise_seconds() * (1 - wait_share_) * (1 - wait_share_);

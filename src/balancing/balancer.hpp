@@ -11,7 +11,7 @@ enum class BalancingMethod : std::uint8_t { combined, diffusion, partition };
 /// Decides from the measured windows which tiles move, and when. It runs on node 0, and reads no clock.
 class Balancer {
  public:
-  explicit Balancer(BalancingMethod method = BalancingMethod::combined) : method_(method) {}
+  explicit Balancer(BalancingMethod method = BalancingMethod::combined) : method_(method) { utilization_.reset(1); }
 
   /// Returns the moves to make now. `tile_map` was in effect during the window, and the live fields have `field_bytes`
   /// in total.
@@ -33,8 +33,9 @@ class Balancer {
   std::uint64_t window_count_ = 0;
   std::uint64_t next_partition_window_ = 0;
   std::uint64_t partition_interval_ = 16;
-  double wait_share_ = 0;  ///< In the last window; see diffuse_load.
-  double previous_utilization_ = 0;
+  double wait_share_ = 0;  ///< See diffuse_load.
+  FilteredValue utilization_;
+  double phase_utilization_ = 0;
   MigrationTrigger trigger_;
 };
 

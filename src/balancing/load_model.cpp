@@ -30,7 +30,7 @@ constexpr double min_penalty_exponent = 8;
 constexpr double max_penalty_exponent = 24;
 /// A machine that has been slow for a moment is likely to be so again within this time.
 constexpr double penalty_memory_seconds = 8;
-/// One window counts as at most this many times slower than the filtered value.
+/// A node counts as at most this many times slower than the filtered value.
 constexpr double max_slowness_jump = 2;
 /// Slow machines also vary more within a window, which this exponent of their slowness stands for.
 constexpr double risk_aversion = 1.5;
@@ -314,6 +314,7 @@ double LoadModel::estimate_slowness(Node& node, double wait_share) const {
       std::clamp(node.totals.elapsed_seconds / penalty_memory_seconds, 1 / static_cast<double>(window_count_), 1.0);
   const double sample = std::min(node.latest_slowness, max_slowness_jump * slowness);
   node.mean_penalty += weight * (std::pow(sample, min_penalty_exponent) - node.mean_penalty);
+  node.mean_penalty = std::min(node.mean_penalty, std::pow(max_slowness_jump * slowness, min_penalty_exponent));
   return std::lerp(slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent), wait_share);
 }
 
