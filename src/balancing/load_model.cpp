@@ -15,6 +15,8 @@ constexpr double slowness_decay_seconds = 120;
 /// A node that seems faster is taken to have light tiles, so that it receives work in steps instead of too much at
 /// once.
 constexpr double min_slowness = 0.8;
+/// The times of a tile with a smaller share of the mean work, such as a dry one, say nothing about its node's speed.
+constexpr double min_timed_work_share = 0.15;
 /// A phase with a smaller share of the work is balanced together with the largest one.
 constexpr double min_phase_share = 0.1;
 /// The edges of a tile with more neighbours, such as one that all tasks read, are cut under any assignment.
@@ -211,7 +213,8 @@ void LoadModel::update_speeds() {
     ratios.clear();
     for (const std::uint32_t vertex : node.vertices) {
       const Tile& tile = tiles_[vertex];
-      if (tile.has_new_rate || tile.node != tile.previous_node || tile.work <= 0 || tile.latest.sample_count < 4)
+      if (tile.has_new_rate || tile.node != tile.previous_node || tile.work <= min_timed_work_ ||
+          tile.latest.sample_count < 4)
         continue;
       ratios.emplace_back(tile.latest.seconds / tile.work, tile.work);
     }
@@ -224,8 +227,8 @@ void LoadModel::update_speeds() {
 
 void LoadModel::correct_speeds_by_moves() {
   const auto has_moved = [](const Tile& tile) {
-    return tile.node != tile.previous_node && !tile.has_new_rate && tile.work > 0 && tile.latest.sample_count >= 4 &&
-           tile.latest.seconds > 0;
+    return tile.node != tile.previous_node && !tile.has_new_rate && tile.work > min_timed_work_ &&
+           tile.latest.sample_count >= 4 && tile.latest.seconds > 0;
   };
   // The work that a node has exchanged, and a share of its own as the weight of what was known before.
   std::vector<double> moved_work(nodes_.size());
@@ -264,6 +267,7 @@ void LoadModel::correct_speeds_by_moves() {
 }
 
 void LoadModel::update_work(std::uint64_t position_count) {
+  min_timed_work_ = 0;
   for (Tile& tile : tiles_) {
     const Node& node = nodes_[tile.node];
     // A few tasks in one window, such as those of an output step, are no lasting load.
@@ -276,6 +280,7 @@ void LoadModel::update_work(std::uint64_t position_count) {
     tile.work += weight * ((is_replaced ? work : std::min(work, lasting_work)) - tile.work);
     tile.task_rate += weight * (tile.latest.task_rate - tile.task_rate);
     tile.sample_count = tile.latest.sample_count;
+    min_timed_work_ += min_timed_work_share * tile.work / static_cast<double>(tiles_.size());
   }
 }
 

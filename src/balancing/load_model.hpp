@@ -106,6 +106,7 @@ class LoadModel {
   double recent_position_count_ = 0;
   double elapsed_seconds_ = 0;
   double noise_seconds_ = 0;
+  double min_timed_work_ = 0;
   CostModel cost_model_;
   std::vector<double> edge_volumes_;
   bool has_stale_edges_ = true;
