@@ -5,7 +5,8 @@
 namespace reprise {
 namespace {
 
-/// A short-lived region with more runs goes into the OverlapIndex, which inserts each run only once.
+/// A short-lived region with more runs goes into the OverlapIndex, which inserts each run only once, unless it would
+/// overlap many regions there.
 constexpr std::size_t max_unindexed_run_count = 2;
 /// A reader stands in for earlier writes only after this many later ones, so this many readers can still run at once.
 constexpr std::size_t min_later_write_count = 32;
@@ -14,9 +15,10 @@ constexpr std::size_t min_replaced_write_count = 128;
 constexpr std::size_t max_searched_reader_count = 64;
 
 bool is_found_by_runs(const Region* region) {
-  return region != nullptr &&
-         (region->elements.is_range() ||
-          (!region->is_recurring() && region->elements.get_run_count() <= max_unindexed_run_count));
+  if (region == nullptr) return false;
+  if (region->elements.is_range()) return true;
+  return !region->is_recurring() &&
+         (region->elements.get_run_count() <= max_unindexed_run_count || !region->index->try_add_region(*region));
 }
 
 /// Returns an empty range if `region` has several runs.
@@ -62,18 +64,13 @@ IntervalMap* UseList::find_last_writes(std::uint64_t first_pending) const {
   const IndexRange bounds = elements.elements.get_bounds();
   const std::span<const IndexRange> runs = elements.elements.get_sorted_runs();
   const bool is_search_by_bounds = runs.size() > lookup.last_writes.get_size() + lookup.reads.get_size();
-  const auto add_use = [&](Use use, std::size_t /*element_count*/ = 0) {
-    if (use.operation >= first_operation && (!is_search_by_bounds || overlaps(use.elements, &elements)))
-      lookup.found.push_back(use);
-    return false;
+  const auto add_use = [&](Use use) {
+    if (use.operation < first_operation || (!lookup.found.empty() && lookup.found.back() == use)) return;
+    if (!is_search_by_bounds || overlaps(use.elements, &elements)) lookup.found.push_back(use);
   };
-  for (const IndexRange run : is_search_by_bounds ? std::span(&bounds, 1) : runs) {
-    if (kind == Kind::writes) {
-      lookup.last_writes.find_use(run, first_pending, add_use);
-    } else {
-      lookup.reads.for_each_use(run, first_operation, add_use);
-    }
-  }
+  const std::span<const IndexRange> queries = is_search_by_bounds ? std::span(&bounds, 1) : runs;
+  if (kind == Kind::writes) return lookup.last_writes.for_each_use(queries, first_pending, add_use);
+  for (const IndexRange query : queries) lookup.reads.for_each_use(query, first_operation, add_use);
 }
 
 bool UseList::look_up_uses(Kind kind, const Region& elements, std::uint64_t first_operation,
@@ -122,17 +119,20 @@ void UseList::remove_obsolete_uses(Kind kind, std::uint64_t first_pending) {
 }
 
 std::uint64_t History::find_oldest_last_write(const Region* elements, std::uint64_t first_pending) const {
-  if (elements == nullptr || !elements->elements.is_range()) return 0;
+  if (elements == nullptr) return 0;
   IntervalMap* last_writes = partial_writers_.find_last_writes(first_pending);
   if (last_writes == nullptr) return 0;
   std::uint64_t operation = ~std::uint64_t{0};
-  std::size_t written_count = 0;
-  last_writes->find_use(get_range(elements), first_pending, [&](Use writer, std::size_t element_count) {
-    operation = std::min(operation, writer.operation);
-    written_count += element_count;
-    return false;
-  });
-  return written_count == elements->elements.get_size() ? operation : 0;
+  for (const IndexRange run : elements->elements.get_sorted_runs()) {
+    std::size_t written_count = 0;
+    last_writes->find_use(run, first_pending, [&](Use writer, std::size_t element_count) {
+      operation = std::min(operation, writer.operation);
+      written_count += element_count;
+      return false;
+    });
+    if (written_count != run.get_size()) return 0;
+  }
+  return operation;
 }
 
 bool History::find_writers_through_reader(const Region* elements, std::uint64_t first_pending,
@@ -171,8 +171,9 @@ bool History::find_writers_through_reader(const Region* elements, std::uint64_t 
   return false;
 }
 
-void History::skip_followed_readers(const Region* elements, std::uint64_t first_pending, FirstReaders& first) const {
-  if (first.operation == first_pending)
+void History::skip_followed_readers(const Region* elements, std::uint64_t first_pending, bool follows_writer,
+                                    FirstReaders& first) const {
+  if (follows_writer && first.operation == first_pending)
     first.operation = std::max(first_pending, find_oldest_last_write(elements, first_pending));
   // A read of all elements follows the previous write, and through that the earlier reads of all elements.
   const Use reader = readers_.get_uses().back();
@@ -180,8 +181,8 @@ void History::skip_followed_readers(const Region* elements, std::uint64_t first_
   if (count != 0) first.whole_operation = partial_writers_.get_uses()[count - 1].operation;
 }
 
-std::uint64_t History::find_partial_writers(const Region* elements, std::uint64_t first_pending,
-                                            absl::FunctionRef<void(std::uint64_t)> depend_on) const {
+History::PartialWriters History::find_partial_writers(const Region* elements, std::uint64_t first_pending,
+                                                      absl::FunctionRef<void(std::uint64_t)> depend_on) const {
   absl::InlinedVector<std::uint64_t, 32> operations;
   std::uint64_t covering_end = whole_write_end_;
   const auto add_writer = [&](Use writer) {
@@ -197,7 +198,7 @@ std::uint64_t History::find_partial_writers(const Region* elements, std::uint64_
   for (const std::uint64_t operation : operations) {
     if (operation >= covering_end) depend_on(operation);
   }
-  return covering_end;
+  return {covering_end, !operations.empty()};
 }
 
 }  // namespace reprise

@@ -101,14 +101,15 @@ class History {
   bool find_conflicts(const Region* elements, bool is_write, std::uint64_t first_pending,
                       const Callback& depend_on) const {
     // A write that covers the access already follows every earlier use that overlaps it.
-    const std::uint64_t covering_end =
-        partial_writers_.is_empty() ? whole_write_end_ : find_partial_writers(elements, first_pending, depend_on);
+    const auto [covering_end, follows_writer] = partial_writers_.is_empty()
+                                                    ? PartialWriters{whole_write_end_}
+                                                    : find_partial_writers(elements, first_pending, depend_on);
     bool follows_reader = false;
     if (is_write) {
       FirstReaders first{std::max(covering_end, first_pending)};
       if (partial_writers_.get_uses().size() > max_scanned_region_count &&
           readers_.get_uses().size() > max_scanned_region_count) [[unlikely]]
-        skip_followed_readers(elements, first_pending, first);
+        skip_followed_readers(elements, first_pending, follows_writer, first);
       const auto add_reader = [&](Use reader) {
         depend_on(reader.operation);
         follows_reader = true;
@@ -147,11 +148,17 @@ class History {
     std::uint64_t whole_operation = 0;  ///< Among the reads of all elements.
   };
 
+  struct PartialWriters {
+    std::uint64_t covering_end = 0;  ///< 1 + the last write that covers the access, or 0.
+    bool has_overlap = false;        ///< A pending partial write overlaps the access.
+  };
+
   /// Advances `first` past the readers that a write of `elements` follows through several partial writes.
-  void skip_followed_readers(const Region* elements, std::uint64_t first_pending, FirstReaders& first) const;
-  /// Returns 1 + the last write that covers `elements`, or 0. Calls `depend_on` for the overlapping writes after it.
-  std::uint64_t find_partial_writers(const Region* elements, std::uint64_t first_pending,
-                                     absl::FunctionRef<void(std::uint64_t)> depend_on) const;
+  void skip_followed_readers(const Region* elements, std::uint64_t first_pending, bool follows_writer,
+                             FirstReaders& first) const;
+  /// Calls `depend_on` for the overlapping writes after the last one that covers `elements`.
+  PartialWriters find_partial_writers(const Region* elements, std::uint64_t first_pending,
+                                      absl::FunctionRef<void(std::uint64_t)> depend_on) const;
 
   /// If `elements` is a range of which each has a pending partial write, returns the oldest of their last writes, and
   /// otherwise 0. Those writes together follow all earlier readers.

@@ -18,6 +18,7 @@ struct Region;
 struct RegionUse {
   const Region* elements;
   std::uint64_t operation;
+  bool operator==(const RegionUse&) const = default;
 };
 
 /// The last use that was assigned to each element.
@@ -38,6 +39,23 @@ class IntervalMap {
       ++next;
     }
     return false;
+  }
+  /// As find_use, but calls `visit(use)` once for each interval that overlaps the sorted `runs`.
+  template <class Visitor>
+  void for_each_use(std::span<const IndexRange> runs, std::uint64_t first_operation, const Visitor& visit) {
+    auto next = intervals_.begin();
+    for (const IndexRange run : runs) {
+      if (next == intervals_.end()) return;
+      if (next->first <= run.begin) next = intervals_.upper_bound(run.begin);
+      while (next != intervals_.end() && next->second.begin < run.end) {
+        if (next->second.use.operation < first_operation) {
+          next = intervals_.erase(next);
+        } else {
+          visit(next->second.use);
+          ++next;
+        }
+      }
+    }
   }
   [[nodiscard]] std::size_t get_size() const { return intervals_.size(); }
   /// Does nothing unless the map has doubled since the last removal.

@@ -9,13 +9,11 @@ namespace {
 constexpr std::size_t max_cached_count = 64;
 /// Comparing fewer runs is faster than searching the cache.
 constexpr std::size_t min_cached_run_count = 5;
+/// Every search visits the overlapping regions, even if their uses have finished.
+constexpr std::size_t max_optional_overlap_count = 8;
 constexpr int level_shift = 56;
 
 std::uint64_t get_level(IndexRange run) { return (std::bit_width(run.get_size() - 1) + 1) / 2; }
-
-bool has_bounds_within(const IndexSet& inner, const IndexSet& outer) {
-  return outer.get_bounds().begin <= inner.get_bounds().begin && inner.get_bounds().end <= outer.get_bounds().end;
-}
 
 Region::Relation compare_elements(const IndexSet& outer, const IndexSet& inner) {
   if (!outer.find_common_index(inner)) return Region::Relation::disjoint;
@@ -61,13 +59,12 @@ bool OverlapIndex::search_runs(const Region& region, std::size_t max_count) {
   return is_within_limit();
 }
 
-bool OverlapIndex::invalidate_overlapping_caches(const Region& region) {
-  if (!search_runs(region, max_cached_count - 1)) {
+void OverlapIndex::invalidate_overlapping_caches(bool is_search_complete) {
+  if (!is_search_complete) {
     ++version_;
-    return false;
+    return;
   }
   for (const Region* other : found_) other->cache->version = 0;
-  return true;
 }
 
 void OverlapIndex::cache_found_regions(const Region& region) const {
@@ -77,9 +74,13 @@ void OverlapIndex::cache_found_regions(const Region& region) const {
   cache.overlaps.assign(found_.begin(), found_.size() <= max_cached_count ? found_.end() : found_.begin());
 }
 
-void OverlapIndex::insert_region(const Region& region) {
+void OverlapIndex::insert_region(const Region& region, bool is_optional) {
+  const bool is_search_complete = search_runs(region, is_optional ? max_optional_overlap_count : max_cached_count - 1);
+  region.cache->is_rejected = is_optional && !is_search_complete;
+  if (region.cache->is_rejected) return;
   region.cache->is_indexed = true;
-  if (invalidate_overlapping_caches(region)) {
+  invalidate_overlapping_caches(is_search_complete);
+  if (is_search_complete) {
     found_.push_back(&region);
     cache_found_regions(region);
   }
@@ -95,7 +96,7 @@ void OverlapIndex::remove_region(const Region& region) {
     runs_.erase({get_level(run) << level_shift | run.begin, run.end, &region});
     --level_run_counts_[get_level(run)];
   }
-  invalidate_overlapping_caches(region);
+  invalidate_overlapping_caches(search_runs(region, max_cached_count - 1));
 }
 
 std::span<const Region* const> OverlapIndex::find_overlaps(const Region& region, std::size_t max_count) {

@@ -24,6 +24,7 @@ struct Region : TilePart {
     std::vector<std::pair<std::uint64_t, Relation>> relations;  ///< With the region of each id.
     // These belong to the OverlapIndex.
     bool is_indexed = false;
+    bool is_rejected = false;       ///< By try_add_region.
     std::uint64_t version = 0;      ///< The next two are current while this equals the index's.
     std::size_t overlap_count = 0;  ///< A lower bound if `overlaps` is empty.
     absl::InlinedVector<const Region*, 3> overlaps;
@@ -53,13 +54,19 @@ struct Region : TilePart {
   [[nodiscard]] Relation compute_relation(const Region& other) const;
 };
 
+inline bool has_bounds_within(const IndexSet& inner, const IndexSet& outer) {
+  return outer.get_bounds().begin <= inner.get_bounds().begin && inner.get_bounds().end <= outer.get_bounds().end;
+}
+
 // In this directory, a null Region pointer stands for all elements of a tile or a copy.
 
 inline bool overlaps(const Region* left, const Region* right) {
   return left == nullptr || right == nullptr || left->get_relation(*right) != Region::Relation::disjoint;
 }
 inline bool covers(const Region* outer, const Region* inner) {
-  return outer == nullptr || (inner != nullptr && outer->get_relation(*inner) == Region::Relation::covering);
+  return outer == nullptr || outer == inner ||
+         (inner != nullptr && has_bounds_within(inner->elements, outer->elements) &&
+          outer->get_relation(*inner) == Region::Relation::covering);
 }
 
 /// Up to this many regions are compared one by one. More go into the OverlapIndex.
@@ -70,7 +77,13 @@ class OverlapIndex {
  public:
   /// `region` must stay at its address until remove_region.
   void add_region(const Region& region) {
-    if (!region.get_cache().is_indexed) insert_region(region);
+    if (!region.get_cache().is_indexed) insert_region(region, false);
+  }
+  /// As add_region, unless `region` overlaps many added regions at the first call. Returns whether it is added.
+  bool try_add_region(const Region& region) {
+    const Region::Cache& cache = region.get_cache();
+    if (!cache.is_indexed && !cache.is_rejected) insert_region(region, true);
+    return cache.is_indexed;
   }
   /// Does nothing if `region` was not added.
   void remove_region(const Region& region);
@@ -87,11 +100,11 @@ class OverlapIndex {
     auto operator<=>(const Run&) const = default;
   };
 
-  void insert_region(const Region& region);
+  void insert_region(const Region& region, bool is_optional);
   /// Fills `found_`. Returns false as soon as that has more than `max_count` regions.
   bool search_runs(const Region& region, std::size_t max_count);
-  /// Fills `found_`, unless it returns false.
-  bool invalidate_overlapping_caches(const Region& region);
+  /// Takes the result of search_runs() for the region that is inserted or removed.
+  void invalidate_overlapping_caches(bool is_search_complete);
   void cache_found_regions(const Region& region) const;
 
   absl::btree_set<Run> runs_;
