@@ -4,6 +4,9 @@
 #include <fmt/ranges.h>
 
 #include <cstdio>
+#include <numeric>
+#include <optional>
+#include <set>
 #include <utility>
 
 #include "balancing/float_exception_mask.hpp"
@@ -44,6 +47,13 @@ struct GridAccess {
     for_each_cell(begin, end,
                   [&](Cell cell) { std::ranges::copy(get_cell(source, cell), get_cell(destination, cell).begin()); });
   }
+  /// That cell is a valid input, and leaves a maximum over the padded tile unchanged.
+  void copy_nearest_owned_cell(const TaskContext& context, Cell cell) const {
+    Cell nearest{};
+    for (std::size_t axis = 0; axis < max_axis_count; ++axis)
+      nearest[axis] = std::clamp(cell[axis], shape.begin[axis], shape.end[axis] - 1);
+    if (nearest != cell) std::ranges::copy(get_cell(context, nearest), get_cell(context, cell).begin());
+  }
   [[nodiscard]] bool is_outside(Cell cell, std::size_t axis) const {
     return cell[axis] < shape.begin[axis] || cell[axis] >= shape.end[axis];
   }
@@ -65,6 +75,10 @@ struct GridAccess {
   }
 };
 
+bool is_zero(std::span<const std::byte> bytes) {
+  return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{0}; });
+}
+
 /// Changes each nonzero scalar a little, so that it stays a plausible input.
 void perturb_element(ElementType type, std::span<std::byte> element) {
   const std::size_t size =
@@ -73,9 +87,101 @@ void perturb_element(ElementType type, std::span<std::byte> element) {
   const std::size_t byte_index = type.scalar == ScalarType::float64 ? 5 : type.scalar == ScalarType::float32 ? 2 : 0;
   for (; !element.empty(); element = element.subspan(size)) {
     const std::span<std::byte> scalar = element.first(size);
-    if (std::ranges::any_of(scalar, [](std::byte byte) { return byte != std::byte{0}; }))
-      scalar[byte_index] ^= std::byte{1};
+    if (!is_zero(scalar)) scalar[byte_index] ^= std::byte{1};
   }
+}
+
+/// Perturbs the layer of a padded tile that a read beyond the given side gets: the outermost one of the opposite side.
+/// With `row`, only its cells that have this coordinate on the next axis.
+void perturb_wrapped_layer(const GridAccess& access, const TaskContext& context, std::size_t axis, bool is_upper_side,
+                           std::optional<std::int64_t> row = std::nullopt) {
+  Cell begin = access.shape.padded_begin;
+  Cell end = access.shape.padded_end;
+  if (!is_upper_side) begin[axis] = end[axis] - 1;
+  end[axis] = begin[axis] + 1;
+  for_each_cell(begin, end, [&](Cell cell) {
+    if (row && cell[axis + 1] != *row) return;
+    if (is_zero(access.get_cell(context, cell))) access.copy_nearest_owned_cell(context, cell);
+    perturb_element(access.type.element, access.get_cell(context, cell));
+  });
+}
+
+std::string describe_ghost_width(const GridAccess& access, std::size_t axis) {
+  return fmt::format("beyond the ghost width of {} in its {} access, along the {} varying axis",
+                     access.get_ghost_width(axis), format_ordinal(access.index),
+                     axis == 0 ? "fastest" : "second fastest");
+}
+
+/// Compares the results, and the views that are no grids.
+bool have_equal_plain_outputs(const TaskContext& left, const TaskContext& right) {
+  for (std::size_t index = 0; index < left.views.size(); ++index) {
+    if (left.access_types[index].shape == nullptr &&
+        !std::ranges::equal(get_view_bytes(left, index), get_view_bytes(right, index)))
+      return false;
+  }
+  return *left.result == *right.result;
+}
+
+/// A copy of a context in which the grids have other bounds. Their cells are unspecified.
+struct ReshapedContext : CopiedContext {
+  ReshapedContext(const TaskContext& original, absl::FunctionRef<void(ViewShape&)> change_shape)
+      : CopiedContext(original),
+        types(original.access_types, original.access_types + original.views.size()),
+        shapes(types.size()) {
+    access_types = types.data();
+    for (std::size_t index = 0; index < types.size(); ++index) {
+      if (types[index].shape == nullptr) continue;
+      change_shape(shapes[index] = *std::exchange(types[index].shape, &shapes[index]));
+      const auto cell_count = static_cast<std::size_t>(shapes[index].get_stride(max_axis_count));
+      buffers[index].resize(cell_count * types[index].element.size);
+      copied_views[index] = {buffers[index].data(), cell_count};
+    }
+  }
+  ReshapedContext(const ReshapedContext&) = delete;
+
+  std::vector<AccessType> types;
+  std::vector<ViewShape> shapes;
+};
+
+/// A copy of the coordinates [begin, end) of `axis`, as a tile of their own.
+struct PartContext : ReshapedContext {
+  PartContext(const TaskContext& whole, std::span<const GridAccess> accesses, std::size_t axis, std::int64_t begin,
+              std::int64_t end)
+      : ReshapedContext(whole, [&](ViewShape& shape) {
+          shape.padded_begin[axis] += begin - std::exchange(shape.begin[axis], begin);
+          shape.padded_end[axis] += end - std::exchange(shape.end[axis], end);
+        }) {
+    for (const GridAccess& access : accesses)
+      access.copy_cells(whole, *this, shapes[access.index].padded_begin, shapes[access.index].padded_end);
+  }
+};
+
+/// Whether the changed cells of the layer that perturb_wrapped_layer() names are shifted by one row against those of
+/// the opposite layer, into a ghost row whose middle is unchanged.
+bool has_shifted_changes(const GridAccess& access, const TaskContext& before, const TaskContext& after,
+                         std::size_t axis, bool is_upper_side) {
+  const ViewShape& shape = *after.access_types[access.index].shape;
+  // The rows are negated for the lower side, so that the shift is always +1.
+  const auto list_changed_rows = [&](std::int64_t layer) {
+    Cell begin = shape.padded_begin;
+    Cell end = shape.padded_end;
+    begin[axis] = layer;
+    end[axis] = layer + 1;
+    std::set<std::int64_t> rows;
+    for_each_cell(begin, end, [&](Cell cell) {
+      if (!access.is_cell_equal(before, after, cell)) rows.insert(is_upper_side ? cell[axis + 1] : -cell[axis + 1]);
+    });
+    return rows;
+  };
+  const std::int64_t first_layer = shape.padded_begin[axis];
+  const std::int64_t last_layer = shape.padded_end[axis] - 1;
+  const auto wrapped_rows = list_changed_rows(is_upper_side ? first_layer : last_layer);
+  const auto outer_rows = list_changed_rows(is_upper_side ? last_layer : first_layer);
+  if (wrapped_rows.empty() || outer_rows.empty()) return false;
+  const std::int64_t last_row = *wrapped_rows.rbegin();
+  return last_row == *outer_rows.rbegin() + 1 && *wrapped_rows.begin() >= *outer_rows.begin() &&
+         last_row >= (is_upper_side ? shape.end[axis + 1] : 1 - shape.begin[axis + 1]) &&
+         !list_changed_rows(std::midpoint(first_layer, last_layer)).contains(last_row);
 }
 
 class GridChecker {
@@ -89,6 +195,7 @@ class GridChecker {
   void check_interiors() const;
   void check_corners() const;
   void check_ghost_width(std::size_t axis, bool is_upper_side) const;
+  void check_wrapped_writes(std::size_t axis, bool is_upper_side) const;
   void check_ghost_writes(std::size_t axis) const;
 
  private:
@@ -107,6 +214,8 @@ class GridChecker {
   [[nodiscard]] bool has_other_outputs(const TaskContext& context) const {
     return *context.result != *expected_.result || !find_difference(context, expected_, false).empty();
   }
+  /// Whether the result or a view that is no grid shows a read beyond one side of `input`.
+  [[nodiscard]] bool has_wrapped_read(const GridAccess& input, std::size_t axis, bool is_upper_side) const;
   /// Runs the task on the coordinates [begin, end) of `axis` as a tile of their own, and updates `whole`.
   [[nodiscard]] bool try_invoke_part(const TaskContext& whole, std::size_t axis, std::int64_t begin, std::int64_t end,
                                      bool keeps_ghost_writes) const;
@@ -174,13 +283,7 @@ void GridChecker::check_corners() const {
     if (!access.shape.has_ghost_cells || !access.shape.is_star || access.shape.axis_count == 1 ||
         (privilege != Privilege::read && privilege != Privilege::read_write))
       return false;
-    // The nearest owned cell is a valid input, and leaves a maximum over the padded tile unchanged.
-    access.for_each_ghost_cell(2, [&](Cell cell) {
-      Cell nearest{};
-      for (std::size_t axis = 0; axis < max_axis_count; ++axis)
-        nearest[axis] = std::clamp(cell[axis], access.shape.begin[axis], access.shape.end[axis] - 1);
-      std::ranges::copy(access.get_cell(context, nearest), access.get_cell(context, cell).begin());
-    });
+    access.for_each_ghost_cell(2, [&](Cell cell) { access.copy_nearest_owned_cell(context, cell); });
     return true;
   };
   const auto has_read_corners = [this](const GridAccess&, const TaskContext& context) {
@@ -201,11 +304,7 @@ void GridChecker::check_ghost_width(std::size_t axis, bool is_upper_side) const 
     if (axis + 1 >= access.shape.axis_count ||
         !(access.get_ghost_width(axis) == 0 ? access.is_split(axis) : access.shape.has_ghost_cells))
       return false;
-    Cell begin = access.shape.padded_begin;
-    Cell end = access.shape.padded_end;
-    if (!is_upper_side) begin[axis] = end[axis] - 1;
-    end[axis] = begin[axis] + 1;
-    for_each_cell(begin, end, [&](Cell cell) { perturb_element(access.type.element, access.get_cell(context, cell)); });
+    perturb_wrapped_layer(access, context, axis, is_upper_side);
     return true;
   };
   const auto has_only_far_changes = [&](const GridAccess& input, const TaskContext& context) {
@@ -222,30 +321,79 @@ void GridChecker::check_ghost_width(std::size_t axis, bool is_upper_side) const 
     }
     return min_distance != length && min_distance >= std::max<std::int64_t>(2, length - max_overreach);
   };
-  if (const GridAccess* access = find_misused_access(perturb_opposite_layer, has_only_far_changes)) {
-    throw Error(fmt::format("it read beyond the ghost width of {} in its {} access, along the {} varying axis",
-                            access->get_ghost_width(axis), format_ordinal(access->index),
-                            axis == 0 ? "fastest" : "second fastest"));
+  const auto has_symptom = [&](const GridAccess& input, const TaskContext& context) {
+    return has_only_far_changes(input, context) ||
+           (!have_equal_plain_outputs(context, expected_) && has_wrapped_read(input, axis, is_upper_side));
+  };
+  if (const GridAccess* access = find_misused_access(perturb_opposite_layer, has_symptom)) {
+    throw Error("it read " + describe_ghost_width(*access, axis));
+  }
+}
+
+// A result does not show which cell has read the opposite layer. So the padded tiles get more layers, with copies of
+// the cells that reads there get anyway. The task reads beyond the side if it depends on the copy instead of the
+// original.
+bool GridChecker::has_wrapped_read(const GridAccess& input, std::size_t axis, bool is_upper_side) const {
+  // Kernels of the other languages often compute their own strides, and would get misplaced cells. So they run on wider
+  // tiles only if they depend on the corner that such a read of the last row gets, and not on the other one of its row.
+  const auto depends_on_corner = [&](bool side) {
+    const CopiedContext context(initial_);
+    perturb_wrapped_layer(input, context, axis, side,
+                          is_upper_side ? input.shape.end[axis + 1] : input.shape.begin[axis + 1] - 1);
+    return try_invoke(context) && !have_equal_plain_outputs(context, expected_);
+  };
+  if (initial_.user_data != nullptr && (!depends_on_corner(is_upper_side) || depends_on_corner(!is_upper_side)))
+    return false;
+
+  const auto follows_added_layers = [&](const TaskContext& tile_source, const TaskContext& layer_source,
+                                        const TaskContext& expected) {
+    const ReshapedContext wider(initial_, [&](ViewShape& shape) {
+      is_upper_side ? shape.padded_end[axis] += max_overreach : shape.padded_begin[axis] -= max_overreach;
+    });
+    for (const GridAccess& access : accesses_) {
+      for_each_cell(wider.shapes[access.index].padded_begin, wider.shapes[access.index].padded_end, [&](Cell cell) {
+        const std::int64_t offset = access.shape.get_offset(cell);
+        if (offset >= 0 && offset < access.shape.get_stride(max_axis_count))
+          std::ranges::copy(access.get_cell(layer_source, cell), access.get_cell(wider, cell).begin());
+      });
+      access.copy_cells(tile_source, wider, access.shape.padded_begin, access.shape.padded_end);
+    }
+    return try_invoke(wider) && have_equal_plain_outputs(wider, expected);
+  };
+  const CopiedContext perturbed(initial_);
+  perturb_wrapped_layer(input, perturbed, axis, is_upper_side);
+  const CopiedContext perturbed_outputs(perturbed);
+  return try_invoke(perturbed_outputs) && !have_equal_plain_outputs(perturbed_outputs, expected_) &&
+         follows_added_layers(initial_, perturbed, perturbed_outputs) &&
+         follows_added_layers(perturbed, initial_, expected_);
+}
+
+// A write beyond one side lands in the opposite layer of the next row. Values can give a correct task the same pattern
+// of changes, but not on each row of the tile as a tile of its own.
+void GridChecker::check_wrapped_writes(std::size_t axis, bool is_upper_side) const {
+  const std::size_t row_axis = axis + 1;
+  for (const GridAccess& output : accesses_) {
+    const auto is_aligned = [&](const GridAccess& access) { return access.is_aligned_with(output, row_axis); };
+    if (!output.is_written() || row_axis >= output.shape.axis_count || !std::ranges::all_of(accesses_, is_aligned) ||
+        !has_shifted_changes(output, initial_, expected_, axis, is_upper_side))
+      continue;
+    const std::int64_t begin = output.shape.begin[row_axis];
+    const std::int64_t end = output.shape.end[row_axis];
+    bool is_confirmed = end - begin > 2;
+    for (std::int64_t row = begin; row < end && is_confirmed; ++row) {
+      const PartContext part(initial_, accesses_, row_axis, row, row + 1);
+      is_confirmed = try_invoke(part) && has_shifted_changes(output, initial_, part, axis, is_upper_side);
+    }
+    if (is_confirmed) throw Error("it wrote " + describe_ghost_width(output, axis));
   }
 }
 
 bool GridChecker::try_invoke_part(const TaskContext& whole, std::size_t axis, std::int64_t begin, std::int64_t end,
                                   bool keeps_ghost_writes) const {
-  CopiedContext part(whole);
-  std::vector<AccessType> types(whole.access_types, whole.access_types + whole.views.size());
-  std::vector<ViewShape> shapes(types.size());
-  part.access_types = types.data();
-  for (const GridAccess& access : accesses_) {
-    ViewShape& shape = shapes[access.index] = access.shape;
-    shape.padded_begin[axis] += begin - std::exchange(shape.begin[axis], begin);
-    shape.padded_end[axis] += end - std::exchange(shape.end[axis], end);
-    types[access.index].shape = &shape;
-    part.copied_views[access.index].size = shape.get_stride(max_axis_count);
-    access.copy_cells(whole, part, shape.padded_begin, shape.padded_end);
-  }
+  PartContext part(whole, accesses_, axis, begin, end);
   if (!try_invoke(part)) return false;
   for (const GridAccess& access : accesses_) {
-    ViewShape& shape = shapes[access.index];
+    ViewShape& shape = part.shapes[access.index];
     if (keeps_ghost_writes && !shape.keeps_ghost_cells) {
       shape.begin[axis] = std::max(shape.padded_begin[axis], access.shape.begin[axis]);
       shape.end[axis] = std::min(shape.padded_end[axis], access.shape.end[axis]);
@@ -310,7 +458,10 @@ void check_grid_accesses(const TaskContext& context, Invoke invoke) {
   const GridChecker checker(context, accesses, invoke);
   checker.check_interiors();
   for (std::size_t axis = 0; axis + 1 < max_axis_count; ++axis) {
-    for (const bool is_upper_side : {false, true}) checker.check_ghost_width(axis, is_upper_side);
+    for (const bool is_upper_side : {false, true}) {
+      checker.check_wrapped_writes(axis, is_upper_side);
+      checker.check_ghost_width(axis, is_upper_side);
+    }
   }
   checker.check_corners();
   for (std::size_t axis = 0; axis < max_axis_count; ++axis) checker.check_ghost_writes(axis);

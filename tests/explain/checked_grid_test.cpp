@@ -59,6 +59,33 @@ void divide_by_maximum(WriteGrid<double> output, ReadGrid<double> input, Cell /*
   for_each_cell(output, 1, [&](auto... cell) { output(cell...) = input(cell...) / maximum; });
 }
 
+/// Its loop extends by `shift` beyond the owned cells.
+void fill_cells(WriteGrid<double> output, ReadGrid<double> /*input*/, Cell shift) {
+  for_each_cell(output, 0, [&](auto x, auto y, auto z) {
+    output(x, y, z) = output(x + shift[0], y + shift[1], z + shift[2]) = 1;
+  });
+}
+/// Changes a sheared box of the padded tile, as a write beyond the ghost width does.
+void fill_sheared_box(WriteGrid<double> output, ReadGrid<double> /*input*/, Cell /*shift*/) {
+  for_each_cell(output, 1, [&](auto x, auto y, auto z) {
+    if (x < 0 ? y > 0 && y <= 6 : y >= 0 && y < 6) output(x, y, z) = 1;
+  });
+}
+double sum_differences(WriteGrid<double> /*output*/, ReadGrid<double> input, Cell shift) {
+  double sum = 0;
+  for_each_cell(input, 0, [&](auto x, auto y, auto z) {
+    sum += std::abs(input(x + shift[0], y + shift[1], z + shift[2]) - input(x, y, z));
+  });
+  return sum;
+}
+double find_maximum_difference(WriteGrid<double> /*output*/, ReadGrid<double> input, Cell shift) {
+  double maximum = 0;
+  for_each_cell(input, 0, [&](auto x, auto y, auto z) {
+    maximum = std::max(maximum, std::abs(input(x + shift[0], y + shift[1], z + shift[2]) - input(x, y, z)));
+  });
+  return maximum;
+}
+
 struct GridOptions {
   Cell shift{};
   std::size_t ghost_width = 1;
@@ -108,6 +135,57 @@ TEST(CheckedGrid, FindsAReadBeyondTheGhostWidth) {
     expect_error<gather_cells<double>>({{0, 0, width + 1}, ghost_width}, HasSubstr("past the end of its 2nd access"));
     expect_error<gather_cells<double>>({{width, -width, width}, ghost_width}, "");
   }
+}
+
+TEST(CheckedGrid, FindsAReadBeyondTheGhostWidthThatAffectsOnlyAResult) {
+  const auto message = HasSubstr("read beyond the ghost width of 1 in its 2nd access");
+  for (const Stencil stencil : {Stencil::box, Stencil::star}) {
+    for (const Cell shift : {Cell{2, 0, 0}, Cell{-4, 0, 0}, Cell{0, 3, 0}, Cell{0, -2, 0}})
+      expect_error<sum_differences>({shift, 1, stencil}, message);
+  }
+  expect_error<find_maximum_difference>({{2, 0, 0}}, message);
+  for (const Cell shift : {Cell{1, 0, 0}, Cell{-1, 1, 0}, Cell{1, -1, 0}, Cell{0, -1, 1}}) {
+    expect_error<sum_differences>({shift}, "");
+    expect_error<find_maximum_difference>({shift}, "");
+  }
+}
+
+void store_sum(ReadGrid<double> input, Write<double> sum, std::int64_t shift) {
+  for_each_cell(input, 0, [&](auto x, auto y, auto z) { sum[0] += input(x + shift, y, z); });
+}
+
+TEST(CheckedGrid, FindsAReadBeyondTheGhostWidthThatAffectsOnlyAPlainView) {
+  const auto get_error = [](std::int64_t shift) {
+    ClusterConfig config = create_sequential_config();
+    config.options.is_checked = true;
+    const Program program = [&](Node& node) {
+      Runtime& runtime = node.runtime;
+      const Partition grid = runtime.create_grid({{cell_count, 2, 1}, {cell_count, 2, 1}});
+      const Partition tiles = runtime.create_partition(4, 4);
+      const auto input = runtime.create_field<double>("input", grid);
+      const auto sums = runtime.create_field<double>("sums", tiles);
+      runtime.write(input[grid.get_whole()], std::vector(grid.get_element_count(), 1.0));
+      runtime.launch_index<store_sum>(4, input[grid.get_padded_tiles()], sums[tiles], shift);
+    };
+    return run_cluster(config, program).nodes[0].error;
+  };
+  EXPECT_THAT(get_error(2), HasSubstr("read beyond the ghost width of 1 in its 1st access"));
+  EXPECT_EQ(get_error(-1), "");
+}
+
+TEST(CheckedGrid, FindsAWriteBeyondTheGhostWidth) {
+  for (const std::int64_t width : {1, 2}) {
+    const auto message = HasSubstr("wrote beyond the ghost width of " + std::to_string(width) + " in its 1st access");
+    for (const Cell shift :
+         {Cell{width + 1, 0, 0}, Cell{-width - 3, 0, 0}, Cell{0, width + 2, 0}, Cell{0, -width - 1, 0}}) {
+      const GridOptions options{shift, static_cast<std::size_t>(width)};
+      expect_error<fill_cells>(options, message);
+      expect_error<scatter_cells>(options, message);
+      expect_error<scatter_fluxes>(options, message);
+    }
+  }
+  for (const Cell shift : {Cell{1, 0, 0}, Cell{-1, 1, 0}, Cell{0, 1, -1}}) expect_error<fill_cells>({shift}, "");
+  expect_error<fill_sheared_box>({}, "");
 }
 
 TEST(CheckedGrid, FindsADiagonalReadWithTheStarStencil) {
