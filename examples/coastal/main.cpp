@@ -251,7 +251,10 @@ int run_program(int argument_count, char** argument_values) {
 
 int main(int argc, char** argv) {
   try {
-    return coastal::run_program(argc, argv);
+    const int exit_status = coastal::run_program(argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+    return exit_status;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "coastal: %s\n", error.what());
     return 1;

@@ -280,7 +280,10 @@ int run_command_line(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   reprise::limit_default_stack_size();
   try {
-    return reprise::cli::run_command_line(argument_count, arguments);
+    const int exit_status = reprise::cli::run_command_line(argument_count, arguments);
+    if (std::ferror(stdout) != 0 || std::fclose(stdout) != 0)
+      throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+    return exit_status;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "reprise: %s\n", error.what());
     return 1;

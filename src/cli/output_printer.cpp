@@ -1,6 +1,5 @@
 #include "cli/output_printer.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include <poll.h>
@@ -8,11 +7,12 @@
 
 #include <array>
 #include <climits>
+#include <csignal>
 #include <cstring>
 #include <fstream>
 #include <iterator>
 
-#include "cluster/system/child_process.hpp"
+#include "cluster/system/log_file.hpp"
 #include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
@@ -28,8 +28,8 @@ OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, bool is_re
   file >> line_count >> failed_run_lines.first_index;
   failed_run_lines.hashes.assign(std::istream_iterator<std::uint64_t>(file), {});
   if (!is_rewound) printed_lines_ = {line_count, std::move(failed_run_lines)};
-  state_file_ = cluster::open_descriptor(path, O_WRONLY | O_CREAT);
-  save_line_count(line_count);
+  state_file_ = get_system_disk().open_file(path, OpenMode::update);
+  save_state(line_count);
 
   sigset_t signals;
   sigemptyset(&signals);
@@ -37,9 +37,25 @@ OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, bool is_re
   interrupt_signal_ = Descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
 }
 
-void OutputPrinter::save_line_count(std::uint64_t line_count) {
-  lseek(state_file_.get(), 0, SEEK_SET);
-  write_all(state_file_.get(), fmt::format("{:20}\n", line_count));
+void OutputPrinter::save_state(std::uint64_t line_count, std::string_view last_lines, bool should_close) {
+  saved_line_count_ = line_count;
+  try {
+    state_file_->write(0, fmt::format("{:20}\n{}", line_count, last_lines));
+    if (should_close) state_file_->close();
+  } catch (const std::system_error& error) {
+    if (!std::exchange(has_state_error_, true))
+      write_all(STDERR_FILENO, fmt::format("reprise: {}; a resume may repeat or omit printed lines\n", error.what()));
+  }
+}
+
+bool OutputPrinter::try_append_to_copy(const std::string& text) const {
+  try {
+    cluster::append_to_file(copy_path_, text);
+    return true;
+  } catch (const std::system_error& error) {
+    cluster::report_log_error(error);
+    return false;
+  }
 }
 
 bool OutputPrinter::write_text(const std::string& text) {
@@ -50,15 +66,14 @@ bool OutputPrinter::write_text(const std::string& text) {
   const bool is_written = write_all(STDOUT_FILENO, text);
   const int error_number = errno;
   // A run on separate machines outlives its terminal.
-  const bool is_copied = (state_file_.get() < 0 || (!is_written && has_terminal_)) &&
-                         (std::ofstream(copy_path_, std::ios::app) << text << std::flush);
+  const bool is_copied = (!state_file_ || (!is_written && has_terminal_)) && try_append_to_copy(text);
   if (!is_written && !is_copied) error_ = std::strerror(error_number);
   return error_.empty();
 }
 
 bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
   if (!error_.empty()) return false;
-  if (state_file_.get() < 0) return write_text(fmt::to_string(fmt::join(output.lines, "")));
+  if (!state_file_) return write_text(fmt::to_string(fmt::join(output.lines, "")));
   // A pipe accepts PIPE_BUF bytes entirely or not at all, so the count is exact whenever the launcher ends.
   const auto& lines = output.lines;
   for (std::size_t begin = 0, end = 0; begin < lines.size();) {
@@ -68,19 +83,20 @@ bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
     }
     if (!write_text(text)) return false;
     for (; begin < end; ++begin) printed_lines_.add_line(output.first_index + begin, lines[begin]);
-    save_line_count(printed_lines_.get_line_count());
+    save_state(printed_lines_.get_line_count());
   }
   return true;
 }
 
 void OutputPrinter::finish(const cluster::Outcome& outcome) {
-  if (state_file_.get() < 0 || outcome.is_stopped) return;
+  if (!state_file_) return;
+  if (outcome.is_stopped) return save_state(saved_line_count_, {}, true);
   // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
   const bool is_completed = outcome.exit_status == 0 && error_.empty();
-  save_line_count(is_completed ? 0 : printed_lines_.get_line_count());
   const cluster::LineHashes last_lines = is_completed ? cluster::LineHashes{} : printed_lines_.get_last_lines();
   // "end" hides the remainder of a longer list.
-  write_all(state_file_.get(), fmt::format("{} {} end\n", last_lines.first_index, fmt::join(last_lines.hashes, " ")));
+  save_state(is_completed ? 0 : printed_lines_.get_line_count(),
+             fmt::format("{} {} end\n", last_lines.first_index, fmt::join(last_lines.hashes, " ")), true);
 }
 
 }  // namespace reprise::cli

@@ -5,6 +5,7 @@
 #include "cluster/events.hpp"
 #include "cluster/printed_lines.hpp"
 #include "platform/descriptor.hpp"
+#include "platform/disk.hpp"
 
 namespace reprise::cli {
 
@@ -25,13 +26,17 @@ class OutputPrinter {
 
  private:
   bool write_text(const std::string& text);
-  void save_line_count(std::uint64_t line_count);
+  [[nodiscard]] bool try_append_to_copy(const std::string& text) const;
+  /// A full disk must not end the run, so an error is only reported, once.
+  void save_state(std::uint64_t line_count, std::string_view last_lines = {}, bool should_close = false);
 
   Path copy_path_;
-  Descriptor state_file_;        ///< Open in a launcher only.
-  Descriptor interrupt_signal_;  ///< Readable while SIGINT is blocked and pending. Open in a launcher only.
+  std::unique_ptr<File> state_file_;  ///< Open in a launcher only.
+  Descriptor interrupt_signal_;       ///< Readable while SIGINT is blocked and pending. Open in a launcher only.
   cluster::PrintedLines printed_lines_;
   bool has_terminal_ = isatty(STDOUT_FILENO) != 0;
+  std::uint64_t saved_line_count_ = 0;
+  bool has_state_error_ = false;
   std::string error_;
 };
 

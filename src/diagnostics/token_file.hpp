@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
-#include <fstream>
+#include <memory>
 #include <string>
 
+#include "data/bytes.hpp"
 #include "data/launch.hpp"
+#include "platform/disk.hpp"
 
 namespace reprise {
 
@@ -20,10 +22,7 @@ struct TokenRecord {
 
 class TokenWriter {
  public:
-  explicit TokenWriter(const std::string& path) : file_(path, std::ios::binary) {
-    if (!file_) throw Error("cannot create the token file " + path);
-    file_.exceptions(std::ios::badbit);
-  }
+  explicit TokenWriter(const std::string& path) : file_(get_system_disk().open_file(path, OpenMode::replace)) {}
 
   /// A gap between the stream positions of two launches is a call.
   void write_launch(LaunchView launch, std::uint64_t token, std::uint64_t position) {
@@ -34,17 +33,28 @@ class TokenWriter {
                        .is_internal = launch.get_task().is_internal};
     if (position != next_position_)
       record.boundary = has_waited_ ? TokenRecord::Boundary::wait : TokenRecord::Boundary::call;
-    file_.write(reinterpret_cast<const char*>(&record), sizeof(record));
+    buffer_ += view_bytes(record);
+    if (buffer_.size() >= max_buffer_bytes) write_buffer();
     next_position_ = position + record.weight;
     has_waited_ = false;
   }
   void record_wait() { has_waited_ = true; }
-  void flush() { file_.flush(); }
+  void close() {
+    write_buffer();
+    file_->close();
+  }
 
  private:
   static constexpr std::uint64_t max_record_count = std::uint64_t{1} << 26;
+  static constexpr std::size_t max_buffer_bytes = std::size_t{64} << 10;
 
-  std::ofstream file_;
+  void write_buffer() {
+    file_->write(record_count_ * sizeof(TokenRecord) - buffer_.size(), buffer_);
+    buffer_.clear();
+  }
+
+  std::unique_ptr<File> file_;
+  std::string buffer_;
   std::uint64_t record_count_ = 0;
   std::uint64_t next_position_ = 0;
   bool has_waited_ = false;

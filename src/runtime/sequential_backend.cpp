@@ -184,7 +184,7 @@ class SequentialBackend final : public Backend {
       while (service->is_checkpoint_pending()) stream_.context.clock->sleep_for(poll_interval);
     }
     stream_.add_call(Call::finish, 0);
-    if (tokens_) tokens_->flush();
+    if (tokens_) tokens_->close();
     stream_.finish();
   }
 

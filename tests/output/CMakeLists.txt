@@ -3,7 +3,8 @@ target_link_libraries(store_program PRIVATE reprise::reprise)
 add_library(file_error_preload MODULE file_error_preload.cpp)
 set_target_properties(store_program file_error_preload PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin
                       LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
-reprise_add_test(file_error_test SOURCES file_error_test.cpp DEPENDS reprise_cli store_program file_error_preload)
+reprise_add_test(file_error_test SOURCES file_error_test.cpp
+                 DEPENDS reprise_cli reprise-bench store_program file_error_preload)
 
 foreach(program output_program overwriting_program)
   add_executable(${program} ${program}.cpp)

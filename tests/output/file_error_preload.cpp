@@ -20,7 +20,7 @@ bool should_fail(const std::string& path) {
   const char* directory = std::getenv("FAULT_DIRECTORY");
   if (directory == nullptr || !path.starts_with(directory)) return false;
   const int counter = open(std::getenv("FAULT_COUNTER"), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
-  const off_t index = write(counter, "x", 1) == 1 ? lseek(counter, 0, SEEK_CUR) - 1 : -1;
+  const off_t index = syscall(SYS_write, counter, "x", 1) == 1 ? lseek(counter, 0, SEEK_CUR) - 1 : -1;
   syscall(SYS_close, counter);
   if (index != std::stol(std::getenv("FAULT_INDEX"))) return false;
   errno = std::stoi(std::getenv("FAULT_ERROR"));
@@ -40,6 +40,10 @@ extern "C" {
 
 ssize_t pwrite(int descriptor, const void* bytes, std::size_t size, off_t offset) {
   return should_fail(descriptor) ? -1 : syscall(SYS_pwrite64, descriptor, bytes, size, offset);
+}
+
+ssize_t write(int descriptor, const void* bytes, std::size_t size) {
+  return should_fail(descriptor) ? -1 : syscall(SYS_write, descriptor, bytes, size);
 }
 
 int fsync(int descriptor) { return should_fail(descriptor) ? -1 : 0; }

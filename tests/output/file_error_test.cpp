@@ -89,6 +89,60 @@ TEST(QuotaTest, SavingAStoreWaitsAsOnAFullDisk) {
   }
 }
 
+/// Runs `command` once for each call on the file `path`, of which that one fails, and expects a message about it.
+void expect_reported_errors(const fs::path& path, const Arguments& command, bool should_fail) {
+  for (std::size_t index = 0;; ++index) {
+    const TemporaryDirectory directory;
+    Arguments faulty_command{"env",
+                             preload_setting,
+                             "FAULT_DIRECTORY=" + path.string(),
+                             "FAULT_COUNTER=" + (directory / "counter").string(),
+                             "FAULT_INDEX=" + std::to_string(index),
+                             "FAULT_ERROR=" + std::to_string(EIO)};
+    faulty_command.insert(faulty_command.end(), command.begin(), command.end());
+    const CommandResult result = run_command(faulty_command);
+    if (file_size(directory / "counter") <= index) {
+      EXPECT_GE(index, 2U) << path;  // A write and a close.
+      EXPECT_EQ(result.exit_status, 0) << result;
+      return;
+    }
+    ASSERT_EQ(result.exit_status != 0, should_fail) << "call " << index << ": " << result;
+    ASSERT_THAT(result.standard_error, HasSubstr(path.string() + ": Input/output error")) << "call " << index;
+  }
+}
+
+TEST(RunDirectoryErrorTest, ALogOrTheLineCountIsReportedAndTheRunContinues) {
+  for (const char* name : {"printed-lines", "reprise.log", "node-1/program.log"}) {
+    const TemporaryDirectory directory;
+    ASSERT_EQ(run_reprise({"--nodes=2", "--workers=1", "--run-directory", directory / "run"},
+                          {get_program_path("reprise-bench"), "shape"})
+                  .exit_status,
+              0);
+    expect_reported_errors(
+        directory / "run" / name,
+        {get_program_path("reprise"), "run", "--nodes=2", "--workers=1", "--resume", "--accept-changed-program",
+         "--run-directory", directory / "run", "--", get_program_path("reprise-bench"), "shape"},
+        false);
+  }
+}
+
+TEST(RequestedFileErrorTest, TheTokenFileOrTheReportFailsTheRun) {
+  const TemporaryDirectory directory;
+  for (const char* name : {"tokens", "report.json"}) {
+    expect_reported_errors(directory / name,
+                           {get_program_path("reprise"), "run", "--sequential", "--overwrite", "--run-directory",
+                            directory / "run", "--report", directory / "report.json", "--",
+                            get_program_path("reprise-bench"), "shape", "--token-file", directory / "tokens"},
+                           true);
+  }
+}
+
+TEST(RequestedFileErrorTest, AFullStandardOutputFailsTheCommand) {
+  const CommandResult result = run_command({"sh", "-c", R"("$0" --version >/dev/full)", get_program_path("reprise")});
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("cannot write to standard output: No space left"));
+}
+
 TEST(CollectTest, UsesTheRecordedStateOnAFileSystemWithoutLocks) {
   const TemporaryDirectory directory;
   const RunResult run = run_reprise({"--nodes=2", "--output-location=local", "--run-directory", directory / "run"},

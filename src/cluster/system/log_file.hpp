@@ -1,19 +1,18 @@
 #pragma once
 
 #include <filesystem>
-#include <fstream>
 #include <string_view>
 
 namespace reprise::cluster {
 
-/// Appends `text` to the file `path`. A file of over 16 MiB first replaces `path` + ".old". Errors are ignored, since a
-/// full disk must not end the run.
-inline void append_log(const std::filesystem::path& path, std::string_view text) {
-  constexpr std::uintmax_t max_log_bytes = std::uintmax_t{16} << 20;
-  std::error_code error;
-  const std::uintmax_t size = file_size(path, error);
-  if (!error && size > max_log_bytes) rename(path, std::filesystem::path(path) += ".old", error);
-  std::ofstream(path, std::ios::app) << text;
-}
+/// Creates the file if it is missing. Throws std::system_error.
+void append_to_file(const std::filesystem::path& path, std::string_view text);
+
+/// Prints the first `error` of this process on standard error.
+void report_log_error(const std::system_error& error);
+
+/// Appends `text` to the file `path`. A file of over 16 MiB first replaces `path` + ".old". A full disk must not end
+/// the run, so errors only go to report_log_error().
+void append_log(const std::filesystem::path& path, std::string_view text);
 
 }  // namespace reprise::cluster
