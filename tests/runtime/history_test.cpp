@@ -161,6 +161,20 @@ TEST(History, SlidingWriteDependsOnlyOnTheLastWriters) {
   EXPECT_LE(history.max_dependence_count, max_scanned_region_count);
 }
 
+TEST_P(RandomRegions, SlidingListsHaveFewDependences) {
+  std::mt19937_64 random(GetParam());
+  CheckedHistory history;
+  for (std::size_t begin = 0; begin < operation_count; ++begin) {
+    std::vector<IndexRange> runs;
+    for (std::size_t offset = 0; offset < 256; offset += 4) runs.push_back({begin + offset, begin + offset + 2});
+    history.add_access(runs, GetParam() == 0 || random() % (1 + GetParam()) != 0);
+  }
+  // Each list overlaps 190 earlier ones. With reads, only the order is checked.
+  if (GetParam() == 0) {
+    EXPECT_LE(history.max_dependence_count, 20U);
+  }
+}
+
 TEST_P(RandomRegions, WriteInvalidatesExactlyTheOverlappingCopies) {
   struct TestCopy {
     TestRegion region;
