@@ -15,5 +15,15 @@ The first version of the last check accused a kernel that divides by its tile's 
 differ from the whole tile only next to the cut.
 
 The ocean benchmark passes, with and without declarations, at 35 to 80 times its unchecked time on tiles of 16 by 8. The Fortran
-advection example passes, and fails with `x - 3` or a diagonal read in its explicit-shape kernel. Not found: a read beyond
-the width that affects only a result or a view that is no grid, and a write beyond the width.
+advection example passes, and fails with `x - 3` or a diagonal read in its explicit-shape kernel.
+
+## Results and writes
+
+A result does not show which cell read the opposite layer. The set of cells on which it depends does not help either: a five-point
+stencil with `x + 2` has the same set as a hexagonal one. So the task runs on tiles with four more layers, which hold copies of the
+cells that a read there gets anyway, and it is accused if it follows the copy and ignores the original. Poison in those layers was
+rejected, because a kernel that computes its own strides would see it and might abort. Such a kernel matches neither run, so its
+mistake is not found this way. The first version missed every tile at the domain's edge: zeros were not perturbed.
+
+A write beyond the width changes the opposite layer one row later. Sparse updates of a correct kernel can do that by chance, so
+the pattern must recur on each row as a tile of its own. A write that happens in only some rows is therefore not found.

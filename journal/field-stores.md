@@ -39,7 +39,22 @@ saved makes the stream depend on state that a jump of the loop does not restore.
 
 `int8` was saved as `|u1`. New values of `ElementType::scalar` would have changed the digest of every program with such a field,
 and C's byte views of it. `stored_scalar` is therefore outside the comparison and the hash. The metadata is an argument of
-`save_fields`, so a run of 0.3.0 that has saved such a field still has another digest.
+`save_fields`, so a run of 0.3.0 that has saved such a field still had another digest.
+
+## Resuming runs of 0.3.0
+
+Besides those saves, the digest had changed for a converted `_FillValue`, for the tasks that replace missing values, for pieces
+that are boxes (not only above 16 MiB: chunks of 1 x 100 x 300 differ too), and for Python's `write` of a masked array.
+
+| Option | Assessment |
+| --- | --- |
+| Always hash the old arguments, and pass the new ones as a closure | The first plan. Every run would compute both, the pieces and the task count cannot be hidden, and the data under a mask may differ between nodes |
+| Skip the comparison of digests after such a call | A changed program would resume |
+| A run that 0.3.0 began keeps its conventions | Its later stores would still have the wrong types |
+| Checkpoints record the position up to which 0.3.0 ran, and calls before it are made as that version made them | Chosen. They are only hashed, except for a load that the checkpoint interrupts |
+
+A later save whose description is now refused, such as a `_FillValue` of 255 for `int8`, is saved as bytes in such a run: the
+program cannot correct it, since its earlier saves are in the digest. The state keeps what 0.3.0 loaded, so -32767 and not NaN.
 
 ## Fill values
 

@@ -26,3 +26,9 @@ still existed, and failed the run instead of checking its epoch.
 
 `FileErrorTest` fails each write, close, fsync and rename of a store's replacement in turn, with EIO and with SIGKILL, without
 a launcher and for two locations. The simulated tests that fail each disk change of a checkpoint now include `close`.
+
+## Files of the run directory
+
+A full disk must not end a run, so a failed write or close of a log or of `printed-lines` is reported once, and the run continues.
+A token file is requested output, and fails the run. The audit also found that `reprise` and `coastal` exited with status 0 after
+a failed write to their own standard output. Writes to the pipes between processes stay unchecked: the reader's exit is handled.

@@ -44,3 +44,31 @@ Four alternating runs on an idle machine with 32 cores, as median and range. 936
 | `shape --cells 1024 --transients 1000` | 638 (573-651) | 602 (559-646) |
 | `shape --blocks 64`, replayed | 3,899 (2,405-3,972) | 3,512 (3,166-3,713) |
 | The same, analyzed | 736 (477-812) | 651 (477-755) |
+
+## Index lists, and the cost for recurring ranges
+
+Short-lived lists of more than 2 runs still had the cliff. CPU seconds for 20,000 launches, in single runs on a loaded machine:
+
+| Lists | 0.2.0 | Before | Limit of 1 | Limit of 8 |
+| --- | --- | --- | --- | --- |
+| Random, 8 runs | 0.24 | 1.47 | 0.16 | 0.21 |
+| Random, 64 runs | 1.13 | 2.56 | 0.60 | 0.81 |
+| Sliding, 16 runs | 0.17 | 1.29 | 0.23 | 0.36 |
+| Sliding, 64 runs | 0.43 | 7.70 | 0.50 | 0.95 |
+
+The run count was the wrong criterion: interleaved lists are cheap in the overlap index because they are disjoint. A list now
+stays out of it, until it recurs, if it would overlap more regions than a limit. A limit of 1 cost `shape --blocks 64 --interleaved` 73%
+more instructions than e075c02, since its halos overlap four regions. With 8, which was chosen, that is 5%.
+
+The B-tree was not what recurring ranges paid for. A halo found the same writer once for each run, and compared its elements
+each time; and a write searched for its oldest last write although it had found none. Millions of instructions, which vary by
+about 1% between runs:
+
+| Program | e075c02 | Before | After |
+| --- | --- | --- | --- |
+| `shape --blocks 64 --steps 200` | 884 | 1,003 | 911 |
+| The same with `--no-replay --steps 40` | 497 | 533 | 521 |
+| `shape --cells 1024 --transients 1000 --steps 50` | 659 | 669 | 670 |
+| 1,000 interleaved lists | 546 | 576 | 581 |
+
+The third row never reaches this code. Its difference is spread over `validate_launch`, `add_task` and `add_uses`.

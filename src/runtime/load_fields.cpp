@@ -175,13 +175,20 @@ bool has_compatible_type(const zarr::Array& array, const zarr::Array& expected) 
   return array.data_type == expected.data_type || (are_bytes && (expected.is_untyped || array.data_type == "|b1"));
 }
 
+/// NetCDF files often have single-precision attributes. A string gives 0.
+float convert_to_float(const Attributes::mapped_type& value) {
+  if (const auto* integer = std::get_if<std::int64_t>(&value)) return static_cast<float>(*integer);
+  return std::holds_alternative<double>(value) ? static_cast<float>(std::get<double>(value)) : 0;
+}
+
 struct MatchedArray {
   zarr::Array array;
   Replacement replacement;
 };
 
 /// Returns the array of `store` for `field`. Throws Error unless it has the field's type and shape.
-MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& store, const NamedField& field) {
+MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& store, const NamedField& field,
+                         bool is_legacy) {
   zarr::Array expected = describe_field(frontend, field);
   const auto entry = std::ranges::find(store.arrays, field.name, &zarr::Array::name);
   if (entry == store.arrays.end()) {
@@ -192,6 +199,11 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
   zarr::Array array = *entry;
   zarr::check_readable(array);
   if (!array.is_foreign && array.data_type == "|u1") expected = describe_untyped_field(frontend, field);
+  // Classic NetCDF has only signed types, and xarray keeps the attribute that marks the unsigned ones.
+  if (const auto mark = array.attributes.find("_Unsigned");
+      array.is_foreign && array.data_type[1] == 'i' && mark != array.attributes.end() &&
+      mark->second == Attributes::mapped_type(std::string("true")))
+    array.data_type[1] = 'u';
   if (!has_compatible_type(array, expected)) {
     throw Error(
         fmt::format("\"{}\" has the type {}, but the field has {}", field.name, array.data_type, expected.data_type));
@@ -212,9 +224,12 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
                             fmt::join(array.dimensions, ", "), fmt::join(field.dimensions, ", ")));
   }
   for (const char* name : {"scale_factor", "add_offset"}) {
-    if (!array.attributes.contains(name) || field.attributes.contains(name)) continue;
-    throw Error(
-        fmt::format("\"{}\" holds packed values: it has the attribute {}, and the field has not", field.name, name));
+    if (!array.attributes.contains(name)) continue;
+    const float value = convert_to_float(array.attributes.at(name));
+    if (field.attributes.contains(name) && (is_legacy || convert_to_float(field.attributes.at(name)) == value))
+      continue;
+    throw Error(fmt::format("\"{}\" holds packed values: it has the attribute {} = {}, and the field has not",
+                            field.name, name, value));
   }
   std::vector<ElementRange> ranges = field.order;
   std::erase_if(ranges, [](ElementRange range) { return range.begin == range.end; });
@@ -324,7 +339,7 @@ Attributes Runtime::load_fields(std::string_view path, const std::vector<NamedFi
   std::vector<MatchedArray> arrays;
   call_with_store_errors("load_fields", site, path, [&] {
     store = parse_store_view(view);
-    for (const NamedField& field : fields) arrays.push_back(match_array(*frontend_, store, field));
+    for (const NamedField& field : fields) arrays.push_back(match_array(*frontend_, store, field, view.is_legacy()));
   });
   std::vector<std::string> stamps;
   if (!view.is_legacy()) {

@@ -40,6 +40,13 @@ void expect_records(const std::string& text, const std::vector<ForcingRecord>& e
   }
 }
 
+TEST(Forcing, ColumnsOfUnitsAndOffsetsApply) {
+  EXPECT_DOUBLE_EQ(parse_records("time,level,uom,site\n0,0,ft,Dover\n9,1,ft,Dover\n").back().elevation, 0.3048);
+  EXPECT_THAT(parse_utc_dates("time,utc_offset,level\n2024-03-01 01:00,+1,0\n2024-03-01 03:00,2,0\n"
+                              "2024-03-01 01:00,-0330,0\n2024-03-01 01:00,-05:00,0\n"),
+              ::testing::ElementsAre("2024-03-01 00:00", "2024-03-01 01:00", "2024-03-01 04:30", "2024-03-01 06:00"));
+}
+
 TEST(Forcing, DefaultIsTheM2Tide) {
   for (double time = 0; time < 1e7; time = 1.7 * time + 1000) {
     EXPECT_NEAR(evaluate_forcing({}, time, 10).end_elevation, 0.5 * std::sin(1.405257e-4 * (time + 10)), 1e-12);
@@ -238,6 +245,11 @@ TEST(Forcing, MalformedFileGivesLineAndCause) {
       {"Direction: towards\ntime,wspd,wdir\n0,1,0\n9,1,0\n", "line 1: \"towards\" suggests a convention"},
       {"# positive: down\ntime,level\n0,0\n9,1\n", "line 1: \"down\" suggests a convention"},
       {"Times in UTC -5\ntime,level\n2024-01-01,0\n2024-01-02,1\n", "line 1: the text mentions the time zone"},
+      {"All times Eastern\ntime,level\n2024-01-01,0\n2024-01-02,1\n", "line 1: the text mentions the time zone"},
+      {"Pacific Time\ntime,level\n2024-01-01,0\n2024-01-02,1\n", "line 1: the text mentions the time zone"},
+      {"time,level,clock\n2024-01-01,0,PST\n2024-01-02,1,PST\n", "line 2: the text mentions the time zone"},
+      {"time,level,measure\n0,0,ft\n9,1,ft\n", "line 2: the text mentions the unit \"ft\""},
+      {"Level in tenths of a metre\ntime,level\n0,0\n9,1\n", "line 1: \"tenths\" suggests a convention"},
       {"Missing value: -5\ntime,level\n0,0\n9,-5.0\n", "line 4: level -5.0 is a fill value"},
       {"# time_s abfluss\n0 0\n9 1\n", "line 1: \"# time_s abfluss\" is neither a header"},
       {"# time [s], Pegel [m NN]\n0 0\n9 1\n", "is neither a header"},

@@ -137,6 +137,8 @@ TEST(MeshReader, MalformedFileGivesLineAndCause) {
       {replace_pattern("7.5", "deep"), "line 5: depth \"deep\" is not a finite number"},
       {replace_pattern("7.5", "NaN"), "line 5: depth \"NaN\" is not a finite number"},
       {replace_pattern("7.5", "-99999"), "line 5: depth -99999 is outside the range"},
+      {replace_pattern("7.5", "-9999.0"), "line 5: depth -9999 is a fill value"},
+      {replace_pattern("7.5", "-999"), "line 5: depth -999 is a fill value"},
       {replace_pattern("7.5", "7,5"), "line 5: a comma between digits is ambiguous"},
       {replace_pattern(" 7.5", ""), "line 5: missing depth"},
       {replace_pattern("3 3 2 3 6", "3 5 2 3 6"), "line 11: element vertex count 5 is not 3 or 4"},

@@ -87,6 +87,21 @@ class StoreTest(unittest.TestCase):
         with self.assertRaisesRegex(reprise.Error, "level/0 is missing"), self.runtime:
             self.load_array(float)
 
+    def test_packed_values_need_a_field_with_the_same_packing(self):
+        self.write_dataset(np.arange(4.0), dtype="i2", scale_factor=np.float32(0.1), _FillValue=-999)
+        self.assertEqual(self.load_array("i2", scale_factor=0.1).tolist(), [0, 10, 20, 30])
+        for attributes in [{}, {"scale_factor": 0.01}]:
+            with self.assertRaisesRegex(reprise.Error, "scale_factor = 0.1"):
+                self.load_array("i2", **attributes)
+
+    def test_a_signed_type_that_is_marked_as_unsigned_needs_an_unsigned_field(self):
+        array = self.create_array(dtype="i2")
+        array[:] = [-1, 0, 1, 2]
+        array.attrs["_Unsigned"] = "true"
+        self.assertEqual(self.load_array("u2").tolist(), [65535, 0, 1, 2])
+        with self.assertRaisesRegex(reprise.Error, "has the type <u2"):
+            self.load_array("i2")
+
     def test_encoded_missing_values_become_nan_or_the_fill_value_of_the_field(self):
         values = np.array([0, np.nan, 1, 2], "f4")
         for encoding in [{"_FillValue": 9.96921e36}, {"_FillValue": None, "missing_value": -999.0}]:

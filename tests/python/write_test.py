@@ -37,7 +37,7 @@ class WriteTest(unittest.TestCase):
 
     def test_other_changes_of_a_value_are_refused(self):
         for values, dtype in [([1e300], "f4"), ([70000], "f2"), ([1e300j], "c8"), ([2**24 + 1], "f4"),
-                              ([2**53 + 1], "f8"), ([2], "?"), ([b"abcde"], "S4"), (["abc"], "U2"),
+                              ([2**53 + 1], "f8"), ([2], "?"), ([b"abcde"], "S4"), (["abc"], "U2"), ([0.5], "m8[s]"),
                               (np.array([1500], "M8[ms]"), "M8[s]"), ([(40000, (0, 0), b"")], STATION)]:
             with self.subTest(values), self.assertRaisesRegex(ValueError, "cannot be represented"):
                 self.write_and_read(values, dtype)

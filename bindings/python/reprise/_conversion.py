@@ -48,6 +48,8 @@ def find_changed_values(source: NDArray[Any], array: NDArray[Any]) -> Any:
         return source.astype(array.dtype.kind) != array
     if array.dtype.kind in "Mm" and source.dtype.kind == array.dtype.kind:
         return (source != array) & ~np.isnat(source)
+    if array.dtype.kind in "Mm" and source.dtype.kind == "f":
+        return (array.astype(np.int64) != source) & ~np.isnan(source)
     return False
 
 

@@ -17,8 +17,8 @@ using enum Quantity;
 
 constexpr auto column_names = std::to_array<std::pair<Quantity, std::string_view>>(
     {{unused, "gust windgust sigma oori i f l r x quality type airtemp baro humidity visibility cycle residual"},
-     {unit, "unit units"},
-     {time_zone, "timezone tz tzcd"},
+     {unit, "unit units uom unitofmeasure unitsofmeasure unitofmeasurement"},
+     {time_zone, "timezone tz tzcd utcoffset gmtoffset tzoffset"},
      {time, "time t datetime timestamp elapsed elapsedtime modeltime"},
      {date, "date"},
      {elevation,

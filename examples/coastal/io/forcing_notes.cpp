@@ -21,16 +21,22 @@ std::vector<std::string> split_words(const std::string& text) {
 }
 
 bool mentions_other_zone(const std::string& previous_word, const std::string& word) {
-  if (contains_word("standardtime daylighttime summertime daylightsaving", normalize_name(previous_word + word)))
+  constexpr std::string_view regions = "eastern central mountain pacific atlantic alaska hawaii european";
+  const std::string previous_name = normalize_name(previous_word);
+  const std::string name = normalize_name(word);
+  if (contains_word("standardtime daylighttime summertime daylightsaving", previous_name + name) ||
+      (contains_word(regions, previous_name) && name == "time") ||
+      (contains_word("time times are", previous_name) && contains_word(regions, name)))
     return true;
-  if (!absl::ascii_isalpha(word[0]))
-    return contains_word("utc gmt", normalize_name(previous_word)) && is_zone_name(word);
-  return is_zone_name(word) && !contains_word("utc gmt z", normalize_name(word));
+  if (!absl::ascii_isalpha(word[0])) return contains_word("utc gmt", previous_name) && is_zone_name(word);
+  return is_zone_name(word) && !contains_word("utc gmt z", name);
 }
 
 /// Conventions that change the meaning of a quantity, and that the model does not convert.
 constexpr auto other_conventions = std::to_array<std::pair<Quantity, std::string_view>>(
-    {{Quantity::time, "noleap allleap 360day 365day scalefactor addoffset"},
+    {{Quantity::time,
+      "noleap allleap 360day 365day scalefactor addoffset intenths inhundredths inthousands multipliedby "
+      "multiplyby dividedby divideby scaledby"},
      {Quantity::elevation, "positivedown positivedownward positivedownwards"},
      {Quantity::wind_direction,
       "toward towards blowingto oceanographicconvention counterclockwise anticlockwise magnetic"}});

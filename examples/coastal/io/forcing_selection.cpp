@@ -101,7 +101,8 @@ void join_annotations(ForcingTable& table) {
   if (Column* zones = table.find_column(time_zone)) {
     for (std::size_t row = 0; Entry & entry : table.find_column(time)->entries) {
       if (zones->entries[row].text.empty()) table.throw_error(entry.line_number, "missing {}", zones->title);
-      entry.text += ' ' + zones->entries[row++].text;
+      const std::string& zone = zones->entries[row++].text;
+      entry.text += (!is_number(zone) ? " " : absl::ascii_isdigit(zone[0]) ? " UTC+" : " UTC") + zone;
     }
     *zones = {"", unused};
   }
@@ -151,6 +152,10 @@ void remove_other_columns(ForcingTable& table) {
     const bool is_wind = absl::AsciiStrToLower(column.title).find("wind") != std::string::npos;
     if (column.quantity == unknown && has_number(column) && (is_wind ? !has_wind : !has_elevation))
       table.throw_error(table.header_line_number, "unknown column {}; {}", quote_text(column.title), expected_columns);
+    // A word may be the unit or the zone of another column. A single letter is a flag.
+    if (const Entry& first = column.entries[0]; column.quantity == unknown && first.text.size() > 1 &&
+                                                first.text.find(' ') == std::string::npos && !has_number(column))
+      table.notes.push_back(first);
     if (column.quantity < time && !column.title.empty()) titles.push_back(column.title);
   }
   if (!titles.empty()) table.warnings.push_back(fmt::format("ignoring the columns {}", titles));

@@ -77,6 +77,8 @@ class MeshParser {
     node.location.x = read_bounded_real("x coordinate", maximum_absolute_coordinate);
     node.location.y = read_bounded_real("y coordinate", maximum_absolute_coordinate);
     node.depth = read_bounded_real("depth", maximum_absolute_depth);
+    if (node.depth == -999 || node.depth == -999.9 || std::trunc(node.depth) == -9999)
+      reader_.throw_error(fmt::format("depth {} is a fill value", node.depth));
     reader_.reject_decimal_commas();
   }
 
