@@ -226,7 +226,7 @@ void LoadModel::update_speeds() {
 }
 
 void LoadModel::correct_speeds_by_moves() {
-  const auto has_moved = [](const Tile& tile) {
+  const auto has_moved = [this](const Tile& tile) {
     return tile.node != tile.previous_node && !tile.has_new_rate && tile.work > min_timed_work_ &&
            tile.latest.sample_count >= 4 && tile.latest.seconds > 0;
   };
