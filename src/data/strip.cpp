@@ -40,13 +40,8 @@ Strip find_assignable_rows(const TaskContext& context) {
 }
 
 ViewShape narrow_shape(const ViewShape& tile, Strip strip) {
-  const std::size_t axis = tile.axis_count - 1;
-  const Strip rows = intersect_rows(get_owned_rows(tile), strip);
   ViewShape shape = tile;
-  shape.padded_begin[axis] += rows.begin - tile.begin[axis];
-  shape.padded_end[axis] += rows.end - tile.end[axis];
-  shape.begin[axis] = rows.begin;
-  shape.end[axis] = rows.end;
+  set_owned_rows(shape, intersect_rows(get_owned_rows(tile), strip));
   return shape;
 }
 

@@ -1,6 +1,8 @@
 // The views that a splittable task receives for some rows of its tile.
 #pragma once
 
+#include <utility>
+
 #include "reprise/task.hpp"
 
 namespace reprise {
@@ -29,6 +31,12 @@ inline Strip find_read_rows(const AccessType& type, RowRadius radius, Strip stri
 /// The rows that the strips of a splittable task must cover. `context` has the views of whole tiles.
 Strip find_assignable_rows(const TaskContext& context);
 
+/// Keeps the ghost width, and returns the new padded rows.
+inline Strip set_owned_rows(ViewShape& shape, Strip rows) {
+  const std::size_t axis = shape.axis_count - 1;
+  return {shape.padded_begin[axis] += rows.begin - std::exchange(shape.begin[axis], rows.begin),
+          shape.padded_end[axis] += rows.end - std::exchange(shape.end[axis], rows.end)};
+}
 /// The shape of a tile that owns only the rows that `tile` and `strip` share.
 ViewShape narrow_shape(const ViewShape& tile, Strip strip);
 

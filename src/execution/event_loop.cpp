@@ -14,7 +14,7 @@ constexpr Duration yield_delay = 50us;
 /// The clock is read once for this many polls of shared memory.
 constexpr int spin_poll_count = 32;
 /// While all peers use shared memory, the sockets are polled only this often.
-constexpr Duration full_poll_interval = 250us;
+constexpr Duration idle_full_poll_interval = 250us, busy_full_poll_interval = 2ms;
 constexpr int poll_interval_per_cost = 16;
 /// How long an idle node waits for a peer to read a large payload, before it copies the rest.
 constexpr Duration max_borrow_duration = 4ms;
@@ -95,9 +95,9 @@ bool EventLoop::run_batch() {
   return true;  // The handler may have made an operation ready.
 }
 
-bool EventLoop::poll_without_blocking() {
-  const bool is_full = now_ >= next_full_poll_time_;
-  if (is_full) next_full_poll_time_ = now_ + full_poll_interval;
+bool EventLoop::poll_without_blocking(Duration full_poll_interval) {
+  const bool is_full = now_ - last_full_poll_time_ >= full_poll_interval;
+  if (is_full) last_full_poll_time_ = now_;
   const bool has_frames = is_full ? messenger_.poll(Duration::zero()) : messenger_.poll_quickly();
   if (has_frames) last_frame_time_ = now_;
   return has_frames;
@@ -105,7 +105,7 @@ bool EventLoop::poll_without_blocking() {
 
 void EventLoop::poll_if_due() {
   if (options_.layout.node_count == 1 || now_ < next_poll_time_) return;
-  const bool has_frames = poll_without_blocking();
+  const bool has_frames = poll_without_blocking(busy_full_poll_interval);
   const Duration start = std::exchange(now_, clock_.get_time());
   // Frames cost the same whenever they are read, so only an empty poll measures the overhead.
   // One slow measurement, such as a preemption, moves the cost by a bounded factor.
@@ -121,7 +121,7 @@ void EventLoop::flush_complete_frames() {
 void EventLoop::spin_for_event() {
   const bool is_distributed = options_.layout.node_count > 1;
   for (int count = 0; count < spin_poll_count; ++count) {
-    if (is_distributed && (poll_without_blocking() || messenger_.needs_socket_polls())) return;
+    if (is_distributed && (poll_without_blocking(idle_full_poll_interval) || messenger_.needs_socket_polls())) return;
     if ((count == 0 || options_.worker_count > 1) && (scheduler_.has_event() || runner_.has_posted_results())) return;
   }
 }

@@ -29,9 +29,15 @@ class EventLoop final : public ExecutionState {
   }
   /// Blocks until `operation_count` more operations may be issued.
   void wait_for_window(std::size_t operation_count) {
+    const auto has_room = [&](std::uint64_t extra_count) {
+      return scheduler_.get_free_count() >= operation_count + extra_count &&
+             scheduler_.get_issued_count() - scheduler_.get_first_pending() + extra_count < issue_limit_.get_limit();
+    };
+    if (has_room(0)) return;
+    // Long tasks evict the code and the data of issuing from the cache, so it resumes for many fragments at once.
     run_until([&] {
-      return scheduler_.get_free_count() >= operation_count &&
-             scheduler_.get_issued_count() - scheduler_.get_first_pending() < issue_limit_.get_limit();
+      const std::uint64_t limit = std::min<std::uint64_t>(options_.window_size, issue_limit_.get_limit());
+      return has_room(has_long_tasks() && scheduler_.has_event() ? limit / 16 : 0);
     });
   }
   /// Blocks while the bytes in flight exceed `ExecutionOptions::window_bytes`.
@@ -89,7 +95,8 @@ class EventLoop final : public ExecutionState {
   void spin_for_event();
   /// On the progress thread.
   void serve_network();
-  bool poll_without_blocking();
+  /// Polls the sockets too if `full_poll_interval` has passed since that was last done.
+  bool poll_without_blocking(Duration full_poll_interval);
   void poll_if_due();
   /// Sends the frames that no further send of their round will join.
   void flush_complete_frames();
@@ -111,7 +118,7 @@ class EventLoop final : public ExecutionState {
   Duration now_{};  ///< When the clock was last read.
   Duration last_run_time_{};
   Duration last_frame_time_{};
-  Duration next_full_poll_time_{};
+  Duration last_full_poll_time_{};
   Duration counted_time_{};  ///< The loop's time until then is in `run_time_` or `idle_time_`.
   Duration run_time_{};
   Duration idle_time_{};

@@ -44,8 +44,16 @@ class Wavefront {
     bool is_index;
     RowRadius radius;
     Strip rows;
-    std::size_t first_access;  ///< In `access_storage_`.
+    std::size_t first_access;  ///< In `accesses_`.
     std::int64_t lag = 0;
+  };
+  /// What run_strip() needs of a whole view. `row_bytes` is 0 unless that has a shape.
+  struct RowAccess {
+    std::size_t storage;  ///< An index into `storage_`.
+    std::byte* memory;
+    std::int64_t row_bytes = 0;
+    std::int64_t radius_before = 0;
+    Strip owned_rows{}, padded_rows{};
   };
   /// Buffers of one size.
   struct BufferList {
@@ -54,17 +62,19 @@ class Wavefront {
   };
 
   void assign_buffers(std::int64_t strip_height);
-  void run_strip(const Task& task, Strip strip);
+  void create_strip_views();
+  void run_strip(Task& task, Strip strip);
 
   std::int64_t strip_bytes_;
   std::vector<Task> tasks_;
   std::vector<Storage> storage_;
-  std::vector<std::size_t> access_storage_;  ///< For each access of each task, an index into `storage_`.
-  /// Likewise, by the memory of a tile: for that memory, and for the tile's current value if it is temporary.
+  std::vector<RowAccess> accesses_;  ///< Those of all tasks.
+  /// Indices into `storage_` by the memory of a tile: of that memory, and of its current value if that is temporary.
   absl::flat_hash_map<const void*, std::size_t> tile_storage_, temporary_storage_;
   std::map<std::pair<std::size_t, std::size_t>, BufferList> buffers_;  ///< By size and margin.
   std::size_t buffer_count_ = 0;
-  // Of the current call.
+  std::size_t temporary_count_ = 0;
+  // Parallel to `accesses_`: what each task receives for its current strip.
   std::vector<DynamicView> views_;
   std::vector<AccessType> access_types_;
   std::vector<ViewShape> shapes_;

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t cache_line_bytes = 64;
 /// Below this, the system call and the later page faults cost more than the memory is worth.
 constexpr std::size_t min_released_bytes = std::size_t{64} << 10;
+/// Large allocations all start at one offset in a page, so equal elements of all fields would share a cache set.
+constexpr std::size_t min_staggered_bytes = std::size_t{64} << 10;
 
 /// Returns the whole pages of `memory` to the kernel. The heap would keep them resident, and so would an allocation
 /// that still holds other tiles.
@@ -26,7 +28,8 @@ void release_pages(void* memory, std::size_t size) {
 }  // namespace
 
 void TileStore::add_tiles(IndexRange tiles) {
-  const std::size_t size = (count_bytes(tiles) / cache_line_bytes + 1) * cache_line_bytes;
+  const std::size_t offset = count_bytes(tiles) >= min_staggered_bytes ? field_->slot * 7 % 64 * cache_line_bytes : 0;
+  const std::size_t size = offset + (count_bytes(tiles) / cache_line_bytes + 1) * cache_line_bytes;
   auto* memory = static_cast<std::byte*>(std::aligned_alloc(cache_line_bytes, size));
   if (memory == nullptr)
     throw Error(fmt::format("a node cannot allocate {} bytes for field \"{}\"", size, field_->name));
@@ -34,7 +37,7 @@ void TileStore::add_tiles(IndexRange tiles) {
     if (size >= min_released_bytes) release_pages(address, size);
     std::free(address);
   };
-  extents_[tiles.begin] = {tiles.end, {memory, free_memory}};
+  extents_[tiles.begin] = {tiles.end, {std::shared_ptr<std::byte>(memory, free_memory), memory + offset}};
 }
 
 void TileStore::split_extent(std::size_t tile) {
