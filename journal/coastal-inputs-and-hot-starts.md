@@ -79,3 +79,10 @@ next step's row exists already, the totals of the other time level decide whethe
 to the new run's file was rejected, because its stations may differ.
 160 runs of 0.3.0 and 0.4.0 that were stopped at random, with both solvers and 1 to 5 tiles, all continued with the series of an
 uninterrupted run.
+
+## Resuming a run of 0.3.0
+
+A run on a mesh file with an output directory was refused, or fell back to a checkpoint of its set-up, only because the task that
+writes the series had got the stations' cells. Calls that 0.3.0 ran now launch the old task. A run that began from a run directory
+had one more launch, and its logged description was 16 bytes shorter than the structure that it was read into. Meshes with rivers
+or weirs still need `--initial-state`: their checkpoints lack the structures of the halos, and their steps had other tasks.

@@ -28,7 +28,8 @@ Model::Model(reprise::Runtime& runtime, const mesh::MeshInput& input, const Mode
   if (const auto run = std::exchange(loaded_run_, {}); run && run->series_column_count != 0)
     diagnostics_.write_earlier_series(run->series, run->series_column_count, run->first_series_step);
   if (step_ % diagnostics::sample_interval == 0) diagnostics_.record_sample(step_, get_flow(), get_masses());
-  if (step_ > 0 && step_ % diagnostics::steps_per_series_file == 0) diagnostics_.write_series(step_);
+  if (step_ > 0 && step_ % diagnostics::steps_per_series_file == 0 && !runtime.is_replaying_legacy_call())
+    diagnostics_.write_series(step_);
   if (!options.output_directory.empty()) {
     snapshot_writer_ = io::create_snapshot_writer(runtime, mesh_.fields, options.snapshot_format,
                                                   std::isnan(start_date_) ? 0 : start_date_);

@@ -213,6 +213,27 @@ TEST_F(HotStart, StatesOfVersion03ContinueWithItsValues) {
     std::vector<std::string> rows = read_series(root / "output");
     rows.resize(last_step / 10 + 1);  // The stopped run went on while its checkpoint was being written.
     EXPECT_EQ(rows, read_series(root / "expected")) << solver;
+
+    const std::string position =
+        nlohmann::json::parse(read_file(root / "run/status.json")).at("last_acknowledged_position").dump();
+    const Arguments resume{get_program_path("reprise"),
+                           "run",
+                           "--run-directory=run",
+                           "--resume",
+                           "--accept-changed-program",
+                           "--nodes=2",
+                           "--workers=1",
+                           "--",
+                           get_program_path("coastal"),
+                           "--output-directory=output",
+                           "--save-state=resumed.zarr",
+                           "--steps=" + std::to_string(last_step)};
+    const CommandResult result = run_command(concatenate(resume, model), default_timeout, root);
+    ASSERT_EQ(result.exit_status, 0) << result;
+    EXPECT_THAT(result.standard_error, ::testing::HasSubstr("from the checkpoint at task " + position));
+    EXPECT_THAT(result.standard_error, ::testing::Not(::testing::HasSubstr("cannot resume")));
+    EXPECT_EQ(remove_metadata(hash_store(solver + "/resumed.zarr")),
+              remove_metadata(hash_store(solver + "/expected.zarr")));
   }
 }
 

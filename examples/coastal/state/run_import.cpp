@@ -196,7 +196,10 @@ std::uint64_t import_tile(Write<Flow> flow, Write<TracerMasses> masses, Write<Si
 
 std::optional<LoadedRun> load_run(reprise::Runtime& runtime, const MeshFields& mesh, const StateFields& fields,
                                   const std::string& path) {
-  const RunDescription run = runtime.wait(runtime.launch_at<describe_run>(reprise::Placement{}, path));
+  const auto description = runtime.launch_at<describe_run>(reprise::Placement{}, path);
+  RunDescription run;
+  // In the checkpoints of version 0.3, it lacks the members of the series.
+  runtime.wait_dynamic(description, reprise::CallSite::get_current()).copy(reinterpret_cast<char*>(&run), sizeof(run));
   if (run.cell_count == 0) return std::nullopt;
   check_cell_count(path, run.cell_count, mesh);
   std::vector<reprise::Future<std::uint64_t>> counts;
@@ -207,7 +210,9 @@ std::optional<LoadedRun> load_run(reprise::Runtime& runtime, const MeshFields& m
         fields.flow.transports[mesh.block_tiles[tile]], mesh.cells[cells], mesh.nodes[mesh.node_tiles[tile]],
         mesh.patch_corners[mesh.all_patch_corners], mesh.cell_origins[cells], path, run.progress.time));
   }
-  const auto series = runtime.launch_at<import_series>(reprise::Placement{}, path, run.progress.time);
+  reprise::Future<std::vector<double>> series;
+  if (run.series_column_count != 0)
+    series = runtime.launch_at<import_series>(reprise::Placement{}, path, run.progress.time);
   runtime.wait(runtime.reduce(reprise::Reduction::sum, counts));
   runtime.request_checkpoint();  // A recovery then does not need the directory.
   return LoadedRun{run.progress, run.needs_tracer_step != 0, series, run.series_column_count, run.first_series_step};
