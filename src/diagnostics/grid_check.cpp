@@ -362,7 +362,8 @@ bool GridChecker::has_wrapped_read(const GridAccess& input, std::size_t axis, bo
   };
   const CopiedContext perturbed(initial_);
   perturb_wrapped_layer(input, perturbed, axis, is_upper_side);
-  const CopiedContext perturbed_outputs(perturbed);
+  const CopiedContext perturbed_outputs(initial_);
+  perturb_wrapped_layer(input, perturbed_outputs, axis, is_upper_side);
   return try_invoke(perturbed_outputs) && !have_equal_plain_outputs(perturbed_outputs, expected_) &&
          follows_added_layers(initial_, perturbed, perturbed_outputs) &&
          follows_added_layers(perturbed, initial_, expected_);

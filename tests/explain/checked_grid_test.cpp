@@ -173,6 +173,35 @@ TEST(CheckedGrid, FindsAReadBeyondTheGhostWidthThatAffectsOnlyAPlainView) {
   EXPECT_EQ(get_error(-1), "");
 }
 
+/// As a task of the C interface. The user data is the offset that it reads, as a Cell.
+void sum_untyped_cells(const TaskContext& context) {
+  const ReadGrid<double> input(static_cast<const double*>(context.views[0].data), *context.access_types[0].shape);
+  const Cell shift = *static_cast<const Cell*>(context.user_data);
+  double sum = 0;
+  for_each_cell(input, 0, [&](auto x, auto y, auto) { sum += input(x + shift[0], y + shift[1]) + input(x, y + 1); });
+  context.set_result(std::as_bytes(std::span(&sum, 1)));
+}
+
+TEST(CheckedGrid, FindsAReadBeyondTheGhostWidthInTheResultOfAnUntypedTask) {
+  const auto get_error = [](Cell shift) {
+    ClusterConfig config = create_sequential_config();
+    config.options.is_checked = true;
+    const Program program = [&](Node& node) {
+      Runtime& runtime = node.runtime;
+      const Partition grid = runtime.create_grid({{cell_count, 2, 1}, {cell_count, 2, 1}});
+      const auto input = runtime.create_field<double>("input", grid);
+      runtime.write(input[grid.get_whole()], std::vector(grid.get_element_count(), 1.0));
+      const DynamicAccess access{input.handle, grid.get_padded_tiles().handle, Privilege::read};
+      runtime.launch_dynamic(runtime.define_task("sum", sum_untyped_cells, &shift, element_type_of<double>),
+                             {.accesses = {&access, 1}, .point_count = 4});
+    };
+    return run_cluster(config, program).nodes[0].error;
+  };
+  for (const Cell shift : {Cell{2, 0}, Cell{-2, 0}})
+    EXPECT_THAT(get_error(shift), HasSubstr("read beyond the ghost width"));
+  EXPECT_EQ(get_error({-1, 1}), "");
+}
+
 TEST(CheckedGrid, FindsAWriteBeyondTheGhostWidth) {
   for (const std::int64_t width : {1, 2}) {
     const auto message = HasSubstr("wrote beyond the ghost width of " + std::to_string(width) + " in its 1st access");
