@@ -47,6 +47,19 @@ TEST(Balancer, UnloadsASlowNodeAndRefillsItOnceItRecovers) {
   }
 }
 
+TEST(Balancer, RelievesOnlyTheSlowNodeWhileAllMostlyWait) {
+  SyntheticCluster cluster(64, 16);
+  cluster.latency_seconds = 8e-3;
+  cluster.peer_seconds = 1e-4;
+  cluster.run_windows(30);
+  const std::size_t moved_tile_count = cluster.moved_tile_count;
+  ASSERT_GE(cluster.count_tiles(27), 3);
+  cluster.slowness[27] = 8;
+  cluster.run_windows(6);
+  EXPECT_EQ(cluster.count_tiles(27), 0);
+  EXPECT_LE(cluster.moved_tile_count - moved_tile_count, 8);
+}
+
 TEST(Balancer, BalancesLongTasksAndThenStopsMoving) {
   SyntheticCluster cluster(24, 20);
   cluster.get_task_seconds = [](double, double y) { return y < 0.3 ? 5e-4 : 5e-5; };

@@ -27,7 +27,8 @@ class SyntheticCluster {
   std::uint32_t phase_count = 1;
   std::vector<double> slowness;
   double peer_seconds = 1e-6;
-  double noise = 0.01;  ///< The standard deviation of each node's speed in a window.
+  double latency_seconds = 0;  ///< All nodes wait this long in each step.
+  double noise = 0.01;         ///< The standard deviation of each node's speed in a window.
   std::size_t moved_tile_count = 0;
 
   void shuffle_tile_numbers() { std::shuffle(tiles_.begin(), tiles_.end(), random_); }
@@ -43,6 +44,7 @@ class SyntheticCluster {
 
   /// The time of perfectly divided work over the time of a step in the last window, both without noise.
   [[nodiscard]] double get_efficiency() const { return ideal_seconds_ / step_seconds_; }
+  [[nodiscard]] std::ptrdiff_t count_tiles(std::uint32_t node) const { return std::ranges::count(homes_, node); }
   [[nodiscard]] double get_mean_peer_count() const { return mean_peer_count_; }
 
  private:
@@ -93,7 +95,7 @@ class SyntheticCluster {
       capacity += 1 / slowness[index];
       mean_peer_count_ += static_cast<double>(peers[index].size()) / static_cast<double>(slowness.size());
     }
-    step_seconds_ = std::accumulate(max_seconds.begin(), max_seconds.end(), 0.0) / step_count;
+    step_seconds_ = std::accumulate(max_seconds.begin(), max_seconds.end(), 0.0) / step_count + latency_seconds;
     ideal_seconds_ = work / capacity / step_count;
     window.elapsed_seconds = step_seconds_ * step_count;
     for (NodeLoad& node : window.nodes) node.elapsed_seconds = static_cast<float>(window.elapsed_seconds);

@@ -48,8 +48,8 @@ TEST(FailureTimeout, StaysLongOnAnOversubscribedMachineAndWhenTheUserSetsIt) {
 TEST(CheckpointSchedule, KeepsTheCostWithinItsBound) {
   CheckpointSchedule schedule(0s);
   EXPECT_FALSE(schedule.take_request(500ms, 1ms));
-  EXPECT_FALSE(schedule.take_request(4900ms, 100ms));
-  EXPECT_TRUE(schedule.take_request(5s, 100ms));
+  EXPECT_FALSE(schedule.take_request(14300ms, 100ms));
+  EXPECT_TRUE(schedule.take_request(14400ms, 100ms));
   schedule.handle_acknowledgement();  // Of the resumed checkpoint.
   EXPECT_FALSE(schedule.take_request(20s, 1ms));
   schedule.handle_snapshot_end(20s);
@@ -61,8 +61,30 @@ TEST(CheckpointSchedule, KeepsTheCostWithinItsBound) {
 
 TEST(CheckpointSchedule, ShortensTheIntervalWhileFailuresAreFrequent) {
   CheckpointSchedule schedule(0s, 20s);
-  EXPECT_FALSE(schedule.take_request(1900ms, 100ms));
-  EXPECT_TRUE(schedule.take_request(2100ms, 100ms));
+  EXPECT_FALSE(schedule.take_request(1900ms, 25ms));
+  EXPECT_TRUE(schedule.take_request(2100ms, 25ms));
+}
+
+TEST(CheckpointSchedule, ExpectsMoreFailuresOfMoreNodes) {
+  // 864 nodes fail every 100 s, and a checkpoint costs 0.5 s.
+  CheckpointSchedule schedule(0s, std::nullopt, 864);
+  EXPECT_FALSE(schedule.take_request(9900ms, 125ms));
+  EXPECT_TRUE(schedule.take_request(10100ms, 125ms));
+}
+
+TEST(CheckpointSchedule, FollowsAStepInTheSaveTime) {
+  CheckpointSchedule schedule(0s);
+  Duration time = 2s;
+  ASSERT_TRUE(schedule.take_request(time, 10ms));
+  for (const auto& [save_time, expected_interval] :
+       {std::pair{10ms, 1440ms}, {120ms, 2160ms}, {900ms, 2880ms}, {10ms, 1440ms}}) {
+    schedule.handle_snapshot_end(time);
+    schedule.handle_commit_request(time + save_time);
+    schedule.handle_acknowledgement();
+    time += expected_interval;
+    EXPECT_FALSE(schedule.take_request(time - 1ms, 10ms));
+    EXPECT_TRUE(schedule.take_request(time, 10ms));
+  }
 }
 
 TEST(CheckpointCostMeter, IgnoresOneOutlierAndScalesWithTheShareOfACore) {

@@ -39,6 +39,12 @@ TEST(Frames, CarryTheHalosOfIndependentLibrariesTogether) {
   EXPECT_LT(frame_count, 1.5 * min_ring_frame_count) << "separate libraries would need 3 times the minimum";
 }
 
+// Neighbours that each waited for two rounds of the other would take turns.
+TEST(Frames, DoNotMergeRoundsThatDependOnEachOther) {
+  const double frame_count = count_frames([](Node& node) { Ring(node, ring_node_count).issue_steps(ring_step_count); });
+  EXPECT_GE(frame_count, 0.99 * min_ring_frame_count);
+}
+
 TEST(Frames, CarryAReductionThatOnlyTheProgramReadsLater) {
   const double frame_count = count_frames([](Node& node) {
     const Ring ring(node, ring_node_count);

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <malloc.h>
 
+#include <atomic>
 #include <thread>
 
 #include "runtime/memory_checkpoints.hpp"
@@ -225,6 +226,31 @@ TEST(Migration, ReachesANodeThatWaitsForNoOther) {
     }
   });
   EXPECT_GT(result.nodes[1].report.tasks_replayed, 15'000U);
+}
+
+TEST(SkewLimiter, BoundsTheLeadOfANodeWithoutTilesUnderBothPlacements) {
+  constexpr int step_count = 16'000;
+  for (const bool is_placement_static : {false, true}) {
+    ClusterConfig config = create_config(2);
+    config.options.is_placement_static = is_placement_static;
+    config.task_duration = std::chrono::microseconds(200);
+    std::atomic<int> busy_node_step = 0;
+    int max_lead = 0;
+    run_cluster(config, [&](Node& node) {
+      const Partition tiles = node.runtime.create_partition(1, 1);
+      const auto field = node.runtime.create_field<Word>("field", tiles);
+      for (int step = 0; step < step_count; ++step) {
+        node.runtime.launch<update_tile>(field[tiles[0]], node.create_id());
+        if (node.index == 0) {
+          busy_node_step = step;
+        } else {
+          max_lead = std::max(max_lead, step - busy_node_step);
+        }
+      }
+    });
+    EXPECT_EQ(busy_node_step, step_count - 1);
+    EXPECT_LT(max_lead, 5000) << "one second of tasks; static: " << is_placement_static;
+  }
 }
 
 TEST(Migration, FreesTheCopiesOfTasksThatHaveMovedAway) {
