@@ -125,15 +125,12 @@ void finish_input_hashing() {
   if (get_counters().record_count != 0) call_server({Operation::finish_hashing});
 }
 
-bool can_write_unnoticed() {
-  if (get_interface() == nullptr) return false;
-  siginfo_t child{};
-  return waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0 ||
-         (get_counters().write_access_count != 0 && call_server({Operation::count_changes}).value == max_position);
-}
-
 LoopWriteDetector::LoopWriteDetector() : write_access_count_(get_counters().write_access_count) {
   if (write_access_count_ != 0) initial_change_count_ = call_server({Operation::count_changes}).value;
+  // The loop may send data to a child, which writes them much later.
+  siginfo_t child{};
+  has_written_ = initial_change_count_ == max_position ||
+                 (get_interface() != nullptr && waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0);
 }
 
 bool LoopWriteDetector::has_written() {

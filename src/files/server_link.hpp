@@ -31,10 +31,8 @@ const std::string& get_input_records();
 /// Blocks for a few seconds at most, while large inputs are being hashed.
 void finish_input_hashing();
 
-/// Whether the program has a file open for writing, or a child process to which it may send data.
-bool can_write_unnoticed();
-
-/// Finds out whether the iterations of a loop can be skipped: they cannot once it has changed a file.
+/// Finds out whether the iterations of a loop can be skipped: they cannot once it has changed a file, nor if a file is
+/// open for writing or a child process exists at its start.
 class LoopWriteDetector {
  public:
   /// Construct this at the start of the loop.

@@ -82,7 +82,7 @@ class ActionProgram {
   }
 
   reprise::Runtime runtime_;
-  reprise::Partition tiles_ = runtime_.create_partition(2, 2);
+  reprise::Partition tiles_ = runtime_.create_partition(1 << 17, 2);  ///< Each is one chunk of a store.
   reprise::Field<double> state_ = runtime_.create_field<double>("state", tiles_);
   int step_ = 0;
 };

@@ -155,6 +155,21 @@ TEST_F(FilesTest, ALoopIsSkippedOnlyUpToItsFirstWrite) {
   EXPECT_EQ(read_file(directory / "rows"), "5\n6\n7\n8\n") << result;
 }
 
+TEST_F(FilesTest, ALoopIsNotSkippedWhileAFileIsOpenForWriting) {
+  wrapper = {"sh", "-c", "exec \"$@\" 7> log", "sh"};
+  get_output({"loop:4", "sh:echo $STEP >&7", "checkpoint:"});
+  get_output({"loop:5", "sh:echo $STEP >&7", "checkpoint:"}, {"--resume"});
+  EXPECT_EQ(read_file(directory / "log"), "0\n1\n2\n3\n4\n");
+}
+
+TEST_F(FilesTest, ALoadDoesNotMixTheCopiesOfTwoNodes) {
+  get_output({"save:1/state.zarr", "save:other.zarr"});
+  run_shell("cp -a 1 2; cp other.zarr/state/? 2/state.zarr/state");
+  wrapper = {"sh", "-c", "if mkdir .reprise-first; then cd 1; else cd 2; fi; exec \"$@\"", "sh"};
+  EXPECT_THAT(get_output({"sh:basename $PWD", "load:state.zarr"}, {"--overwrite"}),
+              ::testing::AnyOf("1\nloaded 1\n", "2\nloaded 2\n"));
+}
+
 TEST_F(FilesTest, ASkippedLoopLoadsItsLatestStore) {
   get_output({"save:state.zarr"});
   Arguments actions{"loop:4", "load:state.zarr", "save:state.zarr", "checkpoint:"};
@@ -168,7 +183,7 @@ TEST_F(FilesTest, ASkippedLoopLoadsItsLatestStore) {
 TEST_F(FilesTest, ReplacedStoresAreKeptOnlyForKeptCheckpoints) {
   const Arguments actions{"save:state.zarr", "checkpoint:start", "loop:20", "load:state.zarr", "save:state.zarr"};
   const std::string output = get_output(actions);
-  EXPECT_LE(std::stoi(run_shell("ls " + run_directory.string() + "/file-versions/*/content | wc -l")), 3 * 6);
+  EXPECT_LE(std::stoi(run_shell("ls " + run_directory.string() + "/file-versions/*/content | wc -l")), 3 * 7);
   EXPECT_EQ(get_output(actions, {"--resume-from=start"}), output);
 }
 

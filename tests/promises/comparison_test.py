@@ -47,7 +47,8 @@ class Run:
 
     def inject_fault(self, node: int, has_agent: bool, signal_number: int) -> bool:
         """Returns whether a new epoch has followed."""
-        if not self.wait_for_status(lambda status: all(entry["pid"] or entry["rank"] is None for entry in status["nodes"])):
+        if not self.wait_for_status(
+                lambda status: all(entry["pid"] or entry["rank"] is None for entry in status["nodes"])):
             return False
         before = self.get_status()
         processes = list_descendants(self.process.pid)

@@ -46,10 +46,10 @@ class Machines:
         self.network = BridgedNetwork(len(directories))
         self.secret = tempfile.NamedTemporaryFile("w")
         print(secrets.token_hex(), file=self.secret, flush=True)
+        command = [reprise, "node", "--hosts", ",".join(self.network.hosts), "--secret-file", self.secret.name,
+                   "--run-directory", "run", "--spares", "1", *PARALLEL_OPTIONS[2:]]
         self.processes = [
-            subprocess.Popen([*self.network.get_wrapper(index), reprise, "node", "--hosts", ",".join(self.network.hosts),
-                              "--index", str(index), "--secret-file", self.secret.name, "--run-directory", "run",
-                              "--spares", "1", *PARALLEL_OPTIONS[2:], "--", *program],
+            subprocess.Popen([*self.network.get_wrapper(index), *command, "--index", str(index), "--", *program],
                              cwd=directory, stdout=subprocess.DEVNULL) for index, directory in enumerate(directories)]
 
     def find_coordinator(self) -> tuple[int, Any]:
@@ -106,7 +106,7 @@ class OutsideTasksTest(unittest.TestCase):
     def get_file_program(self, seed: str, *options: str) -> list[str]:
         return [str(self.build_directory / "test-bin/file_program"), "--seed", seed, "--steps", "1000", *options]
 
-    def compare_local_runs(self, program: list[str], run_parent: str | None = None, is_second_job: bool = False) -> None:
+    def compare_local_runs(self, program: list[str], run_parent: str = "", is_second_job: bool = False) -> None:
         """Runs `program` until it has met every fault."""
         def prepare_directory() -> Path:
             return self.run_sequentially(program, self.create_directory()) if is_second_job else self.create_directory()
@@ -123,7 +123,8 @@ class OutsideTasksTest(unittest.TestCase):
             self.assertEqual(run.process.wait(STALL_TIMEOUT_SECONDS), 0, directory)
             if run_parent:
                 shutil.rmtree(next(directory.glob(".reprise-files-*")))  # The journal stays on this file system.
-            for line, expected_line in zip(*((path / "stdout").read_text().split("\n") for path in (directory, expected))):
+            outputs = [(path / "stdout").read_text().split("\n") for path in (directory, expected)]
+            for line, expected_line in zip(*outputs):
                 self.assertEqual(line, expected_line, directory)
             self.assertEqual(read_tree(directory).items() ^ read_tree(expected).items(), set())
 

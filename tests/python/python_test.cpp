@@ -19,6 +19,29 @@ TEST_F(Python, ProgramSurvivesACrashWithTheSequentialResult) {
   EXPECT_EQ(output, "5\n41\ntrue\n");
 }
 
+TEST_F(Python, ResumeNoticesAChangedPackageAndChildrenSeeEarlierOutputs) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > model.py <<'END'
+import subprocess, sys, reprise
+sys.path.append("site-packages")
+import physics
+def write(path: reprise.OutputFile):
+    open(path, "w").write(physics.NAME)
+runtime = reprise.Runtime()
+runtime.launch(write, "name")
+print(subprocess.check_output(["cat", "name"], text=True))
+runtime.request_checkpoint()
+END
+mkdir site-packages
+echo 'NAME = "old"' > site-packages/physics.py
+$python -m compileall -q site-packages
+reprise run --nodes 2 --workers 2 --run-directory run -- $python model.py
+echo 'NAME = "newer"' > site-packages/physics.py
+$python -m compileall -qf site-packages
+reprise run --run-directory run --resume -- $python model.py 2> errors || grep -c physics.py errors)script");
+  EXPECT_EQ(output, "old\n1\n");
+}
+
 TEST_F(Python, RecoveryRefusesAModuleThatWasEditedDuringTheRun) {
   const std::string output = run_script("python=" REPRISE_PYTHON R"script(
 cat > model.py <<'END'

@@ -31,9 +31,10 @@ Descriptor open_location(const FileState& file, int flags) {
 }
 
 /// Creation applies the agent's mask, or a default ACL, unless the program has set a mask of its own.
-void apply_umask(const std::string& location, mode_t mode, pid_t pid) {
+void apply_umask(const std::string& location, mode_t mode, pid_t pid) try {
   static const mode_t own_mask = read_umask(getpid());
   if (const mode_t mask = read_umask(pid); mask != own_mask) chmod(location.c_str(), mode & ~mask);
+} catch (const std::system_error&) {  // The process was killed.
 }
 
 /// Throws RetryRequest for an unpublished output below `file`, which must not happen in the middle of a move.

@@ -1,8 +1,8 @@
 // The types that the parts of the file server share.
 #pragma once
 
+#include <boost/range/iterator_range_core.hpp>
 #include <cstdint>
-#include <ranges>
 #include <string>
 #include <system_error>
 
@@ -85,7 +85,7 @@ inline std::string expand_path(const std::string& path, const std::string& worki
 /// The entries of a map by path that lie below `directory`.
 template <class Map>
 auto get_descendants(Map& entries, const std::string& directory) {
-  // Clang 14 cannot compile the std::ranges::subrange of libstdc++.
+  // Clang 14 cannot compile the boost::make_iterator_range of libstdc++.
   using Iterator = decltype(entries.begin());
   struct Range {
     Iterator first, last;

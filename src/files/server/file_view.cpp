@@ -342,7 +342,7 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
     kept.content_name = journal.keep_content(file.location, format_path(file.path),
                                              is_required ? KeepingMethod::link_or_copy : KeepingMethod::link);
   }
-  if (previous == nullptr || *previous != kept) journal.add_version(std::move(kept));
+  if (previous == nullptr || *previous != kept) journal.add_version(kept);
   if (!linked_path.empty()) unlink(linked_path.c_str());
 }
 

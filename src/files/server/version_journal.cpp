@@ -235,7 +235,7 @@ void VersionJournal::set_writer_position(std::uint64_t position) {
   append_entry({EntryType::progress, claimed_epoch_, "", position});
 }
 
-void VersionJournal::add_version(KeptVersion version) {
+void VersionJournal::add_version(const KeptVersion& version) {
   append_entry({EntryType::version, claimed_epoch_, shorten_path(version.path, working_directory_), version});
 }
 
@@ -250,7 +250,7 @@ void VersionJournal::add_listing(const std::string& directory, std::uint64_t ord
 
 std::string VersionJournal::keep_content(const std::string& location, const std::string& path,
                                          KeepingMethod method) try {
-  const std::string name = fmt::format("{}-{}", claimed_epoch_, ++content_count_);
+  std::string name = fmt::format("{}-{}", claimed_epoch_, ++content_count_);
   const Path content_path = directory_ / "content" / name;
   if (method == KeepingMethod::copy || link(location.c_str(), content_path.c_str()) != 0) {
     if (method == KeepingMethod::link) return "";

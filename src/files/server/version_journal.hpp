@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
@@ -69,7 +70,7 @@ class VersionJournal {
   /// A directory that exists until a later epoch is claimed.
   [[nodiscard]] std::string get_fence_directory() const;
   void set_writer_position(std::uint64_t position);
-  void add_version(KeptVersion version);
+  void add_version(const KeptVersion& version);
   void remove_versions(const std::string& path);
   void add_listing(const std::string& directory, std::uint64_t ordinal, const std::set<std::string>& names);
   /// Adds the file at `location`, and returns its name in the journal, or an empty text if no link is possible.
