@@ -48,6 +48,7 @@ and at the journal second, so it needs no lock.
 | A request can be retried at any point | A directory was half moved | The whole tree is resolved first |
 | Only rank 0's order matters | A node that was ahead staged an output below a file that rank 0 had yet to remove | It waits for rank 0's position in the journal |
 | Repeating a removal is harmless | A resume deleted the user's new file of the same name (a directed test) | Only the same original is removed again |
+| A delivered output that is missing at a checkpoint was removed by the user | The program had removed it after that position, and the next coordinator lacked it | Its copies are released one checkpoint later |
 | `--sequential` without interposition is the oracle | It publishes outputs in the background | The oracle runs without `reprise`, and waits before each operation |
 
 ## Cost

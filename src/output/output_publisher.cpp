@@ -298,19 +298,26 @@ void OutputPublisher::sync_outputs() {
   }
 }
 
+// A program that uses its outputs may have removed one after this checkpoint, so its copies stay until the next one.
 void OutputPublisher::release_removed_files() {
-  for (const VersionPointer& version : catalog_.sample_delivered_versions(removal_checks_per_checkpoint)) {
+  const auto is_removed = [this](const VersionPointer& version) {
     try {
-      if (!context_.disk.exists(version->target) && !catalog_.has_later_version(*version)) {
-        catalog_.release_copies(*version);
-      }
-    } catch (const std::system_error&) {  // The file may still exist.
+      return !context_.disk.exists(version->target) && !catalog_.has_later_version(*version);
+    } catch (const std::system_error&) {
+      return false;
     }
+  };
+  for (const VersionPointer& version : std::exchange(removed_versions_, {})) {
+    if (is_removed(version)) catalog_.release_copies(*version);
+  }
+  for (const VersionPointer& version : catalog_.sample_delivered_versions(removal_checks_per_checkpoint)) {
+    if (is_removed(version))
+      is_used_by_program_ ? removed_versions_.push_back(version) : catalog_.release_copies(*version);
   }
 }
 
 bool OutputPublisher::is_published(std::uint64_t task_count) {
-  is_awaited_ = true;
+  is_used_by_program_ = is_awaited_ = true;
   if (!has_catalog_ || added_task_count_ < task_count) return false;
   pool_.finish_jobs();
   remove_markers(0);  // The program may be about to remove their directories.

@@ -74,8 +74,10 @@ class OutputPublisher {
   SupersededPacks superseded_packs_;
   storage::ProgressMeter progress_;
   std::map<std::uint64_t, storage::OutputReport> partial_directories_;  ///< By position.
+  std::vector<VersionPointer> removed_versions_;  ///< The last release_removed_files() has found them missing.
   std::atomic<std::size_t> open_delivery_count_ = 0;
   std::atomic<std::uint64_t> added_task_count_ = 0;
+  std::atomic<bool> is_used_by_program_ = false;
   std::atomic<bool> is_awaited_ = false;
   std::atomic<bool> has_catalog_ = !context_.options.resume_record;
 

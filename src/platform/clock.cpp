@@ -20,8 +20,8 @@ class SystemClock final : public Clock {
 }  // namespace
 
 Clock& get_system_clock() {
-  static SystemClock clock;
-  return clock;
+  static auto* const clock = new SystemClock;  // Detached threads use it while static objects are destroyed.
+  return *clock;
 }
 
 }  // namespace reprise

@@ -269,8 +269,10 @@ FileReply FileCalls::remove_file(const std::string& path, int flags, const Acces
 
 FileReply FileCalls::rename_file(const std::string& old_path, const std::string& new_path, int flags,
                                  const Access& access) {
-  const FileState source = find_existing_file(old_path, false, access);
+  const FileState source = view_.resolve_path(old_path, false, access);
   const FileState destination = view_.resolve_path(new_path, false, access);
+  view_.record_lookup(source, access);
+  if (!source.exists() && !is_direct(source)) throw_errno(ENOENT);
   if (is_task(access) || (is_direct(source) && is_direct(destination))) {
     prepare_direct_change(source, true);
     return prepare_direct_change(destination);
