@@ -14,6 +14,7 @@
 #include <csignal>
 #include <fstream>
 #include <iostream>
+#include <regex>
 #include <reprise/reprise.hpp>
 
 namespace {
@@ -38,7 +39,7 @@ class ActionProgram {
  public:
   void run_actions(std::span<char*> actions) {
     for (std::size_t index = 0; index < actions.size(); ++index) {
-      const std::string action = actions[index];
+      const std::string action = std::regex_replace(actions[index], std::regex("\\$STEP"), std::to_string(step_));
       const std::string argument = action.substr(action.find(':') + 1);
       if (!action.starts_with("loop:")) {
         run_action(action.substr(0, action.find(':')), argument, index);
@@ -57,7 +58,7 @@ class ActionProgram {
  private:
   void run_action(const std::string& name, const std::string& argument, int number) {
     if (name == "sh") {
-      const int status = std::system(("STEP=" + std::to_string(step_) + "; " + argument).c_str());
+      const int status = std::system(argument.c_str());
       // All nodes must get the same status.
       runtime_.launch<capture_command>(state_[tiles_[1]], ": " + std::to_string(status));
       if (status != 0) std::cout << "status " << WEXITSTATUS(status) << '\n';

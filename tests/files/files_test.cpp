@@ -170,6 +170,15 @@ TEST_F(FilesTest, ALoadDoesNotMixTheCopiesOfTwoNodes) {
               ::testing::AnyOf("1\nloaded 1\n", "2\nloaded 2\n"));
 }
 
+TEST_F(FilesTest, ASkippedLoopDoesNotSeeTheDirectoriesOfLaterOutputs) {
+  const Arguments actions{"loop:4", "checkpoint:", "sh:! test -e out-$STEP", "output:out-$STEP/file"};
+  get_output(actions, {"--keep-checkpoints=2"});
+  const std::string names = run_shell(get_program_path("reprise") + " checkpoints --run-directory " +
+                                      run_directory.string() + " | grep -o 'task-[0-9]*' | tail -n 1");
+  EXPECT_EQ(get_output(actions, {"--resume-from", names.substr(0, names.find('\n'))}), "");
+  EXPECT_EQ(run_shell("ls"), "out-0\nout-1\nout-2\nout-3\n");
+}
+
 TEST_F(FilesTest, ASkippedLoopLoadsItsLatestStore) {
   get_output({"save:state.zarr"});
   Arguments actions{"loop:4", "load:state.zarr", "save:state.zarr", "checkpoint:"};

@@ -87,7 +87,7 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
     view_.usages.erase(file.path);
     return reply_directly(file);
   }
-  view_.announce_directories(file.path);
+  view_.announce_directories(file.path, view_.skipped_position);
   fs::create_directories(get_parent_path(file.path) + '/');
   view_.changes[file.path] = {FileSource::task};
   return reply_directly(file);

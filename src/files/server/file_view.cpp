@@ -161,8 +161,8 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
   // look.
   if (usage.confirmed_attributes != attributes) {
     if (journal.read_new_entries(path)) return false;
-    if (attributes.is_directory() && file.source == FileSource::original && skipped_position == 0 &&
-        journal.read_note(get_absence_note_name(format_path(path)))) {
+    if (attributes.is_directory() && file.source == FileSource::original &&
+        journal.read_note(get_absence_note_name(format_path(path))) >= skipped_position) {
       attributes = {};
     } else {
       usage.confirmed_attributes = attributes;
@@ -355,12 +355,12 @@ void FileView::keep_tree(FileState file, const Retention& retention) {
   if (file.is_versioned()) keep_version(file, retention);
 }
 
-void FileView::announce_directories(const std::string& path) {
+void FileView::announce_directories(const std::string& path, std::uint64_t position) {
   for (std::string directory = get_parent_path(path); !directory.empty(); directory = get_parent_path(directory)) {
     const auto usage = usages.find(directory);
     if (usage != usages.end() && usage->second.is_observed && usage->second.original_attributes == FileAttributes{} &&
         announced_directories_.insert(directory).second) {
-      journal.write_note(get_absence_note_name(format_path(directory)), 1);
+      journal.write_note(get_absence_note_name(format_path(directory)), position);
     }
   }
 }

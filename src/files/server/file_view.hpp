@@ -95,8 +95,8 @@ class FileView {
   void keep_version(const FileState& file, const Retention& retention);
   /// As keep_version(), with everything below a directory.
   void keep_tree(FileState file, const Retention& retention);
-  /// Tells the other nodes that this one may create the real directories above `path` before they get here.
-  void announce_directories(const std::string& path);
+  /// Tells the other nodes that this one may create the real directories above `path` before they get to `position`.
+  void announce_directories(const std::string& path, std::uint64_t position);
   [[nodiscard]] std::string format_path(const std::string& path) const {
     return shorten_path(path, options.working_directory);
   }

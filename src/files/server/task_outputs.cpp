@@ -31,7 +31,7 @@ void TaskOutputs::declare_output(const std::string& path, std::uint64_t point_co
     const std::string directory = view_.resolve_path(get_parent_path(first_path), true, internal_access).path;
     const std::string resolved_path = directory + '/' + get_file_name(first_path);
     prepare_real_path(first_path, resolved_path, is_store, access);
-    view_.announce_directories(resolved_path);
+    view_.announce_directories(resolved_path, access.caller.position);
     is_visible |=
         view_.usages.contains(resolved_path) || view_.changes.contains(resolved_path) || view_.is_listed(directory);
   }
