@@ -46,7 +46,8 @@ void record_change(const MetadataStoreDriver::Goal& goal, MetadataStoreConfig& m
 
 }  // namespace
 
-MetadataStoreDriver::MetadataStoreDriver(Platform& platform, const AgentConfig& config, Host& host, std::function<void()> wake)
+MetadataStoreDriver::MetadataStoreDriver(Platform& platform, const AgentConfig& config, Host& host,
+                                         std::function<void()> wake)
     : platform_(platform),
       config_(config),
       host_(host),
@@ -142,7 +143,8 @@ bool MetadataStoreDriver::advance(const Goal& goal, Result& result) {
   has_succeeded_ = true;
   const bool is_claimed = result.contents->claim == goal.claim;
   const bool needs_commit = is_claimed && !goal.record.empty() && result.contents->record != goal.record;
-  if (needs_commit && metadata_store_->commit_record(*result.contents, goal.record)) result.contents->record = goal.record;
+  if (needs_commit && metadata_store_->commit_record(*result.contents, goal.record))
+    result.contents->record = goal.record;
   founder_count_ = 0;
   outage_time_ = {};
   if (!is_claimed) return true;
@@ -183,7 +185,8 @@ bool MetadataStoreDriver::repair_membership(const Goal& goal, MetadataStoreConfi
       return listed.node == member.node && (listed.name.empty() || listed.name == member.name);
     });
   };
-  if (std::ranges::none_of(metadata_store.members, is_listed)) throw MetadataStoreError("a member of a previous etcd cluster answered");
+  if (std::ranges::none_of(metadata_store.members, is_listed))
+    throw MetadataStoreError("a member of a previous etcd cluster answered");
   if (std::erase_if(metadata_store.members, std::not_fn(is_listed)) != 0) {
     record_change(goal, metadata_store);
     return false;
@@ -225,11 +228,12 @@ Member MetadataStoreDriver::choose_host(const Goal& goal, const MetadataStoreCon
   });
 }
 
-void MetadataStoreDriver::add_member(const Goal& goal, MetadataStoreConfig& metadata_store, const Member& host, bool is_founder) {
+void MetadataStoreDriver::add_member(const Goal& goal, MetadataStoreConfig& metadata_store, const Member& host,
+                                     bool is_founder) {
   record_change(goal, metadata_store);
   metadata_store.members.push_back({host.node, host.incarnation,
-                           fmt::format("node{}-{}-{}", host.node, goal.claim.token, metadata_store.version), is_founder,
-                           is_founder});
+                                    fmt::format("node{}-{}-{}", host.node, goal.claim.token, metadata_store.version),
+                                    is_founder, is_founder});
 }
 
 }  // namespace reprise::cluster

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <array>
+#include <cstdint>
 
 #include "platform/descriptor.hpp"
 

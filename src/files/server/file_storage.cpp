@@ -75,7 +75,8 @@ const std::string& PrivateFiles::get_placeholder(const FileState& file) {
 }
 
 const std::string* PrivateFiles::fill_placeholder(const FileState& file) {
-  const auto placeholder = std::ranges::find(placeholders_, std::pair(file.first_path, file.version), &Placeholder::version);
+  const auto placeholder =
+      std::ranges::find(placeholders_, std::pair(file.first_path, file.version), &Placeholder::version);
   if (placeholder == placeholders_.end() || !file.is_versioned()) return nullptr;
   if (!placeholder->is_filled) copy_file(file.location, placeholder->location, file.path);
   placeholder->is_filled = true;
