@@ -65,10 +65,16 @@ class StandbyRun {
     EXPECT_TRUE(wait_until([&] { return (pid = find_follower(node)) != 0; }));
     return pid;
   }
-  void expect_promotion(int node) {
-    const pid_t follower = wait_for_follower(node);
-    kill_program(node);
-    EXPECT_EQ(get_pid(node), follower);
+  [[nodiscard]] std::vector<pid_t> wait_for_followers() const {
+    std::vector<pid_t> followers(node_count);
+    for (int node = 0; node < node_count; ++node) followers[node] = wait_for_follower(node);
+    return followers;
+  }
+  /// No node may start the program again.
+  void expect_promotion(int killed_node) {
+    const std::vector<pid_t> followers = wait_for_followers();
+    kill_program(killed_node);
+    for (int node = 0; node < node_count; ++node) EXPECT_EQ(get_pid(node), followers[node]) << node;
   }
   [[nodiscard]] pid_t get_pid(int node) const { return status_.at("nodes").at(node).at("pid"); }
 
@@ -137,10 +143,12 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& information) { return information.param.name; });
 
 TEST(AutomaticFollower, IsNotStartedWhileARestartIsFast) {
-  StandbyRun run("", frequent_checkpoints);
-  run.kill_program(1);
-  for (int node = 0; node < node_count; ++node) EXPECT_EQ(run.find_follower(node), 0);
-  EXPECT_THAT(run.stop(), HasRecoveryCount(1U));
+  for (const char* mode : {"", "thread", "shared-mapping", "temporary-file"}) {
+    StandbyRun run(mode, frequent_checkpoints);
+    run.kill_program(1);
+    for (int node = 0; node < node_count; ++node) EXPECT_EQ(run.find_follower(node), 0) << mode;
+    EXPECT_THAT(run.stop(), HasRecoveryCount(1U)) << mode;
+  }
 }
 
 TEST(AutomaticFollower, IsStartedAndReplacedAfterASlowSetUp) {
@@ -186,8 +194,10 @@ TEST(FollowerSchedule, WeighsTheRestartTimeAgainstTheRunTime) {
 TEST(DivergingStandby, IsReplacedByANewProcess) {
   // With loop state, a follower repeats an iteration after its promotion.
   StandbyRun run("loop-state", concatenate(frequent_checkpoints, {"--standby", "follower"}));
-  for (int node = 0; node < node_count; ++node) send_signal(run.wait_for_follower(node), SIGUSR1);
+  const std::vector<pid_t> followers = run.wait_for_followers();
+  for (const pid_t follower : followers) send_signal(follower, SIGUSR1);
   run.kill_program(1);
+  for (int node = 0; node < node_count; ++node) EXPECT_NE(run.get_pid(node), followers[node]) << node;
   EXPECT_THAT(run.stop().dump(), ::testing::HasSubstr("the standby process has failed"));
 }
 
