@@ -60,9 +60,9 @@ void FutureRouter::start_combination(std::optional<Reduction> reduction,
   Collectives::Request request;
   for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
     FutureState& future = get_state(futures[ordinal]);
+    future.record_use(result.position);
     if (!future.is_list && future.owner != stream_.layout.node_index) continue;
     request.futures.emplace_back(ordinal, future);
-    future.combined_position = result.position;
   }
   request.result = &result;
   request.finish = [reduction, type = result.type, environment = get_float_environment()](std::string entries) {

@@ -33,7 +33,6 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
 
   std::uint32_t owner = 0;  ///< The node that contributes the value of a future that is not a list.
   std::uint32_t reference_count = 0;
-  std::uint64_t combined_position = 0;   ///< Of the latest reduction or gather that takes this future, or 0.
   std::uint64_t first_use_position = 0;  ///< If `is_used`: of its first consumer on any node.
   std::uint64_t point_count = 1;
   std::uint64_t pending_point_count = 0;  ///< Local points of a list that have not returned.

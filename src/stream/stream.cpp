@@ -36,7 +36,7 @@ void Stream::replace_context() {
     future.waiters.clear();
     future.destinations.clear();
     future.is_expected = false;
-    future.combined_position = future.pending_point_count = 0;
+    future.pending_point_count = 0;
   }
   NodeContext next_context = context.supervisor->stand_by(position);
   next_context.identity = context.identity;

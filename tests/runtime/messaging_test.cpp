@@ -61,6 +61,20 @@ TEST(Frames, CarryAReductionThatOnlyTheProgramReadsLater) {
   EXPECT_LT(frame_count, min_ring_frame_count + tree_frame_count / 2);
 }
 
+TEST(Frames, DoNotHoldAReductionThatReachesATaskThroughAnotherReduction) {
+  ClusterConfig config = create_config(3);
+  config.options.stall_report_interval = config.timeout;  // A probe would flush the frame.
+  check_against_sequential(config, [](Node& node) {
+    const Ring ring(node, 3);
+    for (std::size_t step = 0; step < ring_step_count; ++step) {
+      const Future<double> maximum =
+          node.runtime.reduce(Reduction::max, std::vector{ring.issue_sum(), ring.issue_sum()});
+      node.runtime.launch_index<scale_tile>(3, ring.fields[0][ring.tiles], maximum, node.create_id());
+      ring.issue_steps(1);
+    }
+  });
+}
+
 constexpr std::uint32_t broadcast_node_count = 50;
 constexpr std::size_t broadcast_count = 20;
 

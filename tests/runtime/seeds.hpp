@@ -30,6 +30,7 @@ inline ClusterConfig create_random_config(std::uint64_t seed) {
   config.description = "REPRISE_FIRST_SEED=" + std::to_string(seed);
   config.max_message_delay = std::array{microseconds(0), microseconds(20), microseconds(200)}[random() % 3];
   config.options.mean_fragment_length = std::array{4U, 8U, 32U, 32U}[random() % 4];
+  config.options.stall_report_interval = config.timeout;  // A probe would hide a deadlock of held frames.
   return config;
 }
 
