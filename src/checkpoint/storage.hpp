@@ -101,7 +101,6 @@ struct StorageClientOptions {
 /// What a program's process has spent on one checkpoint. Network processing outside its threads is not included.
 struct CheckpointCost {
   Duration cpu_time{0};  ///< Of the snapshots and the replication.
-  Duration delay{0};     ///< The time of the snapshots alone.
 };
 
 class StorageClient : public CheckpointService {

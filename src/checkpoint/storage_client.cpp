@@ -66,7 +66,7 @@ class Client final : public StorageClient {
     const Duration snapshot_time(snapshot_nanoseconds_.exchange(0));
     const std::scoped_lock lock(*monitor_);
     const Duration previous_cpu_time = std::exchange(cpu_time_, jobs_.get_cpu_time());
-    return {snapshot_time + cpu_time_ - previous_cpu_time, snapshot_time};
+    return {snapshot_time + cpu_time_ - previous_cpu_time};
   }
 
   Request poll_request() override {

@@ -34,10 +34,8 @@ Duration CheckpointCostMeter::scale_cpu_time(Duration cpu_time) const {
   return (cpu_time + unmeasured_cost) * 100 / std::min(core_percent_, max_core_percent);
 }
 
-void CheckpointCostMeter::add_checkpoint(const CheckpointCost& cost) {
-  const Duration sample =
-      std::max(scale_cpu_time(cost.cpu_time), cost.delay * 100 / std::clamp(core_percent_, 100U, max_core_percent));
-  previous_sample_ = std::exchange(last_sample_, sample);
+void CheckpointCostMeter::add_checkpoint(Duration cpu_time) {
+  previous_sample_ = std::exchange(last_sample_, scale_cpu_time(cpu_time));
 }
 
 Duration CheckpointCostMeter::get_cost(std::uint64_t field_bytes) const {

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "checkpoint/storage.hpp"
+#include "platform/clock.hpp"
 
 namespace reprise::cluster {
 
@@ -14,8 +14,8 @@ class CheckpointCostMeter {
   /// See AgentConfig for `core_percent`.
   explicit CheckpointCostMeter(std::uint32_t core_percent) : core_percent_(core_percent) {}
 
-  /// `cost` includes the CPU time of the node's StorageServer.
-  void add_checkpoint(const CheckpointCost& cost);
+  /// `cpu_time` includes that of the node's StorageServer.
+  void add_checkpoint(Duration cpu_time);
   /// That of the next checkpoint. Before the first one, this is an estimate from the node's `field_bytes`.
   [[nodiscard]] Duration get_cost(std::uint64_t field_bytes) const;
 

@@ -108,7 +108,7 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
                        *mismatch};
   } else if (const auto* cost = std::get_if<CheckpointCost>(&message)) {
     const Duration previous_time = std::exchange(server_cpu_time_, node_.storage_server->get_cpu_time());
-    node_.checkpoint_cost.add_checkpoint({cost->cpu_time + server_cpu_time_ - previous_time, cost->delay});
+    node_.checkpoint_cost.add_checkpoint(cost->cpu_time + server_cpu_time_ - previous_time);
   } else if (const auto* ready = std::get_if<StandbyReady>(&message)) {
     if (ready->epoch == epoch_) standby_position_ = ready->position;
   } else if (const auto* change = std::get_if<CodeChange>(&message)) {

@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch
                                    run_time_origin)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time, delay)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeChange, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)

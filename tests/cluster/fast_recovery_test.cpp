@@ -90,10 +90,10 @@ TEST(CheckpointSchedule, FollowsAStepInTheSaveTime) {
 TEST(CheckpointCostMeter, IgnoresOneOutlierAndScalesWithTheShareOfACore) {
   CheckpointCostMeter meter(50);
   EXPECT_GT(meter.get_cost(128 << 20), 500ms);
-  meter.add_checkpoint({10ms, 0ms});
-  meter.add_checkpoint({3s, 0ms});
+  meter.add_checkpoint(10ms);
+  meter.add_checkpoint(3s);
   EXPECT_EQ(meter.get_cost(128 << 20), 24ms);
-  meter.add_checkpoint({10ms, 90ms});
+  meter.add_checkpoint(43ms);
   EXPECT_EQ(meter.get_cost(128 << 20), 90ms);
 }
 
