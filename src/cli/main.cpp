@@ -45,8 +45,8 @@ void add_checkpoint_options(CLI::App& command, RunOptions& options) {
       ->excludes(resume, resume_from);
   command
       .add_option("--checkpoint-interval", options.checkpoint_interval_seconds,
-                  "Seconds between automatic checkpoints; 0 disables them and the final one [default: 50 times their "
-                  "cost, and at least 1]")
+                  "Seconds between automatic checkpoints; 0 disables them and the final one [default: from their "
+                  "measured cost and the failure rate, and at least 1]")
       ->check(create_seconds_validator(0));
   command
       .add_option("--standby", options.standby,
