@@ -33,11 +33,6 @@ add_subdirectory(ocean)
 add_executable(reprise-triad triad.cpp)
 target_link_libraries(reprise-triad PRIVATE bench_common)
 
-pkg_check_modules(divsufsort QUIET libdivsufsort)
-if(divsufsort_FOUND)
-  add_subdirectory(detectors)
-endif()
-
 option(REPRISE_BUILD_PEERS "Build the stencil stream on OpenMP, StarPU and MPI" OFF)
 if(REPRISE_BUILD_PEERS)
   add_subdirectory(peers)

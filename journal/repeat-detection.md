@@ -29,6 +29,8 @@ mines the index-launch stream, whose 6,000 tokens are fewer than a block.
 
 ## Method
 
+The comparison has been deleted from the tree. Commit 3c8aaf7 has its last version, which needs libdivsufsort:
+
     benchmarks/compare_detectors.py
 
 It captures each workload's tokens in the sequential mode (800 tiles, 160 steps, about 5 million tokens; `dunmere` dumps

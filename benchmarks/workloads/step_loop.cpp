@@ -37,8 +37,6 @@ void add_workload_options(CLI::App& command, WorkloadOptions& options) {
   command
       .add_option("--early-step", options.early_step, "Step whose time and memory are compared with the last step's")
       ->check(CLI::PositiveNumber);
-  command.add_option("--token-file", options.token_path,
-                     "With `reprise run --sequential`: write the token stream here");
   command.add_option("--analysis-delay-us", options.analysis_delay_us, "Added for each task that a node analyzes")
       ->envname("REPRISE_BENCH_ANALYSIS_DELAY_US");
   command.add_flag("--no-replay", options.is_replay_disabled, "Detect repeats, but analyze every task")
@@ -54,7 +52,6 @@ reprise::NodeContext StepLoop::create_context() {
   configure_task_model(options_);
   reprise::NodeContext context = reprise::create_process_context();
   reprise::RuntimeOptions& settings = context.options;
-  settings.token_path = options_.token_path;
   settings.analysis_delay = std::chrono::microseconds(options_.analysis_delay_us);
   settings.is_replay_disabled = options_.is_replay_disabled;
   if (!settings.is_sequential) machine_ = {settings.node_count, settings.worker_count};

@@ -21,7 +21,6 @@ struct WorkloadOptions : CommonOptions {
   std::uint64_t checkpoint_interval = 0;  ///< In steps; 0 requests none.
   std::uint64_t early_step = 2000;
   // The hooks of reprise::RuntimeOptions.
-  std::string token_path;
   std::uint32_t analysis_delay_us = 0;
   bool is_replay_disabled = false;
 };

@@ -4,7 +4,6 @@
 
 #include "data/bytes.hpp"
 #include "data/reduction.hpp"
-#include "diagnostics/token_file.hpp"
 #include "execution/invocation.hpp"
 #include "files/server_link.hpp"
 #include "runtime/backend.hpp"
@@ -24,7 +23,6 @@ class SequentialBackend final : public Backend {
           return get_memory(key, {offsets[tile], offsets[tile + 1]});
         }) {
     stream_.state.record_cursor = &record_;
-    if (!stream_.context.options.token_path.empty()) tokens_.emplace(stream_.context.options.token_path);
     stream_.report_progress();
   }
 
@@ -44,7 +42,6 @@ class SequentialBackend final : public Backend {
     LaunchTotals totals;
     const std::uint64_t token = compute_token(stream_.registry, launch);
     totals.add_launch(launch, token);
-    if (tokens_) tokens_->write_launch(launch, token, stream_.position);
     if (!is_fast_forwarding()) {
       if (record_->result != nullptr) get_state(record_->result).pending_point_count = launch.get_point_count();
       for (std::uint64_t point = 0; point < launch.get_point_count(); ++point) run_task(launch, point);
@@ -72,7 +69,6 @@ class SequentialBackend final : public Backend {
   void wait_for_future(FutureState& future, CallSite site) override {
     stream_.add_call(Call::wait, future.position);
     wait_if_acknowledgement(future);
-    if (tokens_) tokens_->record_wait();
     future.is_replicated = future.is_logged = true;
     if (is_fast_forwarding()) {
       future.value = resumer_.read_wait_result(site);
@@ -184,7 +180,6 @@ class SequentialBackend final : public Backend {
       while (service->is_checkpoint_pending()) stream_.context.clock->sleep_for(poll_interval);
     }
     stream_.add_call(Call::finish, 0);
-    if (tokens_) tokens_->close();
     stream_.finish();
   }
 
@@ -362,7 +357,6 @@ class SequentialBackend final : public Backend {
 
   Stream& stream_;
   Resumer resumer_;
-  std::optional<TokenWriter> tokens_;
   std::vector<std::vector<std::byte>> fields_;  ///< By key.
   std::vector<std::uint64_t> words_;
   std::vector<std::byte> arena_;

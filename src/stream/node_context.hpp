@@ -43,7 +43,6 @@ struct RuntimeOptions {
 
   // For tests and benchmarks.
   std::size_t strip_bytes = 32 << 10;  ///< Of one view in one call of a splittable task. May differ.
-  std::string token_path{};            ///< If not empty, the sequential mode writes its token stream to this file.
   bool is_hash_constant = false;       ///< Every token hashes alike, so only exact comparison tells launches apart.
   bool is_replay_disabled = false;     ///< This node analyzes everything, with unchanged boundaries. May differ.
   Duration analysis_delay{0};          ///< Added for each task that this node analyzes and runs. May differ.

@@ -12,4 +12,3 @@ foreach(name stream profile checked checked_grid)
 endforeach()
 reprise_add_test(explain_command_test SOURCES command_test.cpp PROCESSORS 2
                  DEPENDS reprise_cli coastal reprise-bench overrun_in_c overrun_in_fortran unusual_names)
-reprise_add_test(detector_test SOURCES detector_test.cpp LIBRARIES bench_detectors DEPENDS reprise_cli reprise-bench)

@@ -126,15 +126,13 @@ TEST(RunDirectoryErrorTest, ALogOrTheLineCountIsReportedAndTheRunContinues) {
   }
 }
 
-TEST(RequestedFileErrorTest, TheTokenFileOrTheReportFailsTheRun) {
+TEST(RequestedFileErrorTest, TheReportFailsTheRun) {
   const TemporaryDirectory directory;
-  for (const char* name : {"tokens", "report.json"}) {
-    expect_reported_errors(directory / name,
-                           {get_program_path("reprise"), "run", "--sequential", "--overwrite", "--run-directory",
-                            directory / "run", "--report", directory / "report.json", "--",
-                            get_program_path("reprise-bench"), "shape", "--token-file", directory / "tokens"},
-                           true);
-  }
+  expect_reported_errors(
+      directory / "report.json",
+      {get_program_path("reprise"), "run", "--sequential", "--overwrite", "--run-directory", directory / "run",
+       "--report", directory / "report.json", "--", get_program_path("reprise-bench"), "shape"},
+      true);
 }
 
 TEST(RequestedFileErrorTest, AFullStandardOutputFailsTheCommand) {
