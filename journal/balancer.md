@@ -51,3 +51,43 @@ Scotch: METIS calls `srand` and `rand`, which would change the program's own ran
 The storm's loss is delay: a plan uses the previous window, and applies after the issued work, by which time the storm has
 moved. On 64 machines, 9 migrations also took 3.9 s of a 20 s run. Cyclic placement needs neither. Extrapolating each tile's
 load, and a plan that interleaves tiles, were not tried.
+
+## A power mean instead of the maximum
+
+Logs of every 100 ms on 64 and 200 machines showed two kinds of slowness. One persists for minutes: over the median machine, the
+90th percentile takes 1.37 times as long and the 99th 2.2 times. The other is bursts of 0.1 to 3 s at 2 to 3 times, mostly on the same
+machines. Both slow messages as much as tasks, and messages are half of a node's busy time. The old objective, the highest filtered
+load, chased the bursts with chains of hundreds of moves.
+
+A max-plus model of a hexagonal grid fed the real balancer with 100 s of those logs. It gave 82 and 57 steps/s for static placement on
+64 and 800 nodes, and 102 and 74 for the old balancer. Each row is the mean of 8 and of 3 seeds:
+
+| Design | 64 nodes | 800 nodes | Tiles moved on 800 |
+| --- | --- | --- | --- |
+| The old balancer | 102 | 74 | 2,460 |
+| With windows a fifth as long | 103 | 77 | 3,270 |
+| With slow messages on slow nodes, and a peak of the slowness | 106 | 76 | 7,630 |
+| Single moves that lower the sum of the loads' 8th powers | 100 | 68 | 710 |
+| And a penalty for communication | 106 | 80 | 1,120 |
+| And the slowness raised to 1.4 | 109 | 81 | 2,230 |
+| Chosen: these weights follow the share of waiting | 107 | 83 | 2,300 |
+| Bound: no persistent differences, static | 109 | 82 | 0 |
+| Bound: nearly free migrations, at every opportunity | 114 | 86 | 22,700 |
+
+The guess that moves had to become free and frequent was wrong: that is worth 4% more, since a burst ends before any reaction. So
+constant fields are not copied beforehand; they are about a third of a tile. Peers mattered more than expected: without the penalty
+they rose from 5.7 to 6.5 for each node, which lost most of the gain. With the exponent 8, the synthetic storm fell to 0.889, so nodes
+that do not wait use 24. The search for chains and the loop that discounted undelivered gains are deleted.
+
+`coastal` without checkpoints, single runs, in steps/s:
+
+| | Static | Old balancer | New | Variations of the new one |
+| --- | --- | --- | --- | --- |
+| 64 machines | | 140 | 131 | |
+| 64 other machines | 130 | 129 | 141 | A third of the trigger's cost: 140; and smaller reliefs: 133 |
+| 800 machines | 64.5 | | 90.8 | Four times the cost: 85.4; more risk aversion: 87.6 |
+
+The share of waiting varied from 0.03 to 0.7 between windows on 64 machines, and became an average before the runs on 800. There, nodes
+with only dry tiles seemed up to 21 times slower than they were, so such tiles no longer count towards a speed.
+
+Extrapolating a moving load, interleaving tiles, and taking an emptied node out of the trees were not built.
