@@ -57,7 +57,7 @@ class Run:
             pids = [pid for agent, command in processes.items() if command.endswith(f"agent {node}")
                     for pid in (agent, *list_descendants(agent))]
         send_signal(pids, signal_number)
-        has_recovered = self.wait_for_status(lambda status: status["epoch"] > before["epoch"])
+        has_recovered = self.wait_for_status(lambda status: bool(status["epoch"] > before["epoch"]))
         send_signal(pids, signal.SIGCONT)
         return has_recovered
 
@@ -66,7 +66,7 @@ class Run:
         while faults and self.inject_fault(*faults[0]):
             del faults[0]
             position = self.get_status()["last_acknowledged_position"]
-            self.wait_for_status(lambda status: status["last_acknowledged_position"] > position)
+            self.wait_for_status(lambda status: bool(status["last_acknowledged_position"] > position))
 
     def wait_for_results(self) -> dict[str, str]:
         """Returns the hashes of the output files, and standard output up to the timings of coastal's summary."""
