@@ -30,3 +30,24 @@ Ranked scheduling and held messages had no test against the sequential mode in `
 A jump skips the loop's end condition, so resuming a checkpoint of step 40 with 30 steps gave the result of 41 steps. The
 first answer was a sentence in the manual. A jump now lands one iteration earlier, so the program must evaluate its end
 condition once before it reaches the checkpoint, and the shorter run is refused. It costs one more skipped iteration.
+
+## Review of 0.4.0
+
+**A cycle of held frames.** A reduction's message may wait for any send whose producer precedes the result's first use. Only
+launches and waits recorded a use. So in `reduce(max, {sum1, sum2})`, a leaf held its part of `sum1` for a halo that depended on
+the maximum. The divergence probe flushes a frame after 2 s, so the deadlock looked like a slow run, and no test failed. A
+reduction now records the use of its inputs. The random programs run without probes, so that such a cycle is a failure. A timeout
+for holds was rejected: the probe already is one, and a shorter one would hide the next cycle better.
+
+**Suspected, and not confirmed.**
+
+| Suspicion | Result |
+| --- | --- |
+| A send that lacks credit holds a frame which the peer needs | It copies its payload and finishes |
+| The removal of superseded copies takes a version that a checkpoint needs | A node's reports stay together in the relay. Seven interrupted runs that overwrite 1 MiB in each step could all be collected |
+| The run directory grows while they do | Level for 25 s: the 256 MiB of staging and up to 55 MB of copies on each node |
+| A follower's set-up removes or truncates published files | It does not, under `auto` or `coordinator` |
+
+**The bound of the schedule `concurrent`** is the failure timeout plus four heartbeat intervals, 6 s. Its first value, 5.5 s,
+failed. The succession gives a silent neighbour one whole interval to answer, which takes up to two ticks, so the first value
+was a miscount and not a promise.

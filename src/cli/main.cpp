@@ -56,7 +56,7 @@ void add_checkpoint_options(CLI::App& command, RunOptions& options) {
   command.add_option("--checkpoint-directory", options.checkpoint_directory,
                      "Keep this run's checkpoints in a directory that all nodes share, instead of on three nodes");
   command.add_flag("--accept-changed-program", options.is_changed_program_accepted,
-                   "Resume although the program's code or the math library's results have changed");
+                   "Resume although the program's code, an input file or the math library's results have changed");
 }
 
 void add_task_options(CLI::App& command, RunOptions& options) {
