@@ -57,6 +57,7 @@ void TaskOutputs::prepare_real_path(const std::string& path, const std::string& 
       const auto change = view_.changes.find(prefix);
       if (change != view_.changes.end()) end_position = std::max(end_position, change->second.end_position);
       if (!journal.get_versions().contains(prefix)) continue;
+      if (is_writer) journal.clear_temporary_flag(prefix);  // A recovery does not write the output again.
       // A failed epoch may have left another kind of file.
       const FileKind kind = read_attributes(prefix).kind;
       if (kind == FileKind::absent ||

@@ -243,6 +243,14 @@ void VersionJournal::remove_versions(const std::string& path) {
   append_entry({EntryType::removal, claimed_epoch_, shorten_path(path, working_directory_)});
 }
 
+void VersionJournal::clear_temporary_flag(const std::string& path) {
+  const KeptVersion* original = find_version(path, 0);
+  if (original == nullptr || !original->is_temporary) return;
+  KeptVersion version = *original;
+  version.is_temporary = false;
+  add_version(version);
+}
+
 void VersionJournal::add_listing(const std::string& directory, std::uint64_t ordinal,
                                  const std::set<std::string>& names) {
   append_entry({EntryType::listing, claimed_epoch_, shorten_path(directory, working_directory_), ordinal, names});

@@ -72,6 +72,8 @@ class VersionJournal {
   void set_writer_position(std::uint64_t position);
   void add_version(const KeptVersion& version);
   void remove_versions(const std::string& path);
+  /// Keeps later writers from removing `path` as a temporary file.
+  void clear_temporary_flag(const std::string& path);
   void add_listing(const std::string& directory, std::uint64_t ordinal, const std::set<std::string>& names);
   /// Adds the file at `location`, and returns its name in the journal, or an empty text if no link is possible.
   std::string keep_content(const std::string& location, const std::string& path, KeepingMethod method);
