@@ -90,4 +90,11 @@ that do not wait use 24. The search for chains and the loop that discounted unde
 The share of waiting varied from 0.03 to 0.7 between windows on 64 machines, and became an average before the runs on 800. There, nodes
 with only dry tiles seemed up to 21 times slower than they were, so such tiles no longer count towards a speed.
 
-Extrapolating a moving load, interleaving tiles, and taking an emptied node out of the trees were not built.
+On machines of 8 cores, with 8 nodes and 128 tiles, medians of 3 alternating runs, 0.3.0 against the new balancer: the storm's efficiency is
+0.77 and 0.76 with 1 subcycle, and 0.72 and 0.73 with 8; `hot-tiles` runs 49.8 and 51.5 steps/s; an even load 11.8 and 11.8, with no move.
+`dunmere` with empty tasks still migrates (9 times in 30 s, one run).
+
+A rule that switched to cyclic placement, once that would have been faster at the recent changes of the load, worked in the synthetic model.
+On the real storm it gave 0.74 against 0.74 over 12 pairs of runs, and was not kept.
+
+Extrapolating a moving load and taking an emptied node out of the trees were not built.
