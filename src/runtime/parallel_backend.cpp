@@ -178,6 +178,10 @@ class ParallelBackend final : public Backend {
       const bool has_served = epoch.get_executor().is_drained() && epoch.get_executor().get_idle_time() != idle_time;
       return (has_served || min_duration == Duration::zero()) && epoch.get_engine().are_outputs_published();
     });
+    if (stream_.layout.node_index == 0) return;
+    // This thread may next block on a child process that waits for node 0, which may need the queued messages.
+    epoch.get_executor().send_ready_messages();
+    epoch.block_until([this] { return stream_.context.transport->get_queued_bytes() == 0; });
   }
 
   bool exchange_loop_state(detail::LoopState& state) override {

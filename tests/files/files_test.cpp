@@ -96,6 +96,18 @@ TEST_F(FilesTest, OutputsCanBeReadRenamedAndRemoved) {
   EXPECT_EQ(run_shell("ls -A"), "a.gz\nkept.zarr\nlatest\n");
 }
 
+TEST_F(FilesTest, ARecoveryKeepsAnOutputThatHasReplacedAnExclusivelyCreatedFile) {
+  get_output({"sh:set -C; echo reserved > a", "output:a", "checkpoint:", crash});
+  EXPECT_EQ(run_shell("cat a"), "1\n");
+}
+
+TEST_F(FilesTest, AChildReadsAnOutputImmediatelyAfterARecovery) {
+  for (int run_index = 0; run_index < 4; ++run_index) {  // Either node may be the first to restore the checkpoint.
+    fs::remove(other_directory / "crashed");
+    ASSERT_EQ(get_output({"output:a", "checkpoint:", crash, "sh:cat a"}, {"--overwrite"}), "0\n");
+  }
+}
+
 TEST_F(FilesTest, AnOutputFollowsALinkThatTheProgramHasCreated) {
   get_output({"sh:mkdir scratch; ln -s scratch out", "output:out/a"});
   EXPECT_EQ(read_file(directory / "scratch/a"), "1\n");

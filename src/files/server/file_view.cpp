@@ -15,6 +15,8 @@ constexpr std::uint64_t max_unread_kept_bytes = std::uint64_t{16} << 20;
 /// For a thread or a process that cannot make the runtime publish an output file.
 constexpr std::uint64_t publication_timeout_milliseconds = 30'000;
 constexpr std::uint64_t writer_timeout_milliseconds = 600'000;
+/// After this time, a journal that only an earlier epoch has claimed is assumed not to be shared with the writer.
+constexpr std::uint64_t claim_timeout_milliseconds = 30'000;
 
 std::string get_absence_note_name(const std::string& path) {
   return fmt::format("absent-{:016x}", XXH3_64bits(path.data(), path.size()));
@@ -194,11 +196,17 @@ void FileView::resolve_output_for_program(FileState& file, const Access& access)
   file.is_complete = file.is_directory();
 }
 
-void FileView::wait_for_writer(const FileState& file, const Access& access) const {
+void FileView::wait_for_writer(const FileState& file, const Access& access) {
   if (!role.is_executing || role.has_rank_zero) return;
   // The writer claims the journal at the launch, and so before the output is confirmed.
   if (file.version > published_position && access.caller.can_wait) throw RetryRequest{};
-  if (journal.get_writer_epoch() < role.epoch) return;
+  if (journal.get_writer_epoch() < role.epoch) {
+    // An output of an earlier epoch implies no claim by the writer of this one, which may still be starting.
+    if (journal.get_writer_epoch() == 0 || file.version > role.start_position || has_claim_timed_out_) return;
+    if (access.waited_milliseconds < claim_timeout_milliseconds) throw RetryRequest{};
+    has_claim_timed_out_ = true;
+    return;
+  }
   if (access.waited_milliseconds < writer_timeout_milliseconds) throw RetryRequest{};
   throw Error(fmt::format("code outside tasks uses the output file {} on this node, but not on rank 0",
                           format_path(file.path)));

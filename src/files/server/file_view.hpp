@@ -113,11 +113,12 @@ class FileView {
   bool resolve_real_file(FileState& file, const Access& access);
   void resolve_output_for_program(FileState& file, const Access& access);
   /// Throws RetryRequest if the writer shares the journal, and may still add `file` to it.
-  void wait_for_writer(const FileState& file, const Access& access) const;
+  void wait_for_writer(const FileState& file, const Access& access);
   void repeat_listing(const FileState& directory, const std::set<std::string>& original_names,
                       std::map<std::string, FileKind>& entries);
 
   std::set<std::string> announced_directories_;
+  bool has_claim_timed_out_ = false;
 };
 
 }  // namespace reprise::files
