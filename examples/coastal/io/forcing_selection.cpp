@@ -153,9 +153,10 @@ void remove_other_columns(ForcingTable& table) {
     if (column.quantity == unknown && has_number(column) && (is_wind ? !has_wind : !has_elevation))
       table.throw_error(table.header_line_number, "unknown column {}; {}", quote_text(column.title), expected_columns);
     // A word may be the unit or the zone of another column. A single letter is a flag.
-    if (const Entry& first = column.entries[0]; column.quantity == unknown && first.text.size() > 1 &&
-                                                first.text.find(' ') == std::string::npos && !has_number(column))
-      table.notes.push_back(first);
+    if (column.quantity == unknown && !column.entries.empty() && !has_number(column)) {
+      const Entry& first = column.entries.front();
+      if (first.text.size() > 1 && first.text.find(' ') == std::string::npos) table.notes.push_back(first);
+    }
     if (column.quantity < time && !column.title.empty()) titles.push_back(column.title);
   }
   if (!titles.empty()) table.warnings.push_back(fmt::format("ignoring the columns {}", titles));
