@@ -10,10 +10,10 @@ const Arguments grid{"grid_x=64", "grid_y=48", "tile_x=32", "tile_y=24", "warmup
 const std::string expected_checksum = "cb648678bd174183";
 
 TEST(Ocean, HasTheChecksumOnMpi) {
-  const Arguments command{"sh", "-c",
-                          "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 "
-                          "--mca btl self,vader -n 4 \"$@\"",
-                          "sh", get_program_path("ocean-mpi")};
+  const std::string script =
+      "mpirun --allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1 "
+      "--mca btl self,vader -n 4 \"$@\"";
+  const Arguments command{"sh", "-c", script, "sh", get_program_path("ocean-mpi")};
   EXPECT_EQ(parse_last_line(run_command(concatenate(command, grid)).standard_output).at("checksum"), expected_checksum);
 }
 

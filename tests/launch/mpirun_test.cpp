@@ -7,7 +7,9 @@ namespace {
 class Mpirun : public ClusterTest {
  protected:
   [[nodiscard]] Arguments create_command(const Arguments& mpirun_options, const Arguments& options,
-                                         const Arguments& program) const {
+                                         const Arguments& program) {
+    // A daemon of Open MPI removes an empty session directory, even if the daemon of another run has just created it.
+    const std::filesystem::path session_directory = local_directory / ("mpi-" + std::to_string(++command_count_));
     const Arguments mpirun{"mpirun.openmpi",
                            "--allow-run-as-root",
                            "--hostfile",
@@ -21,7 +23,7 @@ class Mpirun : public ClusterTest {
                            "ssh -F " + ssh_config,
                            "--mca",
                            "orte_tmpdir_base",
-                           local_directory};
+                           session_directory};
     const Arguments node{reprise, "node", "--workers=1", "--option=may_spin=false"};
     return concatenate(
         concatenate(concatenate(mpirun, mpirun_options), concatenate(concatenate(node, options), {"--"})), program);
@@ -34,6 +36,9 @@ class Mpirun : public ClusterTest {
   }
 
   const std::filesystem::path run_directory = shared_directory / "run";
+
+ private:
+  int command_count_ = 0;
 };
 
 TEST_F(Mpirun, TwoRunsShareTheHostsWithoutASharedFile) {
