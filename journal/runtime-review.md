@@ -39,6 +39,9 @@ the maximum. The divergence probe flushes a frame after 2 s, so the deadlock loo
 reduction now records the use of its inputs. The random programs run without probes, so that such a cycle is a failure. A timeout
 for holds was rejected: the probe already is one, and a shorter one would hide the next cycle better.
 
+**A race in the checked mode.** ThreadSanitizer on 40 new seeds of the random chains found that a fill could write a tile's ghost
+cells while the checker copied them with an interior. In that mode, an interior now counts as a read of the ghost cells.
+
 **Suspected, and not confirmed.**
 
 | Suspicion | Result |

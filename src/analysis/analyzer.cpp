@@ -362,6 +362,8 @@ void Analyzer::add_padded_view(std::size_t access_index, Privilege privilege) {
   if (sources != nullptr && fill != nullptr) links_.add_uses(sources->slices, false);
   links_.add_uses(plan.slices, privilege != Privilege::read);
   if (padded->has_filled_cells()) links_.add_use(padded->ghost_slice, fill != nullptr || privilege != Privilege::read);
+  // The checked mode copies an interior together with its ghost cells.
+  if (is_checked_ && !padded->has_ghost_cells) links_.add_use(padded->ghost_slice, false);
   const std::size_t size = padded->get_stride(max_axis_count);
   draft_.views.push_back(fill != nullptr ? DynamicView{fill, size | OperationPlan::staged_flag}
                                          : DynamicView{padded->memory.data(), size});

@@ -13,12 +13,13 @@ namespace reprise {
 class Analyzer {
  public:
   Analyzer(const Registry& registry, LocalData& local_data, NodeLayout layout, std::uint32_t worker_count,
-           std::uint32_t window_size, std::size_t strip_bytes)
+           std::uint32_t window_size, std::size_t strip_bytes, bool is_checked)
       : registry_(registry),
         local_data_(local_data),
         layout_(layout),
         worker_count_(worker_count),
         strip_bytes_(strip_bytes),
+        is_checked_(is_checked),
         links_(DependenceGraphBuilder::Scope::fragment, window_size) {}
 
   /// Analyzes the launches of `words` for the current validity of copies.
@@ -101,6 +102,7 @@ class Analyzer {
   NodeLayout layout_;
   std::uint32_t worker_count_;
   std::size_t strip_bytes_;
+  bool is_checked_;
   std::map<std::uint64_t, Chain> chains_;  ///< By encoded placement.
   std::uint64_t recording_count_ = 0;
 

@@ -45,7 +45,8 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
       tracer_(tracer),
       local_data_(stream.registry, stream.tile_map, stream.layout),
       analyzer_(stream.registry, local_data_, stream.layout, stream.context.options.worker_count,
-                get_window_size(stream.context.options), stream.context.options.strip_bytes),
+                get_window_size(stream.context.options), stream.context.options.strip_bytes,
+                stream.context.options.is_checked),
       replayer_(analyzer_, local_data_,
                 {.is_enabled = !stream.context.options.is_replay_disabled,
                  // A launch that runs here takes about four times more memory recorded than as words.

@@ -258,6 +258,7 @@ TEST(RandomChains, PassTheCheckedMode) {
   check_seeds(4, [](std::uint64_t seed) {
     ClusterConfig config = create_chain_config(seed);
     config.options.is_checked = true;
+    config.options.worker_count = 3;
     // The kernels read diagonal ghost cells, which the checked mode reports under the star stencil.
     check_against_sequential(config, create_program(seed, Interruption::dump, false));
   });
