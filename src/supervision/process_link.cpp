@@ -85,9 +85,10 @@ bool has_second_stdout_stream() {
 
 /// The program's descriptors of the standard output that the agent reads.
 std::vector<int> list_output_descriptors() {
+  // Other threads open and close descriptors meanwhile, so this uses their paths instead of the descriptors.
   const auto get_file_id = [](int descriptor) {
     struct stat status {};
-    fstat(descriptor, &status);
+    stat(fmt::format("/proc/self/fd/{}", descriptor).c_str(), &status);
     return std::pair(status.st_dev, status.st_ino);
   };
   const int runtime_descriptor = program_descriptors[output_stream];
