@@ -74,8 +74,8 @@ ProgramMessage add_peak_rss(NodeReport report) {
   return report;
 }
 
-/// Whether the program has called fdopen(STDOUT_FILENO).
-bool has_second_stdout_stream() {
+/// Whether the program has called fdopen(STDOUT_FILENO). ThreadSanitizer does not see the lock inside glibc.
+[[gnu::no_sanitize_thread]] bool has_second_stdout_stream() {
   _IO_list_lock();
   std::FILE* file = _IO_list_all;
   while (file != nullptr && (file == stdout || fileno(file) != STDOUT_FILENO)) file = file->_chain;
