@@ -12,5 +12,5 @@ foreach(program output_program overwriting_program)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
 reprise_add_test(output_command_test SOURCES output_command_test.cpp ${PROJECT_SOURCE_DIR}/src/cli/port_reservation.cpp
-                 DEPENDS reprise_cli output_program overwriting_program PROCESSORS 2)
+                 DEPENDS reprise_cli output_program overwriting_program action_program PROCESSORS 2)
 reprise_add_test(field_store_test SOURCES field_store_test.cpp LIBRARIES runtime_test_harness LABEL sanitize)

@@ -141,6 +141,29 @@ TEST_F(LocalRunOutputTest, CopiesOfAnOverwrittenFileDoNotAccumulateBetweenCheckp
   }
 }
 
+TEST_F(LocalRunOutputTest, TheSetUpOfAFollowerNeitherRemovesNorTruncatesOutputs) {
+  const auto run_in_directory = [&](const Arguments& command) {
+    const CommandResult result = run_command(command, default_timeout, directory.get_path());
+    EXPECT_EQ(result.exit_status, 0) << result;
+    return result.standard_output;
+  };
+  for (const char* location : {"--output-location=auto", "--output-location=coordinator"}) {
+    for (const std::string set_up : {"sh:rm -rf out", "sh:true > out/a"}) {
+      run_in_directory({"sh", "-c", "rm -rf run out starts; mkdir out"});
+      const Arguments launcher = concatenate({"env", "REPRISE_DIRECT_PATHS=starts", get_program_path("reprise"), "run"},
+                                             get_options(2, location));
+      Arguments program = concatenate({"--", REPRISE_BINARY_DIRECTORY "/test-bin/action_program"},
+                                      {set_up + "; echo >> starts", "output:out/a", "save:out/b.zarr", "checkpoint:"});
+      run_in_directory(concatenate(launcher, program));
+      program.emplace_back("checkpoint:");  // It starts the follower.
+      // The follower is the fifth process of the two runs.
+      program.emplace_back("task:until [ $(wc -l < starts) -ge 5 ]; do sleep 0.01; done");
+      run_in_directory(concatenate(concatenate(launcher, {"--resume", "--spares=1"}), program));
+      EXPECT_EQ(run_in_directory({"sh", "-c", "ls -A out; cat out/a"}), "a\nb.zarr\n1\n") << location << ' ' << set_up;
+    }
+  }
+}
+
 /// Each node has a working directory of its own, which stands for its machine's disk.
 class SeparateDisksTest : public OutputCommandTest {
  protected:
