@@ -135,3 +135,40 @@ suspect's host. On network namespaces, that takes one restart instead of two; it
 **A replacement can come after the last task (open).** In the `coastal` run, the checkpoint that a replacement waited for
 was the last position of the program. The restart cost 0.3 s and changed no result, but the summary line, which covers the
 last epoch, then gave 0 steps/s.
+
+## Version 0.4.0
+
+18 one-core machines with separate disks, and default timeouts. The runs of each group shared all machines, so each fault hit
+them under load. The recorder had `--tiles 64 --grid`, and passed all 11 checks, with `--lost-records`. That option waives the
+completeness of its standard output, of which the power losses erased over 30% from the records.
+
+| Group | Commit | Faults |
+| --- | --- | --- |
+| 1 | bffa6e5 | Power loss of a worker, a pause of 13 s, power loss of node 0, three machines cut off for 45 s, a destroyed machine |
+| 2 | f2f6ae5 | Power loss of the coordinator, which the spare replaces; then of all machines, and `--resume` |
+| 3 | With most fixes of [ordinary programs](files-outside-tasks.md#what-ordinary-programs-found) | Power loss of the coordinator, which the spare replaces |
+
+| Group | Recorder | Tasks | Epochs | Migrations | Standbys | Handovers | Output files |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 1 | `local`, loop state, no spare; collected without the destroyed disk | 1,054,580 | 11 | 119 | 5 | 3 | 114 |
+| 1 | `coordinator`, fast-forward, 2 spares | 1,055,275 | 7 | 97 | 7 | 1 | 114 |
+| 2 | `local`, fast-forward, 1 spare | 421,568 | 3 | 29 | 17 | 0 | 47 |
+
+For each program below, the last coordinator had exactly the files of the sequential run. The checksum was equal, and each
+line was printed once. The times are single measurements, in seconds, of the coordinator's power loss with repeated work.
+
+| Program | Files | Group 1 | Group 2 | Group 3 |
+| --- | ---: | ---: | ---: | ---: |
+| `coastal --refine 2 --tiles 32 --steps 6000` with snapshots | 25 | 3.5 | 4.2 | 1.8 |
+| `history`: a log, a NetCDF history and a restart file, in Fortran | 3 | 1.9 | 1.8 | 1.5 |
+| `file_program`, seeds 31 and 32 | 27, 37 | Not run | Not reported | 4.3 |
+
+In group 1, `coastal` ended before the partition caused a recovery. The pause cost it 11.3 s, of which 8.6 s were repeated work.
+
+**A former coordinator keeps its incomplete files (open).** Its machine returns as a spare and exits with status 0, with the
+log, the history and the restart file as the power loss left them.
+
+**A spare that pauses just after a recovery stopped checkpoints for about 55 s (open).** This was seen once, on one machine, in
+`outside_tasks_test.py`. Tasks continued and the results were right, but the run ended late. The likely cause is that the
+repair of copies waits twice for the request timeout of 30 s, since a paused process's kernel still acknowledges TCP segments.
+A spare that was paused in a steady run delayed no checkpoint.

@@ -51,6 +51,28 @@ and at the journal second, so it needs no lock.
 | A delivered output that is missing at a checkpoint was removed by the user | The program had removed it after that position, and the next coordinator lacked it | Its copies are released one checkpoint later |
 | `--sequential` without interposition is the oracle | It publishes outputs in the background | The oracle runs without `reprise`, and waits before each operation |
 
+## What ordinary programs found
+
+An independent check ran 32 small programs in C, C++, Fortran and Python with common libraries and shell tools. Each ran
+with a spare, with crashes and with `--resume`, and was compared with a run without `reprise`. 13 failed, 11 of them with no
+fault at all. The random test had missed these, since it uses no library that depends on an inode or a lock.
+
+| Wrong guess | Symptom | Fix |
+| --- | --- | --- |
+| A listed name that is not in the journal is an original | `remove_all` failed in 3 of 4 runs: rank 0 had just removed an exclusively created file and its entry | The names are resolved if the journal has changed |
+| Nobody notices that a deferred descriptor changes its inode | SQLite refused to write to an existing database. Fortran's `inquire` did not find an open unit, with status 0 | The process's `stat` calls exchange the two identities, for up to 1,024 files |
+| The writer's descriptor is the only one | A reader that was opened earlier missed appended rows, with status 0 | The process's readers move to the copy |
+| `flock` fails on a read-only descriptor | It does only on NFS, so the nodes competed for the original's lock | An exclusive lock makes the copy first |
+| A private copy can be executed under any name | `dirname $0` was wrong. `execvp` missed a generated script, and `chmod +x` had no effect on other nodes | The library searches `PATH` and starts the interpreter itself |
+| Every descriptor of an installed copy must be reopened | A generated library lost its lease, and the run restarted 25 times | Those with a lease stay |
+| A writer's hidden file exists too briefly to matter | A kill left `.reprise-new-*` in an output directory | The next writer removes it |
+| Every listing goes through `readdir` | `readdir_r` listed the empty proxy | It is interposed |
+
+Four programs still fail. Two write through one of several hard links: the other name keeps its content, with status 0.
+Writing in place would need a copy in the journal first and would give up fencing by inode, and refusing would stop every
+case directory that was cloned by `cp -al`. Two read back a mode or a time that they have set on an original, and diverge.
+Copying the file at a `chmod` was rejected, since a resume would then overwrite the user's later edits of it.
+
 ## Cost
 
 Single runs on a machine with a load of 40 on 32 cores, so only their order of magnitude counts.

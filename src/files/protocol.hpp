@@ -11,6 +11,7 @@
 #include <cstdint>
 #include <cstring>
 #include <string_view>
+#include <utility>
 
 namespace reprise::files {
 
@@ -23,6 +24,8 @@ inline constexpr const char* direct_paths_variable = "REPRISE_DIRECT_PATHS";
 inline constexpr std::string_view hidden_name_prefix = ".reprise-";
 
 inline constexpr std::uint64_t max_position = ~std::uint64_t{0};
+
+using FileId = std::pair<dev_t, ino_t>;
 
 /// The code that makes a call.
 enum class Scope : std::uint8_t {
@@ -91,11 +94,18 @@ enum class Outcome : std::uint8_t {
   retry      ///< The caller waits for output files or for rank 0, and asks again.
 };
 
+/// A file that the program has opened before, and whose new copy is the reply's descriptor. Otherwise zeros.
+struct ReplacedFile {
+  FileId id{};
+  std::int64_t modification_time = 0;  ///< In nanoseconds. It distinguishes a later file with the same inode.
+};
+
 /// Followed by a text.
 struct ReplyHeader {
   Outcome outcome = Outcome::done;
   int error = 0;
   std::uint64_t value = 0;
+  ReplacedFile replaced_file{};
 };
 
 struct ReceivedReply : ReplyHeader {
@@ -121,6 +131,8 @@ struct PreloadInterface {
   void (*set_hooks)(const RuntimeHooks* hooks);
   /// Repeats the request while its outcome is Outcome::retry.
   void (*call_server)(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply);
+  /// Gives the file of `new_descriptor` the identity that the process sees for that of `old_descriptor`.
+  void (*transfer_file_id)(int old_descriptor, int new_descriptor);
 };
 inline constexpr const char* interface_symbol = "reprise_preload_interface";
 

@@ -90,10 +90,13 @@ void start_execution() {
   std::vector<std::pair<int, std::string>> files;
   for (const char* entry = entries.c_str(); *entry != '\0'; entry += std::strlen(entry) + 1)
     files.emplace_back(std::atoi(entry), std::strchr(entry, '/'));
+  // LoadedCode would take the loss of its lease on a generated library for a write.
+  std::erase_if(files, [](const auto& file) { return fcntl(file.first, F_GETLEASE) == F_RDLCK; });
   while (!files.empty()) {
     const auto [descriptor, path] = files.back();
     const Descriptor file(check_system_call(open(path.c_str(), fcntl(descriptor, F_GETFL)), "cannot reopen", path));
     lseek(file.get(), lseek(descriptor, 0, SEEK_CUR), SEEK_SET);
+    get_interface()->transfer_file_id(descriptor, file.get());
     std::erase_if(files, [&, last = descriptor](const auto& other) {
       return (other.first == last || share_offset(last, other.first)) &&
              check_system_call(dup3(file.get(), other.first, fcntl(other.first, F_GETFD) == 0 ? 0 : O_CLOEXEC),

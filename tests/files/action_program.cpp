@@ -4,10 +4,12 @@
 //   task:COMMAND     runs it in a task of the last node, and prints what it has printed
 //   output:PATH      a task of the last node writes the number of the action. skipped:PATH has a false predicate
 //   save:PATH        adds 1 to the state, and saves it. load:PATH loads and prints it
+//   open:PATH        opens the file for appending, and leaves it open. Prints whether its inode is the previous one's
 //   checkpoint:NAME  waits for a checkpoint
 //   crash:PATH       kills the first process that gets here and can create the directory PATH
 //   loop:COUNT       repeats the remaining actions with registered loop state. $STEP is the iteration
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -75,6 +77,10 @@ class ActionProgram {
     } else if (name == "load") {
       runtime_.load_fields(argument, {{"state", state_}});
       std::cout << "loaded " << runtime_.read(state_[tiles_[1]])[0] << '\n';
+    } else if (name == "open") {
+      struct stat status {};
+      fstat(open(argument.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600), &status);
+      std::cout << (std::exchange(inode_, status.st_ino) == status.st_ino ? "same\n" : "new\n");
     } else if (name == "checkpoint") {
       runtime_.wait(argument.empty() ? runtime_.request_checkpoint() : runtime_.request_checkpoint(argument));
     } else if (name == "crash" && syscall(SYS_mkdirat, AT_FDCWD, argument.c_str(), 0700) == 0) {
@@ -86,6 +92,7 @@ class ActionProgram {
   reprise::Partition tiles_ = runtime_.create_partition(1 << 17, 2);  ///< Each is one chunk of a store.
   reprise::Field<double> state_ = runtime_.create_field<double>("state", tiles_);
   int step_ = 0;
+  ino_t inode_ = 0;
 };
 
 }  // namespace

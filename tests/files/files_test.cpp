@@ -129,6 +129,70 @@ TEST_F(FilesTest, AGeneratedScriptRunsInADirectoryThatTheProgramHasCreated) {
   EXPECT_EQ(run_shell("cat private; stat -c %a private"), "once\n600\n");
 }
 
+TEST_F(FilesTest, AScriptIsFoundInThePathAndFindsItsDirectory) {
+  write_file(directory / "post", "#! /bin/sh -e \ncat $(dirname $0)/$1\n");
+  write_file(directory / "table", "1\n");
+  const Arguments actions{"sh:chmod +x post; ./post table && chmod -x post",
+                          "sh:mkdir bin; install post bin; echo 2 > bin/table",
+                          "sh:bin/post table",
+                          "sh:PATH=bin:$PATH env post table",
+                          "checkpoint:",
+                          crash};
+  EXPECT_EQ(get_output(actions), "1\n2\n2\n");
+}
+
+TEST_F(FilesTest, AnOpenFileKeepsItsIdentityAndShowsLaterWrites) {
+  write_file(directory / "check.py", R"(
+import os
+reader, writer, second_writer = (open("table", mode, 0) for mode in ("rb", "r+b", "r+b"))
+status = os.fstat(writer.fileno())
+writer.write(b"23")
+second_writer.write(b"4")
+print(os.path.samestat(status, os.stat("table")), os.path.samestat(status, os.fstat(reader.fileno())), reader.read())
+)");
+  write_file(directory / "table", "111");
+  EXPECT_EQ(get_output({"sh:python3 check.py", "checkpoint:", crash}), "True True b'431'\n");
+}
+
+TEST_F(FilesTest, AnOpenFileKeepsItsIdentityWhenItMovesToAnotherFileSystem) {
+  run_directory = "/dev/shm" / directory.get_path().filename();
+  EXPECT_EQ(get_output({"open:log", "open:log", "checkpoint:", "task:true", crash, "open:log"}), "new\nsame\nsame\n");
+  remove_all(run_directory);
+}
+
+TEST_F(FilesTest, NodesDoNotCompeteForTheLockOfAFileThatTheyUpdate) {
+  write_file(directory / "table", "1\n");
+  EXPECT_EQ(get_output({"checkpoint:", "sh:exec 7<> table; flock --nonblock 7 && sleep 0.5 && echo 2 >&7"}), "");
+  EXPECT_EQ(read_file(directory / "table"), "2\n");
+}
+
+TEST_F(FilesTest, AListingOmitsTheTemporaryFilesOfRankZero) {
+  write_file(directory / "check.py", R"(
+import ctypes, os, tempfile
+os.mkdir("work")
+for _ in range(2000):
+    tempfile.NamedTemporaryFile(dir="work").close()
+    assert not os.listdir("work")
+open("work/a", "w").close()
+libc, entry, result = ctypes.CDLL(None), ctypes.create_string_buffer(280), ctypes.c_void_p()
+libc.opendir.restype = ctypes.c_void_p
+stream, entry_count = ctypes.c_void_p(libc.opendir(b"work")), 0
+while libc.readdir_r(stream, entry, ctypes.byref(result)) == 0 and result:
+    entry_count += 1
+assert entry_count == 3
+)");
+  EXPECT_EQ(get_output({"checkpoint:", "sh:python3 check.py"}), "");
+}
+
+TEST_F(FilesTest, AWriterRemovesTheUnfinishedFileOfAnEarlierOne) {
+  Arguments actions{"sh:test -e a || echo 1 > a", "checkpoint:"};
+  get_output(actions);
+  run_shell("touch $(printf .reprise-new-%x-1 $(readlink " + run_directory.string() + "/file-versions/*/notes/token))");
+  actions.emplace_back("sh:echo 2 > b");
+  get_output(actions, {"--resume"});
+  EXPECT_EQ(run_shell("ls -A"), "a\nb\n");
+}
+
 TEST_F(FilesTest, ARedirectionOfAWrapperContinuesAfterARecovery) {
   // With the run directory on another file system, the open copy cannot become the real file.
   const fs::path memory_directory = "/dev/shm" / directory.get_path().filename();

@@ -2,11 +2,13 @@
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
+#include <sys/sysmacros.h>
 #include <sys/time.h>
 #include <sys/xattr.h>
 #include <utime.h>
 
 #include <cstdlib>
+#include <tuple>
 
 #include "files/preload/server_calls.hpp"
 
@@ -28,6 +30,22 @@ auto look_up_with(Function function, const char* path, Arguments... arguments) {
   return call_variant(Operation::look_up, 0, function, function, path, arguments...);
 }
 
+/// Returns `result`, which is that of the call that has filled `status`.
+int translate_status(int result, struct stat* status) {
+  if (result == 0) std::tie(status->st_dev, status->st_ino) = translate_file_id({status->st_dev, status->st_ino});
+  return result;
+}
+
+int translate_status(int result, struct statx* status) {
+  if (result != 0) return result;
+  const auto [device, inode] =
+      translate_file_id({makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino});
+  status->stx_dev_major = major(device);
+  status->stx_dev_minor = minor(device);
+  status->stx_ino = inode;
+  return 0;
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-identifier-naming)
@@ -35,30 +53,38 @@ extern "C" {
 
 int fstatat(int directory, const char* path, struct stat* status, int flags) noexcept {
   return call_on_file(Operation::look_up, {directory, path}, flags, [&](int parent, const char* file, int file_flags) {
-    return REPRISE_NEXT(fstatat)(parent, file, status, file_flags);
+    return translate_status(REPRISE_NEXT(fstatat)(parent, file, status, file_flags), status);
   });
 }
-int stat(const char* path, struct stat* status) noexcept { return look_up_with(REPRISE_NEXT(stat), path, status); }
+int stat(const char* path, struct stat* status) noexcept {
+  return translate_status(look_up_with(REPRISE_NEXT(stat), path, status), status);
+}
+int fstat(int descriptor, struct stat* status) noexcept {
+  return translate_status(REPRISE_NEXT(fstat)(descriptor, status), status);
+}
 int lstat(const char* path, struct stat* status) noexcept {
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);
 }
 REPRISE_ALIAS(fstatat64, fstatat);
 REPRISE_ALIAS(stat64, stat);
+REPRISE_ALIAS(fstat64, fstat);
 REPRISE_ALIAS(lstat64, lstat);
 
 // Binaries that were built for glibc 2.32 or earlier call these.
 int __xstat(int /*version*/, const char* path, struct stat* status) { return stat(path, status); }
 int __lxstat(int /*version*/, const char* path, struct stat* status) { return lstat(path, status); }
+int __fxstat(int /*version*/, int descriptor, struct stat* status) { return fstat(descriptor, status); }
 int __fxstatat(int /*version*/, int directory, const char* path, struct stat* status, int flags) {
   return fstatat(directory, path, status, flags);
 }
 REPRISE_ALIAS(__xstat64, __xstat);
 REPRISE_ALIAS(__lxstat64, __lxstat);
+REPRISE_ALIAS(__fxstat64, __fxstat);
 REPRISE_ALIAS(__fxstatat64, __fxstatat);
 
 int statx(int directory, const char* path, int flags, unsigned mask, struct statx* status) noexcept {
   return call_on_file(Operation::look_up, {directory, path}, flags, [&](int parent, const char* file, int file_flags) {
-    return REPRISE_NEXT(statx)(parent, file, file_flags, mask, status);
+    return translate_status(REPRISE_NEXT(statx)(parent, file, file_flags, mask, status), status);
   });
 }
 

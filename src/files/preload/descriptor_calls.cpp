@@ -26,8 +26,9 @@ bool update_deferred_descriptor(Operation operation, int descriptor) {
   errno = previous_error;
   if (flags < 0 || (flags & O_ACCMODE) != O_RDONLY) return false;
   const ServerCall reply(operation, {descriptor}, flags);
-  return reply.descriptor >= 0 && lseek(reply.descriptor, lseek(descriptor, 0, SEEK_CUR), SEEK_SET) >= 0 &&
-         dup3(reply.descriptor, descriptor, syscall(SYS_fcntl, descriptor, F_GETFD) == FD_CLOEXEC ? O_CLOEXEC : 0) >= 0;
+  if (reply.descriptor < 0) return false;
+  register_descriptor(descriptor, reply);
+  return redirect_descriptor(descriptor, reply.descriptor);
 }
 
 void report_first_read(int descriptor) {
@@ -136,7 +137,8 @@ int posix_fallocate(int descriptor, off_t offset, off_t length) {
 REPRISE_ALIAS(posix_fallocate64, posix_fallocate);
 
 int flock(int descriptor, int operation) noexcept {
-  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(flock)(descriptor, operation); });
+  if ((operation & LOCK_EX) != 0) make_writable(descriptor);  // Other nodes have the same original open.
+  return REPRISE_NEXT(flock)(descriptor, operation);
 }
 
 int lockf(int descriptor, int command, off_t length) {

@@ -135,6 +135,16 @@ dirent* readdir(DIR* stream) {
 }
 REPRISE_ALIAS(readdir64, readdir);
 
+int readdir_r(DIR* stream, dirent* buffer, dirent** result) {
+  const int previous_error = std::exchange(errno, 0);
+  const dirent* entry = readdir(stream);
+  *result = entry != nullptr ? buffer : nullptr;
+  if (entry != nullptr) std::memcpy(buffer, entry, offsetof(dirent, d_name) + std::strlen(entry->d_name) + 1);
+  const int error = std::exchange(errno, previous_error);
+  return entry != nullptr ? 0 : error;
+}
+REPRISE_ALIAS(readdir64_r, readdir_r);
+
 long telldir(DIR* stream) noexcept {
   const Listing* listing = find_listing(stream);
   return listing != nullptr && listing->records != nullptr ? listing->offset : REPRISE_NEXT(telldir)(stream);

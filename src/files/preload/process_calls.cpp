@@ -3,6 +3,8 @@
 #include <alloca.h>
 #include <pthread.h>
 #include <spawn.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <cstdarg>
 #include <cstdio>
@@ -22,6 +24,12 @@ const char* library_path = preload_library_name;
   if (Dl_info information; dladdr(&library_path, &information) != 0) library_path = information.dli_fname;
 }
 
+std::size_t count_strings(char* const* strings) {
+  std::size_t count = 0;
+  while (strings != nullptr && strings[count] != nullptr) ++count;
+  return count;
+}
+
 /// Returns null unless `assignment` is "`name`=VALUE".
 const char* get_value(const char* assignment, std::string_view name) {
   return std::strncmp(assignment, name.data(), name.size()) == 0 && assignment[name.size()] == '='
@@ -29,12 +37,69 @@ const char* get_value(const char* assignment, std::string_view name) {
              : nullptr;
 }
 
-/// Returns `start(path, variables)`, with the executable's path in the view and with the variables of this library.
+/// The C library would search PATH among the real files. Returns null unless the view has such an executable.
+const char* search_executable(const char* name, std::array<char, PATH_MAX>& buffer) {
+  if (std::strchr(name, '/') != nullptr) return name;
+  for (const char* directory = std::getenv("PATH"); directory != nullptr;) {
+    const std::size_t length = std::strcspn(directory, ":");
+    if (length + std::strlen(name) + 3 > buffer.size()) break;
+    stpcpy(stpcpy(std::copy_n(directory, length, buffer.data()), length == 0 ? "./" : "/"), name);
+    const ServerCall reply(Operation::locate, {AT_FDCWD, buffer.data()});
+    struct stat status {};
+    if (reply.error == 0 && syscall(SYS_newfstatat, AT_FDCWD, reply.get_path(), &status, 0) == 0 &&
+        S_ISREG(status.st_mode) && syscall(SYS_faccessat, AT_FDCWD, reply.get_path(), X_OK) == 0) {
+      return buffer.data();
+    }
+    directory = directory[length] != '\0' ? directory + length + 1 : nullptr;
+  }
+  return nullptr;
+}
+
+/// The "#!" line of a script, split as the kernel splits it.
+struct InterpreterLine {
+  std::array<char, 256> text{};
+  char* interpreter = nullptr;  ///< Null if the file is not an executable script.
+  char* option = nullptr;       ///< May be empty.
+
+  explicit InterpreterLine(const char* location) {
+    if (syscall(SYS_faccessat, AT_FDCWD, location, X_OK) != 0) return;
+    const long descriptor = syscall(SYS_openat, AT_FDCWD, location, O_RDONLY | O_CLOEXEC);
+    syscall(SYS_read, descriptor, text.data(), text.size() - 1);
+    syscall(SYS_close, descriptor);
+    if (text[0] != '#' || text[1] != '!') return;
+    std::size_t length = std::strcspn(text.data(), "\n");
+    while (text[length - 1] == ' ' || text[length - 1] == '\t') --length;
+    text[length] = '\0';
+    interpreter = &text[2] + std::strspn(&text[2], " \t");
+    char* end = interpreter + std::strcspn(interpreter, " \t");
+    option = end + std::strspn(end, " \t");
+    *end = '\0';
+  }
+};
+
+/// Starts the view's file `path`. A script gets that path as $0, even if its content is in a private copy.
 template <class Start>
-int start_program(const char* path, bool is_searched, char* const* variables, const Start& start) {
-  if (!is_intercepting()) return start(path, variables);
-  std::size_t variable_count = 0;
-  while (variables != nullptr && variables[variable_count] != nullptr) ++variable_count;
+int start_executable(const char* path, char* const* arguments, char* const* variables, const Start& start) {
+  const ServerCall reply(Operation::locate, {AT_FDCWD, path});
+  if (reply.get_path() == path) return start(path, arguments, variables);
+  const InterpreterLine line(reply.get_path());
+  const std::size_t argument_count = count_strings(arguments);
+  if (line.interpreter == nullptr || argument_count == 0) return start(reply.get_path(), arguments, variables);
+  auto** const new_arguments = static_cast<char**>(alloca((argument_count + 3) * sizeof(char*)));
+  char** end = new_arguments;
+  *end++ = line.interpreter;
+  if (*line.option != '\0') *end++ = line.option;
+  *end++ = const_cast<char*>(path);
+  std::copy_n(arguments + 1, argument_count, end);
+  return start(ServerCall(Operation::locate, {AT_FDCWD, line.interpreter}).get_path(), new_arguments, variables);
+}
+
+/// Returns `start(path, arguments, variables)`, for the executable in the view and with the variables of this library.
+template <class Start>
+int start_program(const char* path, bool is_searched, char* const* arguments, char* const* variables,
+                  const Start& start) {
+  if (!is_intercepting()) return start(path, arguments, variables);
+  const std::size_t variable_count = count_strings(variables);
   auto** const new_variables = static_cast<const char**>(alloca((variable_count + 4) * sizeof(char*)));
   const char** end = new_variables;
   const char* libraries = "";
@@ -57,9 +122,10 @@ int start_program(const char* path, bool is_searched, char* const* variables, co
   if (describe_caller().scope == Scope::task) *end++ = task_assignment.data();
   *end = nullptr;
 
-  const bool is_name = is_searched && std::strchr(path, '/') == nullptr;
-  const ServerCall reply(Operation::locate, {AT_FDCWD, is_name ? "" : path});
-  return start(is_name ? path : reply.get_path(), const_cast<char* const*>(new_variables));
+  std::array<char, PATH_MAX> found_path{};
+  const char* file = is_searched ? search_executable(path, found_path) : path;
+  const auto* environment = const_cast<char* const*>(new_variables);
+  return file == nullptr ? start(path, arguments, environment) : start_executable(file, arguments, environment, start);
 }
 
 /// Returns `run(command)`. The shell of system() and popen() is started by calls that cannot be interposed.
@@ -167,16 +233,16 @@ FILE* popen(const char* command, const char* mode) {
 int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, char* const arguments[], char* const variables[]) {
   prepare_child_process();
-  return start_program(path, false, variables, [&](const char* file, char* const* new_variables) {
-    return REPRISE_NEXT(posix_spawn)(pid, file, actions, attributes, arguments, new_variables);
+  return start_program(path, false, arguments, variables, [&](const char* file, auto... lists) {
+    return REPRISE_NEXT(posix_spawn)(pid, file, actions, attributes, lists...);
   });
 }
 
 int posix_spawnp(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                  const posix_spawnattr_t* attributes, char* const arguments[], char* const variables[]) {
   prepare_child_process();
-  return start_program(path, true, variables, [&](const char* file, char* const* new_variables) {
-    return REPRISE_NEXT(posix_spawnp)(pid, file, actions, attributes, arguments, new_variables);
+  return start_program(path, true, arguments, variables, [&](const char* file, auto... lists) {
+    return REPRISE_NEXT(posix_spawnp)(pid, file, actions, attributes, lists...);
   });
 }
 
@@ -193,15 +259,11 @@ int posix_spawn_file_actions_addopen(posix_spawn_file_actions_t* actions, int de
 }
 
 int execve(const char* path, char* const arguments[], char* const variables[]) noexcept {
-  return start_program(path, false, variables, [&](const char* file, char* const* new_variables) {
-    return REPRISE_NEXT(execve)(file, arguments, new_variables);
-  });
+  return start_program(path, false, arguments, variables, REPRISE_NEXT(execve));
 }
 
 int execvpe(const char* path, char* const arguments[], char* const variables[]) noexcept {
-  return start_program(path, true, variables, [&](const char* file, char* const* new_variables) {
-    return REPRISE_NEXT(execvpe)(file, arguments, new_variables);
-  });
+  return start_program(path, true, arguments, variables, REPRISE_NEXT(execvpe));
 }
 
 int execv(const char* path, char* const arguments[]) noexcept { return execve(path, arguments, environ); }

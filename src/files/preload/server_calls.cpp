@@ -143,6 +143,6 @@ ServerCall::~ServerCall() {
   errno = previous_error;
 }
 
-extern "C" const PreloadInterface reprise_preload_interface{has_server, set_hooks, call_server};
+extern "C" const PreloadInterface reprise_preload_interface{has_server, set_hooks, call_server, transfer_file_id};
 
 }  // namespace reprise::files

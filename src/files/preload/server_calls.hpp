@@ -82,4 +82,13 @@ void watch_first_read(int descriptor, bool is_watched);
 /// Replaces a deferred descriptor by a writable one. Returns false, with errno unchanged, for any other descriptor.
 bool make_writable(int descriptor);
 
+/// Makes `descriptor` refer to the file of `source`, at the same offset. Returns false after an error.
+bool redirect_descriptor(int descriptor, int source);
+/// Call this for each `descriptor` that gets the file of `reply`. It moves the readers of a replaced file to the copy.
+void register_descriptor(int descriptor, const ServerCall& reply);
+/// See PreloadInterface.
+void transfer_file_id(int old_descriptor, int new_descriptor);
+/// Returns the identity that the process must see: a copy keeps that of the file that it has replaced.
+FileId translate_file_id(FileId id);
+
 }  // namespace reprise::files

@@ -122,7 +122,8 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.source == FileSource::program) view_.usages[file.path].is_read = true;
-  if (file.exists() && !is_writing) return {.descriptor = open_content(view_.record_read(file, access), flags)};
+  if (file.exists() && !is_writing)
+    return reply_with_reader(Outcome::done, open_content(view_.record_read(file, access), flags), file, access);
 
   if (!file.exists()) check_directory_is_writable(file);
   if (file.exists() && ::access(file.location.c_str(), W_OK) != 0 && errno != ENOENT) throw_errno(errno);
@@ -132,19 +133,26 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     Descriptor descriptor = open_unread_file(file, flags & ~(O_ACCMODE | O_CREAT), access);
     deferred_files_[read_file_id(get_descriptor_path(descriptor))] = file;
     if (!is_task(access)) ++counters_.write_access_count;
-    return {Outcome::deferred, std::move(descriptor)};
+    return reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
   }
   if (is_task(access)) return prepare_direct_change(file);
-  return {.descriptor = open_for_writing(file, flags, mode, access)};
+  return open_for_writing(file, flags, mode, access);
 }
 
-Descriptor FileCalls::open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access) {
+FileReply FileCalls::reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file,
+                                       const Access& access) {
+  if (file.is_versioned() && !is_task(access))
+    view_.usages[file.first_path].opened_id = read_file_id(get_descriptor_path(descriptor));
+  return {outcome, std::move(descriptor)};
+}
+
+FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access) {
   Descriptor descriptor;
   if (file.source == FileSource::program && file.exists()) {
     descriptor = open_location(file, flags);
     editor_.prepare_modification(file, access, flags);
     if ((flags & O_TRUNC) != 0) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
-    return descriptor;
+    return {.descriptor = std::move(descriptor)};
   }
   const bool needs_content = file.exists() && (flags & O_TRUNC) == 0;
   const Descriptor content =
@@ -160,7 +168,8 @@ Descriptor FileCalls::open_for_writing(const FileState& file, int flags, mode_t 
   });
   // The checkpoint's record of a missing file serves a machine without the journal, on which one may be left over.
   if ((flags & O_TRUNC) != 0) view_.records.forget_lookup(file.path);
-  return descriptor;
+  const FileId replaced_id = file.exists() ? std::exchange(view_.usages[file.first_path].opened_id, {}) : FileId{};
+  return {.descriptor = std::move(descriptor), .replaced_file = {replaced_id, file.modification_time}};
 }
 
 FileReply FileCalls::record_deferred_read(FileId id, const Access& access) {
@@ -180,8 +189,8 @@ FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
                             view_.format_path(file.path)));
   }
   flags = (flags & ~O_ACCMODE) | O_RDWR;
-  return {.descriptor = is_task(access) ? open_path(prepare_direct_change(file).text, flags)
-                                        : open_for_writing(file, flags, 0, access)};
+  if (is_task(access)) return {.descriptor = open_path(prepare_direct_change(file).text, flags)};
+  return open_for_writing(file, flags, 0, access);
 }
 
 bool FileCalls::is_open_for_writing(const OpenFile& file) const {
@@ -195,8 +204,10 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   const FileState file = find_existing_file(path, should_follow(flags), access);
   if (is_direct(file) || (is_changing && is_task(access))) return reply_directly(file);
   if (file.is_directory()) return {.descriptor = open_path(locate_directory(file), O_PATH)};
-  if (is_changing && file.source != FileSource::program && !view_.role.is_writer())
+  if (is_changing && file.source != FileSource::program && !view_.role.is_writer()) {
+    view_.usages[file.first_path].has_ignored_attribute_change = true;
     return {.descriptor = create_memory_file({})};
+  }
   return {.descriptor = open_unread_file(file, O_PATH, access)};
 }
 
@@ -209,12 +220,18 @@ FileReply FileCalls::locate_file(const std::string& path, const Access& access) 
     return {.text = is_real ? file.path : locate_directory(file)};
   }
   if (file.source == FileSource::output) file = view_.require_content(file, access);
+  const auto usage = view_.usages.find(file.first_path);
+  const bool needs_execute_permission = file.is_versioned() && (file.mode & S_IXUSR) == 0 &&
+                                        usage != view_.usages.end() && usage->second.has_ignored_attribute_change;
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
-  if (file.location == file.path) return {.text = read_file_id(path) == read_file_id(file.path) ? "" : file.path};
+  if (file.location == file.path && !needs_execute_permission)
+    return {.text = read_file_id(path) == read_file_id(file.path) ? "" : file.path};
   const std::string directory = editor_.get_private_files().allocate_location();
   fs::create_directory(directory);
   const std::string location = directory + '/' + get_file_name(path);
-  link_or_copy_file(view_.require_content(file, access).location, location, view_.format_path(file.path));
+  const auto create_file = needs_execute_permission ? copy_file : link_or_copy_file;
+  create_file(view_.require_content(file, access).location, location, view_.format_path(file.path));
+  if (needs_execute_permission) chmod(location.c_str(), S_IRWXU);
   return {.text = location};
 }
 

@@ -9,6 +9,7 @@ struct FileReply {
   Descriptor descriptor{};
   std::string text{};
   std::uint64_t value = 0;
+  ReplacedFile replaced_file{};
 };
 
 /// The path calls of the C library on a view, with their POSIX errors as std::system_error. Paths are absolute.
@@ -44,7 +45,8 @@ class FileCalls {
   void check_directory_is_writable(const FileState& file) const;
   Descriptor open_unread_file(const FileState& file, int flags, const Access& access);
   Descriptor open_content(const FileState& file, int flags);
-  Descriptor open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access);
+  FileReply reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file, const Access& access);
+  FileReply open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access);
   FileReply prepare_direct_change(const FileState& file, bool is_removal = false);
 
   FileView& view_;

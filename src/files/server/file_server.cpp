@@ -36,7 +36,7 @@ Counters* map_counters(const Descriptor& file) {
 }
 
 void send_reply(const Descriptor& connection, FileReply& reply, int error) {
-  ReplyHeader header{reply.outcome, error, reply.value};
+  ReplyHeader header{reply.outcome, error, reply.value, reply.replaced_file};
   std::array parts{iovec{&header, sizeof header}, iovec{reply.text.data(), reply.text.size()}};
   msghdr message{};
   message.msg_iov = parts.data();

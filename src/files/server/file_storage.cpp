@@ -97,9 +97,11 @@ std::string RealFiles::allocate_location(const std::string& path) {
   check_epoch();
   const std::string directory = get_parent_path(path) + '/';
   fs::create_directories(directory);
-  std::string location =
-      fmt::format("{}{}new-{:x}-{}", directory, hidden_name_prefix, journal_.get_token(), role_.epoch);
-  unlink(location.c_str());
+  std::string location;
+  for (const std::uint64_t epoch : journal_.get_recent_epochs()) {  // A failed writer may have left its file.
+    location = fmt::format("{}{}new-{:x}-{}", directory, hidden_name_prefix, journal_.get_token(), epoch);
+    unlink(location.c_str());
+  }
   return location;
 }
 

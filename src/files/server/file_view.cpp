@@ -215,7 +215,8 @@ void FileView::wait_for_writer(const FileState& file, const Access& access) {
 std::map<std::string, FileKind> FileView::list_directory(const FileState& directory, const Access& access) {
   std::map<std::string, FileKind> entries;
   if (!directory.is_complete) entries = read_directory(directory.path);
-  journal.read_new_entries(directory.path);
+  // The writer may have removed a temporary file meanwhile, and its entry in the journal with it.
+  const bool may_be_stale = journal.read_new_entries(directory.path);
   const auto add_names = [&](const auto& entries_by_path) {
     for (const auto& entry : get_descendants(entries_by_path, directory.path)) {
       if (entry.first.rfind('/') == directory.path.size()) entries[get_file_name(entry.first)] = FileKind::absent;
@@ -229,7 +230,7 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     const std::string path = directory.path + '/' + name;
     if (name.starts_with(hidden_name_prefix) || path == options.run_directory) {
       kind = FileKind::absent;
-    } else if (kind == FileKind::absent || kind == FileKind::directory) {
+    } else if (may_be_stale || kind == FileKind::absent || kind == FileKind::directory) {
       const auto change = changes.find(path);  // Scope::runtime would not wait for an unpublished output.
       const bool is_assumed = access.caller.scope == Scope::runtime && change != changes.end() &&
                               change->second.source == FileSource::output;

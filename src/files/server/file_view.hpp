@@ -48,7 +48,9 @@ class FileView {
   struct Usage {
     std::optional<FileAttributes> original_attributes;
     std::optional<FileAttributes> confirmed_attributes;  ///< Of the real file, when the journal last had no entry.
+    FileId opened_id{};                                  ///< Of the descriptor that the program last got for the file.
     std::uint64_t listing_count = 0;
+    bool has_ignored_attribute_change = false;  ///< Only the writer can apply one.
     bool is_observed = false;
     bool is_read = false;
     bool is_read_by_program = false;

@@ -15,8 +15,6 @@ namespace reprise::files {
 /// A copy must leave this much space for checkpoints.
 inline constexpr std::uint64_t reserved_copy_bytes = std::uint64_t{64} << 20;
 
-using FileId = std::pair<dev_t, ino_t>;
-
 /// Does not follow a final symbolic link. A directory has neither a size nor a time.
 FileAttributes read_attributes(const std::string& path);
 FileAttributes read_attributes(const Descriptor& file);

@@ -34,6 +34,7 @@ struct EntryHeader {
   std::uint64_t checksum;
 };
 
+constexpr std::size_t max_recent_epoch_count = 4;
 constexpr const char* entries_name = "entries";
 constexpr const char* location_name = "location";
 constexpr const char* usage_note_name = "has-versions";
@@ -133,6 +134,8 @@ void VersionJournal::apply_entry(const nlohmann::json& entry) {
   const std::uint64_t epoch = entry.at(1);
   if (epoch < writer_epoch_) return;
   writer_epoch_ = epoch;
+  recent_epochs_.insert(epoch);
+  if (recent_epochs_.size() > max_recent_epoch_count) recent_epochs_.erase(recent_epochs_.begin());
   const std::string path = expand_path(entry.at(2), working_directory_);
   switch (entry.at(0).get<EntryType>()) {
     case EntryType::claim:  // The tasks after the checkpoint write their files again.

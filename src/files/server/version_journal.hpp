@@ -49,6 +49,8 @@ class VersionJournal {
   /// Equal for the processes that share this journal.
   std::uint64_t get_token();
   [[nodiscard]] std::uint64_t get_writer_epoch() const { return writer_epoch_; }
+  /// The last few epochs that had a writer, in ascending order.
+  [[nodiscard]] const std::set<std::uint64_t>& get_recent_epochs() const { return recent_epochs_; }
   /// The writer has made the changes before this stream position.
   [[nodiscard]] std::uint64_t get_writer_position() const { return writer_position_; }
   [[nodiscard]] const std::map<std::string, Versions>& get_versions() const { return versions_; }
@@ -97,6 +99,7 @@ class VersionJournal {
   std::uint64_t writer_position_ = 0;
   std::uint64_t claimed_epoch_ = 0;
   std::uint64_t content_count_ = 0;
+  std::set<std::uint64_t> recent_epochs_;
   std::set<Path> unsynced_paths_;
   std::map<std::string, Versions> versions_;
   std::set<std::pair<std::string, std::uint64_t>> expiring_versions_;
