@@ -68,6 +68,11 @@ fault at all. The random test had missed these, since it uses no library that de
 | A writer's hidden file exists too briefly to matter | A kill left `.reprise-new-*` in an output directory | The next writer removes it |
 | Every listing goes through `readdir` | `readdir_r` listed the empty proxy | It is interposed |
 
+Edits between two invocations found a loss. An input that the program appends to, or opens with `fopen(path, "r+")` or
+`np.memmap`, counts as written, so `--resume` regenerated it over the user's edit, with status 0. The writer now records the
+hashes of such files when its program ends, and a resume refuses a difference. A killed agent records none, and its last writes
+cannot be told from an edit.
+
 Four programs still fail. Two write through one of several hard links: the other name keeps its content, with status 0.
 Writing in place would need a copy in the journal first and would give up fencing by inode, and refusing would stop every
 case directory that was cloned by `cp -al`. Two read back a mode or a time that they have set on an original, and diverge.

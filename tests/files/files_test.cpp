@@ -290,6 +290,19 @@ TEST_F(FilesTest, ResumeAcceptsAnEqualCopyAndAppendedRowsOnly) {
   }
 }
 
+TEST_F(FilesTest, ResumeDoesNotOverwriteAnEditOfAFileThatTheProgramChanges) {
+  write_file(directory / "table", "1\n");
+  const Arguments actions{"sh:echo 2 >> table", "checkpoint:"};
+  get_output(actions);
+  run_shell("cp table copy; mv copy table");
+  get_output(actions, {"--resume"});
+  run_shell("echo 3 >> table");
+  for (int attempt = 0; attempt < 2; ++attempt) expect_refusal(actions, {"--resume"}, "table has changed");
+  run_shell("mv table edited");
+  get_output(actions, {"--resume"});
+  EXPECT_EQ(run_shell("cat table edited"), "1\n2\n1\n2\n3\n");
+}
+
 TEST_F(FilesTest, ResumeNoticesAChangedStore) {
   get_output({"save:initial.zarr", "save:other.zarr"});
   get_output({"load:initial.zarr"}, {"--overwrite"});

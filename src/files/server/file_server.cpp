@@ -72,6 +72,7 @@ void FileServer::stop_serving() {
   thread_.join();
   try {
     editor_.install_remaining_copies();
+    editor_.record_final_contents();
   } catch (const std::exception& error) {
     handle_failure_(error.what(), std::nullopt);
   } catch (const RetryRequest&) {  // A later epoch writes the files.
@@ -292,6 +293,7 @@ FileReply FileServer::start_execution(const Request& request) try {
   // The new epoch restores the output files of its checkpoint, also those that the program has since removed or
   // renamed.
   if (view_.role.has_rank_zero && editor_.has_changed_outputs() && view_.published_position == 0) throw RetryRequest{};
+  if (view_.role.has_rank_zero && view_.records.is_resume()) editor_.verify_final_contents();
   view_.role.is_executing = true;
   if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};
   outputs_.add_declared_outputs();

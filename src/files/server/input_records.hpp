@@ -47,6 +47,8 @@ class InputRecords {
   void merge_records(std::string_view bytes);
   [[nodiscard]] std::string encode_known_records() const { return encode_records(known_records_); }
   void wait_for_hashing() { hashes_.wait_for_hashing(); }
+  /// Whether an earlier invocation has saved the expected records.
+  [[nodiscard]] bool is_resume() const { return is_resume_; }
 
  private:
   using Records = std::map<std::string, InputRecord>;

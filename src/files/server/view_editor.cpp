@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 namespace reprise::files {
 namespace {
@@ -10,6 +11,24 @@ namespace {
 /// A file that no task has read yet is copied for the unfinished tasks only up to these sizes.
 constexpr std::uint64_t max_replaced_bytes_for_tasks = std::uint64_t{64} << 20;
 constexpr std::uint64_t max_modified_bytes_for_tasks = std::uint64_t{64} << 10;
+
+std::string get_final_note_name(const FileView& view, std::uint64_t epoch, const std::string& path) {
+  const std::string name = view.format_path(path);
+  return fmt::format("final-{}-{:016x}", epoch, XXH3_64bits(name.data(), name.size()));
+}
+
+/// Whether the program has used the content of the original, and no output has had its path.
+bool is_kept_input(const VersionJournal::Versions& versions) {
+  return versions.size() == 1 && versions.contains(0) && versions.at(0).is_permanent;
+}
+
+std::optional<std::uint64_t> hash_real_file(VersionJournal& journal, const std::string& path) try {
+  const FileState file{read_attributes(path), path, FileSource::program, path};
+  if (file.kind != FileKind::regular) return std::nullopt;
+  return ContentHashes(journal).compute_fingerprint(file).hash + file.size;
+} catch (const std::system_error&) {  // The file is not readable.
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -247,6 +266,29 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
 void ViewEditor::install_remaining_copies() {
   for (auto& [path, change] : view_.changes) {
     if (view_.role.is_writer() && !change.location.empty() && change.location != path) install_copy(path, change);
+  }
+}
+
+void ViewEditor::record_final_contents() {
+  if (!view_.role.is_writer()) return;
+  for (const auto& [path, versions] : view_.journal.get_versions()) {
+    const auto change = view_.changes.find(path);
+    if (!is_kept_input(versions) || change == view_.changes.end() || change->second.location.empty()) continue;
+    if (const auto hash = hash_real_file(view_.journal, path))
+      view_.journal.write_note(get_final_note_name(view_, view_.role.epoch, path), *hash);
+  }
+}
+
+void ViewEditor::verify_final_contents() {
+  view_.journal.read_new_entries({});
+  for (const auto& [path, versions] : view_.journal.get_versions()) {
+    if (!is_kept_input(versions)) continue;
+    const auto hash = view_.journal.read_note(get_final_note_name(view_, view_.journal.get_writer_epoch(), path));
+    if (!hash || hash_real_file(view_.journal, path).value_or(*hash) == hash) continue;
+    throw Error(
+        fmt::format("{} has changed since the run ended, and --resume would overwrite it, because the program "
+                    "opens it for writing. Rename it, and the run regenerates its own version",
+                    view_.format_path(path)));
   }
 }
 

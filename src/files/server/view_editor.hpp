@@ -45,6 +45,11 @@ class ViewEditor {
   /// Installs the copies on another file system that a child process or a memory mapping had open until now.
   void install_remaining_copies();
 
+  /// For the writer, once its program has ended. Records the content of the inputs that the program has changed.
+  void record_final_contents();
+  /// Throws Error if one of those files differs from the last writer's record, since this process would overwrite it.
+  void verify_final_contents();
+
  private:
   /// Precedes each change of the entry `file`. With `is_moved`, its content lives on at another path.
   void retire_entry(const FileState& file, const Access& access, bool is_moved = false, bool is_temporary = false);
