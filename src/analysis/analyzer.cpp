@@ -337,11 +337,8 @@ void Analyzer::plan_ghost_fills(LaunchView launch, const Point& point, bool is_c
     if (plan.padded == nullptr || !plan.padded->has_filled_cells()) continue;
     const AccessWord access = launch.get_access(index);
     plan.fill = find_ghost_fill(get_tile_view(registry_, access, point.index), index, access.get_privilege());
-    // The next writers of local sources wait for the fill. As a part of the task, it would make them wait for all that
-    // precedes the task on its tile, and their own data would leave the cache.
-    const auto is_local = [](const TileSlice& slice) { return slice.resource == slice.tile; };
-    const bool has_local_source = plan.sources != nullptr && std::ranges::any_of(plan.sources->slices, is_local);
-    if (plan.fill == nullptr || !(is_chained || (has_local_source && is_large_tile(plan)))) continue;
+    // As a part of the task, the fill would make the next writers of its sources wait for the whole chain.
+    if (plan.fill == nullptr || !is_chained) continue;
     if (plan.sources != nullptr) links_.add_uses(plan.sources->slices, false);
     links_.add_uses(point_plans_[index]->slices, false);  // A migration overwrites the ghost cells with the tile.
     links_.add_use(plan.padded->ghost_slice, true);
