@@ -82,6 +82,19 @@ Transfers between hosts use Blosc; files stay uncompressed, so the format is unc
 saves 6 of its 16 MB, so it pays where a MB costs more than 1.1 ms at each end. On a fast network it loses those 7 ms, and
 output files lose about 1.5 ms for each MB. Compressed packs would gain there too, but need format 3.
 
+Compression made agents grow: from 22 to 85 MB in 26 minutes on 64 machines. The output records were the first suspect, but
+heaptrack showed a peak of 1.5 MB of new allocations while an agent grew by about 60 MB. Blosc calls `posix_memalign` for each
+block, and glibc 2.36 rarely reuses the freed buffers. The largest anonymous resident memory of 4 agents, with
+`coastal --tiles 328`, a Zarr snapshot every 20 steps and `--output-location local`:
+
+| Option | After 280 snapshots | After 1,490 | Assessment |
+| --- | --- | --- | --- |
+| None | About 40 MB | 117 MB | 0.3.0, which does not compress, stays at 3 MB |
+| No fastbins | 42 MB | | No effect |
+| No fastbins and no tcache | 5 MB | | Only `GLIBC_TUNABLES` disables the tcache |
+| A fixed mmap threshold of 128 KiB | 4 MB | | Every received block would take page faults |
+| `malloc_trim` every 2 s | 5 to 12 MB | 10 MB | Chosen. It used 40 ms of CPU time in 50 s |
+
 ## Delivery
 
 Node 0 now reads the chunks of a part in requests of 1 MiB instead of one request for each, asks only a pack's holders, and syncs a

@@ -55,7 +55,7 @@ void RecoveryTimer::handle_progress(std::uint64_t task_position) {
   recovery.repeated_time = now - *running_time_;
   if (is_complete_ && recovery.redone_task_count != 0) {
     node_.log(
-        fmt::format("the failure cost {:.2f} s: detection {:.2f}, new epoch {:.2f}, start {:.2f}, repeated work {:.2f}",
+        fmt::format("the restart cost {:.2f} s: detection {:.2f}, new epoch {:.2f}, start {:.2f}, repeated work {:.2f}",
                     to_seconds(get_downtime(recovery) + recovery.repeated_time), to_seconds(recovery.detection_time),
                     to_seconds(recovery.election_time), to_seconds(*running_time_ - start_time_),
                     to_seconds(recovery.repeated_time)));

@@ -1,5 +1,6 @@
 // Output files under the reprise command.
 #include <gmock/gmock.h>
+#include <sys/prctl.h>
 
 #include "cli/port_reservation.hpp"
 #include "cluster/run_observer.hpp"
@@ -98,6 +99,29 @@ TEST_F(LocalRunOutputTest, StagingIsPrivateAndDoesNotSurviveAnInterruptOrACrash)
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_THAT(list_hidden_names(output_directory), IsEmpty());
   EXPECT_EQ(read_tree(output_directory), compute_expected_tree(8));
+}
+
+std::size_t read_anonymous_rss_bytes(pid_t pid) {
+  std::size_t total_pages = 0;
+  std::size_t resident_pages = 0;
+  std::size_t shared_pages = 0;
+  std::ifstream("/proc/" + std::to_string(pid) + "/statm") >> total_pages >> resident_pages >> shared_pages;
+  return (resident_pages - shared_pages) * getpagesize();
+}
+
+TEST_F(LocalRunOutputTest, AgentsReleaseTheMemoryOfReceivedCopies) {
+  constexpr std::size_t max_rss_bytes = std::size_t{16} << 20;
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);  // Otherwise each thread stack of an agent may add a huge page.
+  BackgroundRun run(get_options(3, "--output-location=local"), get_program(101, 100));
+  wait_for_gate();
+  const std::vector<pid_t> agent_pids = list_children(run.get_command().get_pid());
+  ASSERT_EQ(agent_pids.size(), 3);
+  for (const pid_t pid : agent_pids) {
+    EXPECT_TRUE(wait_until([&] { return read_anonymous_rss_bytes(pid) < max_rss_bytes; }, std::chrono::seconds(20)))
+        << read_anonymous_rss_bytes(pid) << " resident bytes";
+  }
+  write_file(directory / "gate", "");
+  EXPECT_EQ(run.wait().exit_status, 0);
 }
 
 std::size_t count_output_copies(const fs::path& directory) {

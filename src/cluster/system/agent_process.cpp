@@ -1,5 +1,6 @@
 #include "cluster/system/agent_process.hpp"
 
+#include <malloc.h>
 #include <poll.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -27,6 +28,9 @@ namespace {
 
 /// Log messages are dropped while this many events wait for a reader that is behind.
 constexpr std::size_t max_queued_event_count = 4096;
+/// Blosc calls posix_memalign() for each block that the storage server receives. glibc 2.36 rarely reuses these buffers
+/// once they are freed, and keeps their pages resident until malloc_trim().
+constexpr int heap_trim_interval_milliseconds = 2000;
 
 /// Whether delivering `event` makes the delivery of `queued_event` unnecessary.
 bool is_superseded(const Event& queued_event, const Event& event) {
@@ -129,7 +133,9 @@ class SystemHost final : public Host {
     std::array<pollfd, 2> sources{pollfd{signal_descriptor, POLLIN, 0},
                                   pollfd{config_.agent.has_launcher ? STDIN_FILENO : -1, POLLRDHUP, 0}};
     while (true) {
-      if (poll(sources.data(), sources.size(), -1) < 0) continue;
+      const int ready_count = poll(sources.data(), sources.size(), heap_trim_interval_milliseconds);
+      if (ready_count == 0) malloc_trim(0);
+      if (ready_count <= 0) continue;
       signalfd_siginfo received{};
       if (sources[1].revents != 0 || read(signal_descriptor, &received, sizeof(received)) < 0 ||
           received.ssi_signo == SIGINT) {
