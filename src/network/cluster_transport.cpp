@@ -12,6 +12,7 @@
 #include <atomic>
 #include <set>
 #include <stdexcept>
+#include <system_error>
 #include <utility>
 
 #include "network/endpoint.hpp"
@@ -27,6 +28,8 @@ using namespace std::chrono_literals;
 constexpr Duration min_retry_delay = 2ms;
 constexpr Duration max_retry_delay = 200ms;
 constexpr Duration linger_timeout = 5s;
+/// An exiting process frees its memory before it closes its sockets.
+constexpr Duration bind_timeout = 30s;
 constexpr Duration reachability_check_interval = 500ms;
 /// While all peers use shared memory, a busy node looks for new connections only this often.
 constexpr Duration socket_poll_interval = 250us;
@@ -284,6 +287,17 @@ class ClusterTransport final : public Transport {
 std::shared_ptr<Transport> create_transport(Platform& platform, std::unique_ptr<Listener> listener,
                                             TransportOptions options) {
   return std::make_shared<ClusterTransport>(platform, std::move(listener), std::move(options));
+}
+
+std::unique_ptr<Listener> create_transport_listener(Platform& platform, const Address& address) {
+  Clock& clock = platform.get_clock();
+  for (const Duration deadline = clock.get_time() + bind_timeout;; clock.sleep_for(min_retry_delay)) {
+    try {
+      return platform.get_network().listen(address);
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::address_in_use || clock.get_time() >= deadline) throw;
+    }
+  }
 }
 
 }  // namespace reprise

@@ -32,4 +32,8 @@ std::shared_ptr<Transport> create_transport(Platform& platform, std::unique_ptr<
 /// The transport of a run with one node. Its poll() blocks until wake() or the timeout.
 std::shared_ptr<Transport> create_single_node_transport(Platform& platform = get_system_platform());
 
+/// As Network::listen, but retries for a limited time while `address` is in use. The killed process of the previous
+/// epoch may still be exiting, since the agent waits only for its own child, which may be a wrapper script.
+std::unique_ptr<Listener> create_transport_listener(Platform& platform, const Address& address);
+
 }  // namespace reprise

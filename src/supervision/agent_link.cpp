@@ -127,7 +127,7 @@ std::shared_ptr<Transport> connect_nodes(Platform& platform, const ProgramConfig
   options.on_connection_lost = [link](std::uint32_t peer, std::string_view reason) {
     link->send_message(UnreachablePeer{peer, reason == unreachable_timeout_reason, std::string(reason)});
   };
-  return create_transport(platform, platform.get_network().listen(config.listen_address), std::move(options));
+  return create_transport(platform, create_transport_listener(platform, config.listen_address), std::move(options));
 }
 
 NodeContext create_worker_context(Platform& platform, const ProgramConfig& config,

@@ -204,5 +204,16 @@ INSTANTIATE_TEST_SUITE_P(All, TransportTest,
                                            TransportKind::mixed),
                          get_kind_name);
 
+TEST(TransportListener, WaitsUntilThePreviousListenerIsClosed) {
+  Platform& platform = get_system_platform();
+  auto previous_listener = platform.get_network().listen({"127.0.0.1", 0});
+  const Address address{"127.0.0.1", previous_listener->get_port()};
+  const std::jthread closing_thread([&] {
+    platform.get_clock().sleep_for(std::chrono::milliseconds(100));
+    previous_listener.reset();
+  });
+  EXPECT_EQ(create_transport_listener(platform, address)->get_port(), address.port);
+}
+
 }  // namespace
 }  // namespace reprise
