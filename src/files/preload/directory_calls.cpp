@@ -5,6 +5,7 @@
 #include <glob.h>
 #include <sys/mman.h>
 
+#include <cstddef>
 #include <cstdio>
 #include <cstdlib>
 #include <new>
