@@ -98,9 +98,12 @@ class Diffusion {
   bool relieve_node(std::uint32_t node) {
     moves_.clear();
     vertices_ = assignment_.get_vertices(node);
+    const bool has_peers = assignment_.get_peer_count(node) != 0;
     for (const std::uint32_t vertex : vertices_) {
       if (vertex == model_.pinned_vertex) continue;
       list_adjacent_nodes(vertex, destinations_);
+      // A vertex in the interior would become an island, whose cost is unknown while no messages have been measured.
+      if (has_peers && destinations_.size() == 1 && model_.get_edges(vertex).size() > 1) continue;
       destinations_.resize(std::min(destinations_.size(), max_destination_count));
       for (const std::uint32_t destination : least_loaded_nodes_) add_unique(destinations_, destination);
       for (const std::uint32_t destination : std::span(destinations_).subspan(1)) {
@@ -109,7 +112,7 @@ class Diffusion {
       }
     }
     std::ranges::stable_sort(moves_, {}, &Move::cost);
-    moves_.resize(std::min(moves_.size(), 1 + vertices_.size() / 32));
+    moves_.resize(std::min(moves_.size(), has_peers ? 1 + vertices_.size() / 32 : 1));
     for (const Move& move : moves_) {
       if (assignment_.get_homes()[move.vertex] == node) try_move(move.vertex, move.destination, true);
     }

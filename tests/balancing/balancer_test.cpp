@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "balancing/diffusion.hpp"
 #include "balancing/synthetic_cluster.hpp"
 
 namespace reprise::testing {
@@ -115,6 +116,27 @@ TEST(Balancer, LeavesTheProgramsRandomNumbersAlone) {
   SyntheticCluster cluster(8, 16, BalancingMethod::partition);
   cluster.run_windows(4);
   EXPECT_EQ(std::rand(), expected);
+}
+
+TEST(Diffusion, MovesOneRegionAlthoughMessagesSeemFree) {
+  constexpr std::uint32_t vertex_count = 200;
+  std::mt19937 random(5);
+  CostModel model;
+  model.nodes.resize(2);
+  for (std::uint32_t vertex = 0; vertex < vertex_count; ++vertex) {
+    model.work.push_back({10.0 + random() % 9});
+    model.edge_offsets.push_back(model.edges.size());
+    for (const std::uint32_t distance : {1U, vertex_count - 1})
+      model.edges.push_back({(vertex + distance) % vertex_count, true, 0});
+  }
+  model.edge_offsets.push_back(model.edges.size());
+  Assignment assignment(model, std::vector<std::uint32_t>(vertex_count));
+  diffuse_load(assignment, 0);
+  EXPECT_GT(assignment.get_vertices(1).size(), 80);
+  int cut_count = 0;
+  for (std::uint32_t vertex = 0; vertex < vertex_count; ++vertex)
+    cut_count += assignment.get_homes()[vertex] != assignment.get_homes()[(vertex + 1) % vertex_count] ? 1 : 0;
+  EXPECT_EQ(cut_count, 2);
 }
 
 TEST(Assignment, UpdatesItsLoadsAsANewOneComputesThem) {
