@@ -55,3 +55,41 @@ run was not measured.
 - Idle nodes held a reduction's frame for a later one to join it, at each level of the tree. The hold is now at most 10 ms.
 - Data connections use Reno instead of the machines' BBR: 84.5 and 85.5 steps/s against 74.0 and
   81.3 on 64 machines, and 56.2 against 53.9 on 800.
+
+## 0.4.0
+
+### Why 800 machines are slower than 64
+
+Each node logged its time every 100 ms. A step costs the mean node about the same on 64, 200 and 800 machines: 2.0, 2.5 and 2.4 ms in
+tasks, and on 64 about 2 ms for messages, most of it outside the process. With static placement and no checkpoints they ran 110 to 130,
+77 and 64.5 steps/s. No cost of the runtime grows that much; more machines hold slower ones, and more stalls.
+
+- On 64 machines, the two slowest held 47 to 66% of the critical path, and messages in flight 16 to 22%.
+- [The new balancer](balancer.md) raised 800 machines from 64.5 to 90.8 steps/s, with a plateau near 110.
+- Below that plateau are stalls of 0.2 to 0.3 s every few seconds. The guess was TCP's retransmission timeout, but a minimum of 20 ms changed
+  nothing (76.5 against 77.7 on 200), and nearly all retransmissions were spurious. Their cause is unknown.
+- Huge pages for the heap did not lower the tasks' CPU time.
+
+### The series of 8ad35ea
+
+One set of 805 machines, alternating, 10,000 steps with `local` output and a pause of 30 s. All six had the checksum e3e18f72c17b7032.
+
+| | Seconds | Steps/s | Lost to the pause | p99 |
+| --- | --- | --- | --- | --- |
+| 8ad35ea | 131.8, 125.1, 118.4 | 75.9, 79.9, 84.5 | 4.8, 9.4, 8.8 s | 77, 88, 91 ms |
+| 0.3.0 | 149.7, 154.8, 153.7 | 66.8, 64.6, 65.1 | 4.3, 8.0, 5.2 s | 155, 215, 190 ms |
+
+H1 is missed: 79.9 against 100. The loop alone gives 103 without checkpoints and 90 with them, so checkpoints still cost 13% here (one
+pair), and 6% on 64 machines (two pairs). The pause and the start take another 13 s. The next steps are replicas that avoid slow
+machines, and a smaller loss from each checkpoint.
+
+| 64 machines, steps/s | 0.3.0 | 8ad35ea |
+| --- | --- | --- |
+| The small job (H2) | 90.6, 90.2, 98.3, 88.8, 86.8 | 111.1, 110.7, 117.4, 117.4, 119.8 |
+| `coastal` of 0.2.0 (H3) | 61.5, 61.3, 67.5 | 78.6, 77.4, 78.6 |
+| `dunmere`, one tile each | 36.3, 40.5, 39.6 | 42.4, 42.5, 41.9; hand-tuned 47.0, 43.4, 46.8 |
+| The storm | 6.0, 6.9, 6.8 | 6.9, 7.0 |
+| The small job, static against default placement | | 97.8, 93.4, 97.8 against 102.2, 111.5 |
+
+A run of 200,000 steps on 64 machines at 99c2432 kept 124 to 132 steps/s in each sixth. The programs' memory stayed level, and the agents'
+grew from 22 to 85 MB, or to 163 on the coordinator. 19f54ce removed that growth locally; the run was not repeated.

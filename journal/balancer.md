@@ -97,4 +97,7 @@ On machines of 8 cores, with 8 nodes and 128 tiles, medians of 3 alternating run
 A rule that switched to cyclic placement, once that would have been faster at the recent changes of the load, worked in the synthetic model.
 On the real storm it gave 0.74 against 0.74 over 12 pairs of runs, and was not kept.
 
+The first version let interior tiles move. A node that had measured no messages then gave away scattered tiles, and a ring of empty tasks ran 2.7
+times slower. With that fixed, on 24 nodes, the storm's efficiency is 0.72 against 0.3.0's 0.75 with 1 subcycle, and 0.66 against 0.63 with 8.
+
 Extrapolating a moving load and taking an emptied node out of the trees were not built.

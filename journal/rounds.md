@@ -39,6 +39,10 @@ machines, issuing is 10 to 18 steps ahead of execution, or about 0.12 s of the 0
 None that exceeds the noise on `coastal` (above). `dunmere` with one tile on each of 64 machines ran 43.4 against 44.1 steps/s with
 the first design, and 50.5 against 47.8 with the chosen one and the new balancer; single runs of 9 s.
 
+One figure fell: a ring of empty tasks over loopback TCP takes about 1.5 times as long. Flushing at most every 100 us while short tasks
+are ready did not help (1,033 against 1,636 steps/s). Also leaving short tasks out of the rounds recovered most of it on a loaded machine (0.77
+ms against 0.94, and 0.69 for 0.3.0). That was not kept, because it sends partial frames and was not measured on separate machines.
+
 Reductions are still collectives outside the trace, and the fitted tree, the radix trials and the poll pacing remain.
 
 ## The lead of a node without tiles
