@@ -9,7 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int interval_per_cost = 36;  ///< Unless failures are frequent, checkpoints take under 3% of the time.
+constexpr int interval_per_cost = 36;  ///< Unless failures are frequent, the estimated cost stays under 3%.
 /// The prior for the time between failures of one node. The run's own history soon outweighs it.
 constexpr Duration node_failure_interval = 24h;
 /// The slowest node delays all others, and the network's processing is not measured. So a run loses about half of the
