@@ -1,5 +1,7 @@
 #include "analysis/analyzer.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "data/reduction.hpp"
 #include "data/strip.hpp"
 
@@ -27,6 +29,7 @@ void Analyzer::reset() {
   draft_.operations.clear();
   draft_.views.clear();
   draft_.ghost_fills.clear();
+  draft_.written_tiles.clear();
   draft_.access_types.clear();
   draft_.coherence.written_ranges.resize(0);
   draft_.task_count = 0;
@@ -114,6 +117,9 @@ std::shared_ptr<Recording> Analyzer::analyze(std::span<const std::uint64_t> word
   // A first copy of a tile makes the fragment's other writes to it relevant, so the analysis then starts again.
   do {
     reset();
+    const absl::Cleanup clear_flags = [this] {
+      for (Tile* tile : draft_.written_tiles) tile->is_in_written_tiles = false;
+    };
     std::uint32_t record_index = 0;
     for_each_launch(words, [&](LaunchView launch) {
       if (layout_.node_count > 1 || registry_.has_ghost_cells()) add_written_ranges(launch);
@@ -140,7 +146,8 @@ void Analyzer::refresh_invalidations(std::span<const std::uint64_t> words, Coher
   coherence.invalidations = draft_.coherence.invalidations;
 }
 
-std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field) {
+std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field,
+                                                        absl::FunctionRef<bool(std::uint32_t)> reuse_tile) {
   reset();
   auto operations = std::make_shared<TileOperations>();
   std::vector<Segment> segments;
@@ -157,13 +164,14 @@ std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field) {
     segments.clear();
   };
   for_each_tile_run(field.local_elements, field.entry->offsets, [&](std::uint32_t index, IndexRange elements) {
+    Tile& tile = local_data_.get_tile(field, index);
+    if (std::exchange(tile.is_saved, true) && reuse_tile(index)) return;
     const std::span<std::byte> memory = field.storage.get_memory(index);
     const std::uint16_t tile_worker = choose_worker({index, field.tile_count});
     if (group != nullptr && (field.has_ghost_cells || group->byte_count + memory.size() > max_snapshot_group_bytes ||
                              index != group->tile->index + segments.size() || tile_worker != worker)) {
       finish_group();
     }
-    Tile& tile = local_data_.get_tile(field, index);
     TileSlice& slice = operations->slices.emplace_back(TileSlice{.resource = &tile, .tile = &tile});
     if (group == nullptr) group = &slice;
     worker = tile_worker;
@@ -439,6 +447,7 @@ void Analyzer::update_slices(const Point& point, std::size_t access_index, Privi
     log_write(slice, point.position_offset);
     const bool is_home = slice.tile->home == layout_.node_index;
     const std::uint64_t tag = make_tag(MessageKind::update, access_index, &slice - plan.slices.data());
+    if (is_home && !std::exchange(slice.tile->is_in_written_tiles, true)) draft_.written_tiles.push_back(slice.tile);
     if (is_home && (is_reduction(privilege) || !is_local)) LocalData::prepare_home_slice(plan, slice);
     if (is_reduction(privilege)) {
       if (is_home)

@@ -26,8 +26,9 @@ class Analyzer {
   std::shared_ptr<Recording> analyze(std::span<const std::uint64_t> words);
   /// Completes the invalidations of a recording of `words` after more tiles have become watched.
   void refresh_invalidations(std::span<const std::uint64_t> words, Coherence& coherence);
-  /// Snapshot operations for the local tiles of `field`.
-  std::shared_ptr<TileOperations> plan_snapshot(LocalField& field);
+  /// Snapshot operations for the local tiles of `field`. A tile with Tile::is_saved gets none if `reuse_tile(index)`
+  /// returns true. Sets that flag for all of them.
+  std::shared_ptr<TileOperations> plan_snapshot(LocalField& field, absl::FunctionRef<bool(std::uint32_t)> reuse_tile);
   /// One message for each of `transfers`. `message_counts` numbers those of one migration, by peer.
   std::shared_ptr<TileOperations> plan_transfers(std::span<const TileTransfer> transfers,
                                                  absl::flat_hash_map<std::uint32_t, std::uint64_t>& message_counts);

@@ -125,12 +125,14 @@ struct Recording {
   std::vector<DynamicView> views;
   std::vector<AccessType> access_types;  ///< Consecutive tasks share equal ones.
   std::vector<std::shared_ptr<GhostFill>> ghost_fills;
+  std::vector<Tile*> written_tiles;  ///< The local tiles that `operations` may write, each once.
+  std::uint64_t write_version = 0;   ///< The Replayer's at the last release.
 
   /// Approximate heap size, leaving out the list of invalidations, which can grow later.
   [[nodiscard]] std::size_t get_bytes() const {
     return sizeof(Recording) + links.get_bytes() + operations.size() * sizeof(OperationPlan) +
            views.size() * sizeof(DynamicView) + access_types.size() * sizeof(AccessType) +
-           coherence.written_ranges.size() * sizeof(Coherence::WrittenRange) +
+           written_tiles.size() * sizeof(void*) + coherence.written_ranges.size() * sizeof(Coherence::WrittenRange) +
            coherence.preconditions.size() * 3 * sizeof(Coherence::Precondition);
   }
 };

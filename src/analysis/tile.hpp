@@ -49,6 +49,9 @@ struct Tile : Resource {
   std::uint32_t home = 0;
   /// This node holds or supplies copies of the tile, so it must see every write to it.
   bool has_remote_copies = false;
+  /// This node's last checkpoint has the tile, and no operation that may write it has been released since.
+  bool is_saved = false;
+  bool is_in_written_tiles = false;      ///< Of the Analyzer's draft.
   std::uint32_t analyzer_index = 0;      ///< Where Analyzer last logged the writes to this tile; it verifies the entry.
   std::uint64_t write_end_position = 0;  ///< Follows the last released write that a RoundSchedule has seen.
   ValidCopies valid_copies;

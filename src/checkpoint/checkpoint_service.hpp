@@ -62,8 +62,8 @@ class CheckpointService : public ResumeReader {
   /// Returns the `size` bytes of memory that receive tile `key`.
   using TileDestination = std::function<std::span<std::byte>(TileKey key, std::size_t size)>;
 
-  // Saving. Every node calls begin_checkpoint, save_tile for each of its tiles, and finish_checkpoint. The next
-  // checkpoint begins on a node only after that node has seen the previous one acknowledged.
+  // Saving. Every node calls begin_checkpoint, save_tile or reuse_tile for each of its tiles, and finish_checkpoint.
+  // The next checkpoint begins on a node only after that node has seen the previous one acknowledged.
 
   /// Polled on node 0, about once a millisecond, while no checkpoint is in progress. After checkpoint_and_stop is
   /// acknowledged, the runtime calls Supervisor::stop_run on every node. With checkpoint_and_stand_by, it waits at the
@@ -71,8 +71,11 @@ class CheckpointService : public ResumeReader {
   virtual Request poll_request() = 0;
   /// Called at the program point that finish_resume() reaches after a restart.
   virtual void begin_checkpoint(CheckpointId id) = 0;
-  /// Thread-safe. Receives every tile, changed or not. Blocks while it writes `bytes` to the local disk's cache.
+  /// Thread-safe. Blocks while it writes `bytes` to the local disk's cache.
   virtual void save_tile(TileKey key, std::string_view bytes) = 0;
+  /// For a tile that has not been written since this node's previous begin_checkpoint(). Adds it to the checkpoint
+  /// without its bytes, or returns false if save_tile() must receive them.
+  virtual bool reuse_tile(TileKey key) = 0;
   /// Called once every task before the checkpoint has finished on all nodes and their digests agree, and after
   /// OutputService::confirm_outputs for its position. `metadata` is empty except on node 0.
   virtual void finish_checkpoint(std::string metadata) = 0;

@@ -78,14 +78,30 @@ bool ShardWriter::has_own_copy(ShardContents::PackUse& use, std::uint64_t& scrub
 
 void ShardWriter::save_tile(TileKey key, std::string_view bytes) {
   TileEntry entry{key, {}};
-  for (std::size_t offset = 0; offset < bytes.size(); offset += block_bytes)
-    entry.content.push_back(store_block(bytes.substr(offset, block_bytes)));
+  for (std::size_t offset = 0; offset < bytes.size(); offset += block_bytes) {
+    entry.content.push_back(bytes.size() < min_reusable_block_bytes
+                                ? write_block(&Writer::changed, bytes, compute_checksum(bytes))
+                                : store_block(bytes.substr(offset, block_bytes)));
+  }
   add_index_entry(entry);
+}
+
+bool ShardWriter::reuse_tile(TileKey key) {
+  const auto tile = previous_.tiles.find({key.field, key.tile});
+  if (tile == previous_.tiles.end()) return false;
+  TileEntry entry{key, {}};
+  for (const Checksum& checksum : tile->second) {
+    if (!previous_.packs.contains(entry.content.emplace_back(previous_.blocks.at(checksum)).pack)) return false;
+  }
+  std::unique_lock lock(*monitor_);
+  for (const Block& block : entry.content) add_reference(block);
+  lock.unlock();
+  add_index_entry(entry);
+  return true;
 }
 
 Block ShardWriter::store_block(std::string_view bytes) {
   const Checksum checksum = compute_checksum(bytes);
-  if (bytes.size() < min_reusable_block_bytes) return write_block(&Writer::changed, bytes, checksum);
   std::unique_lock lock(*monitor_);
   if (const auto saved = current_.blocks.find(checksum); saved != current_.blocks.end()) return saved->second;
   lock.unlock();
@@ -129,6 +145,10 @@ void ShardWriter::add_index_entry(const TileEntry& entry) {
   std::unique_lock lock(*monitor_);
   ++tile_count_;
   tile_indices_.insert(entry.key.tile);
+  if (get_total_size(entry.content) >= min_reusable_block_bytes) {
+    auto& checksums = current_.tiles[{entry.key.field, entry.key.tile}];
+    std::ranges::transform(entry.content, std::back_inserter(checksums), &Block::checksum);
+  }
   append_encoded(pending_entries_, entry);
   if (pending_entries_.size() < index_block_bytes) return;
   const std::string entries = std::exchange(pending_entries_, {});

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <list>
 #include <map>
@@ -13,7 +14,7 @@
 
 namespace reprise::storage {
 
-/// Smaller blocks are always written, since remembering a block for reuse takes up to 350 bytes of memory.
+/// Smaller tiles are always written, since remembering a block for reuse takes up to 500 bytes of memory.
 inline constexpr std::size_t min_reusable_block_bytes = 512;
 
 /// What one node's part of a checkpoint references, which its next checkpoint can reuse.
@@ -27,6 +28,8 @@ struct ShardContents {
 
   absl::flat_hash_map<Checksum, Block> blocks;
   std::map<PackId, PackUse> packs;
+  /// The keys in `blocks` of each tile's content, by field and tile. Empty for a resumed checkpoint.
+  absl::flat_hash_map<std::pair<std::uint32_t, std::uint32_t>, absl::InlinedVector<Checksum, 1>> tiles;
   Path own_directory;  ///< That of the node's StorageServer.
 };
 
@@ -40,6 +43,8 @@ class ShardWriter {
 
   /// Thread-safe. Uses only the local disk.
   void save_tile(TileKey key, std::string_view bytes);
+  /// Thread-safe. References the tile's blocks in the previous checkpoint, or returns false if one is not reusable.
+  bool reuse_tile(TileKey key);
 
   // For the thread of the replicator's store, after the last save_tile().
 

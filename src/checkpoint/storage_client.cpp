@@ -96,6 +96,8 @@ class Client final : public StorageClient {
                                  .count();
   }
 
+  bool reuse_tile(TileKey key) override { return shard_writer_->reuse_tile(key); }
+
   void finish_checkpoint(std::string metadata) override {
     options_.outputs->mark_checkpoint();
     submit_job(

@@ -155,9 +155,14 @@ void Engine::release_tile_operations(std::shared_ptr<TileOperations> operations)
 }
 
 void Engine::release_snapshots() {
-  replayer_.leave_trace();
+  replayer_.prepare_snapshots();
   for (const Handle handle : stream_.registry.list_live_fields()) {
-    release_tile_operations(analyzer_.plan_snapshot(local_data_.get_field(stream_.registry.find_field_key(handle))));
+    LocalField& field = local_data_.get_field(stream_.registry.find_field_key(handle));
+    const auto reuse_tile = [&](std::uint32_t tile) {
+      return stream_.context.checkpoints->reuse_tile({field.slot, tile});
+    };
+    if (auto snapshots = analyzer_.plan_snapshot(field, reuse_tile); !snapshots->slices.empty())
+      release_tile_operations(std::move(snapshots));
   }
 }
 

@@ -34,7 +34,7 @@ class Engine {
 
   /// Frees retired fields and subsets once the operations in flight have finished.
   void remove_keys(const RetiredKeys& keys);
-  /// Passes every local tile of the live fields to CheckpointService::save_tile, in dataflow order.
+  /// Passes every local tile of the live fields to CheckpointService::reuse_tile, or in dataflow order to save_tile.
   void release_snapshots();
   /// Changes the tile map. The result must be passed to release_transfers before the next launch.
   ShareChange apply_moves(std::span<const TileMove> moves);

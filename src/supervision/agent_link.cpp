@@ -96,6 +96,7 @@ class OutputMarkingService final : public CheckpointService {
 
   Request poll_request() override { return service_->poll_request(); }
   void save_tile(TileKey key, std::string_view bytes) override { service_->save_tile(key, bytes); }
+  bool reuse_tile(TileKey key) override { return service_->reuse_tile(key); }
   std::uint64_t get_acknowledged_position() override { return service_->get_acknowledged_position(); }
   void append_log(std::string_view bytes) override { service_->append_log(bytes); }
   void discard_log(std::uint64_t begin, std::uint64_t end) override { service_->discard_log(begin, end); }

@@ -73,6 +73,9 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
   release.recording = recording_ = recording;
   first_operation_ = first_operation;
   if (recording->operations.empty()) return release;
+  if (std::exchange(recording->write_version, write_version_) != write_version_) {
+    for (Tile* tile : recording->written_tiles) tile->is_saved = false;
+  }
 
   if (trace_links_ != nullptr && (members_.size() == trace_links_->recording_ids.size() ||
                                   trace_links_->recording_ids[members_.size()] != recording->id)) {

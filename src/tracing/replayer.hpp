@@ -37,6 +37,12 @@ class Replayer {
   /// Brings the histories up to date, and links the rest of the current trace fragment by fragment. Required before
   /// anything else uses the histories or frees a plan.
   void leave_trace();
+  /// Brings the histories up to date for snapshots, which free no plan: the trace can still be linked. From here on,
+  /// the first release of each recording clears Tile::is_saved of the tiles that it writes.
+  void prepare_snapshots() {
+    apply_deferred_exits();
+    ++write_version_;
+  }
 
   void discard_recordings(Fragment& fragment);
   void discard_links(Trace& trace);
@@ -72,6 +78,7 @@ class Replayer {
   std::size_t recording_bytes_ = 0;
   std::size_t link_bytes_ = 0;
   std::uint64_t clock_hand_ = 0;
+  std::uint64_t write_version_ = 0;  ///< The number of checkpoints so far.
 
   const Recording* recording_ = nullptr;  ///< Of the current fragment.
   std::uint64_t first_operation_ = 0;

@@ -160,6 +160,44 @@ TEST_F(ClientTest, WorkersSaveTilesConcurrently) {
   for (const TileKey key : keys) EXPECT_TRUE(tiles.at(key) == create_tile(key, 2)) << "tile " << key.tile;
 }
 
+TEST_F(ClientTest, ReusesOnlyTilesOfThePreviousCheckpointWhoseOwnCopyExists) {
+  // The last block of the first tile has 8 bytes.
+  const std::map<TileKey, std::string> expected_tiles{
+      {{0, 0}, std::string((1 << 18) + 8, 'a')}, {{1, 0}, std::string(1000, 'b')}, {{2, 0}, "small"}};
+  options.members.resize(1);
+  auto client = create_client(0);
+  std::uint64_t position = 0;
+  const auto count_reused_tiles = [&](const std::vector<TileKey>& keys) {
+    ++position;
+    client->begin_checkpoint({position, position});
+    const auto reused_count = std::ranges::count_if(keys, [&](TileKey key) {
+      if (client->reuse_tile(key)) return true;
+      client->save_tile(key, expected_tiles.at(key));
+      return false;
+    });
+    client->finish_checkpoint("metadata");
+    EXPECT_TRUE(wait_until([&] { return observer->get_record().value_or(CommitRecord{}).id.position == position; }));
+    return reused_count;
+  };
+  const std::vector<TileKey> keys{{0, 0}, {1, 0}, {2, 0}};
+  EXPECT_EQ(count_reused_tiles(keys), 0);
+  EXPECT_EQ(count_reused_tiles(keys), 2);
+  EXPECT_EQ(count_reused_tiles({keys[0]}), 1);
+  EXPECT_EQ(count_reused_tiles(keys), 1);
+  std::filesystem::rename(directory / "0", directory / "lost");
+  EXPECT_EQ(count_reused_tiles(keys), 0);
+  EXPECT_EQ(count_reused_tiles(keys), 2);
+
+  options.epoch = 2;
+  options.resume_record = observer->get_record();
+  client = create_client(0);
+  std::map<TileKey, std::string> tiles;
+  client->load_tiles(keys, [&](TileKey key, std::size_t size) {
+    return std::as_writable_bytes(std::span(tiles[key].assign(size, '\0')));
+  });
+  EXPECT_TRUE(tiles == expected_tiles);
+}
+
 TEST_F(ClientTest, UnconfirmedFileIsNotPublished) {
   options.members.resize(1);
   const auto services = create_services(0);

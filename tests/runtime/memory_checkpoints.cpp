@@ -34,6 +34,15 @@ class MemoryCheckpointStore::Service : public CheckpointService {
     EXPECT_TRUE(store_.checkpoints_.back().tiles.emplace(key, bytes).second) << "a tile was saved twice";
   }
 
+  bool reuse_tile(TileKey key) override {
+    std::unique_lock lock(store_.mutex_);
+    store_.checkpoints_.back().reused_tiles.insert(key);
+    const std::string& bytes = store_.checkpoints_.at(begun_count_ - 2).tiles.at(key);
+    lock.unlock();
+    save_tile(key, bytes);
+    return true;
+  }
+
   void finish_checkpoint(std::string metadata) override {
     const std::lock_guard lock(store_.mutex_);
     EXPECT_TRUE(std::exchange(is_saving_, false));

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "runtime/harness.hpp"
 
@@ -12,6 +13,7 @@ namespace reprise::testing {
 struct MemoryCheckpoint {
   ResumePoint point;
   std::map<TileKey, std::string> tiles;
+  std::set<TileKey> reused_tiles;  ///< Those of `tiles` that had no snapshot.
   std::string log;
 };
 
