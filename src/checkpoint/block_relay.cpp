@@ -11,8 +11,9 @@ constexpr Duration relay_timeout = std::chrono::seconds(10);
 
 }  // namespace
 
-BlockRelay::BlockRelay(Platform& platform, const Credentials& credentials, NodeId self)
-    : channel_(platform, credentials, relay_timeout), self_(self) {}
+BlockRelay::BlockRelay(Platform& platform, const Credentials& credentials, NodeId self,
+                       std::function<bool(NodeId)> is_live)
+    : channel_(platform, credentials, relay_timeout, {.is_live = std::move(is_live), .self = self}), self_(self) {}
 
 Reply BlockRelay::fetch_block(std::span<const StoragePeer> peers, const Pack& pack, const Block& block) {
   for (const auto& [checksum, bytes] : cache_) {

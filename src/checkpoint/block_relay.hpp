@@ -13,7 +13,8 @@ namespace reprise::storage {
 /// StorageChannel.
 class BlockRelay {
  public:
-  BlockRelay(Platform& platform, const Credentials& credentials, NodeId self);
+  /// See FailoverOptions for `is_live`.
+  BlockRelay(Platform& platform, const Credentials& credentials, NodeId self, std::function<bool(NodeId)> is_live);
 
   /// `peers` defines the tree, and must have the same order on all servers.
   Reply fetch_block(std::span<const StoragePeer> peers, const Pack& pack, const Block& block);

@@ -19,6 +19,7 @@ constexpr std::size_t chunk_bytes = std::size_t{1020} << 10;
 constexpr std::size_t max_reported_failures = 4;
 constexpr Duration first_retry_pause = 10ms;
 constexpr Duration max_retry_pause = 2s;
+constexpr Duration liveness_query_timeout = 500ms;
 
 /// Returns the longest prefix of `blocks` that one request can read.
 std::span<const Block> get_first_batch(std::span<const Block> blocks) {
@@ -37,7 +38,8 @@ ReplicatedStore::ReplicatedStore(Platform& platform, const StorageClientOptions&
     : options_(options),
       platform_(platform),
       clock_(platform.get_clock()),
-      channel_(platform, options.credentials, options.request_timeout),
+      channel_(platform, options.credentials, options.request_timeout,
+               {[this](NodeId id) { return is_live(id); }, options.transfer_timeout, get_self().id}),
       required_copy_count_(options.is_directory_shared ? 1 : replication_factor),
       are_spares_required_(count_required_copies(options.members) < replication_factor),
       should_compress_(!options.is_directory_shared && std::ranges::any_of(options.members,
@@ -70,6 +72,14 @@ const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
   required_copy_count_ = count_required_copies(peers_);
   are_peers_current_ = true;
   return peers_;
+}
+
+// The failure of a member ends the epoch, and this process with it. A spare leaves without a new epoch.
+bool ReplicatedStore::is_live(NodeId id) const {
+  if (std::ranges::count(options_.members, id, &StoragePeer::id) != 0) return true;
+  const Reply reply = StorageChannel(platform_, options_.credentials, liveness_query_timeout)
+                          .call(get_self(), {.operation = Operation::list_peers});
+  return !reply.is_success || std::ranges::count(decode<std::vector<PeerEntry>>(reply.data), id, &StoragePeer::id) != 0;
 }
 
 std::vector<StoragePeer> ReplicatedStore::list_agents() {
@@ -108,9 +118,13 @@ Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
     auto machines = get_holder_machines(pack);
     if (machines.size() >= required_copy_count_) return {true, {}};
     std::vector<StoragePeer> servers;
-    for (const StoragePeer& peer : peers_) {
-      if (machines.size() == required_copy_count_) break;
-      if (!failures.contains(peer.id) && machines.insert(peer.machine).second) servers.push_back(peer);
+    for (const bool is_avoided : {false, true}) {
+      for (const StoragePeer& peer : peers_) {
+        if (machines.size() == required_copy_count_) break;
+        if (channel_.is_avoided(peer.id) == is_avoided && !failures.contains(peer.id) &&
+            machines.insert(peer.machine).second)
+          servers.push_back(peer);
+      }
     }
     if (servers.empty()) {
       // Only the link from this node may be cut, so another holder tries the servers that have failed.

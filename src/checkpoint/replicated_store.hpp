@@ -72,6 +72,7 @@ class ReplicatedStore {
   /// Members in order of preference, then the other live agents.
   const std::vector<StoragePeer>& get_peers();
   void index_peers();
+  [[nodiscard]] bool is_live(NodeId id) const;
   /// The live holders of any of `packs`, in order of preference.
   std::vector<StoragePeer> list_holders(std::span<const Pack> packs);
   std::set<std::string> get_holder_machines(const Pack& pack);

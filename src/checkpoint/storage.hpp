@@ -91,6 +91,7 @@ struct StorageClientOptions {
   bool has_final_checkpoint = false;
   Duration checkpoint_interval = std::chrono::seconds(60);  ///< Zero disables automatic checkpoints.
   Duration request_timeout = std::chrono::seconds(30);      ///< After this long, another server is tried.
+  Duration transfer_timeout = no_timeout;                   ///< See FailoverOptions.
   /// The observer learns of a wait after this time. Shorter waits are normal while a failed node is being removed.
   Duration status_delay = std::chrono::seconds(1);
   std::shared_ptr<StorageObserver> observer;

@@ -11,12 +11,23 @@ constexpr std::size_t max_idle_connections = 32;
 constexpr Duration reachability_check_interval = std::chrono::milliseconds(500);
 /// A server whose machine ignores retransmissions at this many consecutive checks is not awaited any longer.
 constexpr std::size_t max_unresponsive_checks = 4;
+constexpr Duration avoidance_duration = std::chrono::minutes(1);
+/// If this many servers are slow, the others are likely to be slow too, and each gets the full request timeout.
+constexpr std::ptrdiff_t max_avoided_server_count = 2;
+
+struct PendingRequest {
+  std::size_t server_index = 0;
+  Duration deadline{0};
+  std::size_t unresponsive_check_count = 0;
+};
 
 }  // namespace
 
-StorageChannel::StorageChannel(Platform& platform, const Credentials& credentials, Duration request_timeout)
+StorageChannel::StorageChannel(Platform& platform, const Credentials& credentials, Duration request_timeout,
+                               FailoverOptions failover)
     : clock_(platform.get_clock()),
       request_timeout_(request_timeout),
+      failover_(std::move(failover)),
       endpoint_(platform, get_storage_credentials(credentials, any_node)) {}
 
 std::vector<Reply> StorageChannel::call_all(std::span<const StoragePeer> servers, const Request& request,
@@ -47,38 +58,62 @@ std::vector<Reply> StorageChannel::call_directly(std::span<const StoragePeer> se
   while (connections_.size() > max_idle_connections) close_connection(connections_.begin()->second);
 
   const std::string header = encode_request(request);
-  std::map<ConnectionId, std::size_t> pending;
+  std::map<ConnectionId, PendingRequest> pending;
   for (std::size_t index = 0; index < servers.size(); ++index) {
     const ConnectionId connection = get_connection(servers[index]);
     endpoint_.send_parts(connection, std::array<std::string_view, 2>{header, data});
-    pending[connection] = index;
+    pending[connection] = {index, clock_.get_time() + get_timeout(servers[index].id, request.operation)};
   }
-
   std::vector<Reply> replies(servers.size(), Reply{false, "no reply within the request timeout"});
-  const bool has_timeout = request.operation != Operation::receive_message;
-  const Duration deadline = clock_.get_time() + (has_timeout ? request_timeout_ : no_timeout);
-  std::map<ConnectionId, std::size_t> unresponsive_check_counts;
-  const auto fail_if_unreachable = [&](const auto& entry) {
-    std::size_t& check_count = unresponsive_check_counts[entry.first];
-    check_count = endpoint_.is_unresponsive(entry.first) ? check_count + 1 : 0;
-    if (check_count < max_unresponsive_checks) return false;
-    replies[entry.second].data = "its machine does not answer";
-    close_connection(entry.first);
+  const auto fail_if_overdue = [&](ConnectionId connection, PendingRequest& entry) {
+    const NodeId id = servers[entry.server_index].id;
+    entry.unresponsive_check_count = endpoint_.is_unresponsive(connection) ? entry.unresponsive_check_count + 1 : 0;
+    if (entry.unresponsive_check_count >= max_unresponsive_checks) {
+      replies[entry.server_index].data = "its machine does not answer";
+    } else if (failover_.is_live && !failover_.is_live(id)) {
+      replies[entry.server_index].data = "not running";
+    } else if (clock_.get_time() < entry.deadline) {
+      return false;
+    }
+    avoid_server(id);
+    close_connection(connection);
     return true;
   };
-  while (!pending.empty()) {
-    const auto event =
-        receive_until(has_timeout ? std::min(deadline, clock_.get_time() + reachability_check_interval) : deadline);
+  const bool has_timeout = request.operation != Operation::receive_message;
+  while (!pending.empty() && !is_interrupted_) {
+    const auto event = receive_until(
+        clock_.get_time() + (has_timeout ? std::min(reachability_check_interval, request_timeout_) : no_timeout));
     if (!event) {
-      if (is_interrupted_ || clock_.get_time() >= deadline || !has_timeout) break;
-      std::erase_if(pending, fail_if_unreachable);
+      for (auto entry = pending.begin(); entry != pending.end();)
+        entry = fail_if_overdue(entry->first, entry->second) ? pending.erase(entry) : std::next(entry);
     } else if (const auto entry = pending.extract(event->connection)) {
-      replies[entry.mapped()] = event->kind == ConnectionEvent::Kind::frame ? decode_reply(event->data)
-                                                                            : Reply{false, std::string(event->data)};
+      replies[entry.mapped().server_index] = event->kind == ConnectionEvent::Kind::frame
+                                                 ? decode_reply(event->data)
+                                                 : Reply{false, std::string(event->data)};
     }
   }
-  for (const auto& [connection, index] : pending) close_connection(connection);
+  for (const auto& [connection, entry] : pending) close_connection(connection);
   return replies;
+}
+
+Duration StorageChannel::get_timeout(NodeId server_id, Operation operation) const {
+  if (operation == Operation::receive_message) return no_timeout;
+  const bool is_transfer =
+      operation == Operation::write_chunk || operation == Operation::read_chunk || operation == Operation::read_blocks;
+  const auto avoided_count =
+      std::ranges::count_if(avoidance_end_times_, [this](const auto& entry) { return is_avoided(entry.first); });
+  const bool may_fail_over =
+      is_transfer && server_id != failover_.self && !is_avoided(server_id) && avoided_count < max_avoided_server_count;
+  return may_fail_over ? std::min(failover_.transfer_timeout, request_timeout_) : request_timeout_;
+}
+
+void StorageChannel::avoid_server(NodeId id) {
+  if (id != failover_.self) avoidance_end_times_[id] = clock_.get_time() + avoidance_duration;
+}
+
+bool StorageChannel::is_avoided(NodeId id) const {
+  const auto entry = avoidance_end_times_.find(id);
+  return entry != avoidance_end_times_.end() && clock_.get_time() < entry->second;
 }
 
 Reply StorageChannel::call(const StoragePeer& server, const Request& request, std::string_view data) {
@@ -91,7 +126,7 @@ Reply StorageChannel::search_copies(std::span<const StoragePeer> peers, NodeId s
   for (const NodeId holder : request.pack.holders) holder_states[holder] = "not running";
   const auto get_rank = [&](NodeId id) {
     if (id == self && (last_source_.value_or(self) == self || holder_states.contains(id))) return 0;
-    if (holder_states.contains(id)) return 1;
+    if (holder_states.contains(id)) return is_avoided(id) ? 2 : 1;
     return id == last_source_ || id == self ? 2 : 3;
   };
   for (int rank = 0; rank < 4; ++rank) {

@@ -15,15 +15,25 @@ namespace reprise::storage {
 /// Thrown by a blocking call after cancel(), to unwind a background thread.
 struct Cancelled {};
 
+/// When a request ends before the request timeout.
+struct FailoverOptions {
+  /// Whether a node is still a live agent. Called about twice a second for each overdue reply.
+  std::function<bool(NodeId)> is_live;
+  /// A transfer of copies that takes this long fails, and its server is avoided.
+  Duration transfer_timeout = no_timeout;
+  NodeId self = any_node;  ///< Exempt from `transfer_timeout`.
+};
+
 /// Blocking requests to storage servers, for one thread. Only cancel() and set_interrupted() are thread-safe.
 class StorageChannel {
  public:
   using ReplyValidator = std::function<bool(const StoragePeer& server, std::string_view data)>;
 
-  StorageChannel(Platform& platform, const Credentials& credentials, Duration request_timeout);
+  StorageChannel(Platform& platform, const Credentials& credentials, Duration request_timeout,
+                 FailoverOptions failover = {});
 
-  /// Sends one request to distinct `servers` concurrently. A timeout, a lost connection or an unreachable machine is a
-  /// failed reply. Operation::receive_message has no timeout.
+  /// Sends one request to distinct `servers` concurrently. A timeout, a lost connection, an unreachable machine or a
+  /// node that has left the run is a failed reply. Operation::receive_message has no timeout.
   std::vector<Reply> call_all(std::span<const StoragePeer> servers, const Request& request, std::string_view data = {});
   Reply call(const StoragePeer& server, const Request& request, std::string_view data = {});
   /// Sends a read of `request.pack` to one of `peers` after another, until a reply passes `is_valid`: first the node
@@ -31,6 +41,9 @@ class StorageChannel {
   /// between nodes. A failed reply names the pack and the state of each holder.
   Reply search_copies(std::span<const StoragePeer> peers, NodeId self, const Request& request,
                       const ReplyValidator& is_valid);
+  /// Whether the server was recently slow or unreachable. Use it only if no other one will do.
+  [[nodiscard]] bool is_avoided(NodeId id) const;
+
   void sleep_for(Duration duration);
   void cancel();
   /// While set, the current call and later ones time out at once.
@@ -41,6 +54,8 @@ class StorageChannel {
 
  private:
   std::vector<Reply> call_directly(std::span<const StoragePeer> servers, const Request& request, std::string_view data);
+  [[nodiscard]] Duration get_timeout(NodeId server_id, Operation operation) const;
+  void avoid_server(NodeId id);
   /// Returns the next reply or loss of a connection, or nothing at `deadline`.
   std::optional<ConnectionEvent> receive_until(Duration deadline);
   ConnectionId get_connection(const StoragePeer& server);
@@ -48,7 +63,9 @@ class StorageChannel {
 
   Clock& clock_;
   Duration request_timeout_;
+  FailoverOptions failover_;
   Endpoint endpoint_;
+  std::map<NodeId, Duration> avoidance_end_times_;
   std::map<NodeId, StoragePeer> forwarders_;
   std::map<std::pair<NodeId, Address>, ConnectionId> connections_;
   std::optional<NodeId> last_source_;  ///< The node at which search_copies() last succeeded.

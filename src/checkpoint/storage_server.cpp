@@ -29,7 +29,7 @@ class Server final : public StorageServer {
         upload_token_(generate_token(platform)),
         endpoint_(platform, get_storage_credentials(options_.credentials, options_.id), std::move(listener)),
         monitor_(platform.create_monitor()),
-        relay_(platform, options_.credentials, options_.id),
+        relay_(platform, options_.credentials, options_.id, [this](NodeId id) { return is_live(id); }),
         relay_jobs_(platform, [](const std::exception&) { /* The next acknowledgement repeats the collection. */ }),
         thread_(platform.start_thread([this] { serve_requests(); })) {}
 
@@ -242,6 +242,8 @@ class Server final : public StorageServer {
   }
 
   // The relay thread
+
+  bool is_live(NodeId id) { return id == options_.id || std::ranges::count(*get_peers(), id, &StoragePeer::id) != 0; }
 
   std::shared_ptr<const std::vector<StoragePeer>> begin_relay_job() {
     const std::scoped_lock lock(*monitor_);

@@ -152,6 +152,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   // `reprise collect` finds local output files through the checkpoint.
   options.has_final_checkpoint =
       config.checkpoint_interval > Duration::zero() || config.output_location == OutputLocation::local;
+  options.transfer_timeout = config.peer_timeout;
   options.observer = supervisor;
   options.wake_runtime = [transport] { transport->wake(); };
   const std::uint64_t resume_position = options.resume_record ? options.resume_record->id.position : 0;

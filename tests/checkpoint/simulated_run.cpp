@@ -109,6 +109,7 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
   options.members = get_peers(members);
   options.agent_count = options_.agent_count;
   options.kept_checkpoint_count = options_.kept_checkpoint_count;
+  options.transfer_timeout = options_.transfer_timeout;
   options.is_directory_shared = options_.is_directory_shared;
   options.staging_directory = "/staging";
   options.fallback_staging_parent = options_.fallback_staging_parent;

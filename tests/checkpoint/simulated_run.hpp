@@ -26,6 +26,7 @@ struct RunOptions {
   Path fallback_staging_parent = "/missing";
   OutputLocation output_location = OutputLocation::coordinator;
   std::uint32_t kept_checkpoint_count = 1;
+  Duration transfer_timeout = no_timeout;
 };
 
 /// Every commit is checked against the durable contents of the disks before it is acknowledged.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "checkpoint/simulated_run.hpp"
 #include "simulation/simulator/simulation.hpp"
 
 namespace reprise::testing {
@@ -51,6 +52,27 @@ TEST(StorageChannelTest, SlowServerGetsTheFullRequestTimeout) {
   const CallResult result = call_silent_server(false);
   EXPECT_THAT(result.reply.data, HasSubstr("no reply within the request timeout"));
   EXPECT_GE(result.simulated_duration, request_timeout);
+}
+
+/// run_to_step() adds this time for garbage collection.
+constexpr Duration collection_time = 5s;
+constexpr Duration transfer_timeout = 4s;
+
+TEST(StorageFailoverTest, SlowHolderDelaysCheckpointsByOneTransferTimeout) {
+  SimulatedRun run({.transfer_timeout = transfer_timeout});
+  run.disk_hook = [&](NodeId id) {
+    if (id == 2) run.simulation.get_scheduler().sleep_for(5s);
+  };
+  run.start_epoch({0, 1}, {2, 3});
+  ASSERT_TRUE(run.run_to_step(4));
+  EXPECT_LT(run.simulation.get_scheduler().get_time(), collection_time + 2 * transfer_timeout);
+}
+
+TEST(StorageFailoverTest, CheckpointCompletesIfAllDisksExceedTheTransferTimeout) {
+  SimulatedRun run({.node_count = 6, .transfer_timeout = transfer_timeout / 8});
+  run.disk_hook = [&](NodeId) { run.simulation.get_scheduler().sleep_for(300ms); };
+  run.start_epoch_on_first_nodes(6);
+  EXPECT_TRUE(run.run_to_step(2));
 }
 
 }  // namespace

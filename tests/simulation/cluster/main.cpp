@@ -110,7 +110,8 @@ int main(int argument_count, char** arguments) {
       {"mixed", Schedule::mixed},     {"permanent", Schedule::permanent},   {"rollback", Schedule::rollback},
       {"outage", Schedule::outage},   {"publisher", Schedule::publisher},   {"standby", Schedule::standby},
       {"slow", Schedule::slow},       {"corruption", Schedule::corruption}, {"output", Schedule::output},
-      {"startup", Schedule::startup}, {"concurrent", Schedule::concurrent}, {"shutdown", Schedule::shutdown}};
+      {"startup", Schedule::startup}, {"concurrent", Schedule::concurrent}, {"shutdown", Schedule::shutdown},
+      {"spare", Schedule::spare}};
   application.add_option("--schedule", options.schedule, "The kind of fault schedule [default: mixed]")
       ->transform(CLI::CheckedTransformer(schedules));
   application.add_flag("--migrations", options.has_migrations,

@@ -39,6 +39,11 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   config.checkpoint_interval = random.draw_duration(300ms, 8s);
   config.options.mean_fragment_length = 4 << random.draw_integer(4);
   config.options.window_size = 64 << random.draw_integer(4);
+  if (schedule == Schedule::spare) {
+    for (int node = node_count; node < node_count + 2; ++node)
+      config.nodes.push_back({fmt::format("host{}", node), 7000});
+    config.checkpoint_interval = 1s;
+  }
   if (schedule >= Schedule::startup) enlarge_cluster(random, config);
   return config;
 }
@@ -110,6 +115,7 @@ class Scenario {
   void inject_faults() {
     const std::map<Schedule, decltype(&inject_outage_after_output)> staged_faults{
         {Schedule::rollback, &inject_rollback_after_partition},
+        {Schedule::spare, &inject_pause_of_spares},
         {Schedule::outage, &inject_outage_after_output},
         {Schedule::publisher, &inject_pause_during_publication}};
     if (staged_faults.contains(schedule_)) {

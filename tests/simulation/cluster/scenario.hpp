@@ -14,6 +14,7 @@ enum class Schedule {
   corruption,  ///< Flipped bits in packets, from the first handshakes on.
   standby,     ///< A false suspicion, and then random faults during the promotion of the standbys or during a handover.
   slow,        ///< Random transient faults while some machines are slow.
+  spare,       ///< See inject_pause_of_spares().
   // The following use enlarge_cluster().
   startup,     ///< Random transient faults while the first epoch forms.
   concurrent,  ///< See inject_concurrent_failures().

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
+#include <stdexcept>
 
 namespace reprise::simulation {
 namespace {
@@ -133,6 +134,30 @@ bool inject_outage_after_output(Simulation& simulation, Random& random, Simulate
     simulation.report_failure(
         fmt::format("standard output: {} lines were repeated", checker.get_repeated_line_count()));
   }
+  return true;
+}
+
+bool inject_pause_of_spares(Simulation& simulation, Random& random, SimulatedCluster& cluster) {
+  const cluster::AgentConfig& config = cluster.get_config();
+  if (!cluster.wait_for_stage(Stage::acknowledgement, stage_timeout)) return false;
+  simulation.run_for(random.draw_duration(1ms, 3s));
+  const NodeId holder = random.draw_integer(config.target_active_count);
+  cluster.log(fmt::format("FAULT: the agent of node {} restarts", holder));
+  cluster.get_node(holder).agent->kill();
+  cluster.start_agent(holder, true);
+  if (!cluster.wait_for_stage(Stage::program_start, stage_timeout)) return false;
+  simulation.run_for(random.draw_duration(1ms, 500ms));
+
+  const std::array paused_nodes{holder, cluster.get_node_count() - 1};
+  cluster.log(fmt::format("FAULT: the nodes {} pause", paused_nodes));
+  for (const NodeId node : paused_nodes) cluster.get_machine(node).set_paused(true);
+  // One failure timeout each for the detection, an election if a paused node had a rank, and the replacement of etcd.
+  const Duration timeout = config.checkpoint_interval + 3 * (config.failure_timeout + config.get_heartbeat_interval());
+  while (!cluster.get_outcome()) {
+    if (!cluster.wait_for_stage(Stage::acknowledgement, timeout) && !cluster.get_outcome())
+      throw std::runtime_error(fmt::format("liveness: no checkpoint was acknowledged for {} ms", timeout / 1ms));
+  }
+  for (const NodeId node : paused_nodes) cluster.get_machine(node).set_paused(false);
   return true;
 }
 

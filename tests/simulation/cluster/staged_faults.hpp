@@ -17,4 +17,9 @@ bool inject_pause_during_publication(Simulation& simulation, Random& random, Sim
 /// their disks. No line may be printed again. Returns whether the run lasted until then.
 bool inject_outage_after_output(Simulation& simulation, Random& random, SimulatedCluster& cluster);
 
+/// An active node restarts and becomes a spare that holds copies. It pauses during the recovery, and so does the last
+/// spare. Throws if an acknowledgement or the outcome is then delayed by more than the failure detection allows.
+/// Returns whether the run lasted until the pause.
+bool inject_pause_of_spares(Simulation& simulation, Random& random, SimulatedCluster& cluster);
+
 }  // namespace reprise::simulation
