@@ -78,6 +78,18 @@ Writing in place would need a copy in the journal first and would give up fencin
 case directory that was cloned by `cp -al`. Two read back a mode or a time that they have set on an original, and diverge.
 Copying the file at a `chmod` was rejected, since a resume would then overwrite the user's later edits of it.
 
+## Tasks that write to the program's streams
+
+Their lines went to the private copies of other ranks than 0, with status 0. The sequential result would need every write to
+wait for all earlier tasks, so the run stops instead.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the nodes' copies | Refuses a log that holds times |
+| Compare offsets, or flush, around each task | Blames a task for a concurrent write of `main`, and costs every task |
+| Exempt rank 0 | A recovery loses those lines. Refusing the recovery would stop a run hours after the first write could have |
+| **Interpose the output functions of C, libstdc++, libgfortran and Python** | One request at a task's first write to each descriptor, and only after the program has opened a file for writing |
+
 ## Cost
 
 Single runs on a machine with a load of 40 on 32 cores, so only their order of magnitude counts.

@@ -27,7 +27,8 @@ set(package_directory ${PROJECT_BINARY_DIR}/${site_directory}/reprise)
 file(RELATIVE_PATH library_to_site ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INSTALL_PREFIX}/${site_directory})
 file(RELATIVE_PATH package_to_library ${CMAKE_INSTALL_PREFIX}/${site_directory}/reprise ${CMAKE_INSTALL_FULL_LIBDIR})
 
-Python_add_library(reprise_python_module MODULE WITH_SOABI closure.cpp module.cpp session.cpp tasks.cpp value_type.cpp)
+Python_add_library(reprise_python_module MODULE WITH_SOABI closure.cpp file_writes.cpp module.cpp session.cpp tasks.cpp
+                   value_type.cpp)
 target_link_libraries(reprise_python_module PRIVATE reprise pybind11::headers)
 set_target_properties(reprise_python_module PROPERTIES OUTPUT_NAME _reprise LIBRARY_OUTPUT_DIRECTORY ${package_directory}
                       CXX_VISIBILITY_PRESET hidden INSTALL_RPATH $ORIGIN/${package_to_library})

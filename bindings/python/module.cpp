@@ -1,6 +1,7 @@
 // reprise._reprise. _runtime.py adds the calls that need no speed.
 #include <pybind11/stl.h>
 
+#include "file_writes.hpp"
 #include "tasks.hpp"
 
 namespace reprise::python {
@@ -284,6 +285,7 @@ PYBIND11_MODULE(_reprise, module) {
       });
   using namespace reprise;
   using namespace reprise::python;
+  watch_file_writes();
   py::register_exception<Error>(module, "Error", PyExc_RuntimeError);
   module.def("start_runtime", &start_runtime);
   module.def("finish_runtime", &finish_runtime);

@@ -16,5 +16,9 @@ namespace detail {
 /// `release_lock`, whose result is passed to `acquire_lock` after the wait.
 void set_interpreter_lock(void* (*release_lock)(), void (*acquire_lock)(void*));
 
+/// An interpreter calls this before it adds data to the buffer of `file`. In a task, it ends the run if code outside
+/// tasks has opened the descriptor `get_descriptor(file)`.
+void report_buffered_write(void* file, int (*get_descriptor)(void*));
+
 }  // namespace detail
 }  // namespace reprise

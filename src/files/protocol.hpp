@@ -64,6 +64,9 @@ enum class Operation : std::uint8_t {
   record_read,
   make_writable,
 
+  /// A task writes to `directories[0]`, which the program may have opened.
+  check_task_write,
+
   // From the runtime. Records travel in a file: the descriptor `directories[0]`, or that of the reply.
   get_counters,
   report_published_outputs,
@@ -113,7 +116,7 @@ struct ReceivedReply : ReplyHeader {
   std::array<char, PATH_MAX> text;
 };
 
-/// Shared memory, from which the runtime learns whether a request is necessary.
+/// Shared memory, from which a process learns whether a request is necessary.
 struct Counters {
   std::atomic<std::uint64_t> record_count;        ///< Grows with each new or changed input record.
   std::atomic<std::uint64_t> write_access_count;  ///< Grows with each call that may change a file.
@@ -123,6 +126,8 @@ struct RuntimeHooks {
   Caller (*describe_caller)();
   /// Runs tasks until the output files of all earlier launches are published, and for at least `min_milliseconds`.
   void (*wait_for_outputs)(int min_milliseconds);
+  /// Whether this thread is running a task. Much cheaper than describe_caller.
+  bool (*is_in_task)();
 };
 
 /// The library exports one of these as `interface_symbol`.
@@ -133,6 +138,9 @@ struct PreloadInterface {
   void (*call_server)(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply);
   /// Gives the file of `new_descriptor` the identity that the process sees for that of `old_descriptor`.
   void (*transfer_file_id)(int old_descriptor, int new_descriptor);
+  /// They are all 0 if the process has no server.
+  const Counters& (*get_counters)();
+  void (*report_task_write)(int descriptor);
 };
 inline constexpr const char* interface_symbol = "reprise_preload_interface";
 

@@ -3,7 +3,6 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <filesystem>
@@ -44,11 +43,7 @@ Reply call_server(RequestHeader request, const std::string& path = "") {
 
 const Counters& get_counters() {
   static const Counters no_counters{};
-  if (get_interface() == nullptr) return no_counters;
-  static const void* const memory =
-      mmap(nullptr, sizeof(Counters), PROT_READ, MAP_SHARED, call_server({Operation::get_counters}).file.get(), 0);
-  if (memory == MAP_FAILED) throw Error("cannot map the counters of the file server");
-  return *static_cast<const Counters*>(memory);
+  return get_interface() != nullptr ? get_interface()->get_counters() : no_counters;
 }
 
 /// Whether the two are duplicates, as after `> log 2>&1`.
@@ -66,6 +61,10 @@ bool set_runtime_hooks(const RuntimeHooks& hooks) {
   if (get_interface() == nullptr) return false;
   get_interface()->set_hooks(runtime_hooks = &hooks);
   return true;
+}
+
+void report_task_write(int descriptor) {
+  if (get_interface() != nullptr) get_interface()->report_task_write(descriptor);
 }
 
 void declare_output(std::string_view path, std::uint64_t point_count, bool is_store) try {

@@ -13,6 +13,9 @@ namespace reprise::files {
 /// Returns false if the process has no server.
 bool set_runtime_hooks(const RuntimeHooks& hooks);
 
+/// The running task writes to `descriptor`.
+void report_task_write(int descriptor);
+
 /// The next launch writes `path`. `point_count` is 0 unless it is an index launch.
 void declare_output(std::string_view path, std::uint64_t point_count, bool is_store);
 /// The outputs of all launches so far are published.

@@ -47,7 +47,9 @@ void wait_for_outputs(int min_milliseconds) try {
   std::_Exit(1);  // The agent has the message, and an exception cannot pass through the C library.
 }
 
-constexpr files::RuntimeHooks hooks{describe_caller, wait_for_outputs};
+bool is_in_task() { return active_task.type != nullptr; }
+
+constexpr files::RuntimeHooks hooks{describe_caller, wait_for_outputs, is_in_task};
 
 }  // namespace
 
@@ -62,6 +64,10 @@ void set_hooked_frontend(detail::Frontend* frontend) { hooked_frontend = fronten
 void detail::set_interpreter_lock(void* (*release_lock)(), void (*acquire_lock)(void*)) {
   release_interpreter_lock = release_lock;
   acquire_interpreter_lock = acquire_lock;
+}
+
+void detail::report_buffered_write(void* file, int (*get_descriptor)(void*)) {
+  if (is_in_task()) files::report_task_write(get_descriptor(file));
 }
 
 void detail::IssueState::declare_output(const TaskType& task, std::string_view path, std::uint64_t point_count) {

@@ -5,9 +5,11 @@
 //   output:PATH      a task of the last node writes the number of the action. skipped:PATH has a false predicate
 //   save:PATH        adds 1 to the state, and saves it. load:PATH loads and prints it
 //   open:PATH        opens the file for appending, and leaves it open. Prints whether its inode is the previous one's
+//   call:NAME        calls a function of ./plugin.so. task-call:NAME calls it in a task of each node
 //   checkpoint:NAME  waits for a checkpoint
 //   crash:PATH       kills the first process that gets here and can create the directory PATH
 //   loop:COUNT       repeats the remaining actions with registered loop state. $STEP is the iteration
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -35,6 +37,16 @@ std::vector<char> capture_command(reprise::Read<double> /*tile*/, std::string_vi
   text.resize(std::fread(text.data(), 1, text.size(), pipe));
   pclose(pipe);
   return text;
+}
+
+void call_plugin(const std::string& name) {
+  static void* const plugin = dlopen("./plugin.so", RTLD_NOW);
+  reinterpret_cast<void (*)()>(dlsym(plugin, name.c_str()))();
+}
+
+bool call_plugin_in_task(reprise::ReadWrite<double> /*tile*/, std::string_view name) {
+  call_plugin(std::string(name));
+  return true;
 }
 
 class ActionProgram {
@@ -81,6 +93,11 @@ class ActionProgram {
       struct stat status {};
       fstat(open(argument.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600), &status);
       std::cout << (std::exchange(inode_, status.st_ino) == status.st_ino ? "same\n" : "new\n");
+    } else if (name == "call") {
+      call_plugin(argument);
+    } else if (name == "task-call") {
+      for (const int index : {0, 1})
+        runtime_.wait(runtime_.launch<call_plugin_in_task>(state_[tiles_[index]], argument));
     } else if (name == "checkpoint") {
       runtime_.wait(argument.empty() ? runtime_.request_checkpoint() : runtime_.request_checkpoint(argument));
     } else if (name == "crash" && syscall(SYS_mkdirat, AT_FDCWD, argument.c_str(), 0700) == 0) {

@@ -17,9 +17,13 @@ constexpr std::uintmax_t large_file_bytes = std::uintmax_t{40} << 20;
 class FilesTest : public ::testing::Test {
  protected:
   Arguments create_command(const Arguments& options, const Arguments& actions) {
-    const Arguments command{
-        get_program_path("reprise"), "run",        "--nodes=2", "--workers=1", "--checkpoint-interval=1000",
-        "--run-directory",           run_directory};
+    const Arguments command{get_program_path("reprise"),
+                            "run",
+                            "--nodes=" + std::to_string(node_count),
+                            "--workers=1",
+                            "--checkpoint-interval=1000",
+                            "--run-directory",
+                            run_directory};
     return concatenate(concatenate(concatenate(concatenate(command, options), {"--"}), wrapper),
                        concatenate({REPRISE_BINARY_DIRECTORY "/test-bin/action_program"}, actions));
   }
@@ -50,6 +54,7 @@ class FilesTest : public ::testing::Test {
   fs::path run_directory = other_directory / "run";
   std::string crash = "crash:" + (other_directory / "crashed").string();
   Arguments wrapper;
+  int node_count = 2;
 };
 
 TEST_F(FilesTest, ClearingTheOutputDirectoryIsNotRepeated) {
@@ -119,6 +124,85 @@ TEST_F(FilesTest, TasksReadTheProgramsFilesAndKeepTheirOwnScratchFiles) {
   EXPECT_EQ(get_output(actions), "table\n");
   EXPECT_EQ(read_file(directory / "work/copy"), "table\n");
   expect_refusal({"sh:echo 1 > log", "task:echo 2 >> log"}, {"--overwrite"}, "a task changes log");
+}
+
+constexpr const char* task_write_message = "a task writes to log, which code outside tasks has opened";
+
+TEST_F(FilesTest, ATaskCannotWriteToAStreamOfTheProgram) {
+  write_file(directory / "plugin.c", R"(
+#include <stdio.h>
+#include <unistd.h>
+static FILE* stream;
+void open_log(void) { stream = fopen("log", "w"); }
+void close_log(void) { fclose(stream); }
+void remove_log(void) { remove("log"); }
+void call_fprintf(void) { fprintf(stream, "%d\n", 1); }
+void call_fwrite(void) { fwrite("2\n", 1, 2, stream); }
+void call_putc(void) { putc('3', stream); }
+void call_write(void) { if (write(fileno(stream), "4", 1) < 0) perror("write"); }
+void call_dprintf(void) { dprintf(dup(fileno(stream)), "%d\n", 1); }
+void call_printf(void) { printf("%d\n", 6); fprintf(stderr, "%d\n", 7); }
+void write_other_file(void) { FILE* file = fopen("other", "w"); fputs("5\n", file); fflush(NULL); fclose(file); }
+)");
+  for (const std::string options : {"-O0", "-O2 -D_FORTIFY_SOURCE=2"}) {
+    ASSERT_EQ(run_shell("cc -shared -fPIC -o plugin.so plugin.c " + options + "; echo $?"), "0\n");
+    for (const std::string function : {"fprintf", "fwrite", "putc", "write", "dprintf"})
+      expect_refusal({"call:open_log", "task-call:call_" + function}, {"--overwrite"}, task_write_message);
+  }
+  const Arguments actions{"call:open_log", "task-call:call_fprintf", "call:call_fwrite", "checkpoint:"};
+  node_count = 1;
+  expect_refusal(actions, {"--overwrite"}, task_write_message);
+  get_output(actions, {"--overwrite", "--sequential"});
+  expect_refusal(actions, {"--resume", "--sequential"}, "cannot regenerate log");
+  EXPECT_EQ(read_file(directory / "log"), "1\n1\n2\n");
+  node_count = 2;
+  get_output({"call:open_log", "task-call:call_printf"}, {"--overwrite"});
+  get_output({"call:open_log", "call:remove_log", "task-call:call_write"}, {"--overwrite"});
+  get_output({"call:open_log", "call:call_fprintf", "task-call:write_other_file", "checkpoint:", crash,
+              "call:call_fwrite", "call:close_log", "task-call:write_other_file"},
+             {"--overwrite"});
+  EXPECT_EQ(run_shell("cat log other"), "1\n2\n5\n");
+}
+
+TEST_F(FilesTest, ATaskCannotWriteToAnOfstreamOfTheProgram) {
+  write_file(directory / "plugin.cpp", R"(
+#include <fstream>
+static std::ofstream stream;
+extern "C" void open_log() { stream.open("log"); }
+extern "C" void write_log() { stream << 1 << '\n'; }
+)");
+  ASSERT_EQ(run_shell("c++ -shared -fPIC -o plugin.so plugin.cpp; echo $?"), "0\n");
+  expect_refusal({"call:open_log", "task-call:write_log"}, {}, task_write_message);
+  // Python loads libstdc++ with RTLD_LOCAL.
+  write_file(directory / "call.py",
+             "import ctypes\nplugin = ctypes.CDLL('./plugin.so')\nplugin.open_log()\nplugin.write_log()");
+  EXPECT_EQ(get_output({"sh:python3 call.py; cat log"}, {"--overwrite"}), "1\n");
+}
+
+TEST_F(FilesTest, ATaskCannotWriteToAFortranUnitOfTheProgram) {
+  if (run_shell("command -v gfortran").empty()) GTEST_SKIP() << "gfortran is not installed";
+  // ThreadSanitizer reports the lock order within libgfortran's OPEN statement.
+  wrapper = {"sh", "-c", "TSAN_OPTIONS=$TSAN_OPTIONS:detect_deadlocks=0 exec \"$@\"", "sh"};
+  write_file(directory / "plugin.f90", R"(
+subroutine open_files() bind(c)
+  open(10, file='log')
+end
+subroutine write_log() bind(c)
+  write(10, '(a)') 'row'
+end
+subroutine write_other_units() bind(c)
+  character(1) :: text
+  write(text, '(i1)') 7
+  write(0, *) text
+  call flush()
+end
+)");
+  ASSERT_EQ(run_shell("gfortran -shared -fPIC -o plugin.so plugin.f90; echo $?"), "0\n");
+  expect_refusal({"call:open_files", "task-call:write_log"}, {}, task_write_message);
+  write_file(directory / "log", "old\n");  // An existing file gets a deferred descriptor.
+  expect_refusal({"call:open_files", "task-call:write_log"}, {"--overwrite"}, task_write_message);
+  get_output({"call:open_files", "call:write_log", "checkpoint:", "task-call:write_other_units"}, {"--overwrite"});
+  EXPECT_EQ(run_shell("cat log"), "row\n");
 }
 
 TEST_F(FilesTest, AGeneratedScriptRunsInADirectoryThatTheProgramHasCreated) {

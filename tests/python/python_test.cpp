@@ -42,6 +42,25 @@ reprise run --run-directory run --resume -- $python model.py 2> errors || grep -
   EXPECT_EQ(output, "old\n1\n");
 }
 
+TEST_F(Python, ATaskCannotWriteToAFileObjectOfTheProgram) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > model.py <<'END'
+import io, sys, reprise
+def write_row():
+    log.write(row)
+    print("row", file=io.TextIOWrapper(io.BytesIO()))
+log, row = eval(sys.argv[1])
+with log:
+    runtime = reprise.Runtime()
+    runtime.launch(write_row)
+    runtime.finish()
+END
+for log in 'open("log", "w"), "1"' 'open("log", "ab"), b"1"' 'open("log", "r+b"), b"1"' 'sys.stderr, "1"'; do
+  reprise run --workers 1 -- $python model.py "$log" 2> errors && echo accepted || grep -c "a task writes to log" errors
+done)script");
+  EXPECT_EQ(output, "1\n1\n1\naccepted\n");
+}
+
 TEST_F(Python, RecoveryRefusesAModuleThatWasEditedDuringTheRun) {
   const std::string output = run_script("python=" REPRISE_PYTHON R"script(
 cat > model.py <<'END'

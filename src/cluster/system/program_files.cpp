@@ -79,7 +79,7 @@ void ProgramFiles::observe_config(const ProgramConfig& config) {
   can_reject_checkpoint_ = config.can_reject_checkpoint;
   server_->set_role({config.epoch, config.options.node_index == 0 && !config.is_follower,
                      !record && !config.is_follower, record ? record->id.position : 0,
-                     config.is_changed_program_accepted});
+                     config.is_changed_program_accepted, config.options.is_sequential});
 }
 
 void ProgramFiles::observe_command(const ProgramCommand& command) {

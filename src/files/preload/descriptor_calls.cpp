@@ -43,6 +43,7 @@ void report_first_read(int descriptor) {
 /// `read_only_error` is the errno with which `call` fails on a read-only descriptor.
 template <class Call>
 auto call_writing(int descriptor, int read_only_error, const Call& call) {
+  report_task_write(descriptor);
   const auto result = call();
   return result == -1 && errno == read_only_error && make_writable(descriptor) ? call() : result;
 }

@@ -19,6 +19,7 @@ int take_descriptor(const ServerCall& reply, int flags) {
   const auto descriptor =
       static_cast<int>(syscall(SYS_fcntl, reply.descriptor, (flags & O_CLOEXEC) != 0 ? F_DUPFD_CLOEXEC : F_DUPFD, 0));
   watch_first_read(descriptor, reply.outcome == Outcome::deferred);
+  watch_task_writes(descriptor, !is_in_task());
   register_descriptor(descriptor, reply);
   return descriptor;
 }

@@ -1,9 +1,11 @@
 #include "files/preload/server_calls.hpp"
 
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
 
+#include <bit>
 #include <charconv>
 #include <cstddef>
 #include <cstdlib>
@@ -93,9 +95,23 @@ void call_server(RequestHeader request, const char* path, const char* second_pat
 bool has_server() { return get_server_assignment() != nullptr; }
 void set_hooks(const RuntimeHooks* hooks) { runtime_hooks = hooks; }
 
+constinit const Counters zero_counters{};
+
+[[gnu::noinline]] const Counters* map_counters() {
+  if (!has_server()) return &zero_counters;
+  ReceivedReply reply;
+  call_server({Operation::get_counters}, "", "", reply);
+  if (reply.descriptor < 0) return nullptr;
+  const long address = syscall(SYS_mmap, nullptr, sizeof(Counters), PROT_READ, MAP_SHARED, reply.descriptor, 0L);
+  syscall(SYS_close, reply.descriptor);
+  return address != -1 ? std::bit_cast<const Counters*>(address) : nullptr;
+}
+
 bool needs_server(Operation operation, const char* path, const char* second_path) {
   if (path == nullptr || second_path == nullptr) return false;
-  if (operation == Operation::record_read || operation == Operation::make_writable) return true;
+  if (operation == Operation::record_read || operation == Operation::make_writable ||
+      operation == Operation::check_task_write)
+    return true;
   if (operation == Operation::link || operation == Operation::rename) return *second_path != '\0';
   return *path != '\0' && !is_system_path(path);
 }
@@ -114,6 +130,18 @@ Caller describe_caller() {
   Caller caller = hooks != nullptr ? hooks->describe_caller() : Caller{};
   if (caller.scope == Scope::program) caller.scope = is_task_process ? Scope::task : inherited_scope;
   return caller;
+}
+
+bool is_in_task() {
+  const RuntimeHooks* hooks = runtime_hooks;
+  return is_task_process || inherited_scope == Scope::task || (hooks != nullptr && hooks->is_in_task());
+}
+
+const Counters& get_counters() {
+  static std::atomic<const Counters*> counters;
+  if (counters == nullptr && connection != Connection::unknown) [[unlikely]]
+    counters = map_counters();
+  return counters != nullptr ? *counters : zero_counters;
 }
 
 bool is_intercepting() { return get_server_assignment() != nullptr && describe_caller().scope != Scope::runtime; }
@@ -143,6 +171,7 @@ ServerCall::~ServerCall() {
   errno = previous_error;
 }
 
-extern "C" const PreloadInterface reprise_preload_interface{has_server, set_hooks, call_server, transfer_file_id};
+extern "C" const PreloadInterface reprise_preload_interface{has_server,       set_hooks,    call_server,
+                                                            transfer_file_id, get_counters, report_task_write};
 
 }  // namespace reprise::files

@@ -33,6 +33,10 @@ inline constexpr const char* task_process_variable = "REPRISE_TASK_PROCESS";
 /// "NAME=VALUE" of `server_variable`, or null if the process has no server.
 const char* get_server_assignment();
 Caller describe_caller();
+/// Whether the caller's scope is Scope::task. Much cheaper than describe_caller().
+bool is_in_task();
+/// See PreloadInterface.
+const Counters& get_counters();
 /// Whether the calls of this thread go to the server.
 bool is_intercepting();
 /// Lets a new process see the output files of all earlier launches.
@@ -81,6 +85,11 @@ void report_read(int descriptor);
 void watch_first_read(int descriptor, bool is_watched);
 /// Replaces a deferred descriptor by a writable one. Returns false, with errno unchanged, for any other descriptor.
 bool make_writable(int descriptor);
+
+/// Sets whether report_task_write() reports `descriptor`. Initially, it reports each.
+void watch_task_writes(int descriptor, bool is_watched);
+/// Reports the first write of a task to a watched descriptor. The server stops the run if the data would be lost.
+void report_task_write(int descriptor);
 
 /// Makes `descriptor` refer to the file of `source`, at the same offset. Returns false after an error.
 bool redirect_descriptor(int descriptor, int source);

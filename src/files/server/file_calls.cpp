@@ -75,12 +75,20 @@ void FileCalls::check_directory_is_writable(const FileState& file) const {
     throw_errno(errno);
 }
 
+void FileCalls::refuse_task_change(const std::string& path, const std::string& message) {
+  if (!view_.role.is_sequential) {
+    throw Error(fmt::format("{}; declare an output file, return the data from the task, or name the file in {}",
+                            message, direct_paths_variable));
+  }
+  view_.journal.write_note(view_.get_note_name("task", path), 1);
+}
+
 FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_removal) {
   if (is_direct(file)) return reply_directly(file);
   if (file.source == FileSource::program && file.exists()) {
-    if (view_.role.is_writer()) return reply_directly(file);
-    throw Error(fmt::format("a task changes {}, which code outside tasks has written; declare an output file instead",
-                            view_.format_path(file.path)));
+    refuse_task_change(file.path, fmt::format("a task changes {}, which code outside tasks has written",
+                                              view_.format_path(file.path)));
+    return reply_directly(file);
   }
   if (is_removal) {
     view_.changes.erase(file.path);
@@ -191,6 +199,25 @@ FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
   flags = (flags & ~O_ACCMODE) | O_RDWR;
   if (is_task(access)) return {.descriptor = open_path(prepare_direct_change(file).text, flags)};
   return open_for_writing(file, flags, 0, access);
+}
+
+void FileCalls::check_task_write(const std::string& descriptor_path) {
+  const auto refuse_write = [&](const std::string& path) {
+    refuse_task_change(
+        path, fmt::format("a task writes to {}, which code outside tasks has opened", view_.format_path(path)));
+  };
+  const FileId id = read_file_id(descriptor_path);
+  const bool is_read_only = (read_attributes(descriptor_path).mode & S_IWUSR) == 0;
+  if (const auto deferred = deferred_files_.find(id); is_read_only && deferred != deferred_files_.end())
+    refuse_write(deferred->second.path);
+  const std::string location = fs::read_symlink(descriptor_path);
+  if (const auto change = view_.changes.find(location);
+      change != view_.changes.end() && change->second.location == location)
+    refuse_write(location);
+  if (!is_within(location, view_.options.private_directory)) return;
+  for (const auto& [path, change] : view_.changes) {
+    if (!change.location.empty() && read_file_id(change.location) == id) refuse_write(path);
+  }
 }
 
 bool FileCalls::is_open_for_writing(const OpenFile& file) const {

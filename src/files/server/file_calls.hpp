@@ -36,6 +36,9 @@ class FileCalls {
   FileReply record_deferred_read(FileId id, const Access& access);
   FileReply make_writable(FileId id, int flags, const Access& access);
 
+  /// Throws Error if what a task writes to `descriptor_path`, a link in /proc, would be lost.
+  void check_task_write(const std::string& descriptor_path);
+
   /// Whether the program may change a file of the view through `file`.
   [[nodiscard]] bool is_open_for_writing(const OpenFile& file) const;
 
@@ -47,6 +50,8 @@ class FileCalls {
   Descriptor open_content(const FileState& file, int flags);
   FileReply reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file, const Access& access);
   FileReply open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access);
+  /// Throws Error with `message`, unless tasks run in program order. Then only a resume would lose the task's change.
+  void refuse_task_change(const std::string& path, const std::string& message);
   FileReply prepare_direct_change(const FileState& file, bool is_removal = false);
 
   FileView& view_;

@@ -213,6 +213,9 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::declare_output:
       outputs_.declare_output(get_absolute_path(request, 0), request.value, request.flags == O_DIRECTORY, access);
       return {};
+    case Operation::check_task_write:
+      calls_.check_task_write(get_peer_descriptor_path(request.pid, request.directories[0]));
+      return {};
     case Operation::get_counters:
       return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDONLY)};
     case Operation::report_published_outputs:

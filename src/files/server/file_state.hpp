@@ -55,6 +55,7 @@ struct ViewRole {
   bool is_executing = false;         ///< False during a fast-forward.
   std::uint64_t start_position = 0;  ///< Of the checkpoint that the epoch starts from.
   bool is_changed_input_accepted = false;
+  bool is_sequential = false;
 
   /// Whether the process changes the real files.
   [[nodiscard]] bool is_writer() const { return has_rank_zero && is_executing; }

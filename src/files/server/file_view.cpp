@@ -18,10 +18,6 @@ constexpr std::uint64_t writer_timeout_milliseconds = 600'000;
 /// After this time, a journal that only an earlier epoch has claimed is assumed not to be shared with the writer.
 constexpr std::uint64_t claim_timeout_milliseconds = 30'000;
 
-std::string get_absence_note_name(const std::string& path) {
-  return fmt::format("absent-{:016x}", XXH3_64bits(path.data(), path.size()));
-}
-
 /// Python lists the directories of its search path, and must find a module that the user has added.
 bool is_python_entry(const std::string& name) { return name.ends_with(".py") || name.ends_with(".dist-info"); }
 
@@ -32,6 +28,11 @@ FileView::FileView(ViewOptions view_options, Counters& counters)
       journal(options.journal_parent_directory, options.history_id, options.working_directory),
       records(journal, role, options.working_directory, counters.record_count,
               std::bind_front(&FileView::find_original, this)) {}
+
+std::string FileView::get_note_name(std::string_view kind, const std::string& path) const {
+  const std::string name = format_path(path);
+  return fmt::format("{}-{:016x}", kind, XXH3_64bits(name.data(), name.size()));
+}
 
 bool FileView::is_direct(const std::string& path) const {
   const std::string name = get_file_name(path);
@@ -164,7 +165,7 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
   if (usage.confirmed_attributes != attributes) {
     if (journal.read_new_entries(path)) return false;
     if (attributes.is_directory() && file.source == FileSource::original &&
-        journal.read_note(get_absence_note_name(format_path(path))) >= skipped_position) {
+        journal.read_note(get_note_name("absent", path)) >= skipped_position) {
       attributes = {};
     } else {
       usage.confirmed_attributes = attributes;
@@ -369,7 +370,7 @@ void FileView::announce_directories(const std::string& path, std::uint64_t posit
     const auto usage = usages.find(directory);
     if (usage != usages.end() && usage->second.is_observed && usage->second.original_attributes == FileAttributes{} &&
         announced_directories_.insert(directory).second) {
-      journal.write_note(get_absence_note_name(format_path(directory)), position);
+      journal.write_note(get_note_name("absent", directory), position);
     }
   }
 }

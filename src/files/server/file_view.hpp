@@ -102,6 +102,8 @@ class FileView {
   [[nodiscard]] std::string format_path(const std::string& path) const {
     return shorten_path(path, options.working_directory);
   }
+  /// The name of the journal's note of the given `kind` about `path`.
+  [[nodiscard]] std::string get_note_name(std::string_view kind, const std::string& path) const;
 
  private:
   [[nodiscard]] bool is_direct(const std::string& path) const;

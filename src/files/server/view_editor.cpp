@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <xxhash.h>
 
 namespace reprise::files {
 namespace {
@@ -13,8 +12,7 @@ constexpr std::uint64_t max_replaced_bytes_for_tasks = std::uint64_t{64} << 20;
 constexpr std::uint64_t max_modified_bytes_for_tasks = std::uint64_t{64} << 10;
 
 std::string get_final_note_name(const FileView& view, std::uint64_t epoch, const std::string& path) {
-  const std::string name = view.format_path(path);
-  return fmt::format("final-{}-{:016x}", epoch, XXH3_64bits(name.data(), name.size()));
+  return view.get_note_name(fmt::format("final-{}", epoch), path);
 }
 
 /// Whether the program has used the content of the original, and no output has had its path.
@@ -280,6 +278,11 @@ void ViewEditor::record_final_contents() {
 }
 
 void ViewEditor::verify_final_contents() {
+  for (const auto& [path, usage] : view_.usages) {
+    if (!view_.journal.read_note(view_.get_note_name("task", path))) continue;
+    throw Error(fmt::format("cannot regenerate {}, because tasks have written to it; declare an output file instead",
+                            view_.format_path(path)));
+  }
   view_.journal.read_new_entries({});
   for (const auto& [path, versions] : view_.journal.get_versions()) {
     if (!is_kept_input(versions)) continue;

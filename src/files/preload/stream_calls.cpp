@@ -1,0 +1,197 @@
+// A task's output to a buffered stream may reach the descriptor only when the program closes the stream. These
+// functions report it while the task runs.
+#include <link.h>
+
+#include <cstdarg>
+#include <cstdio>
+#include <fstream>
+
+#include "files/preload/server_calls.hpp"
+
+using namespace reprise::files;
+
+/// The first members of libgfortran's st_parameter_dt.
+struct FortranStatement {
+  std::int32_t flags;
+  std::int32_t unit;
+};
+
+namespace {
+
+/// The writes of tasks that are reported. A task may flush a Fortran unit, so only its statements count.
+enum class WatchedWrites : std::uint8_t { all, none, fortran_statements };
+/// By descriptor. An entry outlives its descriptor.
+std::array<std::atomic<WatchedWrites>, 4096> watched_writes;
+
+WatchedWrites get_watched_writes(int descriptor) {
+  // Tasks may print diagnostics, wherever the program has redirected them.
+  if (descriptor <= STDERR_FILENO) return WatchedWrites::none;
+  return descriptor < std::ssize(watched_writes) ? watched_writes[descriptor].load() : WatchedWrites::all;
+}
+
+void set_watched_writes(int descriptor, WatchedWrites writes) {
+  if (descriptor >= 0 && descriptor < std::ssize(watched_writes)) watched_writes[descriptor] = writes;
+}
+
+void check_write(int descriptor) {
+  if (is_in_task() && get_counters().write_access_count != 0 &&
+      ServerCall(Operation::check_task_write, {descriptor}).error == 0) {
+    set_watched_writes(descriptor, WatchedWrites::none);
+  }
+}
+
+std::FILE* check_stream(std::FILE* stream) {
+  if (stream != nullptr) report_task_write(stream->_fileno);  // fileno() would set errno for a memory stream.
+  return stream;
+}
+
+constexpr std::int32_t internal_unit_flag = 1 << 14;
+
+struct FortranLibrary {
+  void (*start_write)(FortranStatement*);
+  void (*finish_write)(FortranStatement*);
+  int (*get_descriptor)(std::int32_t* unit);
+};
+
+/// Returns the handle with which dlsym() finds the hidden definition of `symbol`. RTLD_NEXT does not find a library
+/// that was loaded with RTLD_LOCAL, as those of Python packages are. The handle stays open, so the result can be
+/// cached.
+void* find_library(const char* symbol, void* caller_address) {
+  Dl_info info{};
+  link_map* object = nullptr;
+  if (dlsym(RTLD_NEXT, symbol) == nullptr)
+    dladdr1(caller_address, &info, reinterpret_cast<void**>(&object), RTLD_DL_LINKMAP);
+  // The caller may rely on a dependency of the object that has loaded it.
+  for (; object != nullptr; object = object->l_prev) {
+    void* handle = REPRISE_NEXT(dlopen)(object->l_name, RTLD_LAZY | RTLD_NOLOAD);
+    if (handle != nullptr && dlsym(handle, symbol) != nullptr) return handle;
+  }
+  return RTLD_NEXT;
+}
+
+/// A process may have several copies of libgfortran, each with its own units.
+FortranLibrary find_fortran_library(void* caller_address) {
+  [[gnu::tls_model("initial-exec")]] static thread_local FortranLibrary library;
+  [[gnu::tls_model("initial-exec")]] static thread_local std::uintptr_t cached_page;  // 0 for a global library.
+  const std::uintptr_t page = reinterpret_cast<std::uintptr_t>(caller_address) / 4096;
+  if (library.start_write != nullptr && (cached_page == 0 || cached_page == page)) return library;
+  void* handle = find_library("_gfortran_st_write", caller_address);
+  cached_page = handle == RTLD_NEXT ? 0 : page;
+  return library = {reinterpret_cast<void (*)(FortranStatement*)>(dlsym(handle, "_gfortran_st_write")),
+                    reinterpret_cast<void (*)(FortranStatement*)>(dlsym(handle, "_gfortran_st_write_done")),
+                    reinterpret_cast<int (*)(std::int32_t*)>(dlsym(handle, "_gfortran_fnum_i4"))};
+}
+
+struct FileBuffer : std::filebuf {
+  /// The C stream is the first member of libstdc++'s __basic_file, whose accessor is not inline.
+  static std::FILE* get_stream(std::filebuf& buffer) {
+    return *reinterpret_cast<std::FILE**>(&(buffer.*&FileBuffer::_M_file));
+  }
+};
+
+/// A nested statement must not look up its unit, whose lock the outer statement may hold.
+[[gnu::tls_model("initial-exec")]] thread_local int fortran_write_depth = 0;
+
+}  // namespace
+
+void reprise::files::watch_task_writes(int descriptor, bool is_watched) {
+  set_watched_writes(descriptor, is_watched ? WatchedWrites::all : WatchedWrites::none);
+}
+
+void reprise::files::report_task_write(int descriptor) {
+  if (get_watched_writes(descriptor) == WatchedWrites::all) check_write(descriptor);
+}
+
+// NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
+extern "C" {
+
+int __vfprintf_chk(FILE* stream, int level, const char* format, va_list arguments) {
+  return REPRISE_NEXT(__vfprintf_chk)(check_stream(stream), level, format, arguments);
+}
+
+int __fprintf_chk(FILE* stream, int level, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int result = __vfprintf_chk(stream, level, format, arguments);
+  va_end(arguments);
+  return result;
+}
+
+int vfprintf(FILE* stream, const char* format, va_list arguments) {
+  return REPRISE_NEXT(vfprintf)(check_stream(stream), format, arguments);
+}
+
+int fprintf(FILE* stream, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int result = REPRISE_NEXT(vfprintf)(check_stream(stream), format, arguments);
+  va_end(arguments);
+  return result;
+}
+
+int __vdprintf_chk(int descriptor, int level, const char* format, va_list arguments) {
+  report_task_write(descriptor);
+  return REPRISE_NEXT(__vdprintf_chk)(descriptor, level, format, arguments);
+}
+int vdprintf(int descriptor, const char* format, va_list arguments) {
+  return __vdprintf_chk(descriptor, 0, format, arguments);
+}
+
+int __dprintf_chk(int descriptor, int level, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int result = __vdprintf_chk(descriptor, level, format, arguments);
+  va_end(arguments);
+  return result;
+}
+
+int dprintf(int descriptor, const char* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int result = __vdprintf_chk(descriptor, 0, format, arguments);
+  va_end(arguments);
+  return result;
+}
+
+size_t(fwrite_unlocked)(const void* items, size_t item_size, size_t item_count, FILE* stream) {
+  return REPRISE_NEXT(fwrite_unlocked)(items, item_size, item_count, check_stream(stream));
+}
+
+size_t fwrite(const void* items, size_t item_size, size_t item_count, FILE* stream) {
+  return REPRISE_NEXT(fwrite)(items, item_size, item_count, check_stream(stream));
+}
+
+int fputs(const char* text, FILE* stream) { return REPRISE_NEXT(fputs)(text, check_stream(stream)); }
+
+int fputc(int character, FILE* stream) { return REPRISE_NEXT(fputc)(character, check_stream(stream)); }
+REPRISE_ALIAS(putc, fputc);
+
+/// Replaces std::filebuf::xsputn().
+std::streamsize reprise_write_file_buffer(std::filebuf* buffer, const char* text, std::streamsize size) {
+  static std::atomic<void*> address;
+  constexpr const char* symbol = "_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl";
+  // The virtual table identifies the library even after a tail call.
+  if (address == nullptr) address = dlsym(find_library(symbol, *reinterpret_cast<void**>(buffer)), symbol);
+  check_stream(FileBuffer::get_stream(*buffer));
+  return reinterpret_cast<decltype(&reprise_write_file_buffer)>(address.load())(buffer, text, size);
+}
+REPRISE_ALIAS(_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl, reprise_write_file_buffer);
+
+void _gfortran_st_write(FortranStatement* statement) {
+  const FortranLibrary library = find_fortran_library(__builtin_return_address(0));
+  if (fortran_write_depth++ == 0 && (statement->flags & internal_unit_flag) == 0 && library.get_descriptor != nullptr) {
+    const int descriptor = library.get_descriptor(&statement->unit);
+    if (get_watched_writes(descriptor) != WatchedWrites::none) {
+      set_watched_writes(descriptor, WatchedWrites::fortran_statements);
+      check_write(descriptor);
+    }
+  }
+  library.start_write(statement);
+}
+
+void _gfortran_st_write_done(FortranStatement* statement) {
+  find_fortran_library(__builtin_return_address(0)).finish_write(statement);
+  --fortran_write_depth;
+}
+}
+// NOLINTEND(*-identifier-naming,*-reserved-identifier)
