@@ -43,7 +43,8 @@ class Messenger {
       return send_separate_transfer(transfer, gather);
     }
     record_message(EventKind::message_sent, transfer.destination, key, size);
-    gather(outbox_.append_message(transfer.destination, key, size, transfer.deadline));
+    if (size < min_in_place_bytes || !outbox_.send_in_place(transfer.destination, transfer.header, gather))
+      gather(outbox_.append_message(transfer.destination, key, size, transfer.deadline));
     if (peer.credit.is_low()) request_credit(transfer.destination);
     return true;
   }

@@ -126,12 +126,33 @@ void Outbox::relay_small_frames() {
   }
 }
 
+void Outbox::append_mark_if_due(Channel& channel) const {
+  if (channel.frames_until_mark-- != 0) return;
+  channel.frames_until_mark = mark_interval - 1;
+  detail::store_value(channel.append_header({get_control_key(Control::mark), sizeof mark_}, sizeof mark_), mark_);
+}
+
+bool Outbox::send_in_place(std::uint32_t peer, MessageHeader header, absl::FunctionRef<void(char*)> gather) {
+  Channel& channel = get_channel(peer);
+  const std::size_t max_size = channel.size + 2 * sizeof header + sizeof mark_ + header.size;
+  if (!channel.is_shared || !channel.parts.empty() || max_size > max_reserved_bytes) return false;
+  const std::span<char> frame = transport_.reserve(peer, max_size);
+  if (frame.empty()) return false;
+  append_mark_if_due(channel);
+  const std::size_t offset = channel.get_buffered_bytes().copy(frame.data(), channel.size) + sizeof header;
+  detail::store_value(frame.data() + channel.size, header);
+  gather(frame.data() + offset);
+  const std::int64_t start_time = profiler_ != nullptr ? profiler_->get_time() : 0;
+  channel.size = offset + header.size;
+  transport_.commit(peer, channel.size);
+  if (channel.is_pending) std::erase(pending_channels_, &channel);
+  finish_frame(channel, start_time);
+  return true;
+}
+
 void Outbox::send_frame(Channel& channel) {
   const std::int64_t start_time = profiler_ != nullptr ? profiler_->get_time() : 0;
-  if (channel.frames_until_mark-- == 0) {
-    channel.frames_until_mark = mark_interval - 1;
-    detail::store_value(channel.append_header({get_control_key(Control::mark), sizeof mark_}, sizeof mark_), mark_);
-  }
+  append_mark_if_due(channel);
   if (channel.parts.empty() && channel.size <= max_socket_piece_bytes) {
     transport_.send(channel.frame.peer, channel.get_buffered_bytes());
   } else {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <list>
 #include <memory>
 #include <optional>
@@ -15,6 +17,8 @@ using SharedBytes = std::shared_ptr<const std::string>;
 
 /// A payload of at least this size is passed to the transport from where it is, in pieces.
 inline constexpr std::size_t min_large_payload_bytes = std::size_t{32} << 10;
+/// A smaller payload costs less to copy than a frame of its own.
+inline constexpr std::size_t min_in_place_bytes = 512;
 
 /// The messages that wait for the next frame to a peer, with the earliest of their deadlines.
 struct PendingFrame {
@@ -32,6 +36,9 @@ class Outbox {
   char* append_message(std::uint32_t peer, MessageKey key, std::size_t size, Deadline deadline) {
     return get_pending_channel(peer, deadline).append_header({key, size}, size);
   }
+  /// Sends the pending frame to `peer` now, with one more message whose payload `gather` writes straight into the
+  /// peer's shared memory. Returns false, and does nothing, unless the peer has such memory with enough space.
+  bool send_in_place(std::uint32_t peer, MessageHeader header, absl::FunctionRef<void(char*)> gather);
   void append_message(std::uint32_t peer, MessageKey key, SharedBytes payload, Deadline deadline);
   /// Sends `payload` from where it is, and then finishes `operation` through the TransferHandler.
   void append_borrowed_message(std::uint32_t peer, MessageKey key, std::string_view payload, std::uint64_t operation);
@@ -46,9 +53,9 @@ class Outbox {
   [[nodiscard]] StreamMark get_mark() const { return mark_; }
 
   [[nodiscard]] std::size_t get_pending_frame_count() const { return pending_channels_.size(); }
-  /// Sends each pending frame for which `should_send(const PendingFrame&)` returns true.
+  /// Sends each pending frame for which `should_send(const PendingFrame&)` returns true. Returns whether there was one.
   template <class Predicate>
-  void flush_if(const Predicate& should_send) {
+  bool flush_if(const Predicate& should_send) {
     std::size_t held_count = 0;
     for (Channel* channel : pending_channels_) {
       if (should_send(channel->frame)) {
@@ -58,7 +65,9 @@ class Outbox {
       }
     }
     pending_channels_.resize(held_count);
-    if (!due_channels_.empty()) send_due_frames();
+    if (due_channels_.empty()) return false;
+    send_due_frames();
+    return true;
   }
   /// Passes on as much of the flushed large payloads as the transport has room for, or all of them if `is_forced`.
   /// Returns whether any byte has left.
@@ -115,6 +124,7 @@ class Outbox {
   void send_due_frames();
   /// Moves the small frames among `due_channels_` into the frames of relays, which it adds to `due_channels_`.
   void relay_small_frames();
+  void append_mark_if_due(Channel& channel) const;
   void send_frame(Channel& channel);
   /// Empties the buffer, whose bytes have left since `start_time`.
   void finish_frame(Channel& channel, std::int64_t start_time);

@@ -83,6 +83,28 @@ TEST(LargeTransfer, EqualsSequentialOverCongestedSharedMemory) {
   }
 }
 
+TEST(MediumTransfer, IsGatheredIntoSharedMemoryInOrderWithLargeOnes) {
+  for (const bool has_large_tiles : {false, true}) {
+    std::atomic<std::size_t> committed_bytes = 0;
+    ClusterConfig config = create_config(3);
+    config.configure_node = [&](NodeContext& context) {
+      context.transport =
+          std::make_shared<CongestedTransport>(context.transport, context.options.node_index, committed_bytes);
+    };
+    check_against_sequential(config, [=](Node& node) {
+      const std::array rings{Ring(node, 3, 200), Ring(node, 3, has_large_tiles ? 20'000 : 4)};
+      for (std::size_t launch = 0; launch < 600; ++launch) {
+        const Ring& ring = rings[launch % 5 / 4];
+        const std::size_t field = launch / 3 % 2;
+        node.runtime.launch<copy_tile>(ring.fields[field][ring.tiles[(launch + 1) % 3]],
+                                       ring.fields[1 - field][ring.tiles[launch % 3]], node.create_id());
+      }
+      node.observe_checksum();
+    });
+    EXPECT_GT(committed_bytes, 0U);
+  }
+}
+
 thread_local bool is_issuing_thread = false;
 std::atomic<bool> is_issuer_blocked = false;
 std::atomic<bool> has_chain_ended = false;
