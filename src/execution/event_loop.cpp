@@ -8,14 +8,17 @@ using namespace std::chrono_literals;
 constexpr std::size_t max_batch_size = 64;
 /// The clock is read once for each batch of operations, whose size adapts to take about this long.
 constexpr Duration batch_duration = 4us;
-constexpr Duration max_spin_duration = 1ms;
+/// Outlasts a peer's preemption. The kernel tends to wake a sleeping node on the core of the node that wakes it, where
+/// the two then delay each other and make further nodes sleep.
+constexpr Duration max_spin_duration = 50ms;
 /// After this, a spinning thread lets background threads and processes use its core.
 constexpr Duration yield_delay = 50us;
 /// The clock is read once for this many polls of shared memory.
 constexpr int spin_poll_count = 32;
 /// While all peers use shared memory, the sockets are polled only this often.
 constexpr Duration idle_full_poll_interval = 250us, busy_full_poll_interval = 2ms;
-constexpr int poll_interval_per_cost = 16;
+/// A node that has ready operations polls the sockets of its peers this often: about 16 times the system call's cost.
+constexpr Duration busy_socket_poll_interval = 16us;
 /// How long an idle node waits for a peer to read a large payload, before it copies the rest.
 constexpr Duration max_borrow_duration = 4ms;
 constexpr Duration tick_interval = 1ms;
@@ -71,8 +74,6 @@ bool EventLoop::run_batch() {
   const std::uint64_t first_pending = scheduler_.get_first_pending();
   const std::size_t count = scheduler_.run_operations(batch_size_);
   const bool is_out_of_work = count < batch_size_;
-  // The bookkeeping below can overlap the flight of the frames.
-  if (count != 0) flush_complete_frames();
   const bool has_results = retire_operations();
   const Duration previous = std::exchange(now_, clock_.get_time());
   const bool has_progress = count != 0 || has_results || scheduler_.get_first_pending() != first_pending;
@@ -89,7 +90,7 @@ bool EventLoop::run_batch() {
   }
   const bool may_have_work = has_progress && (!is_out_of_work || has_results);
   if (has_progress) flush_complete_frames();
-  if (may_have_work) poll_if_due();
+  if (may_have_work) poll_between_batches();
   if (now_ < next_tick_time_) return may_have_work;
   handle_tick(now_ - last_run_time_);
   return true;  // The handler may have made an operation ready.
@@ -103,25 +104,30 @@ bool EventLoop::poll_without_blocking(Duration full_poll_interval) {
   return has_frames;
 }
 
-void EventLoop::poll_if_due() {
+void EventLoop::poll_between_batches() {
   if (options_.layout.node_count == 1 || now_ < next_poll_time_) return;
-  const bool has_frames = poll_without_blocking(busy_full_poll_interval);
-  const Duration start = std::exchange(now_, clock_.get_time());
-  // Frames cost the same whenever they are read, so only an empty poll measures the overhead.
-  // One slow measurement, such as a preemption, moves the cost by a bounded factor.
-  if (!has_frames) poll_cost_ += (std::min<Duration>(now_ - start, 4 * poll_cost_ + 1us) - poll_cost_) / 8;
-  next_poll_time_ = now_ + poll_interval_per_cost * poll_cost_;
+  if (poll_without_blocking(busy_full_poll_interval) || messenger_.needs_socket_polls()) now_ = clock_.get_time();
+  if (messenger_.needs_socket_polls()) next_poll_time_ = now_ + busy_socket_poll_interval;
 }
 
 void EventLoop::flush_complete_frames() {
-  messenger_.get_outbox().flush_if(
+  const bool has_sent = messenger_.get_outbox().flush_if(
       [this](const PendingFrame& frame) { return frame.deadline.is_immediate() || !schedule_.should_hold(frame); });
+  // As a part of the next batch, the system calls would make it shrink to one operation, and so to one frame for each.
+  if (has_sent && messenger_.needs_socket_polls()) now_ = clock_.get_time();
+}
+
+void EventLoop::count_idle_time() {
+  now_ = clock_.get_time();
+  idle_time_ += now_ - std::exchange(counted_time_, now_);
 }
 
 void EventLoop::spin_for_event() {
   const bool is_distributed = options_.layout.node_count > 1;
   for (int count = 0; count < spin_poll_count; ++count) {
-    if (is_distributed && (poll_without_blocking(idle_full_poll_interval) || messenger_.needs_socket_polls())) return;
+    const bool has_frames = is_distributed && poll_without_blocking(idle_full_poll_interval);
+    if (is_distributed && messenger_.needs_socket_polls()) return count_idle_time();
+    if (has_frames) return;
     if ((count == 0 || options_.worker_count > 1) && (scheduler_.has_event() || runner_.has_posted_results())) return;
   }
 }
@@ -150,8 +156,7 @@ void EventLoop::wait_for_event() {
   if (!scheduler_.announce_sleep()) return;
   const bool has_frames = messenger_.poll(runner_.has_posted_results() ? Duration::zero() : timeout);
   scheduler_.announce_wakeup();
-  now_ = clock_.get_time();
-  idle_time_ += now_ - std::exchange(counted_time_, now_);
+  count_idle_time();
   // The checkpoint service also ends a poll.
   if (!has_frames) handle_tick(now_ - last_run_time_);
 }
@@ -161,7 +166,7 @@ void EventLoop::service_from_issue() {
   if (options_.worker_count > 1) scheduler_.run_transfers();
   retire_operations();
   flush_complete_frames();
-  poll_if_due();
+  poll_between_batches();
   if (now_ >= next_tick_time_) handle_tick(Duration::zero());
   if (options_.worker_count == 1 && now_ - last_run_time_ > max_issue_duration) {
     const FloatEnvironmentScope scope;

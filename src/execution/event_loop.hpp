@@ -93,11 +93,13 @@ class EventLoop final : public ExecutionState {
   bool run_batch();
   void wait_for_event();
   void spin_for_event();
+  /// Reads the clock at the end of a wait.
+  void count_idle_time();
   /// On the progress thread.
   void serve_network();
   /// Polls the sockets too if `full_poll_interval` has passed since that was last done.
   bool poll_without_blocking(Duration full_poll_interval);
-  void poll_if_due();
+  void poll_between_batches();
   /// Sends the frames that no further send of their round will join.
   void flush_complete_frames();
   void service_from_issue();
@@ -125,7 +127,6 @@ class EventLoop final : public ExecutionState {
   Duration next_tick_time_{};
 
   SpinPolicy spin_policy_{options_.may_spin};
-  Duration poll_cost_{};  ///< A moving average over the polls that found nothing.
   Duration next_poll_time_{};
   Duration task_duration_{};  ///< A moving average.
 

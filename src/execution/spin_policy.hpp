@@ -16,7 +16,8 @@ class SpinPolicy {
   }
 
  private:
-  static constexpr Duration sample_interval = std::chrono::milliseconds(20);
+  /// Several times the bursts of the run's own background work, such as a checkpoint's.
+  static constexpr Duration sample_interval = std::chrono::milliseconds(100);
 
   void take_sample(Duration now);
 
