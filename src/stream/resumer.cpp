@@ -9,6 +9,7 @@
 #include <map>
 
 #include "data/bytes.hpp"
+#include "placement/resized_tile_map.hpp"
 
 namespace reprise {
 namespace {
@@ -118,7 +119,7 @@ StreamState Resumer::get_stream_state() const {
 TileMap Resumer::choose_tile_map() const {
   const std::uint32_t node_count = stream_.layout.node_count;
   if (!target_ || !target_->tile_map || stream_.context.options.is_placement_static) return TileMap(node_count);
-  return target_->tile_map->get_node_count() == node_count ? *target_->tile_map : TileMap(node_count);
+  return resize_tile_map(*target_->tile_map, node_count);
 }
 
 void Resumer::refuse_changed_program(std::string_view evidence, std::uint64_t offset) const {

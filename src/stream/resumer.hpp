@@ -34,7 +34,7 @@ class Resumer {
   }
   /// While fast-forwarding, call this after each fragment and each call. Refuses a program that misses the checkpoint.
   [[nodiscard]] bool is_target_reached() const;
-  /// The map with which the checkpoint was saved, if that fits the run's options; otherwise consecutive blocks.
+  /// The map with which the checkpoint was saved, resized to the node count. Static placement uses consecutive blocks.
   [[nodiscard]] TileMap choose_tile_map() const;
   /// Loads the fields and the futures, and ends the fast-forward.
   void restore_checkpoint();
