@@ -10,9 +10,13 @@ namespace {
 
 using namespace storage;
 
+/// A smaller file is not worth a wait for the disk.
+constexpr std::uint64_t min_evicted_bytes = std::uint64_t{64} << 10;
+
 void write_blob(File& file, const Blob& blob, const BlockReader& read_blocks) {
   std::uint64_t offset = 0;
   read_blocks(blob, [&](std::string_view bytes) {
+    if (offset != 0) file.evict_pages();
     file.write(offset, bytes);
     file.start_sync();
     offset += bytes.size();
@@ -56,7 +60,7 @@ void write_members(Disk& disk, const Path& directory, std::span<const MemberEntr
     file->write(offset, bytes);
     offset += bytes.size();
     if (offset < get_total_size(member->content)) return;
-    file->start_sync();
+    offset >= min_evicted_bytes ? file->evict_pages() : file->start_sync();
     file->close();
     offset = 0;
     ++member;

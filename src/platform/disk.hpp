@@ -30,6 +30,9 @@ class File {
   virtual void sync() = 0;
   /// Starts the write-back without waiting for it, so that several files can be synced in about the time of one.
   virtual void start_sync() {}
+  /// Waits for the write-back, and frees the cached pages for the next write. Unlike sync(), it makes nothing durable.
+  /// On a virtual machine, a page that was not used recently can cost three times as much as the write itself.
+  virtual void evict_pages() {}
   virtual std::uint64_t get_size() = 0;
   /// The last call for a file that was written. NFS and Lustre may report a failed write only here, and the destructor
   /// ignores that.

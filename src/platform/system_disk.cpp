@@ -47,6 +47,13 @@ class SystemFile final : public File {
 
   void start_sync() override { ::sync_file_range(descriptor_.get(), 0, 0, SYNC_FILE_RANGE_WRITE); }
 
+  void evict_pages() override {
+    // A failed write-back is reported only once, so a later fsync through another descriptor would miss it.
+    constexpr int flags = SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER;
+    check(TEMP_FAILURE_RETRY(::sync_file_range(descriptor_.get(), 0, 0, flags)), "cannot write");
+    ::posix_fadvise(descriptor_.get(), 0, 0, POSIX_FADV_DONTNEED);
+  }
+
   std::uint64_t get_size() override {
     struct stat status {};
     check(::fstat(descriptor_.get(), &status), "cannot stat");
