@@ -26,4 +26,20 @@ rejected, because a kernel that computes its own strides would see it and might 
 mistake is not found this way. The first version missed every tile at the domain's edge: zeros were not perturbed.
 
 A write beyond the width changes the opposite layer one row later. Sparse updates of a correct kernel can do that by chance, so
-the pattern must recur on each row as a tile of its own. A write that happens in only some rows is therefore not found.
+the pattern must recur on each row as a tile of its own.
+
+## Own strides, and writes in only some rows
+
+Both checks use only smaller tiles, which a kernel with its own strides handles.
+
+| Mistake | Criterion | Still missed |
+| --- | --- | --- |
+| A read that affects only a result | The result depends on the wrapped corner and not on the other one. It is the sum over two halves of the rows, but not over two halves of the columns, nor equal to one of those | A maximum, a mean or a plain view. A maximum rarely depends on that corner, and without this condition every kernel with a result would run on smaller tiles, where one that asserts its size aborts |
+| A write in some rows | A ghost cell changes when the previous row runs alone, not when its own does, and the change follows the side of a tile that is one cell narrower | One that only the last row makes, which equals a legal fill of a corner. One that reaches only owned cells |
+
+The first version of the second check accused 9 of 151 correct random programs of `random_chain_test.cpp`, whose kernels assign a
+random half of their margins. It now ignores a task that computes ghost rows, and accuses none of 251. The older check of reads
+accuses one of those (seed 105), whose cause was not examined.
+
+With the axis order (x, z, y), the next axis has no ghost row, so no write beyond the width was found at all. The checks now use the
+next axis that has ghost cells.

@@ -8,16 +8,6 @@
 namespace reprise {
 namespace {
 
-template <class Visitor>
-void visit_scalar(ScalarType scalar, const Visitor& visit) {
-  if (scalar == ScalarType::float32) visit(float{});
-  if (scalar == ScalarType::float64) visit(double{});
-  if (scalar == ScalarType::int32) visit(std::int32_t{});
-  if (scalar == ScalarType::int64) visit(std::int64_t{});
-  if (scalar == ScalarType::uint32) visit(std::uint32_t{});
-  if (scalar == ScalarType::uint64) visit(std::uint64_t{});
-}
-
 template <class T>
 T get_identity(Reduction reduction) {
   using Limits = std::numeric_limits<T>;

@@ -12,6 +12,17 @@ inline Reduction get_reduction(Privilege privilege) {
   return static_cast<Reduction>(static_cast<int>(privilege) - static_cast<int>(Privilege::sum));
 }
 
+/// Calls `visit(T{})` with the type of `scalar`, if that can be reduced.
+template <class Visitor>
+void visit_scalar(ScalarType scalar, const Visitor& visit) {
+  if (scalar == ScalarType::float32) visit(float{});
+  if (scalar == ScalarType::float64) visit(double{});
+  if (scalar == ScalarType::int32) visit(std::int32_t{});
+  if (scalar == ScalarType::int64) visit(std::int64_t{});
+  if (scalar == ScalarType::uint32) visit(std::uint32_t{});
+  if (scalar == ScalarType::uint64) visit(std::uint64_t{});
+}
+
 /// Fills `values` with the value that leaves every operand unchanged.
 void fill_identity(Reduction reduction, ScalarType scalar, std::span<std::byte> values);
 /// Folds each scalar of `operands` into the corresponding one of `values`. Neither needs to be aligned.

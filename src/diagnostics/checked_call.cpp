@@ -196,7 +196,7 @@ void invoke_checked(const TaskType& task, const TaskContext& context) {
   const auto invoke = [&](const TaskContext& call) {
     is_destroyed ? ViewChecker().invoke(task, call) : checker.invoke(task, call);
   };
-  check_grid_accesses(context, invoke);
+  check_grid_accesses(context, task.result_type.scalar, invoke);
   invoke_with_checked_declarations(task, context, invoke);
 }
 

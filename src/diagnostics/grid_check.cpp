@@ -4,13 +4,17 @@
 #include <fmt/ranges.h>
 
 #include <cstdio>
+#include <map>
 #include <numeric>
 #include <optional>
 #include <set>
 #include <utility>
+#include <valarray>
 
 #include "balancing/float_exception_mask.hpp"
 #include "data/names.hpp"
+#include "data/reduction.hpp"
+#include "reprise/detail/values.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise {
@@ -68,6 +72,10 @@ struct GridAccess {
   [[nodiscard]] std::int64_t get_ghost_width(std::size_t axis) const {
     return shape.begin[axis] - shape.padded_begin[axis];
   }
+  /// The next slower axis with ghost cells. An access beyond one side of `axis` can reach the adjacent row of that.
+  [[nodiscard]] std::size_t find_row_axis(std::size_t axis) const {
+    return axis + 2 < shape.axis_count && get_ghost_width(axis + 1) == 0 ? axis + 2 : axis + 1;
+  }
   [[nodiscard]] bool is_written() const { return type.privilege != Privilege::read; }
   [[nodiscard]] bool is_split(std::size_t axis) const { return (shape.split_axis_mask >> axis & 1) != 0; }
   [[nodiscard]] bool is_aligned_with(const GridAccess& other, std::size_t axis) const {
@@ -92,7 +100,7 @@ void perturb_element(ElementType type, std::span<std::byte> element) {
 }
 
 /// Perturbs the layer of a padded tile that a read beyond the given side gets: the outermost one of the opposite side.
-/// With `row`, only its cells that have this coordinate on the next axis.
+/// With `row`, only its cells that have this coordinate on the row axis.
 void perturb_wrapped_layer(const GridAccess& access, const TaskContext& context, std::size_t axis, bool is_upper_side,
                            std::optional<std::int64_t> row = std::nullopt) {
   Cell begin = access.shape.padded_begin;
@@ -100,7 +108,7 @@ void perturb_wrapped_layer(const GridAccess& access, const TaskContext& context,
   if (!is_upper_side) begin[axis] = end[axis] - 1;
   end[axis] = begin[axis] + 1;
   for_each_cell(begin, end, [&](Cell cell) {
-    if (row && cell[axis + 1] != *row) return;
+    if (row && cell[access.find_row_axis(axis)] != *row) return;
     if (is_zero(access.get_cell(context, cell))) access.copy_nearest_owned_cell(context, cell);
     perturb_element(access.type.element, access.get_cell(context, cell));
   });
@@ -161,6 +169,7 @@ struct PartContext : ReshapedContext {
 bool has_shifted_changes(const GridAccess& access, const TaskContext& before, const TaskContext& after,
                          std::size_t axis, bool is_upper_side) {
   const ViewShape& shape = *after.access_types[access.index].shape;
+  const std::size_t row_axis = access.find_row_axis(axis);
   // The rows are negated for the lower side, so that the shift is always +1.
   const auto list_changed_rows = [&](std::int64_t layer) {
     Cell begin = shape.padded_begin;
@@ -169,7 +178,7 @@ bool has_shifted_changes(const GridAccess& access, const TaskContext& before, co
     end[axis] = layer + 1;
     std::set<std::int64_t> rows;
     for_each_cell(begin, end, [&](Cell cell) {
-      if (!access.is_cell_equal(before, after, cell)) rows.insert(is_upper_side ? cell[axis + 1] : -cell[axis + 1]);
+      if (!access.is_cell_equal(before, after, cell)) rows.insert(is_upper_side ? cell[row_axis] : -cell[row_axis]);
     });
     return rows;
   };
@@ -180,14 +189,14 @@ bool has_shifted_changes(const GridAccess& access, const TaskContext& before, co
   if (wrapped_rows.empty() || outer_rows.empty()) return false;
   const std::int64_t last_row = *wrapped_rows.rbegin();
   return last_row == *outer_rows.rbegin() + 1 && *wrapped_rows.begin() >= *outer_rows.begin() &&
-         last_row >= (is_upper_side ? shape.end[axis + 1] : 1 - shape.begin[axis + 1]) &&
+         last_row >= (is_upper_side ? shape.end[row_axis] : 1 - shape.begin[row_axis]) &&
          !list_changed_rows(std::midpoint(first_layer, last_layer)).contains(last_row);
 }
 
 class GridChecker {
  public:
-  GridChecker(const TaskContext& context, std::span<const GridAccess> accesses, Invoke invoke)
-      : accesses_(accesses), invoke_(invoke), initial_(context), expected_(initial_) {
+  GridChecker(const TaskContext& context, std::span<const GridAccess> accesses, ScalarType result_scalar, Invoke invoke)
+      : accesses_(accesses), result_scalar_(result_scalar), invoke_(invoke), initial_(context), expected_(initial_) {
     invoke_(expected_);
     remove_output_file();
   }
@@ -196,6 +205,7 @@ class GridChecker {
   void check_corners() const;
   void check_ghost_width(std::size_t axis, bool is_upper_side) const;
   void check_wrapped_writes(std::size_t axis, bool is_upper_side) const;
+  void check_sparse_wrapped_writes(const GridAccess& output, std::size_t axis, bool is_upper_side) const;
   void check_ghost_writes(std::size_t axis) const;
 
  private:
@@ -216,11 +226,20 @@ class GridChecker {
   }
   /// Whether the result or a view that is no grid shows a read beyond one side of `input`.
   [[nodiscard]] bool has_wrapped_read(const GridAccess& input, std::size_t axis, bool is_upper_side) const;
+  /// Whether a scalar of the result is the sum of those of the tile's halves along `row_axis`, but not along `axis`.
+  /// `perturbed` has the result after a small change of the inputs, which gives the scale of a significant difference.
+  [[nodiscard]] bool is_sum_changed_by_split(std::size_t axis, std::size_t row_axis,
+                                             const TaskContext& perturbed) const;
+  [[nodiscard]] bool are_accesses_aligned(std::size_t axis) const {
+    return std::ranges::all_of(accesses_,
+                               [&](const GridAccess& access) { return access.is_aligned_with(accesses_[0], axis); });
+  }
   /// Runs the task on the coordinates [begin, end) of `axis` as a tile of their own, and updates `whole`.
   [[nodiscard]] bool try_invoke_part(const TaskContext& whole, std::size_t axis, std::int64_t begin, std::int64_t end,
                                      bool keeps_ghost_writes) const;
 
   std::span<const GridAccess> accesses_;
+  ScalarType result_scalar_;
   Invoke invoke_;
   CopiedContext initial_;
   CopiedContext expected_;
@@ -336,14 +355,18 @@ void GridChecker::check_ghost_width(std::size_t axis, bool is_upper_side) const 
 bool GridChecker::has_wrapped_read(const GridAccess& input, std::size_t axis, bool is_upper_side) const {
   // Kernels of the other languages often compute their own strides, and would get misplaced cells. So they run on wider
   // tiles only if they depend on the corner that such a read of the last row gets, and not on the other one of its row.
-  const auto depends_on_corner = [&](bool side) {
-    const CopiedContext context(initial_);
+  const std::size_t row_axis = input.find_row_axis(axis);
+  const auto depends_on_corner = [&](const TaskContext& context, bool side) {
     perturb_wrapped_layer(input, context, axis, side,
-                          is_upper_side ? input.shape.end[axis + 1] : input.shape.begin[axis + 1] - 1);
+                          is_upper_side ? input.shape.end[row_axis] : input.shape.begin[row_axis] - 1);
     return try_invoke(context) && !have_equal_plain_outputs(context, expected_);
   };
-  if (initial_.user_data != nullptr && (!depends_on_corner(is_upper_side) || depends_on_corner(!is_upper_side)))
+  if (const CopiedContext context(initial_);
+      depends_on_corner(context, is_upper_side) && !depends_on_corner(CopiedContext(initial_), !is_upper_side)) {
+    if (is_sum_changed_by_split(axis, row_axis, context)) return true;
+  } else if (initial_.user_data != nullptr) {
     return false;
+  }
 
   const auto follows_added_layers = [&](const TaskContext& tile_source, const TaskContext& layer_source,
                                         const TaskContext& expected) {
@@ -369,15 +392,50 @@ bool GridChecker::has_wrapped_read(const GridAccess& input, std::size_t axis, bo
          follows_added_layers(perturbed, initial_, expected_);
 }
 
+// This holds whatever strides the kernel uses. A cut between two rows changes nothing that a read beyond the side gets,
+// but a cut across `axis` moves that side.
+bool GridChecker::is_sum_changed_by_split(std::size_t axis, std::size_t row_axis, const TaskContext& perturbed) const {
+  const auto get_scalars = [&](const std::string& result) {
+    std::vector<double> scalars;
+    visit_scalar(result_scalar_, [&]<class T>(T) {
+      for (std::size_t offset = 0; offset < expected_.result->size(); offset += sizeof(T))
+        scalars.push_back(offset < result.size() ? static_cast<double>(detail::load_value<T>(&result[offset])) : NAN);
+    });
+    return std::valarray<double>(scalars.data(), scalars.size());
+  };
+  const ViewShape& shape = accesses_[0].shape;
+  const auto run_halves = [&](std::size_t split_axis) {
+    const auto run_part = [&](std::int64_t begin, std::int64_t end) {
+      const PartContext part(initial_, accesses_, split_axis, begin, end);
+      return get_scalars(begin != end && try_invoke(part) ? *part.result : "");
+    };
+    const std::int64_t middle = std::midpoint(shape.begin[split_axis], shape.end[split_axis]);
+    return std::pair(run_part(shape.begin[split_axis], middle), run_part(middle, shape.end[split_axis]));
+  };
+  if (expected_.result->empty() || !are_accesses_aligned(axis) || !are_accesses_aligned(row_axis)) return false;
+  const FloatExceptionMask mask;
+  const std::valarray<double> whole = get_scalars(*expected_.result);
+  const std::valarray<double> scale = std::abs(get_scalars(*perturbed.result) - whole);
+  const auto [lower, upper] = run_halves(row_axis);
+  const auto [left, right] = run_halves(axis);
+  for (std::size_t index = 0; index < whole.size(); ++index) {
+    const auto is_different = [&](double value) { return std::abs(value - whole[index]) > scale[index]; };
+    // A sum over one face of the tile equals that of one half.
+    if (16 * std::abs(lower[index] + upper[index] - whole[index]) < scale[index] &&
+        std::ranges::all_of(std::array{left[index], right[index], left[index] + right[index]}, is_different))
+      return true;
+  }
+  return false;
+}
+
 // A write beyond one side lands in the opposite layer of the next row. Values can give a correct task the same pattern
 // of changes, but not on each row of the tile as a tile of its own.
 void GridChecker::check_wrapped_writes(std::size_t axis, bool is_upper_side) const {
-  const std::size_t row_axis = axis + 1;
   for (const GridAccess& output : accesses_) {
-    const auto is_aligned = [&](const GridAccess& access) { return access.is_aligned_with(output, row_axis); };
-    if (!output.is_written() || row_axis >= output.shape.axis_count || !std::ranges::all_of(accesses_, is_aligned) ||
-        !has_shifted_changes(output, initial_, expected_, axis, is_upper_side))
-      continue;
+    const std::size_t row_axis = output.find_row_axis(axis);
+    if (!output.is_written() || row_axis >= output.shape.axis_count || !are_accesses_aligned(row_axis)) continue;
+    check_sparse_wrapped_writes(output, axis, is_upper_side);
+    if (!has_shifted_changes(output, initial_, expected_, axis, is_upper_side)) continue;
     const std::int64_t begin = output.shape.begin[row_axis];
     const std::int64_t end = output.shape.end[row_axis];
     bool is_confirmed = end - begin > 2;
@@ -386,6 +444,52 @@ void GridChecker::check_wrapped_writes(std::size_t axis, bool is_upper_side) con
       is_confirmed = try_invoke(part) && has_shifted_changes(output, initial_, part, axis, is_upper_side);
     }
     if (is_confirmed) throw Error("it wrote " + describe_ghost_width(output, axis));
+  }
+}
+
+// If only some rows write beyond the side, a ghost cell of the opposite side changes through the previous row, and not
+// through its own. Unlike the target of a diagonal scatter, that cell moves with its side of the tile.
+void GridChecker::check_sparse_wrapped_writes(const GridAccess& output, std::size_t axis, bool is_upper_side) const {
+  const ViewShape& shape = output.shape;
+  const std::size_t row_axis = output.find_row_axis(axis);
+  if (output.get_ghost_width(row_axis) == 0 || shape.end[axis] - shape.begin[axis] < 2 || !are_accesses_aligned(axis))
+    return;
+  Cell begin = shape.begin;
+  Cell end = shape.end;
+  begin[axis] = is_upper_side ? shape.padded_begin[axis] : shape.end[axis];
+  end[axis] = begin[axis] + output.get_ghost_width(axis);
+  std::map<std::int64_t, std::vector<Cell>> changed_cells;  // By row.
+  for_each_cell(begin, end, [&](Cell cell) {
+    if (!output.is_cell_equal(initial_, expected_, cell)) changed_cells[cell[row_axis]].push_back(cell);
+  });
+  if (std::ssize(changed_cells) == end[row_axis] - begin[row_axis]) return;
+  const std::int64_t direction = is_upper_side ? 1 : -1;
+  // Also returns false if the task has a margin of rows, since that hides which row makes a change.
+  const auto try_invoke_row = [&](const PartContext& part, std::int64_t row) {
+    bool is_usable = try_invoke(part);
+    for_each_cell(part.shapes[output.index].padded_begin, part.shapes[output.index].padded_end, [&](Cell cell) {
+      is_usable = is_usable && (cell[row_axis] != row - direction || output.is_cell_equal(initial_, part, cell));
+    });
+    return is_usable;
+  };
+  for (auto& [row, cells] : changed_cells) {
+    const std::int64_t previous_row = row - direction;
+    if (previous_row < begin[row_axis] || previous_row >= end[row_axis]) continue;
+    const PartContext own(initial_, accesses_, row_axis, row, row + 1);
+    if (!try_invoke_row(own, row)) return;
+    std::erase_if(cells, [&](Cell cell) { return !output.is_cell_equal(initial_, own, cell); });
+    if (cells.empty()) continue;
+    const PartContext previous(initial_, accesses_, row_axis, previous_row, previous_row + 1);
+    const PartContext narrower(previous, accesses_, axis, shape.begin[axis] + (is_upper_side ? 1 : 0),
+                               shape.end[axis] - (is_upper_side ? 0 : 1));
+    const auto moves_with_side = [&](Cell cell) {
+      Cell moved = cell;
+      moved[axis] += direction;
+      return output.is_cell_equal(previous, expected_, cell) && output.is_cell_equal(initial_, previous, moved) &&
+             !output.is_cell_equal(initial_, narrower, moved);
+    };
+    if (!try_invoke_row(previous, previous_row) || !try_invoke_row(narrower, previous_row)) return;
+    if (std::ranges::any_of(cells, moves_with_side)) throw Error("it wrote " + describe_ghost_width(output, axis));
   }
 }
 
@@ -416,10 +520,9 @@ void GridChecker::check_ghost_writes(std::size_t axis) const {
     });
     if (is_assigned) outputs.push_back(&access);
   }
-  const auto is_aligned = [&](const GridAccess& access) { return access.is_aligned_with(accesses_[0], axis); };
   const std::int64_t begin = accesses_[0].shape.begin[axis];
   const std::int64_t end = accesses_[0].shape.end[axis];
-  if (outputs.empty() || end - begin < 2 || !std::ranges::all_of(accesses_, is_aligned)) return;
+  if (outputs.empty() || end - begin < 2 || !are_accesses_aligned(axis)) return;
 
   const std::int64_t middle = (begin + end) / 2;
   const auto try_invoke_halves = [&](const TaskContext& whole, bool keeps_ghost_writes) {
@@ -449,14 +552,14 @@ void GridChecker::check_ghost_writes(std::size_t axis) const {
 
 }  // namespace
 
-void check_grid_accesses(const TaskContext& context, Invoke invoke) {
+void check_grid_accesses(const TaskContext& context, ScalarType result_scalar, Invoke invoke) {
   std::vector<GridAccess> accesses;
   for (std::size_t index = 0; index < context.views.size(); ++index) {
     const AccessType& type = context.access_types[index];
     if (type.shape != nullptr) accesses.push_back({index, type, *type.shape});
   }
   if (accesses.empty()) return;
-  const GridChecker checker(context, accesses, invoke);
+  const GridChecker checker(context, accesses, result_scalar, invoke);
   checker.check_interiors();
   for (std::size_t axis = 0; axis + 1 < max_axis_count; ++axis) {
     for (const bool is_upper_side : {false, true}) {

@@ -8,6 +8,6 @@ namespace reprise {
 /// ghost cell. Such cells lie inside a view's memory, where no guard page finds them.
 ///
 /// Calls `invoke` on copies of the views in which those cells differ, and compares the results. `context` is unchanged.
-void check_grid_accesses(const TaskContext& context, Invoke invoke);
+void check_grid_accesses(const TaskContext& context, ScalarType result_scalar, Invoke invoke);
 
 }  // namespace reprise

@@ -86,12 +86,49 @@ double find_maximum_difference(WriteGrid<double> /*output*/, ReadGrid<double> in
   return maximum;
 }
 
+/// Writes the shifted cell only in every third row or plane.
+void fill_some_cells(WriteGrid<double> output, ReadGrid<double> /*input*/, Cell shift) {
+  for_each_cell(output, 0, [&](auto x, auto y, auto z) {
+    if ((shift[0] != 0 ? y : z) % 3 == 1) output(x + shift[0], y + shift[1], z + shift[2]) = 1;
+  });
+  for_each_cell(output, 0, [&](auto... cell) { output(cell...) = 2; });
+}
+void mark_random_cells(WriteGrid<double> output, ReadGrid<double> input, Cell shift) {
+  for_each_cell(output, 0, [&](auto x, auto y, auto z) {
+    if (input(x, y, z) < 10'000) output(x + shift[0], y + shift[1], z + shift[2]) += input(x, y, z);
+  });
+  for_each_cell(output, 0, [&](auto... cell) { output(cell...) = 2; });
+}
+/// A boundary condition for the first ghost layer of every tile, which changes only a few of its cells.
+void extend_random_cells(WriteGrid<double> output, ReadGrid<double> input, Cell /*shift*/) {
+  for_each_cell(output, 1, [&](auto x, auto y, auto z) {
+    if (x < output.get_begin(0) && input(x + 1, y, z) < 10'000) output(x, y, z) = input(x + 1, y, z);
+  });
+}
+
+/// Computes its strides for a ghost width of 1, as for an explicit-shape array. `IsFace` limits it to the first layer.
+template <bool IsFace = false>
+double sum_with_own_strides(WriteGrid<double> /*output*/, ReadGrid<double> input, Cell shift) {
+  const double* cells = &input(input.get_begin(0), input.get_begin(1), input.get_begin(2));
+  const std::int64_t row_stride = input.get_end(0) - input.get_begin(0) + 2;
+  const std::int64_t plane_stride = row_stride * (input.get_end(1) - input.get_begin(1) + 2);
+  double sum = 0;
+  for_each_cell(input, 0, [&](auto x, auto y, auto z) {
+    if (IsFace && x != input.get_begin(0)) return;
+    const double* cell = cells + (x - input.get_begin(0)) + (y - input.get_begin(1)) * row_stride +
+                         (z - input.get_begin(2)) * plane_stride;
+    sum += std::abs(cell[shift[0] + shift[1] * row_stride + shift[2] * plane_stride] - *cell);
+  });
+  return sum;
+}
+
 struct GridOptions {
   Cell shift{};
   std::size_t ghost_width = 1;
   Stencil stencil = Stencil::box;
   bool is_input_padded = true;
   bool is_output_padded = true;
+  bool has_level_axis = false;  ///< The second axis has one tile and no ghost cells.
 };
 
 template <auto Kernel, class T = double>
@@ -99,7 +136,8 @@ void expect_error(const GridOptions& options, const ::testing::Matcher<std::stri
   const Program program = [&](Node& node) {
     Runtime& runtime = node.runtime;
     const GridAxis axis{cell_count, 2, options.ghost_width};
-    const Partition grid = runtime.create_grid({axis, axis, axis}, options.stencil);
+    const Partition grid =
+        runtime.create_grid({axis, options.has_level_axis ? GridAxis{4} : axis, axis}, options.stencil);
     const auto input = runtime.create_field<T>("input", grid);
     const auto output = runtime.create_field<T>("output", grid);
     std::vector<T> values(grid.get_element_count());
@@ -147,6 +185,16 @@ TEST(CheckedGrid, FindsAReadBeyondTheGhostWidthThatAffectsOnlyAResult) {
   for (const Cell shift : {Cell{1, 0, 0}, Cell{-1, 1, 0}, Cell{1, -1, 0}, Cell{0, -1, 1}}) {
     expect_error<sum_differences>({shift}, "");
     expect_error<find_maximum_difference>({shift}, "");
+  }
+}
+
+TEST(CheckedGrid, FindsAReadBeyondTheGhostWidthInASumThatComputesItsStrides) {
+  const auto message = HasSubstr("read beyond the ghost width of 1 in its 2nd access");
+  for (const Cell shift : {Cell{2, 0, 0}, Cell{-3, 0, 0}, Cell{0, 2, 0}, Cell{0, -2, 0}})
+    expect_error<sum_with_own_strides<>>({shift}, message);
+  for (const Cell shift : {Cell{1, 0, 0}, Cell{-1, 1, 0}, Cell{1, -1, 0}, Cell{0, -1, 1}}) {
+    expect_error<sum_with_own_strides<>>({shift}, "");
+    expect_error<sum_with_own_strides<true>>({shift}, "");
   }
 }
 
@@ -215,6 +263,28 @@ TEST(CheckedGrid, FindsAWriteBeyondTheGhostWidth) {
   }
   for (const Cell shift : {Cell{1, 0, 0}, Cell{-1, 1, 0}, Cell{0, 1, -1}}) expect_error<fill_cells>({shift}, "");
   expect_error<fill_sheared_box>({}, "");
+}
+
+TEST(CheckedGrid, FindsAWriteBeyondTheGhostWidthInOnlySomeRows) {
+  for (const std::int64_t width : {1, 2}) {
+    const auto ghost_width = static_cast<std::size_t>(width);
+    for (const Cell shift :
+         {Cell{width + 1, 0, 0}, Cell{-2 * width, 0, 0}, Cell{0, 2 * width, 0}, Cell{0, -width - 1, 0}}) {
+      expect_error<fill_some_cells>({shift, ghost_width}, HasSubstr("wrote beyond the ghost width"));
+      expect_error<mark_random_cells>({shift, ghost_width}, HasSubstr("wrote beyond the ghost width"));
+    }
+    for (const Cell shift : {Cell{width, 0, 0}, Cell{-width, 1, 0}, Cell{width, -1, 0}, Cell{0, -width, 1}}) {
+      expect_error<fill_some_cells>({shift, ghost_width}, "");
+      expect_error<mark_random_cells>({shift, ghost_width}, "");
+    }
+  }
+  expect_error<extend_random_cells>({}, "");
+}
+
+TEST(CheckedGrid, FindsAWriteBeyondTheGhostWidthBeforeAnAxisOfLevels) {
+  for (const Cell shift : {Cell{2, 0, 0}, Cell{-2, 0, 0}})
+    expect_error<fill_cells>({.shift = shift, .has_level_axis = true}, HasSubstr("wrote beyond the ghost width"));
+  expect_error<fill_cells>({.shift = {-1, 0, 1}, .has_level_axis = true}, "");
 }
 
 TEST(CheckedGrid, FindsADiagonalReadWithTheStarStencil) {
