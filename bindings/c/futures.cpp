@@ -1,4 +1,5 @@
 // Futures, checkpoints and measurement in the C API.
+#include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -15,7 +16,7 @@ void combine_futures(BindingState& state, std::optional<Reduction> reduction, st
                      reprise_future& result, CallSite site) {
   if (futures.empty()) throw UsageError("the list of futures is empty");
   ElementType type = state.futures.get_future(futures[0]).type;
-  std::vector<detail::FutureHeader*> headers;
+  absl::InlinedVector<detail::FutureHeader*, 8> headers;
   for (const reprise_future& handle : futures) {
     const TypedFuture& member = state.futures.get_future(handle);
     if (member.type.scalar != type.scalar)

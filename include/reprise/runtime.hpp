@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -193,7 +194,7 @@ class Runtime {
   }
   template <class T>
   Future<T> reduce(Reduction reduction, const FutureList<T>& futures, CallSite site = CallSite::get_current()) {
-    return Future<T>(combine_futures(reduction, {futures.get_header()}, site));
+    return Future<T>(combine_futures(reduction, std::array{futures.get_header()}, site));
   }
   /// Concatenates the values in list order, without waiting for them.
   template <class T>
@@ -202,7 +203,7 @@ class Runtime {
   }
   template <class T>
   auto gather(const FutureList<T>& futures, CallSite site = CallSite::get_current()) {
-    return Future<detail::Gathered<T>>(combine_futures(std::nullopt, {futures.get_header()}, site));
+    return Future<detail::Gathered<T>>(combine_futures(std::nullopt, std::array{futures.get_header()}, site));
   }
 
   // Checkpoints
@@ -281,7 +282,7 @@ class Runtime {
   /// The bytes stay valid as long as `future`.
   std::string_view wait_dynamic(const DynamicFuture& future, CallSite site);
   /// Reduces `futures`, or concatenates them if `reduction` is empty.
-  DynamicFuture combine_futures(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures,
+  DynamicFuture combine_futures(std::optional<Reduction> reduction, std::span<detail::FutureHeader* const> futures,
                                 CallSite site);
   /// Saves `state`; or, at the first call of a resume, replaces it with the checkpoint's and returns true.
   bool exchange_loop_state(detail::LoopState& state);

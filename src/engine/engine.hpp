@@ -24,6 +24,9 @@ class Engine {
   void publish_mark();
   /// Starts a collective at the latest boundary.
   void start_collective(Collectives::Request&& request) { collectives_.start(mark_, std::move(request)); }
+  bool start_if_critical(Reduction reduction, std::span<detail::FutureHeader* const> futures, FutureState& result) {
+    return collectives_.start_if_critical(mark_, reduction, futures, result);
+  }
   /// Call it after a wait of the program. It may block until all nodes are there.
   void tune_collectives() { collective_tuner_.tune_if_due(mark_); }
   void on_tick(Duration now, Duration idle_duration) { divergence_detector_.on_tick(now, idle_duration); }
@@ -66,7 +69,8 @@ class Engine {
   Messenger messenger_;
   Executor executor_;
   Collectives collectives_;
-  CollectiveTuner collective_tuner_{stream_.layout, *stream_.context.clock, messenger_, executor_, collectives_};
+  CollectiveTuner collective_tuner_{stream_.layout, stream_.context.options.may_spin, messenger_, executor_,
+                                    collectives_};
   DivergenceDetector divergence_detector_;
   std::uint64_t open_confirmation_count_ = 0;
   std::uint64_t output_task_count_ = 0;  ///< On all nodes. A predicate may skip a task, so the stream does not tell.

@@ -7,18 +7,6 @@
 namespace reprise {
 namespace {
 
-/// Sets the members of `request` from which Collectives chooses a pattern.
-void describe_reduction(Collectives::Request& request, Reduction reduction, ElementType type,
-                        const std::vector<detail::FutureHeader*>& futures) {
-  if (reduction == Reduction::sum) {
-    for (detail::FutureHeader* future : futures) request.reduction_bytes += get_state(future).point_count * type.size;
-  } else if (type.size != 0) {
-    request.reduction_bytes = type.size;
-    request.is_finished_locally = true;
-    request.merge = create_fold(reduction, type.scalar);
-  }
-}
-
 /// A value may arrive twice, as a task's argument and by replication, and a task may already be reading it.
 std::function<void(std::string)> create_setter(FutureState& state) {
   return [future = FutureReference(state)](std::string value) {
@@ -55,14 +43,14 @@ void FutureRouter::start_replication(FutureState& future) {
   engine_.start_collective(std::move(request));
 }
 
-void FutureRouter::start_combination(std::optional<Reduction> reduction,
-                                     const std::vector<detail::FutureHeader*>& futures, FutureState& result) {
+void FutureRouter::start_combination(std::optional<Reduction> reduction, std::span<detail::FutureHeader* const> futures,
+                                     FutureState& result) {
+  for (detail::FutureHeader* future : futures) get_state(future).record_use(result.position);
+  if (reduction && engine_.start_if_critical(*reduction, futures, result)) return;
   Collectives::Request request;
   for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal) {
     FutureState& future = get_state(futures[ordinal]);
-    future.record_use(result.position);
-    if (!future.is_list && future.owner != stream_.layout.node_index) continue;
-    request.futures.emplace_back(ordinal, future);
+    if (future.is_contributed_by(stream_.layout.node_index)) request.futures.emplace_back(ordinal, future);
   }
   request.result = &result;
   request.finish = [reduction, type = result.type, environment = get_float_environment()](std::string entries) {
@@ -70,10 +58,11 @@ void FutureRouter::start_combination(std::optional<Reduction> reduction,
     return combine_entries(reduction, type, std::move(entries));
   };
   request.on_result = create_setter(result);
-  if (reduction) {
-    describe_reduction(request, *reduction, result.type, futures);
-  } else {
+  if (!reduction) {
     limit_open_gathers(request);
+  } else if (reduction != Reduction::sum && result.type.size != 0) {
+    request.is_finished_locally = true;
+    request.merge = create_fold(*reduction, result.type.scalar);
   }
   engine_.start_collective(std::move(request));
 }

@@ -19,7 +19,7 @@ class FutureRouter {
   /// Starts to send the value of `future` to all nodes.
   void start_replication(FutureState& future);
   /// Starts to reduce `futures` into `result` on all nodes, or to gather them if there is no `reduction`.
-  void start_combination(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures,
+  void start_combination(std::optional<Reduction> reduction, std::span<detail::FutureHeader* const> futures,
                          FutureState& result);
   /// An owner has its value early, but the program may see it only after the nodes have compared their digests.
   [[nodiscard]] bool has_open_replications() const { return open_replication_count_ != 0; }

@@ -1,21 +1,18 @@
 #pragma once
 
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
 #include <string>
 
-#include "messaging/execution_state.hpp"
-#include "messaging/messenger.hpp"
+#include "messaging/all_reducer.hpp"
 #include "messaging/node_tree.hpp"
-#include "stream/future_state.hpp"
 
 namespace reprise {
 
 /// Non-blocking operations over all nodes: values travel up the tree, the root turns them into a result, and that
-/// travels down. A reduction on the critical path may instead be an all-gather, after which every node computes the
-/// result. Each one also verifies that all nodes have issued the same stream so far.
+/// travels down. Each one also verifies that all nodes have issued the same stream so far. Reductions on the critical
+/// path go to the AllReducer instead.
 class Collectives {
  public:
   /// Tells apart collectives that start at one stream position.
@@ -32,39 +29,33 @@ class Collectives {
     std::function<void(std::string result)> on_result{};
     FutureState* result = nullptr;  ///< The future that `on_result` sets and keeps alive, if any.
     std::uint32_t ordinal = 0;      ///< Tells apart collectives of one position and purpose.
-    /// Set for a reduction of futures of known size, whose `finish` may run on any node: the bytes of all its values.
-    std::size_t reduction_bytes = 0;
     /// The order of the values is irrelevant: each node applies `finish` to its own entries, and `merge` does the rest.
     bool is_finished_locally = false;
   };
-  /// Equal on all nodes.
-  struct Usage {
-    std::uint64_t call_count = 0;
-    std::uint64_t critical_count = 0;  ///< Reductions that may be all-gathers.
-    std::size_t critical_bytes = 0;    ///< The `reduction_bytes` of the last one.
-  };
-
-  /// Selects the tree where the radix of an all-gather is expected.
-  static constexpr std::uint32_t tree_radix = 0;
 
   Collectives(NodeLayout layout, Messenger& messenger, ExecutionState& execution);
 
   /// `mark` is the latest boundary. Blocks if too many collectives are open.
   void start(StreamMark mark, Request&& request);
-  /// `radix` is tree_radix or a power of two.
-  void start_with_radix(StreamMark mark, Request&& request, std::uint32_t radix);
+  /// Starts the reduction in the AllReducer if it suits that, and if the previous ones predict that the next launch or
+  /// call needs `result`. Otherwise it returns false, and the reduction needs start().
+  bool start_if_critical(StreamMark mark, Reduction reduction, std::span<detail::FutureHeader* const> futures,
+                         FutureState& result);
   // All nodes must call these two at the same position.
   void set_tree(std::span<const std::uint32_t> parents) {
     tree_ = std::make_shared<NodeTree>(layout_.node_index, parents);
   }
-  void set_critical_radix(std::uint32_t radix) { critical_radix_ = radix; }
+  void set_all_nodes_spinning(bool are_spinning) { are_all_nodes_spinning_ = are_spinning; }
 
-  [[nodiscard]] const Usage& get_usage() const { return usage_; }
-  [[nodiscard]] bool is_idle() const { return open_.empty(); }
-  /// The position of the oldest open collective, or the largest value.
+  /// The collectives that the program has started. Equal on all nodes.
+  [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
+  [[nodiscard]] bool is_idle() const { return open_.empty() && all_reducer_.is_idle(); }
+  /// The position of the oldest open collective, or no_position.
   [[nodiscard]] std::uint64_t get_oldest_position() const {
-    return open_.empty() ? ~std::uint64_t{0} : open_.begin()->first.first;
+    return std::min(open_.empty() ? no_position : open_.begin()->first.first, all_reducer_.get_oldest_position());
   }
+  /// For each source, the position of the oldest message of any kind that is expected from it.
+  [[nodiscard]] std::map<std::uint32_t, std::uint64_t> list_expectations() const;
   /// The tree for messages that have no stream position. It never changes.
   [[nodiscard]] const NodeTree& get_control_tree() const { return *control_tree_; }
 
@@ -73,9 +64,7 @@ class Collectives {
     explicit Collective(Request&& request) : request(std::move(request)) {}
 
     Request request;
-    std::shared_ptr<const NodeTree> tree{};  ///< Null for an all-gather.
-    std::uint32_t radix = tree_radix;
-    std::uint32_t covered_count = 0;  ///< Of an all-gather: the nodes in `total` once the current stage is complete.
+    std::shared_ptr<const NodeTree> tree{};
     std::uint64_t digest = 0;
     std::size_t pending_count = 0;
     std::string total{};
@@ -88,24 +77,23 @@ class Collectives {
   }
   /// `is_last_hop`: the message takes the result to a leaf.
   [[nodiscard]] Deadline get_deadline(const Request& request, bool is_last_hop) const;
-  /// Predicts from the previous reductions whether the next launch or call will need the result of `request`.
-  bool predict_criticality(const Request& request);
   void expect_part(Table::iterator collective, std::uint32_t source);
   static void merge_part(Collective& collective, std::string_view part);
   void complete_input(Table::iterator collective);
-  void start_all_gather_stage(Table::iterator collective);
   void broadcast_result(Table::iterator collective, std::string result);
   void deliver_result(Table::iterator collective, std::string result);
 
   NodeLayout layout_;
   std::shared_ptr<const NodeTree> control_tree_;
   std::shared_ptr<const NodeTree> tree_ = control_tree_;
-  Usage usage_;
-  std::uint32_t critical_radix_ = tree_radix;
-  std::deque<FutureReference> recent_results_;
+  std::uint64_t call_count_ = 0;
+  bool are_all_nodes_spinning_ = false;
+  std::array<std::optional<FutureReference>, 4> recent_results_;  ///< A ring, of reductions that suit the AllReducer.
+  std::uint64_t recent_result_count_ = 0;
   Messenger& messenger_;
   ExecutionState& execution_;
   Table open_;
+  AllReducer all_reducer_{layout_, messenger_, execution_};
 };
 
 }  // namespace reprise

@@ -33,7 +33,7 @@ DivergenceDetector::DivergenceDetector(NodeLayout layout, Duration stall_interva
     const auto reply = parse_payload<Probe>(payload);
     compare_mark(source, reply.mark);
     if (messenger_.get_relay_counts(source).received < reply.relayed_frame_count) return;
-    const auto expectations = messenger_.list_expectations();
+    const auto expectations = collectives_.list_expectations();
     const auto oldest = expectations.find(source);
     if (reply.has_passed != 0 && oldest != expectations.end() && oldest->second <= reply.position) {
       throw_divergence(layout_.node_index, source, reply.position);
@@ -86,7 +86,7 @@ bool DivergenceDetector::has_passed(std::uint64_t position) const {
 void DivergenceDetector::on_tick(Duration now, Duration idle_duration) {
   if (idle_duration < stall_interval_ || now < next_probe_time_) return;
   next_probe_time_ = now + stall_interval_;
-  for (const auto& [source, position] : messenger_.list_expectations()) {
+  for (const auto& [source, position] : collectives_.list_expectations()) {
     if (source != layout_.node_index)
       messenger_.send_control(source, Control::probe, view_bytes(create_probe(position)));
   }

@@ -52,7 +52,7 @@ struct StreamMark {
   std::uint64_t digest = 0;
 };
 
-/// Messages that do not belong to a stream position. They are small, and take no credit.
+/// Messages that go to a handler without being matched. They are small, and take no credit.
 enum class Control : std::uint8_t {
   mark,
   credit_request,
@@ -69,6 +69,7 @@ enum class Control : std::uint8_t {
   identity,
   load_request,
   load_report,
+  reduction,
   count
 };
 

@@ -63,6 +63,10 @@ class Messenger {
   void set_control_handler(Control type, ControlHandler handler) {
     control_handlers_[static_cast<int>(type)] = std::move(handler);
   }
+  /// Adds an event to the profile, which has none for control messages otherwise.
+  void record_message(EventKind kind, std::uint32_t peer, MessageKey key, std::size_t size) {
+    if (profiler_ != nullptr) profiler_->record_message(kind, peer, key.position, key.tag, size);
+  }
 
   /// Everything before `mark` is released. Frames carry the latest mark, which also returns credit.
   void set_mark(StreamMark mark) {
@@ -126,9 +130,6 @@ class Messenger {
 
   Peer& get_peer(std::uint32_t node) { return peers_.at(node) ? *peers_[node] : create_peer(node); }
   Peer& create_peer(std::uint32_t node);
-  void record_message(EventKind kind, std::uint32_t peer, MessageKey key, std::size_t size) {
-    if (profiler_ != nullptr) profiler_->record_message(kind, peer, key.position, key.tag, size);
-  }
   /// For a payload that is large or has no credit, and so cannot be gathered into the frame.
   bool send_separate_transfer(const Transfer& transfer, absl::FunctionRef<void(char*)> gather);
   void request_credit(std::uint32_t node);

@@ -48,7 +48,8 @@ std::vector<std::uint32_t> choose_parents(const std::vector<std::vector<std::uin
   for (std::ptrdiff_t min_count = max_fan_out + 1; min_count != 0; --min_count) {
     for (std::uint32_t node = 1; node < peers.size(); ++node) add_head(node, min_count);
   }
-  std::ranges::stable_sort(heads.begin() + 1, heads.end(), {}, [&](std::uint32_t node) { return peers[node].size(); });
+  std::ranges::stable_sort(heads.begin() + 1, heads.end(), {},
+                           [&](std::uint32_t node) { return std::pair(peers[node].empty(), peers[node].size()); });
   const std::size_t fan_out = choose_fan_out(heads.size());
   for (std::size_t index = 1; index < heads.size(); ++index) parents[heads[index]] = heads[(index - 1) / fan_out];
   return parents;

@@ -26,7 +26,8 @@ inline constexpr std::uint32_t max_fan_out = 16;
 ///
 /// Two nodes that list each other are neighbours, and a message between them can share a frame with their data. So as
 /// many nodes as possible become leaves of a neighbour. The others form a tree of the fewest levels, with those that
-/// have the fewest peers at the top.
+/// have the fewest peers at the top. Those without peers are at the bottom: the balancer takes all tiles from a slow
+/// machine.
 std::vector<std::uint32_t> choose_parents(const std::vector<std::vector<std::uint32_t>>& peers);
 
 }  // namespace reprise

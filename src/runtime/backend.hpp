@@ -34,7 +34,7 @@ class Backend {
   virtual void wait_for_local_tasks() {}
   /// `futures` is one list, or any number of plain futures.
   virtual DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
-                                        const std::vector<detail::FutureHeader*>& futures) = 0;
+                                        std::span<detail::FutureHeader* const> futures) = 0;
   virtual DynamicFuture request_checkpoint(std::string_view name) = 0;
   /// Blocks until the checkpoint in progress is acknowledged. Is not part of the stream.
   virtual void wait_for_checkpoint() {}

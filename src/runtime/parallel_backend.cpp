@@ -119,7 +119,7 @@ class ParallelBackend final : public Backend {
   }
 
   DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
-                                const std::vector<detail::FutureHeader*>& futures) override {
+                                std::span<detail::FutureHeader* const> futures) override {
     begin_call(Call::combine, hash_combination(reduction, futures));
     DynamicFuture result = stream_.create_call_result(result_type);
     if (!is_fast_forwarding())

@@ -146,7 +146,7 @@ std::string_view Runtime::wait_dynamic(const DynamicFuture& future, CallSite sit
 }
 
 DynamicFuture Runtime::combine_futures(std::optional<Reduction> reduction,
-                                       const std::vector<detail::FutureHeader*>& futures, CallSite site) {
+                                       std::span<detail::FutureHeader* const> futures, CallSite site) {
   const std::string_view call = reduction ? "reduce" : "gather";
   const auto refuse = [&](std::string_view cause) { refuse_call(call, site, cause); };
   ElementType type;

@@ -276,7 +276,7 @@ std::uint64_t Runtime::compute_checksum(CallSite site) {
     const DynamicAccess access{field, tiles.get_tiles().handle, Privilege::read};
     const DynamicFuture tile_hashes =
         launch_dynamic(hash_task, {.accesses = {&access, 1}, .point_count = tiles.get_tile_count()}, site);
-    field_hashes.push_back(combine_futures(Reduction::sum, {tile_hashes.get_header()}, site));
+    field_hashes.push_back(combine_futures(Reduction::sum, std::array{tile_hashes.get_header()}, site));
     destroy(tiles, site);
   }
   std::uint64_t checksum = 0;

@@ -99,7 +99,7 @@ class SequentialBackend final : public Backend {
   }
 
   DynamicFuture combine_futures(std::optional<Reduction> reduction, ElementType result_type,
-                                const std::vector<detail::FutureHeader*>& futures) override {
+                                std::span<detail::FutureHeader* const> futures) override {
     std::string entries;
     for (std::size_t ordinal = 0; ordinal < futures.size(); ++ordinal)
       get_state(futures[ordinal]).append_entries(entries, ordinal);

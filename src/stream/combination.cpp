@@ -37,29 +37,32 @@ std::string concatenate_entries(std::string entries) {
 
 }  // namespace
 
-std::uint64_t hash_combination(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures) {
+std::uint64_t hash_combination(std::optional<Reduction> reduction, std::span<detail::FutureHeader* const> futures) {
   std::uint64_t hash = reduction ? static_cast<std::uint64_t>(*reduction) + 1 : 0;
   for (const detail::FutureHeader* future : futures) hash = detail::mix_hash(hash, future->position);
   return hash;
 }
 
+std::string fold_sequence(Reduction reduction, ScalarType scalar, std::size_t size,
+                          std::span<const char* const> values) {
+  std::string result(values.front(), size);
+  // A minimum or maximum folds the first value into itself, so that a single NaN becomes the canonical one too.
+  for (const char* operand : values.subspan(reduction == Reduction::sum ? 1 : 0))
+    fold_values(reduction, scalar, std::as_writable_bytes(std::span(result)), operand);
+  return result;
+}
+
 std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string entries) {
   if (!reduction) return concatenate_entries(std::move(entries));
-  std::string result;
+  std::vector<const char*> values;
+  std::size_t size = 0;
   for (const ValueEntry& entry : parse_entries(entries)) {
-    if (result.empty()) {
-      result += entry.value;
-    } else if (entry.value.size() == result.size()) {
-      fold_values(*reduction, type.scalar, std::as_writable_bytes(std::span(result)), entry.value.data());
-    } else {
-      throw Error(fmt::format("a reduction received values of {} and {} bytes", result.size(), entry.value.size()));
-    }
+    if (size != 0 && entry.value.size() != size)
+      throw Error(fmt::format("a reduction received values of {} and {} bytes", size, entry.value.size()));
+    size = entry.value.size();
+    if (size != 0) values.push_back(entry.value.data());
   }
-  // A single NaN becomes the canonical one too.
-  if (reduction != Reduction::sum) {
-    fold_values(*reduction, type.scalar, std::as_writable_bytes(std::span(result)), result.data());
-  }
-  return result;
+  return values.empty() ? std::string() : fold_sequence(*reduction, type.scalar, size, values);
 }
 
 }  // namespace reprise

@@ -10,7 +10,10 @@
 namespace reprise {
 
 /// The argument of Call::combine.
-std::uint64_t hash_combination(std::optional<Reduction> reduction, const std::vector<detail::FutureHeader*>& futures);
+std::uint64_t hash_combination(std::optional<Reduction> reduction, std::span<detail::FutureHeader* const> futures);
+/// Folds `values`, which have `size` bytes each, from the first to the last. There must be at least one.
+std::string fold_sequence(Reduction reduction, ScalarType scalar, std::size_t size,
+                          std::span<const char* const> values);
 /// Folds or concatenates `entries` in key order.
 std::string combine_entries(std::optional<Reduction> reduction, ElementType type, std::string entries);
 

@@ -8,6 +8,12 @@
 #include "reprise/detail/values.hpp"
 
 namespace reprise {
+namespace {
+
+/// The key and the size of the value.
+using EntryHeader = std::array<std::uint64_t, 2>;
+
+}  // namespace
 
 void FutureState::throw_missing() const {
   throw Error(
@@ -60,22 +66,22 @@ FutureReference::~FutureReference() {
 }
 
 void append_entry(std::string& entries, std::uint64_t key, std::string_view value) {
-  const std::array<std::uint64_t, 2> header{key, value.size()};
+  const EntryHeader header{key, value.size()};
   entries.append(view_bytes(header)).append(value);
 }
 
+ValueEntry take_entry(std::string_view& entries) {
+  if (entries.size() < sizeof(EntryHeader)) throw Error("a list of future values is truncated");
+  const auto [key, size] = detail::load_value<EntryHeader>(entries.data());
+  entries.remove_prefix(sizeof(EntryHeader));
+  if (entries.size() < size) throw Error("a list of future values is truncated");
+  return {key, std::exchange(entries, entries.substr(size)).substr(0, size)};
+}
+
 std::vector<ValueEntry> parse_entries(std::string_view entries) {
-  using Header = std::array<std::uint64_t, 2>;
   std::vector<ValueEntry> parsed;
-  parsed.reserve(std::min<std::size_t>(entries.size() / sizeof(Header), 32));
-  while (!entries.empty()) {
-    if (entries.size() < sizeof(Header)) throw Error("a list of future values is truncated");
-    const auto [key, size] = detail::load_value<Header>(entries.data());
-    entries.remove_prefix(sizeof(Header));
-    if (entries.size() < size) throw Error("a list of future values is truncated");
-    parsed.push_back({key, entries.substr(0, size)});
-    entries.remove_prefix(size);
-  }
+  parsed.reserve(std::min<std::size_t>(entries.size() / sizeof(EntryHeader), 32));
+  while (!entries.empty()) parsed.push_back(take_entry(entries));
   std::sort(parsed.begin(), parsed.end(), [](const auto& left, const auto& right) { return left.key < right.key; });
   return parsed;
 }

@@ -46,6 +46,8 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
     if (is_missing) throw_missing();
   }
   [[noreturn]] void throw_missing() const;
+  /// Whether a reduction, a gather or a checkpoint takes `value` from the node `node_index`.
+  [[nodiscard]] bool is_contributed_by(std::uint32_t node_index) const { return is_list || owner == node_index; }
   void record_use(std::uint64_t consumer_position) {
     if (!std::exchange(is_used, true)) first_use_position = consumer_position;
   }
@@ -85,6 +87,8 @@ struct ValueEntry {
   std::string_view value;
 };
 void append_entry(std::string& entries, std::uint64_t key, std::string_view value);
+/// Removes the first entry of `entries`, and returns it.
+ValueEntry take_entry(std::string_view& entries);
 /// Returns the entries in ascending key order.
 std::vector<ValueEntry> parse_entries(std::string_view entries);
 

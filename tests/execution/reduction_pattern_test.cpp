@@ -2,9 +2,11 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <numeric>
+#include <random>
 #include <thread>
 
-#include "messaging/collectives.hpp"
+#include "messaging/all_reducer.hpp"
 #include "runtime/ring.hpp"
 #include "support/memory_transport.hpp"
 
@@ -14,7 +16,7 @@ namespace {
 /// The messaging of a node that has no operations.
 struct MessagingNode final : ExecutionState {
   MessagingNode(Transport& transport, NodeLayout layout)
-      : messenger(transport, layout, 1 << 20), collectives(layout, messenger, *this) {}
+      : messenger(transport, layout, 1 << 20), reducer(layout, messenger, *this) {}
 
   void block_until(absl::FunctionRef<bool()> is_done) override {
     for (messenger.flush(); !is_done(); messenger.flush()) messenger.poll(std::chrono::seconds(1));
@@ -24,41 +26,104 @@ struct MessagingNode final : ExecutionState {
   std::optional<Round> find_current_round() override { return std::nullopt; }
 
   Messenger messenger;
-  Collectives collectives;
+  AllReducer reducer;
 };
 
-void check_every_radix(Transport& transport, NodeLayout layout) {
+DynamicFuture create_future(std::uint32_t owner) {
+  auto* future = new FutureState;
+  future->type = element_type_of<double>;
+  future->owner = owner;
+  return DynamicFuture(future);
+}
+
+/// A reduction of futures with random owners, whose sum depends on the order. Every node must use the same seed.
+struct RandomReduction {
+  RandomReduction(std::mt19937& generator, std::uint32_t node_count) : values(1 + generator() % (2 * node_count)) {
+    for (double& value : values) {
+      value = std::lognormal_distribution(0.0, 5.0)(generator);
+      inputs.push_back(create_future(generator() % node_count));
+    }
+  }
+  void set_inputs(std::uint32_t node_index) const {
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      FutureState& input = get_state(inputs[index].get_header());
+      if (input.owner == node_index) input.add_result(0, view_bytes(values[index]));
+    }
+  }
+  void start_reduction(AllReducer& reducer, StreamMark mark, Reduction reduction) {
+    expected = reduction == Reduction::sum   ? std::accumulate(values.begin(), values.end(), 0.0)
+               : reduction == Reduction::min ? std::ranges::min(values)
+                                             : std::ranges::max(values);
+    reducer.start_reduction(mark, reduction, detail::get_headers(inputs), get_state(result.get_header()));
+  }
+
+  std::vector<double> values;
+  std::vector<DynamicFuture> inputs;
+  DynamicFuture result = create_future(0);
+  double expected = 0;
+};
+
+/// Batches of reductions are open at once, and their inputs become ready in another order on each node.
+void check_random_reductions(Transport& transport, NodeLayout layout) {
   MessagingNode node(transport, layout);
-  std::string expected;
-  for (std::uint32_t index = 0; index < layout.node_count; ++index) expected += std::to_string(index) + ' ';
-  for (const std::uint32_t radix : {Collectives::tree_radix, 2U, 4U, 8U, 16U}) {
-    std::string entry;
-    append_entry(entry, layout.node_index, std::to_string(layout.node_index) + ' ');
-    std::string result;
-    const auto concatenate_values = [&result](const std::string& entries) {
-      for (const ValueEntry& parsed : parse_entries(entries)) result += parsed.value;
-    };
-    node.collectives.start_with_radix(
-        {1 + radix, 7}, {.contribute = [&entry] { return entry; }, .on_result = concatenate_values}, radix);
-    node.block_until([&] { return node.collectives.is_idle(); });
-    EXPECT_EQ(result, expected) << "radix " << radix << " on node " << layout.node_index;
+  std::mt19937 generator(layout.node_count);
+  std::mt19937 local_generator(layout.node_index);
+  std::uint64_t position = 0;
+  for (const std::size_t batch_size : {1, 256, 3, 256, 20}) {
+    std::vector<RandomReduction> batch;
+    while (batch.size() < batch_size) {
+      ++position;
+      batch.emplace_back(generator, layout.node_count)
+          .start_reduction(node.reducer, {position, 7 * position}, static_cast<Reduction>(position % 3));
+    }
+    std::ranges::shuffle(batch, local_generator);
+    for (const RandomReduction& reduction : batch) reduction.set_inputs(layout.node_index);
+    node.block_until([&] { return node.reducer.is_idle(); });
+    for (const RandomReduction& reduction : batch) {
+      EXPECT_EQ(parse_payload<double>(get_state(reduction.result.get_header()).value), reduction.expected)
+          << "node " << layout.node_index << " of " << layout.node_count;
+    }
   }
 }
 
-TEST(ReductionPattern, GivesEveryNodeEachValueOnce) {
+TEST(ReductionPattern, FoldsEachValueOnceInProgramOrder) {
   for (const std::uint32_t node_count : {1, 2, 3, 5, 6, 8, 12, 17, 32}) {
     const auto transports = create_memory_transports(node_count, {std::chrono::microseconds(200), node_count});
     std::vector<std::jthread> threads;
     threads.reserve(node_count);
     for (std::uint32_t node = 0; node < node_count; ++node)
-      threads.emplace_back(check_every_radix, std::ref(*transports[node]), NodeLayout{node, node_count});
+      threads.emplace_back(check_random_reductions, std::ref(*transports[node]), NodeLayout{node, node_count});
   }
 }
 
+/// Runs blocking sums on 4 nodes, and calls `diverge` on node 2 once they use the AllReducer.
+void expect_divergence_among_blocking_sums(const std::function<void(Runtime&)>& diverge) {
+  constexpr int agreed_step_count = 8;
+  ClusterConfig config = create_config(4);
+  config.options.stall_report_interval = std::chrono::milliseconds(50);
+  const ClusterResult result = run_cluster(config, [&diverge](Node& node) {
+    const Ring ring(node, 4);
+    for (int step = 0; step < agreed_step_count; ++step) node.runtime.wait(ring.issue_sum());
+    if (node.index == 2) diverge(node.runtime);
+    node.runtime.wait(ring.issue_sum());
+    ADD_FAILURE() << "node " << node.index << " received a result of different programs";
+  });
+  for (const NodeResult& node : result.nodes) EXPECT_NE(node.error.find("diverged"), std::string::npos) << node.error;
+}
+
+TEST(ReductionPattern, OfBlockingReductionsComparesDigests) {
+  expect_divergence_among_blocking_sums([](Runtime& runtime) { runtime.mark_time(); });
+}
+
+TEST(ReductionPattern, OfBlockingReductionsDetectsANodeThatWaitsInTheTree) {
+  expect_divergence_among_blocking_sums([](Runtime& runtime) { runtime.collect_statistics(); });
+}
+
 TEST(ReductionPattern, OfBlockingReductionsKeepsTheSequentialBits) {
-  for (const std::uint32_t node_count : {2, 5, 8}) {
+  for (const std::uint32_t node_count : {2, 3, 5, 8}) {
     ClusterConfig config = create_config(node_count, node_count == 5 ? 2 : 1);
-    config.max_message_delay = std::chrono::microseconds(200);  // One hop beats the two of the tree.
+    config.options.may_spin = true;
+    config.max_message_delay = std::chrono::microseconds(200);
     check_against_sequential(config, [](Node& node) {
       const Ring ring(node, 7);
       for (int step = 0; step < 60; ++step) {

@@ -156,6 +156,14 @@ TEST(NodeTree, JoinsMostNodesOfAHexagonalGridToANeighbour) {
   EXPECT_GT(shared_edge_count, peers.size() * 3 / 4);
 }
 
+TEST(NodeTree, MakesLeavesOfNodesWithoutPeers) {
+  constexpr std::uint32_t ring_size = 180;
+  PeerLists peers(ring_size + 20);
+  for (std::uint32_t node = 0; node < ring_size; ++node)
+    peers[node] = {(node + ring_size - 1) % ring_size, (node + 1) % ring_size};
+  for (const std::uint32_t parent : choose_parents(peers)) EXPECT_LT(parent, ring_size);
+}
+
 TEST(NodeTree, SpansAllNodesForRandomPeers) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 200; ++trial) {

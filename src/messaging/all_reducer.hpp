@@ -1,0 +1,96 @@
+#pragma once
+
+#include <array>
+#include <bit>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "data/float_environment.hpp"
+#include "messaging/execution_state.hpp"
+#include "messaging/messenger.hpp"
+#include "stream/future_state.hpp"
+
+namespace reprise {
+
+/// Reduces futures by recursive doubling: in each stage a node sends the values that it has to one peer, and receives
+/// as many. Then every node folds all values in program order. Every message carries its source's digest.
+///
+/// All nodes number these reductions alike, and a message names its reduction by that number. So it needs no matching,
+/// also if it arrives before the reduction has started. States and their buffers are reused.
+class AllReducer {
+ public:
+  static constexpr std::uint32_t max_node_count = 256;
+  static constexpr std::size_t max_total_bytes = std::size_t{64} << 10;  ///< Of the values that a node receives.
+
+  AllReducer(NodeLayout layout, Messenger& messenger, ExecutionState& execution);
+
+  /// Starts to reduce `futures`, whose type has a fixed size, into `result`. `mark` is the latest boundary.
+  /// Blocks if too many reductions are open.
+  void start_reduction(StreamMark mark, Reduction reduction, std::span<detail::FutureHeader* const> futures,
+                       FutureState& result);
+
+  [[nodiscard]] bool is_idle() const { return first_open_ == started_count_; }
+  /// The position of the oldest open reduction, or no_position.
+  [[nodiscard]] std::uint64_t get_oldest_position() const {
+    return is_idle() ? no_position : states_[first_open_ % states_.size()]->mark.position - 1;
+  }
+  /// Extends the result of Messenger::list_expectations.
+  void add_expectations(std::map<std::uint32_t, std::uint64_t>& positions) const;
+
+ private:
+  static constexpr std::size_t max_open_count = 256;
+  static constexpr std::size_t max_stage_count = std::bit_width(max_node_count - 1);
+  static constexpr std::uint16_t no_stage = max_stage_count;
+
+  /// The index of a value among those of its reduction. A *record* is an Ordinal followed by the value.
+  using Ordinal = std::uint32_t;
+  /// Followed by records. With one record of 8 bytes, a frame fills one cache line of shared memory.
+  struct [[gnu::packed]] Header {
+    std::uint64_t position;
+    std::uint64_t digest;
+    std::uint16_t state_index;
+    std::uint16_t stage;
+  };
+  struct State {
+    std::uint16_t index = 0;  ///< In `states_`.
+    StreamMark mark;
+    std::uint32_t mark_source = 0;  ///< The first node that was heard of, which may be this one.
+
+    // Set when this node starts the reduction.
+    Reduction reduction = Reduction::sum;
+    FloatEnvironment environment{};
+    Ordinal value_count = 0;
+    std::optional<FutureReference> result;
+    std::vector<std::pair<Ordinal, FutureReference>> inputs;
+    std::size_t pending_input_count = 0;
+
+    std::uint16_t stage = no_stage;  ///< The one whose message this node has sent last.
+    std::string message;
+    std::uint32_t received_stage_mask = 0;
+    std::array<std::string, max_stage_count> early_records;  ///< By stage.
+  };
+
+  /// Creates the state if necessary. Throws Error if it has another mark than that of the node `source`.
+  State& open_state(std::size_t index, std::uint32_t source, StreamMark mark);
+  void receive_message(std::uint32_t source, std::string_view payload);
+  void complete_input(State& state);
+  /// Sends the messages from `first_stage` on until one has not arrived, or else finishes the reduction.
+  void run_stages(State& state, std::uint16_t first_stage);
+  std::string fold_records(const State& state);
+  void finish_reduction(State& state);
+
+  NodeLayout layout_;
+  Messenger& messenger_;
+  ExecutionState& execution_;
+  /// By the number of the reduction, modulo the size. Another node cannot finish a reduction that this one has not
+  /// started, so it is at most max_open_count ahead.
+  std::array<std::unique_ptr<State>, 2 * max_open_count> states_;
+  std::vector<std::unique_ptr<State>> free_states_;
+  std::uint64_t started_count_ = 0;
+  std::uint64_t first_open_ = 0;
+  std::vector<const char*> ordered_values_;  ///< Scratch memory of fold_records().
+};
+
+}  // namespace reprise
