@@ -32,6 +32,7 @@ class Measurements:
     is_quick: bool
     mesh_directory: Path | None
     seconds: float
+    baseline_build: Path | None
 
     def choose(self, full: int, quick: int) -> int:
         return quick if self.is_quick else full
@@ -43,7 +44,10 @@ class Measurements:
         return Reprise(self.node_count or self.core_count)
 
     def get_placement(self) -> PlacementMeasurements:
-        return PlacementMeasurements(self.harness, self.core_count, self.seconds)
+        harnesses = {"": self.harness}
+        if self.baseline_build is not None:  # The copy shares the expected checksums.
+            harnesses["Baseline build: "] = replace(self.harness, bin_directory=self.baseline_build.resolve() / "bin")
+        return PlacementMeasurements(harnesses, self.core_count, self.seconds)
 
     def format_workload(self, name: str, step_count: int, options: str = "") -> str:
         return f"{name} --tiles {self.get_tile_count()} --steps {step_count} {options}"
@@ -370,9 +374,11 @@ GROUPS: dict[str, dict[str, Callable[[Measurements], None]]] = {
                  "tcp": lambda measurements: measurements.measure_rounds(is_tcp=True),
                  "patterns": Measurements.measure_patterns},
     "placement": {"storm": lambda measurements: measurements.get_placement().measure_storm(),
+                  "storm-baselines": lambda measurements: measurements.get_placement().measure_storm_baselines(),
                   "uneven": lambda measurements: measurements.get_placement().measure_uneven_loads(),
                   "even": lambda measurements: measurements.get_placement().measure_even_load(),
-                  "slow-node": lambda measurements: measurements.get_placement().measure_slow_node()},
+                  "slow-node": lambda measurements: measurements.get_placement().measure_slow_node(),
+                  "changing-speeds": lambda measurements: measurements.get_placement().measure_changing_speeds()},
     "efficiency": {"efficiency": Measurements.measure_efficiency},
     "baselines": {"baselines": Measurements.measure_baselines},
     "slow-steps": {"event-steps": Measurements.measure_event_steps,
@@ -401,6 +407,8 @@ def parse_arguments() -> argparse.Namespace:
     for group, names in GROUPS.items():
         subparser = subparsers.add_parser(group, parents=[common], help=", ".join(names))
         subparser.add_argument("--only", nargs="+", choices=list(names), default=list(names))
+    parser.set_defaults(baseline_build=None)
+    subparsers.choices["placement"].add_argument("--baseline-build", type=Path, help="a build to run alternately")
     arguments = parser.parse_args()
     for name, minimum in (("repeats", 3), ("cores", 1), ("nodes", 1)):
         if (value := getattr(arguments, name)) is not None and value < minimum:
@@ -417,7 +425,8 @@ def main() -> int:
         harness = Harness(arguments.build_directory.resolve() / "bin", Path(scratch_directory).resolve(),
                           arguments.repeats, arguments.timeout, arguments.launcher_options)
         measurements = Measurements(harness, arguments.cores, arguments.nodes, arguments.task_mode, arguments.quick,
-                                    arguments.mesh_directory, 0 if arguments.quick else arguments.seconds)
+                                    arguments.mesh_directory, 0 if arguments.quick else arguments.seconds,
+                                    arguments.baseline_build)
         for name in arguments.only:
             try:
                 GROUPS[arguments.group][name](measurements)
