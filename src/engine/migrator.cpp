@@ -40,22 +40,35 @@ void Migrator::start_migration() {
   const auto moves = detail::decode_result<std::vector<TileMove>>(barrier_.take_proposal());
   ++open_count_;
   Clock& clock = *stream_.context.clock;
-  Executor& executor = engine_.get_executor();
   const Duration start_time = clock.get_time();
   ShareChange change = engine_.apply_moves(moves);
-  auto record = std::make_shared<MigrationRecord>(MigrationRecord{
-      stream_.tile_map.get_version(), stream_.report.task_position, moves.size(), 0, clock.get_time() - start_time});
-  for (const TileTransfer& transfer : change.transfers) record->bytes += transfer.is_send ? transfer.memory.size() : 0;
+  MigrationRecord record{stream_.tile_map.get_version(), stream_.report.task_position, moves.size(), 0,
+                         clock.get_time() - start_time};
+  for (const TileTransfer& transfer : change.transfers) record.bytes += transfer.is_send ? transfer.memory.size() : 0;
 
-  executor.call_when_retired([record, &clock] { record->duration -= clock.get_time(); });
+  // A node that is ahead waits for its new tiles in time that it would have spent idle. So the transfers delay the run
+  // by the time between two fences: after all earlier operations of all nodes, and after the transfers.
+  const auto fence_time = std::make_shared<std::optional<Duration>>();
+  engine_.start_collective(
+      {.purpose = Collectives::Purpose::migration, .is_fence = true, .finish = [fence_time, &clock](std::string total) {
+         *fence_time = clock.get_time();
+         return total;
+       }});
   engine_.release_transfers(std::move(change));
-  executor.call_when_retired([record, &clock] { record->duration += clock.get_time(); });
   engine_.start_collective(
       {.purpose = Collectives::Purpose::migration,
        .is_fence = true,
-       .contribute = [record] { return std::string(view_bytes(*record)); },
+       .contribute = [record] { return std::string(view_bytes(record)); },
        .merge = merge_records,
-       .on_result = [this](const std::string& total) { finish_migration(parse_payload<MigrationRecord>(total)); }});
+       .finish =
+           [fence_time, &clock](const std::string& total) {
+             auto merged = parse_payload<MigrationRecord>(total);
+             const Duration now = clock.get_time();
+             merged.duration += now - fence_time->value_or(now);
+             return std::string(view_bytes(merged));
+           },
+       .on_result = [this](const std::string& total) { finish_migration(parse_payload<MigrationRecord>(total)); },
+       .ordinal = 1});
 }
 
 void Migrator::finish_migration(const MigrationRecord& record) {

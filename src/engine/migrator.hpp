@@ -12,8 +12,8 @@ struct MigrationRecord {
   std::uint64_t task_position = 0;  ///< Tasks launched before the map took effect.
   std::uint64_t tile_count = 0;     ///< A tile counts once, however many fields have it.
   std::uint64_t bytes = 0;
-  /// The longest that a node took to apply the map, plus the time from the end of its earlier operations to the end of
-  /// its transfers. It leaves out the analysis of later launches.
+  /// The longest that a node took to apply the map, plus the time from the end of all nodes' earlier operations to the
+  /// end of the transfers. It leaves out the analysis of later launches.
   Duration duration{0};
 };
 
