@@ -10,11 +10,13 @@ namespace {
 
 /// With fewer samples of a typical tile, the ends of a window and the sampling distort the loads.
 constexpr double min_sample_count = 12;
-/// The first window holds the program's set-up, and the second has no estimate of the noise.
-constexpr std::uint64_t first_planned_window = 3;
+/// A window shorter than this needs more samples, since it may otherwise hold only a part of one timestep.
+constexpr double short_window_seconds = 0.15;
+constexpr double short_window_sample_count = 64;
 /// A new partition moves most tiles, so it must gain this much more than diffusion.
 constexpr double min_partition_gain = 0.03;
-constexpr double noise_factor = 2;
+/// The time that a task and its scheduling take depends by this much on the caches, and so on its placement.
+constexpr double task_uncertainty_seconds = 1e-6;
 constexpr double utilization_weight = 0.1;
 
 /// 0 if the busier nodes hardly wait, and towards 1 if even they mostly wait for messages.
@@ -22,14 +24,16 @@ double get_wait_share(double utilization) { return 1 - std::pow(std::min(utiliza
 
 /// A power mean over the nodes.
 double measure_utilization(const LoadWindow& window) {
-  constexpr double exponent = 8;
-  double total = 0;
+  std::vector<double> utilizations;
   for (const NodeLoad& node : window.nodes) {
     double busy_seconds = node.overhead_seconds;
     for (const TileLoad& load : node.tiles) busy_seconds += load.seconds;
-    total += std::pow(std::min(busy_seconds / node.worker_count / window.elapsed_seconds, 1.0), exponent);
+    // After a migration, a node may still be running more tasks than the window gives it.
+    const double busy_share = std::max<double>(busy_seconds / window.elapsed_seconds,
+                                               node.busy_seconds / std::max(node.elapsed_seconds, 1e-9F));
+    utilizations.push_back(std::clamp(busy_share / node.worker_count, 0.0, 1.0));
   }
-  return std::pow(total / static_cast<double>(window.nodes.size()), 1 / exponent);
+  return compute_power_mean(utilizations, 8);
 }
 
 /// Sorts `entries` by `get_key`, and adds up those with equal keys.
@@ -55,9 +59,11 @@ void merge_load(NodeLoad& total, const NodeLoad& part) {
   merge_entries(
       total.tiles, part.tiles, [](const TileLoad& load) { return std::pair(load.tile, load.phase); },
       [](TileLoad& sum, const TileLoad& load) {
+        const float timed_count =
+            (sum.sample_count != 0 ? sum.task_count : 0) + (load.sample_count != 0 ? load.task_count : 0);
         sum.sample_count += load.sample_count;
         sum.task_count += load.task_count;
-        sum.seconds += load.seconds;
+        sum.seconds = (sum.seconds + load.seconds) * sum.task_count / std::max(timed_count, 1.0F);
       });
   merge_entries(
       total.traffic, part.traffic,
@@ -91,6 +97,9 @@ bool Balancer::merge_window(const LoadWindow& window) {
     for (const NodeLoad& node : window.nodes) merge_load(merged_window_.nodes[node.node], node);
   }
   // More than half of the time must belong to tiles with enough samples. A node's loads are sorted by tile.
+  const double required_count = window_count_ >= 2 && merged_window_.elapsed_seconds < short_window_seconds
+                                    ? short_window_sample_count
+                                    : min_sample_count;
   double balance_seconds = 0;
   std::uint64_t total_sample_count = 0;
   std::uint64_t tile_count = 0;
@@ -102,35 +111,35 @@ bool Balancer::merge_window(const LoadWindow& window) {
         sum.seconds += load->seconds;
       }
       total_sample_count += sum.sample_count;
-      balance_seconds += sum.sample_count >= min_sample_count ? sum.seconds : -sum.seconds;
+      balance_seconds += sum.sample_count >= required_count ? sum.seconds : -sum.seconds;
     }
   }
   // One long task must not hold back the others for a multiple of its duration.
   return merged_window_.position_count != 0 &&
-         (balance_seconds > 0 || total_sample_count > 2 * min_sample_count * tile_count);
+         (balance_seconds > 0 || total_sample_count > 2 * required_count * tile_count);
 }
 
 std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileMap& tile_map, double field_bytes) {
   if (!merge_window(window)) return {};
   const LoadWindow merged = std::exchange(merged_window_, {});
-  if (++window_count_ == 1) return {};
+  if (++window_count_ == 1) return {};  // It holds the program's set-up.
   model_.add_window(merged);
   // Waits that uneven phases explain do not count.
   utilization_.add_sample(std::max(measure_utilization(merged), phase_utilization_),
                           std::max(utilization_weight, 2 / static_cast<double>(window_count_)));
-  wait_share_ = get_wait_share(utilization_.get_value());
+  const double wait_share = get_wait_share(utilization_.get_value());
   std::vector<std::uint32_t> homes = model_.list_homes(tile_map);
-  const CostModel& cost_model = model_.update_cost_model(homes, wait_share_);
-  if (window_count_ < first_planned_window) return {};
+  const CostModel& cost_model = model_.update_cost_model(homes, wait_share);
 
   const Assignment current(cost_model, std::move(homes));
   phase_utilization_ =
       current.get_phase_count() > 1 ? std::min(current.get_run_seconds() / model_.get_elapsed_seconds(), 1.0) : 0;
-  const Assignment planned = plan_assignment(current);
+  const Assignment planned = plan_assignment(current, wait_share);
   // Noise makes even loads look uneven. While the nodes mostly wait, the speeds are long averages, which have little.
-  const double noise = noise_factor * model_.get_noise_seconds() * (1 - wait_share_) * (1 - wait_share_);
+  const double noise = model_.get_noise_seconds() * (1 - wait_share) * (1 - wait_share);
   if (!trigger_.should_migrate({model_.get_elapsed_seconds(), current.get_run_seconds() - planned.get_run_seconds(),
-                                noise, static_cast<double>(merged.position_count), get_migration_size(current, planned),
+                                noise, task_uncertainty_seconds * model_.get_worker_task_rate(),
+                                static_cast<double>(merged.position_count), get_migration_size(current, planned),
                                 field_bytes / std::max(1.0, static_cast<double>(cost_model.work.size())),
                                 model_.has_stream_changed()})) {
     return {};
@@ -145,15 +154,15 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   return moves;
 }
 
-Assignment Balancer::plan_assignment(const Assignment& current) {
+Assignment Balancer::plan_assignment(const Assignment& current, double wait_share) {
   if (method_ == BalancingMethod::partition) return partition_graph(current);
   Assignment diffused = current;
-  diffuse_load(diffused, wait_share_);
+  diffuse_load(diffused, wait_share);
   if (method_ == BalancingMethod::diffusion || window_count_ < next_partition_window_) return diffused;
   Assignment partitioned = partition_graph(current);
-  diffuse_load(partitioned, wait_share_);
+  diffuse_load(partitioned, wait_share);
   if (diffused.get_run_seconds() - partitioned.get_run_seconds() >
-      (min_partition_gain + wait_share_ / 5) * diffused.get_run_seconds() + model_.get_noise_seconds()) {
+      (min_partition_gain + wait_share / 5) * diffused.get_run_seconds() + model_.get_noise_seconds()) {
     return partitioned;
   }
   next_partition_window_ = window_count_ + partition_interval_;
@@ -161,9 +170,6 @@ Assignment Balancer::plan_assignment(const Assignment& current) {
   return diffused;
 }
 
-void Balancer::record_migration(double seconds) {
-  trigger_.record_migration(seconds);
-  merged_window_ = {};
-}
+void Balancer::record_migration(double seconds) { trigger_.record_migration(seconds); }
 
 }  // namespace reprise

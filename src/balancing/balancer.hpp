@@ -13,8 +13,8 @@ class Balancer {
  public:
   explicit Balancer(BalancingMethod method = BalancingMethod::combined) : method_(method) { utilization_.reset(1); }
 
-  /// Returns the moves to make now. `tile_map` was in effect during the window, and the live fields have `field_bytes`
-  /// in total.
+  /// Returns the moves to make now. `tile_map` is in effect at the end of the window, and the live fields have
+  /// `field_bytes` in total.
   std::vector<TileMove> add_window(const LoadWindow& window, const TileMap& tile_map, double field_bytes);
   /// The last moves have delayed the run by `seconds`.
   void record_migration(double seconds);
@@ -25,7 +25,7 @@ class Balancer {
  private:
   /// Adds `window` to merged_window_, and returns whether that has enough tasks for each tile.
   bool merge_window(const LoadWindow& window);
-  Assignment plan_assignment(const Assignment& current);
+  Assignment plan_assignment(const Assignment& current, double wait_share);
 
   BalancingMethod method_;
   LoadModel model_;
@@ -33,7 +33,6 @@ class Balancer {
   std::uint64_t window_count_ = 0;
   std::uint64_t next_partition_window_ = 0;
   std::uint64_t partition_interval_ = 16;
-  double wait_share_ = 0;  ///< See diffuse_load.
   FilteredValue utilization_;
   double phase_utilization_ = 0;
   MigrationTrigger trigger_;

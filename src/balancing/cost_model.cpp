@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 
 namespace reprise {
 namespace {
@@ -15,6 +14,14 @@ double raise_to_power(double base, int exponent) {
 }
 
 }  // namespace
+
+double compute_power_mean(std::span<const double> values, int exponent) {
+  const double max_value = std::ranges::max(values);
+  if (max_value <= 0) return 0;
+  double total = 0;
+  for (const double value : values) total += raise_to_power(value / max_value, exponent);
+  return max_value * std::pow(total / static_cast<double>(values.size()), 1.0 / exponent);
+}
 
 Assignment::Assignment(const CostModel& model, std::vector<std::uint32_t> homes)
     : model_(&model), homes_(std::move(homes)), vertex_indices_(homes_.size()), nodes_(model.nodes.size()) {
@@ -30,7 +37,7 @@ Assignment::Assignment(const CostModel& model, std::vector<std::uint32_t> homes)
     for (const CostModel::Edge& edge : model.get_edges(vertex))
       count_edge(homes_[vertex], homes_[edge.vertex], edge, 1);
   }
-  const double total = std::accumulate(totals.begin(), totals.end(), 0.0);
+  const double total = sum_phases(totals);
   for (std::size_t phase = 0; phase < max_phase_count && totals[phase] > 0; ++phase) {
     phase_shares_[phase] = totals[phase] / total;
     phase_count_ = phase + 1;
@@ -94,15 +101,10 @@ double Assignment::get_penalty(std::uint32_t node, double reference_load) const 
 
 double Assignment::get_run_seconds() const {
   double seconds = 0;
+  std::vector<double> loads(nodes_.size());
   for (std::size_t phase = 0; phase < phase_count_; ++phase) {
-    double max_load = 0;
-    for (std::uint32_t node = 0; node < nodes_.size(); ++node)
-      max_load = std::max(max_load, get_phase_load(node, phase));
-    double total = 0;
-    for (std::uint32_t node = 0; node < nodes_.size() && max_load > 0; ++node)
-      total += raise_to_power(get_phase_load(node, phase) / max_load, model_->penalty_exponent);
-    seconds += phase_shares_[phase] * max_load *
-               std::pow(total / static_cast<double>(nodes_.size()), 1.0 / model_->penalty_exponent);
+    for (std::uint32_t node = 0; node < nodes_.size(); ++node) loads[node] = get_phase_load(node, phase);
+    seconds += phase_shares_[phase] * compute_power_mean(loads, model_->penalty_exponent);
   }
   return seconds;
 }

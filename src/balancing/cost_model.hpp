@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <numeric>
 #include <optional>
 #include <span>
 #include <utility>
@@ -12,6 +13,10 @@ namespace reprise {
 
 inline constexpr std::size_t max_phase_count = 4;
 using PhaseTimes = std::array<double, max_phase_count>;
+
+inline double sum_phases(const PhaseTimes& times) { return std::accumulate(times.begin(), times.end(), 0.0); }
+/// `values` are not negative, and there is at least one.
+double compute_power_mean(std::span<const double> values, int exponent);
 
 /// A graph whose vertices are tiles, and the nodes that they can be assigned to.
 struct CostModel {

@@ -10,8 +10,22 @@ namespace {
 /// The weight of the latest window in the moving averages.
 constexpr double work_weight = 0.4;
 constexpr double node_weight = 0.5;
-/// A node's slowness returns to 1 with this time constant unless moves confirm it, so an emptied node is tried again.
+/// The assumed noise, as a share of the mean load, until there are two windows to compare.
+constexpr double initial_noise_share = 0.08;
+/// A tile counts towards its node's speed with at most this factor from the median tile's change.
+constexpr double max_tile_deviation = 3;
+/// Variances of logarithms: of a tile's task duration from one node to another, and of the speeds of ordinary nodes.
+constexpr double typical_tile_variance = 0.02;
+constexpr double typical_slowness_variance = 0.01;
+/// A change of speed by this factor is followed as soon as two windows show it.
+constexpr double slowness_step_factor = 1.5;
+/// A node's slowness returns to 1 with this time constant unless moves confirm it.
 constexpr double slowness_decay_seconds = 120;
+/// The same for a node that has no timed tile, so that an emptied node is tried again.
+constexpr double untimed_decay_seconds = 4;
+/// A node that shares its core is preempted mostly while it is idle, so it seems fast once it has been relieved. The
+/// slowness that plans use therefore falls with this time constant at most.
+constexpr double recovery_seconds = 3;
 /// A node that seems faster is taken to have light tiles, so that it receives work in steps instead of too much at
 /// once.
 constexpr double min_slowness = 0.8;
@@ -77,6 +91,8 @@ std::vector<std::uint32_t> select_phases(const LoadWindow& window) {
 
 }  // namespace
 
+double LoadModel::Node::get_reliability() const { return 1 / (1 + tile_variance / typical_tile_variance); }
+
 void LoadModel::add_window(const LoadWindow& window) {
   nodes_.resize(window.nodes.size());
   // Operations finish out of order, so one window's positions say little about the time that they took.
@@ -87,6 +103,10 @@ void LoadModel::add_window(const LoadWindow& window) {
   store_traffic(window);
   if (window_count_++ == 0) {
     initialize_speeds();
+    for (const Tile& tile : tiles_) {
+      noise_seconds_ += initial_noise_share * tile.latest.get_seconds() /
+                        static_cast<double>(nodes_.size() * nodes_[tile.node].totals.worker_count);
+    }
   } else {
     update_noise();
     update_speeds();
@@ -108,21 +128,32 @@ void LoadModel::store_measurements(const LoadWindow& window) {
   const auto position_count = static_cast<double>(window.position_count);
   const std::vector<std::uint32_t> phases = select_phases(window);
   for (Tile& tile : tiles_) {
-    tile.previous_seconds = std::exchange(tile.latest, {}).seconds;
+    tile.previous = std::exchange(tile.latest, {});
     tile.previous_node = tile.node;
   }
   for (const NodeLoad& node : window.nodes) {
     nodes_[node.node].totals = node;
     nodes_[node.node].vertices.clear();
     nodes_[node.node].task_rate = 0;
-    for (const TileLoad& load : node.tiles) {
-      Tile& tile = tiles_[get_vertex(load.tile)];
-      const auto phase = std::ranges::find(phases, load.phase);
+    for (auto load = node.tiles.begin(); load != node.tiles.end();) {
+      Tile& tile = tiles_[get_vertex(load->tile)];
+      TileLoad timed;
+      for (; load != node.tiles.end() && load->tile == tile.id; ++load) {
+        tile.latest.task_rate += load->task_count / position_count;
+        const auto phase = std::ranges::find(phases, load->phase);
+        const std::size_t index = phase == phases.end() ? 0 : phase - phases.begin();
+        tile.latest.phase_task_rates[index] += load->task_count / position_count;
+        if (load->sample_count == 0) continue;
+        if (phase != phases.end()) tile.latest.phase_task_seconds[index] = load->seconds / load->task_count;
+        timed.task_count += load->task_count;
+        timed.sample_count += load->sample_count;
+        timed.seconds += load->seconds;
+      }
+      // A tile that has moved during the window is timed on the node that has more samples.
+      if (timed.sample_count <= tile.latest.sample_count) continue;
       tile.node = node.node;
-      tile.latest.seconds += load.seconds / position_count;
-      tile.latest.task_rate += load.task_count / position_count;
-      tile.latest.sample_count += load.sample_count;
-      tile.latest.phase_seconds[phase == phases.end() ? 0 : phase - phases.begin()] += load.seconds / position_count;
+      tile.latest.task_seconds = timed.seconds / timed.task_count;
+      tile.latest.sample_count = timed.sample_count;
     }
   }
   for (std::uint32_t vertex = 0; vertex < tiles_.size(); ++vertex) {
@@ -134,6 +165,8 @@ void LoadModel::store_measurements(const LoadWindow& window) {
     const double stride = task_count / std::max({tile.sample_count, tile.latest.sample_count, 1.0});
     const double tolerance = 0.2 * task_count + 6 + 4 * std::sqrt(task_count * std::max(stride - 1, 0.0));
     tile.has_new_rate = std::abs(tile.latest.task_rate - tile.task_rate) * position_count > tolerance;
+    tile.transition_window_count =
+        tile.has_new_rate && window_count_ != 0 ? 3 : std::max(tile.transition_window_count - 1, 0);
   }
 }
 
@@ -163,12 +196,17 @@ void LoadModel::store_traffic(const LoadWindow& window) {
   }
 }
 
+bool LoadModel::is_speed_sample(const Tile& tile) const {
+  return tile.transition_window_count == 0 && tile.get_work() > min_timed_work_ && tile.latest.sample_count >= 4 &&
+         tile.latest.task_seconds > 0;
+}
+
 /// Tasks that are longer than most are explained half by their tiles and half by their node.
 void LoadModel::initialize_speeds() {
   const auto list_durations = [this](const Node& node, WeightedValues& durations) {
     for (const std::uint32_t vertex : node.vertices) {
       const Measurement& latest = tiles_[vertex].latest;
-      if (latest.seconds > 0) durations.emplace_back(latest.seconds / latest.task_rate, latest.seconds);
+      if (latest.task_seconds > 0) durations.emplace_back(latest.task_seconds, latest.get_seconds());
     }
   };
   WeightedValues durations;
@@ -189,8 +227,8 @@ void LoadModel::update_noise() {
     double error = 0;
     for (const std::uint32_t vertex : node.vertices) {
       const Tile& tile = tiles_[vertex];
-      if (tile.has_new_rate || tile.node != tile.previous_node) continue;
-      error += tile.latest.seconds - tile.work * node.slowness.get_value();
+      if (!is_speed_sample(tile) || tile.node != tile.previous_node) continue;
+      error += tile.latest.get_seconds() - tile.get_work() * node.slowness.get_value();
     }
     errors.emplace_back(error / node.totals.worker_count, 1);
   }
@@ -213,57 +251,67 @@ void LoadModel::update_speeds() {
     ratios.clear();
     for (const std::uint32_t vertex : node.vertices) {
       const Tile& tile = tiles_[vertex];
-      if (tile.has_new_rate || tile.node != tile.previous_node || tile.work <= min_timed_work_ ||
-          tile.latest.sample_count < 4)
-        continue;
-      ratios.emplace_back(tile.latest.seconds / tile.work, tile.work);
+      if (is_speed_sample(tile) && tile.node == tile.previous_node)
+        ratios.emplace_back(tile.latest.task_seconds / tile.task_seconds, tile.get_work());
     }
-    const double slowness = node.slowness.get_value();
-    node.latest_slowness =
-        ratios.empty() ? slowness : std::clamp(get_weighted_median(ratios), slowness / 8, slowness * 8);
-    node.slowness.add_sample(node.latest_slowness, weight);
+    node.latest_slowness = node.slowness.get_value();
+    node.is_timed = !ratios.empty();
+    if (node.is_timed) {
+      // Preemptions hit some tiles and miss others, so the median alone would underestimate them.
+      const double median = get_weighted_median(ratios);
+      double total = 0;
+      double total_work = 0;
+      for (auto& [ratio, work] : ratios) {
+        total += work * std::clamp(ratio, median / max_tile_deviation, median * max_tile_deviation);
+        total_work += work;
+      }
+      const double mean = total / total_work;
+      for (auto& [ratio, work] : ratios) ratio = std::abs(ratio / mean - 1);
+      const double variance = 2 * std::pow(get_weighted_median(ratios), 2);
+      // One or two tiles always agree.
+      if (ratios.size() > 2) node.tile_variance = std::max(variance, 0.7 * node.tile_variance);
+      node.latest_slowness = std::clamp(mean, node.latest_slowness / 8, node.latest_slowness * 8);
+    }
+    node.slowness.add_sample(node.latest_slowness, weight, slowness_step_factor);
   }
 }
 
 void LoadModel::correct_speeds_by_moves() {
-  const auto has_moved = [this](const Tile& tile) {
-    return tile.node != tile.previous_node && !tile.has_new_rate && tile.work > min_timed_work_ &&
-           tile.latest.sample_count >= 4 && tile.latest.seconds > 0;
+  // The more unusual a node seems, the likelier it is that its tiles are the cause.
+  const auto get_variance = [this](std::uint32_t node) {
+    return typical_slowness_variance + std::pow(std::log(nodes_[node].slowness.get_value()), 2) / 2;
   };
-  // The work that a node has exchanged, and a share of its own as the weight of what was known before.
-  std::vector<double> moved_work(nodes_.size());
-  std::vector<double> prior_work(nodes_.size());
+  std::vector<double> errors(nodes_.size());
+  std::vector<double> weights(nodes_.size());
   for (const Tile& tile : tiles_) {
-    prior_work[tile.node] += 0.05 * tile.work;
-    if (!has_moved(tile)) continue;
-    moved_work[tile.node] += tile.work;
-    moved_work[tile.previous_node] += tile.work;
+    if (tile.node == tile.previous_node || !is_speed_sample(tile)) continue;
+    const double error = std::clamp(
+        std::log(tile.latest.task_seconds / (tile.task_seconds * nodes_[tile.node].latest_slowness)), -2.0, 2.0);
+    const double tile_variance =
+        typical_tile_variance + nodes_[tile.node].tile_variance + nodes_[tile.previous_node].tile_variance;
+    const auto add_error = [&](std::uint32_t node, std::uint32_t other_node, double node_error) {
+      const double weight = get_variance(node) / (tile_variance + get_variance(other_node));
+      errors[node] += weight * node_error;
+      weights[node] += weight;
+    };
+    add_error(tile.node, tile.previous_node, error);
+    add_error(tile.previous_node, tile.node, -error);
   }
   WeightedValues logarithms;
   for (const Node& node : nodes_) logarithms.emplace_back(std::log(node.slowness.get_value()), 1);
   const double median = get_weighted_median(logarithms);
-  std::vector<double> corrections;
-  corrections.reserve(nodes_.size());
-  for (const Node& node : nodes_) {
-    const double decay = std::min(node.totals.elapsed_seconds / slowness_decay_seconds, 0.05);
-    corrections.push_back(-median - decay * (std::log(node.slowness.get_value()) - median));
-  }
-  // Of the two nodes, the one that has exchanged more work gets more of the error.
-  for (const Tile& tile : tiles_) {
-    if (!has_moved(tile)) continue;
-    const double error =
-        std::clamp(std::log(tile.latest.seconds / (tile.work * nodes_[tile.node].latest_slowness)), -2.0, 2.0);
-    const double weight = tile.work / (moved_work[tile.node] + moved_work[tile.previous_node] + prior_work[tile.node] +
-                                       prior_work[tile.previous_node]);
-    corrections[tile.node] += weight * error;
-    corrections[tile.previous_node] -= weight * error;
-  }
+  std::vector<double> corrections(nodes_.size());
   for (std::size_t index = 0; index < nodes_.size(); ++index) {
-    corrections[index] = std::max(std::exp(corrections[index]), min_slowness / nodes_[index].slowness.get_value());
+    const double slowness = nodes_[index].slowness.get_value();
+    const double decay = std::min(nodes_[index].totals.elapsed_seconds /
+                                      (nodes_[index].is_timed ? slowness_decay_seconds : untimed_decay_seconds),
+                                  0.05);
+    const double logarithm = errors[index] / (1 + weights[index]) - std::lerp(median, std::log(slowness), decay);
+    corrections[index] = std::max(std::exp(logarithm), min_slowness / slowness);
     nodes_[index].slowness.scale(corrections[index]);
     nodes_[index].latest_slowness *= corrections[index];
   }
-  for (Tile& tile : tiles_) tile.work /= corrections[tile.previous_node];
+  for (Tile& tile : tiles_) tile.task_seconds /= corrections[tile.previous_node];
 }
 
 void LoadModel::update_work(std::uint64_t position_count) {
@@ -272,22 +320,32 @@ void LoadModel::update_work(std::uint64_t position_count) {
     const Node& node = nodes_[tile.node];
     // A few tasks in one window, such as those of an output step, are no lasting load.
     const bool is_rare = tile.latest.task_rate * static_cast<double>(position_count) < 3.5;
-    const double seconds = is_rare ? std::min(tile.latest.seconds, tile.previous_seconds) : tile.latest.seconds;
-    const bool is_replaced = tile.has_new_rate || tile.work <= 0 || (tile.node != tile.previous_node && !is_rare);
-    const double weight = is_replaced ? 1 : work_weight;
-    const double work = seconds / node.latest_slowness;
-    const double lasting_work = std::max(2 * tile.work, tile.previous_seconds / node.latest_slowness);
-    tile.work += weight * ((is_replaced ? work : std::min(work, lasting_work)) - tile.work);
-    tile.task_rate += weight * (tile.latest.task_rate - tile.task_rate);
+    const double task_rate = is_rare ? std::min(tile.latest.task_rate, tile.previous.task_rate) : tile.latest.task_rate;
+    tile.task_rate += (tile.has_new_rate || tile.task_rate <= 0 ? 1 : work_weight) * (task_rate - tile.task_rate);
+    if (tile.latest.sample_count != 0) {
+      const double seconds = tile.latest.task_seconds / node.latest_slowness;
+      const double lasting_seconds = std::max(2 * tile.task_seconds, tile.previous.task_seconds / node.latest_slowness);
+      const double weight = node.get_reliability() * (tile.node != tile.previous_node && !is_rare ? 1 : work_weight);
+      tile.task_seconds = tile.transition_window_count != 0 || tile.task_seconds <= 0
+                              ? seconds
+                              : std::lerp(tile.task_seconds, std::min(seconds, lasting_seconds), weight);
+    }
     tile.sample_count = tile.latest.sample_count;
-    min_timed_work_ += min_timed_work_share * tile.work / static_cast<double>(tiles_.size());
+    min_timed_work_ += min_timed_work_share * tile.get_work() / static_cast<double>(tiles_.size());
   }
 }
 
 bool LoadModel::has_stream_changed() const {
-  return std::ranges::any_of(tiles_, [this](const Tile& tile) {
-    return tile.has_new_rate && std::abs(tile.latest.seconds - tile.previous_seconds) > 0.03 * elapsed_seconds_;
-  });
+  return window_count_ > 1 && std::ranges::any_of(tiles_, [this](const Tile& tile) {
+           return tile.has_new_rate && std::abs(tile.latest.task_rate - tile.previous.task_rate) * tile.task_seconds >
+                                           0.03 * elapsed_seconds_;
+         });
+}
+
+double LoadModel::get_worker_task_rate() const {
+  double total = 0;
+  for (const Node& node : nodes_) total += node.task_rate / node.totals.worker_count;
+  return total / static_cast<double>(nodes_.size());
 }
 
 std::vector<std::uint32_t> LoadModel::list_homes(const TileMap& tile_map) const {
@@ -320,7 +378,10 @@ double LoadModel::estimate_slowness(Node& node, double wait_share) const {
   const double sample = std::min(node.latest_slowness, max_slowness_jump * slowness);
   node.mean_penalty += weight * (std::pow(sample, min_penalty_exponent) - node.mean_penalty);
   node.mean_penalty = std::min(node.mean_penalty, std::pow(max_slowness_jump * slowness, min_penalty_exponent));
-  return std::lerp(slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent), wait_share);
+  // The first values have not passed the filter.
+  const double retention = window_count_ <= 3 ? 0 : std::exp(-node.totals.elapsed_seconds / recovery_seconds);
+  node.peak_slowness = std::max(slowness, retention * node.peak_slowness);
+  return std::lerp(node.peak_slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent), wait_share);
 }
 
 void LoadModel::build_edges() {
@@ -402,10 +463,17 @@ void LoadModel::calibrate_overheads(const std::vector<std::uint32_t>& homes) {
   double total_work = 0;
   for (std::size_t vertex = 0; vertex < tiles_.size(); ++vertex) {
     const Tile& tile = tiles_[vertex];
-    const double work = tile.work + task_seconds * tile.task_rate;
+    const double work = tile.get_work() + task_seconds * tile.task_rate;
     total_work += cost_model_.work[vertex][0] = work;
-    for (std::size_t phase = 0; phase < max_phase_count && tile.latest.seconds > 0; ++phase) {
-      cost_model_.work[vertex][phase] = work * tile.latest.phase_seconds[phase] / tile.latest.seconds;
+    PhaseTimes times = tile.latest.phase_task_rates;
+    for (std::size_t phase = 0; phase < max_phase_count; ++phase) {
+      const double seconds = tile.latest.phase_task_seconds[phase];
+      times[phase] *=
+          std::lerp(tile.latest.task_seconds, seconds, seconds > 0 ? nodes_[tile.node].get_reliability() : 0);
+    }
+    const double timed_seconds = sum_phases(times);
+    for (std::size_t phase = 0; phase < max_phase_count && timed_seconds > 0; ++phase) {
+      cost_model_.work[vertex][phase] = work * times[phase] / timed_seconds;
     }
   }
   cost_model_.peer_seconds = peer_seconds + peer_wait_share * total_work / static_cast<double>(nodes_.size());

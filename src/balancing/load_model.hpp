@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "balancing/cost_model.hpp"
 #include "balancing/load_report.hpp"
@@ -19,9 +20,12 @@ class FilteredValue {
     value_ *= factor;
     for (double& sample : previous_) sample *= factor;
   }
-  void add_sample(double sample, double weight) {
+  /// A change by more than `step_factor` is followed at once.
+  void add_sample(double sample, double weight, std::optional<double> step_factor = std::nullopt) {
     const auto [low, high] = std::minmax(previous_[0], previous_[1]);
-    value_ += weight * (std::clamp(sample, low, high) - value_);
+    const double median = std::clamp(sample, low, high);
+    const bool is_step = step_factor && (median > *step_factor * value_ || *step_factor * median < value_);
+    value_ = is_step ? median : std::lerp(value_, median, weight);
     previous_ = {previous_[1], sample};
   }
 
@@ -50,6 +54,8 @@ class LoadModel {
   [[nodiscard]] bool has_stream_changed() const;
   /// The typical error with which a node's task time in a window was predicted, in seconds for each stream position.
   [[nodiscard]] double get_noise_seconds() const { return noise_seconds_; }
+  /// The mean number of tasks that a worker runs for each stream position.
+  [[nodiscard]] double get_worker_task_rate() const;
 
  private:
   struct Neighbor {
@@ -59,36 +65,51 @@ class LoadModel {
     std::uint32_t miss_count = 0;  ///< Consecutive measurements of the tile's traffic that lacked this neighbour.
   };
   struct Measurement {
-    double seconds = 0;
     double task_rate = 0;
+    double task_seconds = 0;  ///< The mean duration of a task; 0 without samples.
     double sample_count = 0;
-    PhaseTimes phase_seconds{};
+    PhaseTimes phase_task_rates{};
+    PhaseTimes phase_task_seconds{};
+
+    [[nodiscard]] double get_seconds() const { return task_rate * task_seconds; }
   };
   struct Tile {
     TileId id = 0;
-    std::uint32_t node = 0;  ///< Where it was last measured.
+    std::uint32_t node = 0;  ///< Where it was last timed.
     std::uint32_t previous_node = 0;
-    double work = 0;
+    double task_seconds = 0;  ///< On a typical node.
     double task_rate = 0;
     double sample_count = 0;
-    bool has_new_rate = false;  ///< It runs another number of tasks than before, so `work` predicts nothing.
+    bool has_new_rate = false;  ///< It runs another number of tasks than before.
+    /// Windows in which the new tasks may still be starting to run, so that `task_seconds` predicts nothing.
+    int transition_window_count = 0;
     Measurement latest{};
-    double previous_seconds = 0;
+    Measurement previous{};
     std::vector<Neighbor> neighbors{};
+
+    [[nodiscard]] double get_work() const { return task_rate * task_seconds; }
   };
   struct Node {
     NodeTotals totals;
     FilteredValue slowness;
     FilteredValue fixed_share;  ///< Of the elapsed time, which for each position is far longer in a set-up phase.
     double latest_slowness = 1;
-    double mean_penalty = 1;  ///< A long average of a high power of `latest_slowness`.
+    double tile_variance = 0;  ///< Of the logarithms of its tiles' estimates of `latest_slowness`.
+    bool is_timed = true;      ///< Some tile has told its speed in the latest window.
+    double peak_slowness = 0;  ///< Rises with `slowness`, and falls at a limited rate.
+    double mean_penalty = 1;   ///< A long average of a high power of `latest_slowness`.
     double task_rate = 0;
     std::vector<std::uint32_t> vertices;  ///< The tiles that were last measured here.
+
+    /// 1 if its tiles agree about its speed, and towards 0 if their durations are mostly noise.
+    [[nodiscard]] double get_reliability() const;
   };
 
   std::uint32_t get_vertex(TileId id);
   void store_measurements(const LoadWindow& window);
   void store_traffic(const LoadWindow& window);
+  /// Whether the latest durations of `tile` can be compared with its earlier ones.
+  [[nodiscard]] bool is_speed_sample(const Tile& tile) const;
   void initialize_speeds();
   void update_noise();
   void update_speeds();

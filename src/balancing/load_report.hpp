@@ -22,7 +22,7 @@ struct TileLoad {
   std::uint32_t phase = 0;
   std::uint32_t sample_count = 0;
   float task_count = 0;
-  float seconds = 0;
+  float seconds = 0;  ///< Of all `task_count` tasks. Unknown if `sample_count` is 0.
 };
 
 /// The accesses of the tasks of `tile` to the elements of `other_tile`.
@@ -39,6 +39,7 @@ struct NodeTotals {
   float elapsed_seconds = 0;
   float overhead_seconds = 0;  ///< Neither idle nor in a task, summed over the workers.
   float message_seconds = 0;   ///< The part of that which is spent on messages.
+  float busy_seconds = 0;      ///< Not idle, summed over the workers.
 };
 
 struct NodeLoad : NodeTotals {

@@ -1,30 +1,44 @@
 #include "balancing/migration_trigger.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace reprise {
 namespace {
 
 /// Smaller gains, as a share of the elapsed time, are within the error of the cost model.
 constexpr double min_gain_share = 0.015;
+/// The gain that noise alone suggests, over the typical error of a load.
+constexpr double noise_factor = 2;
+/// One change of the load makes others likely, so the allowance for noise returns over this many windows.
+constexpr double settling_window_count = 32;
 // The assumed cost of moving a tile, until a migration has been timed.
 constexpr double initial_unit_seconds = 0.002;
 constexpr double initial_bytes_per_second = 200e6;
+/// Transfers that overlap earlier tasks seem free, although they take processor time.
+constexpr double max_bytes_per_second = 1e9;
 
 }  // namespace
 
 bool MigrationTrigger::should_migrate(const Plan& plan) {
-  const double excess_gain = plan.predicted_gain - plan.noise_seconds - min_gain_share * plan.elapsed_seconds;
+  const double gain = plan.predicted_gain - std::max(plan.model_error_seconds, min_gain_share * plan.elapsed_seconds);
+  const bool was_significant = std::exchange(is_significant_, gain > 3 * noise_factor * plan.noise_seconds);
+  // Task counts are not subject to the noise of the timings.
+  if (plan.has_stream_changed || (is_significant_ && (was_significant || quiet_window_count_ < settling_window_count)))
+    quiet_window_count_ = 0;
+  const double noise_seconds =
+      noise_factor * plan.noise_seconds * std::min(quiet_window_count_++ / settling_window_count, 1.0);
+  const double excess_gain = gain - noise_seconds;
   if (excess_gain <= 0) {
     lost_seconds_ = total_excess_gain_ = 0;
     return false;
   }
   lost_seconds_ += plan.predicted_gain * plan.position_count;
-  total_excess_gain_ += excess_gain;
-  // Task counts are not subject to the noise of the timings.
-  const bool is_certain = plan.has_stream_changed || total_excess_gain_ >= 2 * plan.noise_seconds;
+  // One window is never enough.
+  total_excess_gain_ += std::min(excess_gain, 1.5 * noise_seconds);
+  const bool is_certain = total_excess_gain_ >= 2 * noise_seconds;
   const double unit_seconds = unit_migration_seconds_ > 0
-                                  ? unit_migration_seconds_
+                                  ? std::max(unit_migration_seconds_, plan.tile_bytes / max_bytes_per_second)
                                   : initial_unit_seconds + plan.tile_bytes / initial_bytes_per_second;
   if (lost_seconds_ < plan.migration_size * unit_seconds || !is_certain) return false;
   lost_seconds_ = total_excess_gain_ = 0;

@@ -9,10 +9,11 @@ class MigrationTrigger {
   struct Plan {
     double elapsed_seconds = 0;
     double predicted_gain = 0;
-    double noise_seconds = 0;   ///< The gain that measurement errors alone would suggest.
-    double position_count = 0;  ///< Of the window.
-    double migration_size = 1;  ///< Proportional to the cost.
-    double tile_bytes = 0;      ///< The mean over the tiles, for all their fields.
+    double noise_seconds = 0;        ///< The typical error of a node's load in one window.
+    double model_error_seconds = 0;  ///< The error that no number of windows removes.
+    double position_count = 0;       ///< Of the window.
+    double migration_size = 1;       ///< Proportional to the cost.
+    double tile_bytes = 0;           ///< The mean over the tiles, for all their fields.
     bool has_stream_changed = false;
   };
 
@@ -25,6 +26,8 @@ class MigrationTrigger {
   double lost_seconds_ = 0;       ///< What the plans would have saved since they became worthwhile.
   double total_excess_gain_ = 0;  ///< By how much their gains have exceeded the threshold, summed over those windows.
   double unit_migration_seconds_ = 0;  ///< 0 until it has been measured.
+  double quiet_window_count_ = 1e9;    ///< Since the load last changed beyond doubt.
+  bool is_significant_ = true;         ///< The last gain far exceeded the noise. The first one needs no confirmation.
   double last_migration_size_ = 1;
 };
 

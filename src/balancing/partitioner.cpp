@@ -42,7 +42,7 @@ std::vector<SCOTCH_Num> compute_parts(const CostModel& model) {
   if (SCOTCH_numSizeof() != sizeof(SCOTCH_Num)) return {};
   std::vector<double> work;
   work.reserve(model.work.size());
-  for (const PhaseTimes& times : model.work) work.push_back(std::accumulate(times.begin(), times.end(), 0.0));
+  for (const PhaseTimes& times : model.work) work.push_back(sum_phases(times));
   std::vector<double> edge_seconds;
   std::vector<SCOTCH_Num> neighbors;
   for (const CostModel::Edge& edge : model.edges) {

@@ -6,6 +6,8 @@ namespace reprise {
 namespace {
 
 constexpr std::size_t max_stored_phase_count = std::size_t{1} << 16;
+/// Phases that stay after their window, so that those which are as long as a window can recur too.
+constexpr std::ptrdiff_t kept_phase_count = 32;
 /// A phase that occurs less often in a window gets the id 0.
 constexpr int min_phase_occurrence_count = 3;
 /// What the event loop spends on a task. The rest of its time is attributed to messages.
@@ -52,8 +54,13 @@ void LoadMonitor::record_wait(std::uint64_t future_position) {
   phases_.push_back({stream_.position, static_cast<std::uint32_t>(std::exchange(phase_digest_, 0) >> 32)});
 }
 
-std::uint64_t LoadMonitor::get_finished_position() const {
-  return std::min(stream_.position, static_cast<ExecutionState&>(engine_.get_executor()).get_oldest_position());
+std::uint64_t LoadMonitor::get_issued_position() const {
+  return std::max({fragment_position_, last_wait_position_,
+                   std::min(stream_.position, engine_.get_executor().get_oldest_position())});
+}
+
+Duration LoadMonitor::get_min_window_duration() const {
+  return std::chrono::milliseconds(engine_.get_messenger().needs_socket_polls() ? 150 : 50);
 }
 
 void LoadMonitor::request_window(const Request& request) {
@@ -65,7 +72,7 @@ void LoadMonitor::request_window(const Request& request) {
 }
 
 void LoadMonitor::make_progress() {
-  if (request_ && get_finished_position() >= request_->end_position) {
+  if (request_ && get_issued_position() >= request_->end_position) {
     const NodeLoad load = measure_load(*request_);
     request_.reset();
     reports_ += view_bytes(ReportHeader{load, static_cast<std::uint32_t>(load.tiles.size()),
@@ -104,16 +111,18 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
   };
   const Duration elapsed = take_difference(report_time_, sampler_.get_time());
   const Duration issue_time = elapsed - take_difference(reported_loop_time_, engine_.get_executor().get_loop_time());
-  Duration overhead =
+  const Duration busy_time =
       worker_count * (elapsed - take_difference(reported_idle_time_, engine_.get_executor().get_idle_time()));
+  Duration overhead = busy_time;
   std::int64_t task_count = 0;
   for (const TaskSampler::Sample& sample : std::span(samples_).subspan(old_sample_count)) {
     overhead -= sample.duration;
     task_count += sample.task_count;
   }
-  NodeLoad load{{stream_.layout.node_index, worker_count, convert_to_seconds(elapsed), convert_to_seconds(overhead),
-                 convert_to_seconds(overhead - issue_time - task_count * scheduling_duration)},
-                take_tile_loads(request)};
+  NodeLoad load{
+      {stream_.layout.node_index, worker_count, convert_to_seconds(elapsed), convert_to_seconds(overhead),
+       convert_to_seconds(overhead - issue_time - task_count * scheduling_duration), convert_to_seconds(busy_time)},
+      take_tile_loads(request, old_sample_count)};
   for (const auto& [tiles, accesses] : traffic) {
     const auto count = static_cast<float>(accesses.count);
     load.traffic.push_back(
@@ -123,28 +132,55 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
   return load;
 }
 
-std::vector<TileLoad> LoadMonitor::take_tile_loads(const Request& request) {
+std::vector<TileLoad> LoadMonitor::take_tile_loads(const Request& request, std::size_t old_sample_count) {
   absl::flat_hash_map<std::uint32_t, int> occurrence_counts;
-  for (const Phase& phase : phases_) {
-    if (phase.end_position <= request.end_position) ++occurrence_counts[phase.id];
+  // A node that is ahead knows further phases, but all nodes must give a task the same id.
+  const auto phases_end = std::ranges::lower_bound(phases_, request.end_position, {}, &Phase::end_position);
+  for (auto phase = phases_.begin(); phase != phases_end; ++phase) ++occurrence_counts[phase->id];
+  struct Totals {
+    std::uint64_t task_count = 0;  ///< In the window.
+    // Since the previous window.
+    std::uint32_t sample_count = 0;
+    std::uint64_t timed_task_count = 0;
+    Duration duration{};
+  };
+  absl::flat_hash_map<std::pair<TileId, std::uint32_t>, Totals> totals;
+  const auto get_totals = [&](TileId tile, std::uint64_t position) -> Totals& {
+    const auto phase = std::ranges::upper_bound(phases_.begin(), phases_end, position, {}, &Phase::end_position);
+    const bool is_known = phase != phases_end && occurrence_counts[phase->id] >= min_phase_occurrence_count;
+    return totals[{tile, is_known ? phase->id : 0}];
+  };
+  const auto is_in_window = [&](std::uint64_t position) {
+    return position >= request.begin_position && position < request.end_position;
+  };
+  for (std::size_t index = 0; index < samples_.size(); ++index) {
+    const TaskSampler::Sample& sample = samples_[index];
+    Totals& entry = get_totals(sample.tile, sample.position);
+    if (is_in_window(sample.position)) entry.task_count += sample.task_count;
+    if (index < old_sample_count) continue;
+    ++entry.sample_count;
+    entry.timed_task_count += sample.task_count;
+    entry.duration += sample.duration;
   }
-  absl::flat_hash_map<std::pair<TileId, std::uint32_t>, TileLoad> totals;
-  for (const TaskSampler::Sample& sample : samples_) {
-    if (sample.position < request.begin_position || sample.position >= request.end_position) continue;
-    const auto phase = std::ranges::upper_bound(phases_, sample.position, {}, &Phase::end_position);
-    const bool is_known = phase != phases_.end() && occurrence_counts[phase->id] >= min_phase_occurrence_count;
-    const std::uint32_t id = is_known ? phase->id : 0;
-    TileLoad& load = totals.try_emplace({sample.tile, id}, TileLoad{sample.tile, id}).first->second;
-    ++load.sample_count;
-    load.task_count += static_cast<float>(sample.task_count);
-    load.seconds += convert_to_seconds(sample.duration);
+  const Executor& executor = engine_.get_executor();
+  for (std::uint64_t index = executor.get_first_pending(); index != executor.get_issued_count(); ++index) {
+    const Operation& operation = executor.get_operation(index);
+    if (operation.is_finished() || operation.plan->kind != OperationKind::task || !is_in_window(operation.position))
+      continue;
+    const Placement placement = operation.plan->placement;
+    ++get_totals(get_tile_id(placement.tile, placement.tile_count), operation.position).task_count;
   }
   std::erase_if(samples_, [&](const TaskSampler::Sample& sample) { return sample.position < request.end_position; });
-  // Some phases stay, so that those which are as long as a window can recur too.
-  while (phases_.size() > 32 && phases_.front().end_position <= request.end_position) phases_.pop_front();
+  if (phases_end - phases_.begin() > kept_phase_count) phases_.erase(phases_.begin(), phases_end - kept_phase_count);
   std::vector<TileLoad> loads;
   loads.reserve(totals.size());
-  for (const auto& [key, load] : totals) loads.push_back(load);
+  for (const auto& [key, entry] : totals) {
+    if (entry.task_count == 0) continue;
+    const auto task_count = static_cast<float>(entry.task_count);
+    const float task_seconds =
+        convert_to_seconds(entry.duration) / std::max(1.0F, static_cast<float>(entry.timed_task_count));
+    loads.push_back({key.first, key.second, entry.sample_count, task_count, task_count * task_seconds});
+  }
   std::ranges::sort(loads, {}, [](const TileLoad& load) { return std::pair(load.tile, load.phase); });
   return loads;
 }

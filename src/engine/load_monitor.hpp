@@ -8,6 +8,9 @@
 namespace reprise {
 
 /// Measures this node's load, and gathers the loads of all nodes up the control tree when node 0 asks for a window.
+///
+/// A window ends where issuing is, since a new tile map takes effect there too. Its last tasks have not run yet: they
+/// count with the mean duration of their tile's tasks since the previous window.
 class LoadMonitor {
  public:
   struct Request {
@@ -18,15 +21,21 @@ class LoadMonitor {
 
   LoadMonitor(Stream& stream, Engine& engine);
 
-  void record_fragment(const Fragment& fragment) { phase_digest_ += fragment.digest; }
+  /// Call it before the release of the fragment that ends at the stream's position.
+  void record_fragment(const Fragment& fragment) {
+    phase_digest_ += fragment.digest;
+    fragment_position_ = stream_.position - fragment.position_count;
+  }
   /// The program waits, at the stream's position, for the future of `future_position`.
   void record_wait(std::uint64_t future_position);
-  /// Every operation before this position has finished on this node.
-  [[nodiscard]] std::uint64_t get_finished_position() const;
+  /// Every operation before this position has been issued on this node.
+  [[nodiscard]] std::uint64_t get_issued_position() const;
+  /// The shortest interval between requests for which their messages cost little.
+  [[nodiscard]] Duration get_min_window_duration() const;
 
   /// On node 0, once take_window has returned the previous window.
   void request_window(const Request& request);
-  /// Passes this subtree's loads on, once each of its nodes has finished the window.
+  /// Passes this subtree's loads on, once each of its nodes has issued the window.
   void make_progress();
   /// On node 0: the requested window, if it is complete.
   std::optional<LoadWindow> take_window();
@@ -41,12 +50,13 @@ class LoadMonitor {
   };
 
   NodeLoad measure_load(const Request& request);
-  std::vector<TileLoad> take_tile_loads(const Request& request);
+  std::vector<TileLoad> take_tile_loads(const Request& request, std::size_t old_sample_count);
 
   Stream& stream_;
   Engine& engine_;
   TaskSampler& sampler_;
   std::uint64_t phase_digest_ = 0;
+  std::uint64_t fragment_position_ = 0;
   std::uint64_t last_wait_position_ = 0;
   std::deque<Phase> phases_;
   std::vector<TaskSampler::Sample> samples_;  ///< Beyond the last window.

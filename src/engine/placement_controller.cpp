@@ -7,7 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration min_window_duration = 150ms;
 constexpr Duration max_window_duration = 3s;
 /// A window lasts this many times as long as planning, so that node 0's share of time does not grow with the run's
 /// size.
@@ -35,9 +34,9 @@ PlacementController::PlacementController(Stream& stream, LoadMonitor& monitor, M
 void PlacementController::on_tick(Duration now) {
   if (std::optional<LoadWindow> window = monitor_.take_window()) handle_window(*window, now);
   const Duration window_duration =
-      std::clamp(planning_factor * planning_duration_, min_window_duration, max_window_duration);
+      std::clamp(planning_factor * planning_duration_, monitor_.get_min_window_duration(), max_window_duration);
   if (!requested_window_ && now >= window_start_time_ + window_duration && migrator_.can_propose() &&
-      monitor_.get_finished_position() > window_position_) {
+      monitor_.get_issued_position() > window_position_) {
     end_window(now);
   }
   if (now >= next_save_time_) {
@@ -48,7 +47,7 @@ void PlacementController::on_tick(Duration now) {
 
 void PlacementController::begin_window(Duration now) {
   window_start_time_ = now;
-  window_position_ = monitor_.get_finished_position();
+  window_position_ = monitor_.get_issued_position();
 }
 
 void PlacementController::end_window(Duration now) {
@@ -57,7 +56,6 @@ void PlacementController::end_window(Duration now) {
   const Duration elapsed = now - window_start_time_;
   begin_window(now);
   requested_window_ = {window_position_ - begin_position, convert_to_seconds(elapsed)};
-  requested_map_version_ = stream_.tile_map.get_version();
   monitor_.request_window({begin_position, window_position_, balancer_.needs_traffic() ? 1U : 0U});
 }
 
@@ -66,7 +64,6 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   window.position_count = requested_window_.value().position_count;
   window.elapsed_seconds = std::exchange(requested_window_, std::nullopt).value().elapsed_seconds;
   history_.add_window(convert_to_seconds(now - start_time_), window);
-  if (stream_.tile_map.get_version() != requested_map_version_) return;
   const std::vector<TileMove> moves =
       balancer_.add_window(window, stream_.tile_map, count_field_bytes(stream_.registry));
   if (!moves.empty()) {
@@ -83,7 +80,6 @@ void PlacementController::record_migration(const MigrationRecord& record) {
   balancer_.record_migration(convert_to_seconds(record.duration));
   history_.add_migration({convert_to_seconds(now - start_time_), record.task_position, record.tile_count, record.bytes,
                           convert_to_seconds(record.duration)});
-  begin_window(now);
 }
 
 void PlacementController::close() {

@@ -36,7 +36,6 @@ class PlacementController {
   std::uint64_t window_position_ = 0;
   /// The extent of the window that the nodes are reporting.
   std::optional<LoadWindow> requested_window_;
-  std::uint64_t requested_map_version_ = 0;
 };
 
 }  // namespace reprise

@@ -49,6 +49,8 @@ class Executor {
   [[nodiscard]] Duration get_loop_time() const { return loop_.get_loop_time(); }
 
   TaskSampler& create_sampler(Clock& clock) { return scheduler_.create_sampler(clock); }
+  /// `index` is at least get_first_pending(), and below get_issued_count().
+  [[nodiscard]] const Operation& get_operation(std::uint64_t index) const { return scheduler_.get_operation(index); }
 
   /// Joins all threads after their current operations.
   void stop() { scheduler_.stop(); }
