@@ -5,27 +5,24 @@
 namespace reprise::output {
 namespace {
 
-// A thread cannot raise its priority again, so urgent jobs have threads of their own.
-constexpr std::size_t background_worker_count = 4;
-constexpr std::size_t urgent_worker_count = 8;
+/// A job mostly waits for a new connection or a busy holder. With this many, the core of node 0 is the limit.
+constexpr std::size_t max_worker_count = 12;
 
 }  // namespace
 
 void DeliveryPool::submit_job(Job job) {
   const std::scoped_lock lock(*monitor_);
-  start_workers(background_worker_count, true);
   jobs_.push_back(std::move(job));
-  ++unfinished_job_count_;
+  if (workers_.size() < std::min(++unfinished_job_count_, max_worker_count) && !is_cancelled_) {
+    Worker& worker = workers_.emplace_back(context_);
+    worker.thread.submit_job([this, &worker] { run_jobs(worker.store); });
+  }
   monitor_->notify_all();
 }
 
 void DeliveryPool::finish_jobs() {
   const std::scoped_lock lock(*monitor_);
-  if (unfinished_job_count_ != 0) start_workers(background_worker_count + urgent_worker_count, false);
-  is_urgent_ = true;
-  monitor_->notify_all();
   monitor_->wait([this] { return is_cancelled_ || unfinished_job_count_ == 0; });
-  is_urgent_ = false;
   if (is_cancelled_) throw storage::Cancelled{};
 }
 
@@ -36,18 +33,10 @@ void DeliveryPool::cancel() {
   monitor_->notify_all();
 }
 
-void DeliveryPool::start_workers(std::size_t total_count, bool is_background) {
-  while (workers_.size() < total_count && !is_cancelled_) {
-    Worker& worker = workers_.emplace_back(context_);
-    worker.thread.submit_job([this, &worker, is_background] { run_jobs(worker.store, is_background); });
-  }
-}
-
-void DeliveryPool::run_jobs(storage::ReplicatedStore& store, bool is_background) {
-  if (is_background) context_.platform.lower_thread_priority();
+void DeliveryPool::run_jobs(storage::ReplicatedStore& store) {
   std::unique_lock lock(*monitor_);
   while (true) {
-    monitor_->wait([&] { return is_cancelled_ || (!jobs_.empty() && is_urgent_ != is_background); });
+    monitor_->wait([&] { return is_cancelled_ || !jobs_.empty(); });
     if (is_cancelled_) return;
     const Job job = std::move(jobs_.front());
     jobs_.pop_front();

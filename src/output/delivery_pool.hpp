@@ -9,8 +9,8 @@
 
 namespace reprise::output {
 
-/// The threads of node 0 that fetch replicated files. They use the time that tasks leave idle, until the program waits
-/// for them. Thread-safe.
+/// The threads of node 0 that fetch replicated files. They compete with its tasks, so that the balancer moves tiles to
+/// other nodes. Thread-safe.
 class DeliveryPool {
  public:
   using Job = std::function<void(storage::ReplicatedStore& store)>;
@@ -31,9 +31,7 @@ class DeliveryPool {
     storage::JobQueue thread;
   };
 
-  /// Requires the lock.
-  void start_workers(std::size_t total_count, bool is_background);
-  void run_jobs(storage::ReplicatedStore& store, bool is_background);
+  void run_jobs(storage::ReplicatedStore& store);
 
   OutputContext& context_;
 
@@ -41,7 +39,6 @@ class DeliveryPool {
   std::unique_ptr<Monitor> monitor_;
   std::deque<Job> jobs_;
   std::size_t unfinished_job_count_ = 0;
-  bool is_urgent_ = false;
   bool is_cancelled_ = false;
   std::list<Worker> workers_;
 };
