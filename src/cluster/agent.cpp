@@ -175,6 +175,7 @@ class Agent {
     EpochEnd end{failure, get_node_ids(member.get_active_nodes()), member.get_silent_tick_counts(), std::nullopt};
     if (may_request_succession)
       end.request = plan_succession(config_, member.get_active_nodes(), member.get_state(), failure);
+    member.demote_program();
     state_.emplace<EpochSearch>(node_, end);
   }
 

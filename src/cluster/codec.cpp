@@ -20,7 +20,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, pe
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
                                                 kill_count, link_failure_count, excluded_nodes, first_epoch,
                                                 is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch,
-                                                end_exit_status, peak_rss_bytes)
+                                                end_exit_status, peak_rss_bytes, has_followers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineHashes, first_index, hashes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines)

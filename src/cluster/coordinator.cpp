@@ -95,6 +95,7 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
       follower_schedule_.take_target(program_.get_node_report().restart_time,
                                      node_.get_run_time().value_or(Duration::zero())))
     state.follower_sequence = state.sequence;
+  state.history.has_followers |= state.follower_sequence != 0;
   // The programs wait for the checkpoint of a handover, so one is requested only right after another has succeeded.
   const bool may_hand_over = has_progressed && !handover_cause_ && !state.is_stopping;
   member_.apply_state(std::move(state));

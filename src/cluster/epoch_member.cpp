@@ -130,7 +130,8 @@ void EpochMember::update_standbys(const CommitRecord& record) {
   const bool is_scheduled =
       state_.follower_sequence == state_.sequence || (state_.follower_sequence != 0 && !node_.standbys.has_follower());
   if (!rank_ || mode == StandbyMode::follower || is_scheduled)
-    node_.standbys.set_follower_target(create_program_config(node_, start_.active_nodes, state_, std::nullopt));
+    node_.standbys.set_follower_target(create_program_config(node_, start_.active_nodes, state_, std::nullopt),
+                                       !rank_ && (mode == StandbyMode::follower || state_.history.has_followers));
 }
 
 void EpochMember::apply_state(EpochState state) {

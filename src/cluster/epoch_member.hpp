@@ -43,6 +43,10 @@ class EpochMember {
   void process_events();
   /// Tells the neighbours that the epoch has ended.
   void forward_failure(const Failure& failure);
+  /// See ProgramMonitor::demote_program(). Only the destructor may follow.
+  void demote_program() {
+    if (program_) program_->demote_program();
+  }
   /// Forwards `state` to the children, and acts on its differences from the previous state.
   void apply_state(EpochState state);
   void fail(Failure::Kind kind, NodeId suspect, std::string message, Duration detection_time = {});

@@ -73,6 +73,7 @@ struct RunHistory {
   std::uint64_t end_epoch = 0;  ///< The last one in which the program saved a final checkpoint and then exited.
   int end_exit_status = 0;
   std::uint64_t peak_rss_bytes = 0;  ///< Of the programs since `first_epoch`, up to the last checkpoint.
+  bool has_followers = false;        ///< The FollowerSchedule has started followers on the active nodes.
 };
 
 /// An agent's durable state.

@@ -47,8 +47,17 @@ ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_
   pid_ = program_->get_pid();
 }
 
-ProgramMonitor::~ProgramMonitor() {
-  if (standby_position_ && !exit_) node_.standbys.add_stopped_program(std::move(program_), *standby_position_);
+void ProgramMonitor::demote_program() {
+  if (exit_) return;
+  if (standby_position_) return node_.standbys.add_stopped_program(std::move(program_), *standby_position_);
+  if (!node_.standbys.has_follower() || !is_running_ || report_.is_finishing || reported_error_ ||
+      program_->is_suspended())
+    return;
+  ProgramCommand command = command_;
+  command.is_demoted = true;
+  program_->send_command(command);
+  // The next program needs its port and its staging directory.
+  node_.standbys.add_demoted_program(std::move(program_), node_.config.get_heartbeat_interval() / 2);
 }
 
 std::optional<ProgramEvent> ProgramMonitor::take_event() {

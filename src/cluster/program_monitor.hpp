@@ -11,8 +11,8 @@ namespace reprise::cluster {
 class ProgramMonitor {
  public:
   ProgramMonitor(Node& node, const EpochStart& start, std::uint32_t rank);
-  /// Kills the program, unless it stands by.
-  ~ProgramMonitor();
+  /// Call when the epoch ends. Makes the program a standby if it can be one. Otherwise the destructor kills it.
+  void demote_program();
 
   /// Handles the program's next event, and returns it. Returns nothing if there is none.
   std::optional<ProgramEvent> take_event();

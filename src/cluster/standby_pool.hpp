@@ -1,24 +1,28 @@
 #pragma once
 
-#include "cluster/host.hpp"
+#include "cluster/follower.hpp"
 
 namespace reprise::cluster {
 
 /// This node's standby processes: programs without a rank that wait at a stream position, so that an epoch can start
-/// without their set-up and the fast-forward up to there. One is a program that has stopped for a handover, or
-/// a follower, which moves from checkpoint to checkpoint.
+/// without their set-up and the fast-forward up to there.
+///
+/// A node has at most two processes. When one gets a rank, the other becomes the follower, so no recovery needs a new
+/// process. While neither has a rank, the second is the *reserve*: a program that has lost its rank, or a spare's
+/// second follower.
 class StandbyPool {
  public:
   StandbyPool(Host& host, Clock& clock) : host_(host), clock_(clock) {}
 
-  /// `program` has stopped for a handover at stream `position`.
+  /// `program` has lost its rank, and can reach checkpoints from stream `position` on.
   void add_stopped_program(std::unique_ptr<Program> program, std::uint64_t position) {
-    stopped_program_ = std::move(program);
-    stop_position_ = position;
+    reserve_ = Follower(host_, clock_, std::move(program), position);
   }
-  /// Makes the follower move to the checkpoint of `config`, and starts one if there is none.
-  void set_follower_target(ProgramConfig config);
-  [[nodiscard]] bool has_follower() const { return follower_ != nullptr; }
+  /// Adds `program`, which has been told to stand by, once it does. Kills it after blocking for `timeout`.
+  void add_demoted_program(std::unique_ptr<Program> program, Duration timeout);
+  /// Makes the follower move to the checkpoint of `config`, and with `needs_reserve` a second one.
+  void set_follower_target(const ProgramConfig& config, bool needs_reserve);
+  [[nodiscard]] bool has_follower() const { return follower_.has_program(); }
   /// Sends `config` to the standby that is nearest to its checkpoint, and returns it. Returns null if there is none.
   std::unique_ptr<Program> promote(const ProgramConfig& config);
   void clear();
@@ -27,28 +31,17 @@ class StandbyPool {
   void process_events();
   /// Call once in each heartbeat interval.
   void handle_tick();
-  [[nodiscard]] StandbyState get_state() const;
+  [[nodiscard]] StandbyState get_state() const { return follower_.get_state(); }
 
  private:
-  struct Target {
-    ProgramConfig config;
-    Duration time;  ///< When the first checkpoint was acknowledged that the follower has not been sent.
-  };
-
-  /// Returns null unless there is a stopped program that can reach the checkpoint of `config`.
-  std::unique_ptr<Program> take_stopped_program(const ProgramConfig& config);
-  void discard_follower();
+  /// The reserve becomes the follower if there is none.
+  void fill_follower();
 
   Host& host_;
   Clock& clock_;
-  std::unique_ptr<Program> stopped_program_;
-  std::uint64_t stop_position_ = 0;
-  std::unique_ptr<Program> follower_;
-  std::optional<Target> next_target_;
-  std::optional<Duration> target_time_;  ///< Set while the follower moves.
-  bool has_reached_target_ = false;
-  std::uint32_t failure_count_ = 0;  ///< Of followers, since one last reached a target.
-  Duration retry_time_{0};
+  Follower follower_{host_, clock_};
+  Follower reserve_{host_, clock_};
+  bool is_reserve_following_ = false;  ///< It is then not ahead of the follower.
 };
 
 }  // namespace reprise::cluster

@@ -77,6 +77,8 @@ void EpochRuntime::drain_messages(Duration timeout) {
 }
 
 void EpochRuntime::on_tick(Duration now, Duration idle_duration) {
+  if (is_interruptible_ && stream_.context.supervisor && stream_.context.supervisor->is_demoted())
+    throw EpochInterruption{};
   checkpointer_.on_tick();
   engine_.on_tick(now, idle_duration);
   if (load_monitor_) load_monitor_->make_progress();

@@ -10,6 +10,9 @@
 
 namespace reprise {
 
+/// Thrown by a blocking call of an interruptible EpochRuntime once Supervisor::is_demoted().
+struct EpochInterruption {};
+
 /// An Engine and the protocols that run on it. A process has one while it is a node of an epoch.
 class EpochRuntime {
  public:
@@ -20,6 +23,8 @@ class EpochRuntime {
   Executor& get_executor() { return engine_.get_executor(); }
   Checkpointer& get_checkpointer() { return checkpointer_; }
   FutureRouter& get_future_router() { return future_router_; }
+
+  void set_interruptible(bool is_interruptible) { is_interruptible_ = is_interruptible; }
 
   void release_fragment(const Tracer::Occurrence& occurrence) {
     if (load_monitor_) load_monitor_->record_fragment(*occurrence.fragment);
@@ -64,6 +69,7 @@ class EpochRuntime {
   FutureRouter future_router_{stream_, engine_};
   std::unique_ptr<LoadMonitor> load_monitor_;                  ///< Null with one node or static placement.
   std::unique_ptr<PlacementController> placement_controller_;  ///< Also null on other nodes than node 0.
+  bool is_interruptible_ = false;
 };
 
 }  // namespace reprise

@@ -82,10 +82,9 @@ class ParallelBackend final : public Backend {
     future.record_use(stream_.position - 1);
     future.is_logged = true;
     start_replication(future);
-    if (is_fast_forwarding()) {
+    if (!lifecycle_.call_interruptibly([&](EpochRuntime& epoch) { epoch.wait_for_value(future); })) {
       future.value = resumer_.read_wait_result(site);
     } else {
-      get_epoch().wait_for_value(future);
       resumer_.append_wait_result(future.value);
       get_epoch().get_engine().tune_collectives();
     }
@@ -122,8 +121,9 @@ class ParallelBackend final : public Backend {
                                 std::span<detail::FutureHeader* const> futures) override {
     begin_call(Call::combine, hash_combination(reduction, futures));
     DynamicFuture result = stream_.create_call_result(result_type);
-    if (!is_fast_forwarding())
-      get_epoch().get_future_router().start_combination(reduction, futures, get_state(result.get_header()));
+    lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {
+      epoch.get_future_router().start_combination(reduction, futures, get_state(result.get_header()));
+    });
     lifecycle_.pass_candidate();
     return result;
   }
@@ -264,7 +264,7 @@ class ParallelBackend final : public Backend {
       stream_.diagnostics.get_recorder().record_skipped_fragment(*occurrence.fragment);
     } else {
       stream_.pause_program_timer();
-      get_epoch().release_fragment(occurrence);
+      lifecycle_.call_interruptibly([&](EpochRuntime& epoch) { epoch.release_fragment(occurrence); });
     }
     if (stream_.registry.should_collect()) free_retired_keys();
   }

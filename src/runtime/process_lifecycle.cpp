@@ -50,6 +50,13 @@ void ProcessLifecycle::leave_epoch() {
   stand_by();
 }
 
+void ProcessLifecycle::demote_process() {
+  epoch_->set_interruptible(false);
+  epoch_->get_executor().stop();
+  if (!resumer_.can_follow_later_epoch()) stream_.context.supervisor->stop_run();
+  leave_epoch();
+}
+
 void ProcessLifecycle::continue_fast_forward() {
   while (stream_.context.followed_checkpoint && resumer_.is_target_reached()) stand_by();
   if (resumer_.is_target_reached()) restore_checkpoint();

@@ -18,6 +18,22 @@ class ProcessLifecycle {
   /// Null while the process fast-forwards.
   EpochRuntime* get_epoch() { return epoch_.get(); }
 
+  /// Calls `function` with the epoch, and returns whether it has finished. Otherwise the process fast-forwards, perhaps
+  /// because it has been demoted during the call.
+  template <class Function>
+  bool call_interruptibly(const Function& function) {
+    if (!epoch_) return false;
+    try {
+      epoch_->set_interruptible(true);
+      function(*epoch_);
+      epoch_->set_interruptible(false);
+      return true;
+    } catch (const EpochInterruption&) {  // Handled outside the handler, since that blocks for long.
+    }
+    demote_process();
+    return false;
+  }
+
   /// Ends a call of the backend. The front end then matches launches inline, up to the checkpoint of a fast-forward.
   void return_to_program() {
     stream_.resume_program_timer();
@@ -25,7 +41,9 @@ class ProcessLifecycle {
   }
   /// Ends a call or a fragment at which an automatic checkpoint may be taken, or tiles may move.
   void pass_candidate() {
-    if (epoch_ && epoch_->pass_candidate()) [[unlikely]] {
+    bool is_handover = false;
+    call_interruptibly([&](EpochRuntime& epoch) { is_handover = epoch.pass_candidate(); });
+    if (is_handover) [[unlikely]] {
       leave_epoch();
     }
     pass_boundary();
@@ -46,6 +64,7 @@ class ProcessLifecycle {
   Tracer::Listener create_tracer_listener();
   void start_epoch();
   void leave_epoch();
+  void demote_process();
   void continue_fast_forward();
   void restore_checkpoint();
   /// Blocks until the agent names the next checkpoint, and starts to fast-forward to it.

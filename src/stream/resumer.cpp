@@ -286,6 +286,7 @@ Statistics Resumer::collect_statistics(const std::function<std::string()>& measu
 std::string Resumer::log_measurement(const std::function<std::string()>& measure) {
   if (!target_) {
     const std::uint64_t invocation_id = stream_.context.identity ? stream_.context.identity->get_invocation_id() : 0;
+    last_measurement_position_ = stream_.position;
     std::string value = measure();
     append_wait_result(std::string(view_bytes(invocation_id)) + value);
     return value;
@@ -299,6 +300,13 @@ std::string Resumer::log_measurement(const std::function<std::string()>& measure
   const std::string entry = read_wait_result({});
   const std::string_view prefix = view_bytes(target_->invocation_id);
   return is_recovery_ && entry.starts_with(prefix) ? entry.substr(prefix.size()) : std::string();
+}
+
+// Waits return the same values in every epoch, but measurements do not. With loop state, the log may have been
+// discarded.
+bool Resumer::can_follow_later_epoch() {
+  return !loop_ && last_measurement_position_ <= stream_.context.checkpoints->get_acknowledged_position() &&
+         !write_detector_.has_written();
 }
 
 bool Resumer::is_target_near_loop_mark() const {

@@ -28,6 +28,10 @@ class Resumer {
   /// Whether the fast-forward from the first register_loop_state() to the checkpoint is short.
   [[nodiscard]] bool is_target_near_loop_mark() const;
 
+  /// Whether this executing process can fast-forward from here to a checkpoint of a later epoch, which repeats the
+  /// stream since the last acknowledged checkpoint.
+  bool can_follow_later_epoch();
+
   /// Positions left to skip, or the largest value if the node is not fast-forwarding.
   [[nodiscard]] std::uint64_t get_remaining_positions() const {
     return target_ ? target_->stream.position - stream_.position : ~std::uint64_t{0};
@@ -98,6 +102,8 @@ class Resumer {
   LaunchSampler launch_sampler_{stream_.registry};
   std::uint64_t digest_before_request_ = 0;
   std::uint64_t last_request_position_ = 0;
+  std::uint64_t last_measurement_position_ = 0;
+  files::LoopWriteDetector write_detector_;
   std::string initial_loop_values_;
   std::uint64_t log_size_ = 0;
   std::optional<Loop> loop_;

@@ -1,5 +1,7 @@
 #include "supervision/agent_link.hpp"
 
+#include <atomic>
+#include <mutex>
 #include <utility>
 
 #include "execution/running_task.hpp"
@@ -26,7 +28,9 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
         can_reject_checkpoint_(config.can_reject_checkpoint) {}
 
   NodeContext stand_by(std::uint64_t position) override {
-    link_->send_message(StandbyReady{position, epoch_});
+    std::unique_lock lock(*transport_monitor_);
+    link_->send_message(StandbyReady{position, is_demoted_ ? 0 : epoch_});
+    lock.unlock();
     return find_context(link_->wait_for_config(), position);
   }
   NodeContext find_context(ProgramConfig config, std::uint64_t position) {
@@ -37,6 +41,12 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
       link_->send_message(StandbyReady{position, 0, false});
     }
   }
+  void demote_process(const std::weak_ptr<Transport>& weak_transport) {
+    const std::scoped_lock lock(*transport_monitor_);
+    is_demoted_ = true;
+    if (const auto transport = weak_transport.lock()) transport->wake();
+  }
+  [[nodiscard]] bool is_demoted() const override { return is_demoted_; }
   bool has_other_output_stream() override { return link_->has_other_output_stream(); }
   void report_progress(const NodeReport& report) override {
     if (epoch_ != 0) link_->send_message(report);
@@ -72,6 +82,9 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
   std::uint32_t node_index_;
   std::uint64_t epoch_;  ///< 0 in a follower.
   bool can_reject_checkpoint_;
+  std::atomic<bool> is_demoted_ = false;
+  /// Held while the command thread keeps the transport, and so its port, alive.
+  std::unique_ptr<Monitor> transport_monitor_ = platform_.create_monitor();
 };
 
 /// Marks standard output at the two program points that correspond across a restart, and times saves and restores.
@@ -171,7 +184,12 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   if (node_index == 0)
     context.checkpoints = std::make_shared<OutputMarkingService>(storage, link, platform.get_clock(), resume_position);
   link->deliver_commands([weak_storage = std::weak_ptr(storage), &link = *link,
+                          weak_supervisor = std::weak_ptr(supervisor), weak_transport = std::weak_ptr(transport),
                           position = resume_position](const ProgramCommand& command) mutable {
+    if (command.is_demoted) {
+      if (const auto supervisor = weak_supervisor.lock()) supervisor->demote_process(weak_transport);
+      return;
+    }
     const auto client = weak_storage.lock();
     if (!client) return;
     if (command.acknowledged_position > position) {

@@ -29,7 +29,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch
                                    is_math_portable, pin_directory, kept_checkpoint_count, can_reject_checkpoint,
                                    is_checkpoint_interval_adaptive, is_follower, history_id, start_time,
                                    run_time_origin)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request,
+                                   is_demoted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)

@@ -1,7 +1,7 @@
 // standby_program DIRECTORY STEP_COUNT [MODE]: a program for recoveries from standbys. Each step reads its argument
 // from the open file DIRECTORY/input, and uses a temporary subset and field. The arguments of a process change when it
 // receives SIGUSR1. MODE is "loop-state", "slow-set-up", "slow-steps", "slow-steps-after-loop", "thread",
-// "shared-mapping" or "temporary-file".
+// "shared-mapping", "log-file" or "temporary-file".
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -11,6 +11,7 @@
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
+#include <fstream>
 #include <reprise/reprise.hpp>
 #include <thread>
 
@@ -64,6 +65,7 @@ int main(int argument_count, char** arguments) {
     runtime.launch<copy_first_element>(temporary[tiles[0]], current[subset]);
     runtime.destroy(temporary);
     runtime.destroy(subset);
+    if (mode == "log-file" && step % 10 == 0) std::ofstream(directory / "log", std::ios::app) << step << '\n';
     if (step == 100) prctl(PR_SET_NAME, "after-step-100");
     if (step % 10 == 0) std::printf("step %d sum %s\n", step, std::to_string(runtime.wait(sum)).c_str());
   }

@@ -142,6 +142,29 @@ INSTANTIATE_TEST_SUITE_P(
                       StandbyCase{"WorkerThreads", "", {"--workers", "3", "--checkpoint-interval", "0.1"}}),
     [](const auto& information) { return information.param.name; });
 
+TEST(DemotedProgram, BecomesTheFollowerAndTakesOverAtTheNextFailure) {
+  for (const char* worker_count : {"1", "3"}) {
+    StandbyRun run("", {"--workers", worker_count, "--checkpoint-interval", "0.1", "--standby", "follower"});
+    const std::array first_pids{run.get_pid(0), run.get_pid(2)};
+    run.expect_promotion(1);
+    // The demoted programs had issued up to 10 steps beyond the last completed one.
+    run.wait_for_checkpoints();
+    run.expect_promotion(1);
+    EXPECT_THAT(first_pids, ::testing::ElementsAre(run.get_pid(0), run.get_pid(2)));
+    EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
+  }
+}
+
+TEST(DemotedProgram, IsReplacedIfItHasLoopStateOrHasWrittenAFile) {
+  for (const char* mode : {"loop-state", "log-file"}) {
+    StandbyRun run(mode, concatenate(frequent_checkpoints, {"--standby", "follower"}));
+    const pid_t first_pid = run.get_pid(0);
+    run.expect_promotion(1);
+    EXPECT_NE(run.wait_for_follower(0), first_pid) << mode;
+    EXPECT_THAT(run.stop(), HasRecoveryCount(1U)) << mode;
+  }
+}
+
 TEST(AutomaticFollower, IsNotStartedWhileARestartIsFast) {
   for (const char* mode : {"", "thread", "shared-mapping", "temporary-file"}) {
     StandbyRun run(mode, frequent_checkpoints);
