@@ -2,6 +2,7 @@
 // is equal on all nodes.
 #include "tasks.hpp"
 
+#include <malloc.h>
 #include <marshal.h>
 
 #include <algorithm>
@@ -68,9 +69,18 @@ py::object call_package(const char* module, const char* function, py::handle arg
   return py::module_::import(module).attr(function)(argument);
 }
 
+/// glibc trims the heap once twice the largest freed block is free, so each call of a task with three NumPy temporaries
+/// would fault their pages in again. These are the largest thresholds that glibc would choose by itself.
+void retain_freed_memory() {
+  constexpr int mmap_threshold_bytes = 32 << 20;
+  mallopt(M_MMAP_THRESHOLD, mmap_threshold_bytes);
+  mallopt(M_TRIM_THRESHOLD, 2 * mmap_threshold_bytes);
+}
+
 const Task& get_task(py::handle function) {
   PyObject* key = function.ptr();
   if (const auto entry = known_functions.find(key); entry != known_functions.end()) return *entry->second.task;
+  if (tasks.empty()) retain_freed_memory();
   const py::object signature = call_package("reprise._signature", "parse_signature", function);
   Task task{signature.attr("name").cast<std::string>(), {}, nullptr, signature.attr("is_result_list").cast<bool>()};
   for (const py::handle kind : signature.attr("parameters"))

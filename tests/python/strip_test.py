@@ -1,5 +1,6 @@
 """Work arrays, WriteDiscard and Splittable."""
 
+import resource
 import unittest
 
 import numpy as np
@@ -23,6 +24,15 @@ def sum_rows(rows: ReadWrite, strip: Splittable) -> float:
     return rows.sum()
 
 
+def count_page_faults() -> int:
+    """Those of the third allocation of 32 MiB of arrays."""
+    for _ in range(3):
+        first_count = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+        temporaries = [np.ones(1 << 18) for _ in range(16)]
+        del temporaries
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - first_count
+
+
 class StripTest(unittest.TestCase):
     def setUp(self):
         self.runtime = reprise.Runtime()
@@ -41,6 +51,9 @@ class StripTest(unittest.TestCase):
         column = runtime.read(sums[runtime.create_box(work, [0, 0], [39, 1])])
         np.testing.assert_array_equal(column.ravel(), 10 * (2 * np.arange(39) + 1))
         self.assertIn(1, strip_heights)
+
+    def test_tasks_reuse_the_memory_of_numpy_temporaries(self):
+        self.assertLess(self.runtime.wait(self.runtime.launch(count_page_faults)), 1000)
 
     def test_invalid_declarations_are_refused(self):
         with self.assertRaisesRegex(TypeError, "the radius of Splittable is -1"):
