@@ -143,11 +143,26 @@ struct TileOperations {
   std::shared_ptr<Recording> recording;
 };
 
+/// The rounds of a linked trace's operations, and so their order and the contents of their frames. RoundSchedule fills
+/// and uses it.
+struct TraceSchedule {
+  struct Entry {
+    std::uint8_t new_round_count = 0;  ///< The rounds that the operation starts.
+    std::int8_t round_offset = 0;      ///< From the last round that has started.
+    bool operator==(const Entry&) const = default;
+  };
+  std::vector<Entry> entries;  ///< One for each operation.
+  /// The number of operations since one was last given a round that differed from its entry.
+  std::size_t matched_count = 0;
+  std::uint64_t use_count = 0;
+};
+
 /// A recording, and the links to release it with.
 struct Release {
   const Recording* recording = nullptr;
   const DependenceGraph* links = nullptr;  ///< The recording's own, or those of a trace that it is part of.
   std::size_t link_offset = 0;             ///< The index in `links` of the recording's first operation.
+  TraceSchedule* schedule = nullptr;       ///< Of that trace.
   bool is_replayed = false;
 };
 

@@ -49,6 +49,8 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
   scheduler_.set_depth_first(is_depth_first);
   RoundSchedule& schedule = loop_.get_schedule();
   const bool has_rounds = options_.layout.node_count > 1 && (is_depth_first || messenger_.needs_socket_polls());
+  const bool has_stored_rounds = has_rounds && RoundSchedule::use_stored_rounds(release);
+  const bool derives_rounds = has_rounds && !has_stored_rounds;
   std::span<const Coherence::Invalidation> writes = release.recording->coherence.invalidations;
   // A fragment ends only between launches, and one index launch can exceed the window of bytes many times.
   const bool is_large = release.recording->transfer_bytes > options_.window_bytes;
@@ -56,7 +58,8 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
   for (std::size_t begin = 0; begin < plans.size();) {
     const std::size_t end = std::min(plans.size(), begin + batch_size);
     if (is_large) loop_.wait_for_memory();
-    loop_.wait_for_window(end - begin);
+    const std::size_t count = end - begin;
+    loop_.wait_for_window(count);
     for (; begin < end; ++begin) {
       const OperationPlan& plan = plans[begin];
       std::span<const std::uint32_t> distances = release.links->get_distances(release.link_offset + begin);
@@ -66,7 +69,9 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
       const detail::LaunchRecord* record = arena_.get_record(plan.record_index);
       Operation& operation = scheduler_.add_operation({&plan, record, position + plan.position_offset}, distances,
                                                       schedule.get_default_round());
-      if (has_rounds) [[unlikely]] {
+      if (has_stored_rounds) [[unlikely]] {
+        schedule.add_stored_operation(operation, release.schedule->entries[release.link_offset + begin]);
+      } else if (derives_rounds) [[unlikely]] {
         apply_writes(writes, position, plan.position_offset);
         schedule.add_operation(operation);
       }
@@ -81,9 +86,16 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
       }
     }
     scheduler_.publish();
+    if (derives_rounds && release.schedule != nullptr) {
+      // Later operations can change a round until its operation has finished.
+      loop_.call_when_retired(
+          std::bind_front(&RoundSchedule::store_rounds, &schedule, std::ref(*release.schedule),
+                          release.link_offset + end - count, scheduler_.get_issued_count() - count, count),
+          0);
+    }
     if (is_large) loop_.call_when_retired(nullptr, count_transfer_bytes(plans[end - 1]));
   }
-  if (has_rounds) apply_writes(writes, position, no_position);
+  if (derives_rounds) apply_writes(writes, position, no_position);
   loop_.end_release();
   if (!is_large && release.recording->transfer_bytes != 0)
     loop_.call_when_retired(nullptr, release.recording->transfer_bytes);

@@ -3,6 +3,9 @@
 namespace reprise {
 namespace {
 
+/// A schedule is derived again after this many uses, because it depends on how far issuing was ahead of execution.
+constexpr std::uint64_t max_schedule_use_count = 256;
+
 Round get_later(Round left, Round right) { return is_earlier(left, right) ? right : left; }
 
 /// Returns false if `operation` is in `round` or an earlier one already.
@@ -16,6 +19,7 @@ bool lower_round(Operation& operation, Round round) {
 
 void RoundSchedule::add_operation(Operation& operation) {
   const OperationPlan& plan = *operation.plan;
+  const Round previous_round = last_round_;
   if (plan.kind == OperationKind::receive) {
     join_exchange(operation, plan.slice->tile->write_end_position);
   } else if (plan.kind == OperationKind::send) {
@@ -23,6 +27,32 @@ void RoundSchedule::add_operation(Operation& operation) {
   } else if (plan.kind == OperationKind::snapshot || (plan.kind == OperationKind::task && plan.task->has_result)) {
     advance_operation(operation, last_round_ + 1);
   }
+  issue_rounds_[operation.index & (issue_rounds_.size() - 1)] = {previous_round, last_round_};
+  derived_end_ = operation.index + 1;
+}
+
+bool RoundSchedule::use_stored_rounds(const Release& release) {
+  TraceSchedule* schedule = release.schedule;
+  if (schedule == nullptr || schedule->matched_count < schedule->entries.size()) return false;
+  if (release.link_offset == 0 && ++schedule->use_count % max_schedule_use_count == 0) schedule->matched_count = 0;
+  return schedule->matched_count != 0;
+}
+
+void RoundSchedule::store_rounds(TraceSchedule& schedule, std::size_t offset, std::uint64_t first_operation,
+                                 std::size_t count) {
+  std::uint64_t index = first_operation;
+  for (TraceSchedule::Entry& stored : std::span(schedule.entries).subspan(offset, count)) {
+    const auto [previous_round, last_round] = issue_rounds_[index & (issue_rounds_.size() - 1)];
+    const TraceSchedule::Entry entry{
+        static_cast<std::uint8_t>(last_round - previous_round),
+        static_cast<std::int8_t>(scheduler_.get_operation(index++).get_round() - last_round)};
+    schedule.matched_count = std::exchange(stored, entry) == entry ? schedule.matched_count + 1 : 0;
+  }
+}
+
+void RoundSchedule::advance_derived_ancestors(Operation& operation, Round round) {
+  operation.round.store(round + 1, std::memory_order_relaxed);
+  advance_operation(operation, round);
 }
 
 RoundSchedule::Exchange& RoundSchedule::join_exchange(const Operation& transfer, std::uint64_t producer_end_position) {
@@ -53,7 +83,8 @@ RoundSchedule::Exchange& RoundSchedule::join_exchange(const Operation& transfer,
 
 RoundSchedule::Exchange* RoundSchedule::find_exchange(const Operation& transfer) {
   const std::uint64_t id = exchange_ids_[transfer.index & (exchange_ids_.size() - 1)];
-  return id >= first_exchange_id_ ? &exchanges_[id - first_exchange_id_] : nullptr;
+  Exchange* exchange = id >= first_exchange_id_ ? &exchanges_[id - first_exchange_id_] : nullptr;
+  return exchange != nullptr && transfer.index <= exchange->last_operation ? exchange : nullptr;
 }
 
 template <class Visitor>
@@ -73,26 +104,35 @@ void RoundSchedule::visit_ancestors(Operation& operation, const Visitor& visit) 
   }
 }
 
-void RoundSchedule::add_send(Operation& send) {
+std::uint64_t RoundSchedule::find_producer_end_position(const Operation& send) {
   const std::span<const std::uint32_t> distances = send.get_distances();
   const bool has_producer = !distances.empty() && distances.front() <= send.index - scheduler_.get_first_pending();
-  const std::uint64_t producer_end_position =
-      has_producer ? scheduler_.get_operation(send.index - distances.front()).position + 1 : 0;
-  Exchange& exchange = join_exchange(send, producer_end_position);
+  return has_producer ? scheduler_.get_operation(send.index - distances.front()).position + 1 : 0;
+}
+
+void RoundSchedule::add_send(Operation& send) {
+  Exchange& exchange = join_exchange(send, find_producer_end_position(send));
   if (exchange.sends.empty()) exchange.round = last_round_;
   // Only ancestors that no earlier send needs are visited.
   visit_ancestors(send, [&](Operation& ancestor) {
     if (!is_earlier(last_round_, ancestor.get_round())) return false;
-    const Exchange* input = ancestor.plan->kind == OperationKind::receive ? find_exchange(ancestor) : nullptr;
-    if (input != nullptr && input != &exchange)
-      exchange.earliest_round = get_later(exchange.earliest_round, input->earliest_round + 1);
+    if (ancestor.plan->kind == OperationKind::receive) {
+      const Exchange* input = find_exchange(ancestor);
+      const Round input_round = input != nullptr ? input->earliest_round : last_stored_round_;
+      if (input != &exchange && !is_earlier(last_round_ + 1, input_round))
+        exchange.earliest_round = get_later(exchange.earliest_round, input_round + 1);
+    }
     return std::exchange(visitors_[ancestor.index & (visitors_.size() - 1)], send.index) != send.index;
   });
   exchange.round = get_later(exchange.round, exchange.earliest_round);
   last_round_ = get_later(last_round_, exchange.round);
   exchange.sends.push_back(send.index);
   advance_operation(send, exchange.round);
+  append_send(send);
+}
 
+void RoundSchedule::append_send(const Operation& send) {
+  const std::uint64_t producer_end_position = find_producer_end_position(send);
   std::unique_ptr<Sends>& peer_sends = peer_sends_[send.plan->peer];
   if (!peer_sends) peer_sends = std::make_unique<Sends>();
   for (Sends* sends : {&sends_, peer_sends.get()}) {

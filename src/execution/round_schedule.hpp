@@ -17,6 +17,8 @@ namespace reprise {
 /// *round*, as in a hand-written program that aggregates its halos, and each is in the latest round that delays no
 /// other. A task belongs to the first round that needs it. Ready tasks run by round, so boundary work comes first and
 /// the rest fills the waits. A wrong assumption only costs time.
+///
+/// Once two occurrences of a linked trace have had equal rounds, later ones take them from its TraceSchedule.
 class RoundSchedule {
  public:
   RoundSchedule(Scheduler& scheduler, const ExecutionOptions& options)
@@ -28,6 +30,20 @@ class RoundSchedule {
   [[nodiscard]] Round get_default_round() const { return last_round_ + max_deferred_round_count; }
   /// Call it in program order, before `operation` is activated.
   void add_operation(Operation& operation);
+  /// The same with a stored round.
+  void add_stored_operation(Operation& operation, TraceSchedule::Entry entry) {
+    last_round_ += entry.new_round_count;
+    last_stored_round_ = last_round_;
+    if (derived_end_ > scheduler_.get_first_pending()) [[unlikely]]
+      advance_derived_ancestors(operation, last_round_ + entry.round_offset);
+    operation.round.store(last_round_ + entry.round_offset, std::memory_order_relaxed);
+    if (operation.plan->kind == OperationKind::send) append_send(operation);
+  }
+  /// Whether the operations of `release` take their rounds from its schedule. Call it once for each release.
+  static bool use_stored_rounds(const Release& release);
+  /// Stores the rounds of `count` operations from `first_operation` on, as the entries from `offset` on. Call it when
+  /// the last of them retires. All must have been passed to add_operation.
+  void store_rounds(TraceSchedule& schedule, std::size_t offset, std::uint64_t first_operation, std::size_t count);
   /// Whether the round of a ready task has changed since the last call.
   bool take_order_change() { return std::exchange(has_order_changed_, false); }
 
@@ -59,9 +75,14 @@ class RoundSchedule {
   using Sends = std::deque<Send>;
 
   Exchange& join_exchange(const Operation& transfer, std::uint64_t producer_end_position);
-  /// Null if `transfer` was not passed to add_operation.
+  /// Null if `transfer` was not passed to add_operation, or if its exchange has retired.
   Exchange* find_exchange(const Operation& transfer);
   void add_send(Operation& send);
+  /// 0 if the producer of `send` has retired.
+  std::uint64_t find_producer_end_position(const Operation& send);
+  void append_send(const Operation& send);
+  /// Only a successor tells an operation without a stored round when it is needed.
+  void advance_derived_ancestors(Operation& operation, Round round);
   /// Calls `visit` with the unfinished predecessors of `operation`, and with theirs wherever it returns true.
   template <class Visitor>
   void visit_ancestors(Operation& operation, const Visitor& visit);
@@ -83,6 +104,10 @@ class RoundSchedule {
   Sends sends_;
   std::vector<std::unique_ptr<Sends>> peer_sends_;  ///< The same by peer.
   bool has_order_changed_ = false;
+  /// For each slot of the ring, `last_round_` before and after add_operation.
+  std::vector<std::pair<Round, Round>> issue_rounds_{2 * exchange_ids_.size()};
+  std::uint64_t derived_end_ = 0;  ///< Follows the last operation that was passed to add_operation.
+  Round last_stored_round_ = 0;    ///< `last_round_` at the last operation with a stored round.
   // Scratch memory.
   std::vector<std::uint64_t> visitors_ = exchange_ids_;  ///< For each operation, the last send that has visited it.
   std::vector<Operation*> stack_;

@@ -43,10 +43,13 @@ struct Fragment : DictionaryEntry, LaunchTotals {
   [[nodiscard]] bool has_same_content(const Fragment& other) const;
 };
 
-/// The dependences among consecutive recordings, resolved once.
+/// The dependences among consecutive recordings, and their schedule, resolved once.
 struct TraceLinks {
   std::vector<std::uint64_t> recording_ids;
   DependenceGraph links;
+  TraceSchedule schedule{std::vector<TraceSchedule::Entry>(links.offsets.size() - 1)};
+
+  [[nodiscard]] std::size_t get_bytes() const { return links.get_bytes() + std::span(schedule.entries).size_bytes(); }
 };
 
 /// A long sequence of fragments. It predicts each next fragment, and its links replace most look-ups in the histories.

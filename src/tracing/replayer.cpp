@@ -59,7 +59,7 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
   }
   if (occurrence.predicted_trace != nullptr && (occurrence.starts_trace || trace_links_ != nullptr)) {
     // The links of a common prefix are equal, so another trace can take over in the middle.
-    const TraceLinks* links = occurrence.predicted_trace->compiled.get();
+    TraceLinks* links = occurrence.predicted_trace->compiled.get();
     if (links != nullptr && links->recording_ids.size() > members_.size() &&
         std::equal(members_.begin(), members_.end(), links->recording_ids.begin(),
                    [](const Recording* member, std::uint64_t id) { return member->id == id; })) {
@@ -83,6 +83,7 @@ Release Replayer::begin_fragment(const Tracer::Occurrence& occurrence, std::uint
   }
   release.links = trace_links_ != nullptr ? &trace_links_->links : &recording->links;
   release.link_offset = trace_links_ != nullptr ? first_operation - trace_first_operation_ : 0;
+  release.schedule = trace_links_ != nullptr ? &trace_links_->schedule : nullptr;
   if (is_composable_) members_.push_back(recording);
   return release;
 }
@@ -160,7 +161,7 @@ void Replayer::continue_linking(std::size_t operation_count) {
   }
   if (Trace* trace = trace_reference.get()) {
     trace->compiled = std::make_shared<TraceLinks>(TraceLinks{std::move(linked_ids), linker_.finish()});
-    link_bytes_ += trace->compiled->links.get_bytes();
+    link_bytes_ += trace->compiled->get_bytes();
   }
   linking_.reset();
 }
@@ -179,7 +180,7 @@ void Replayer::discard_recordings(Fragment& fragment) {
 void Replayer::discard_links(Trace& trace) {
   if (!trace.compiled) return;
   if (trace.compiled.get() == trace_links_) apply_deferred_exits();
-  link_bytes_ -= trace.compiled->links.get_bytes();
+  link_bytes_ -= trace.compiled->get_bytes();
   options_.retain(std::move(trace.compiled));
 }
 

@@ -88,7 +88,7 @@ class Replayer {
   std::vector<const Recording*> members_;  ///< The recordings that have operations.
   bool is_composable_ = false;             ///< `members_` is complete, and all of them are stored.
   /// While set, the histories stay as they were when the trace began, and these links stand in for them.
-  const TraceLinks* trace_links_ = nullptr;
+  TraceLinks* trace_links_ = nullptr;
   std::uint64_t trace_first_operation_ = 0;
 };
 
