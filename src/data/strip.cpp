@@ -12,8 +12,11 @@ void zero_ghost_cells(const AccessType& type, std::byte* memory, Strip strip) {
   std::byte* cursor = memory + (rows.begin - first_row) * get_row_bytes(type);
   const std::int64_t line_bytes = (owned.end[0] - owned.begin[0]) * type.element.size;
   const std::int64_t line_stride = type.shape->get_stride(1) * type.element.size;
-  const std::int64_t line_count = owned.end[1] - owned.begin[1];
-  for (std::int64_t z = owned.begin[2]; z < owned.end[2] && line_count * line_bytes != 0; ++z) {
+  // Without ghost cells on axis 1, the lines of all planes are evenly spaced.
+  const bool has_ghost_lines = (owned.end[1] - owned.begin[1]) * type.shape->get_stride(1) != type.shape->get_stride(2);
+  const std::int64_t plane_count = has_ghost_lines ? 1 : owned.end[2] - owned.begin[2];
+  const std::int64_t line_count = (owned.end[1] - owned.begin[1]) * plane_count;
+  for (std::int64_t z = owned.begin[2]; z < owned.end[2] && line_count * line_bytes != 0; z += plane_count) {
     std::byte* plane = memory + type.shape->get_offset({owned.begin[0], owned.begin[1], z}) * type.element.size;
     std::fill(cursor, plane, std::byte{0});
     StridedCopy{.destination = plane + line_bytes,
