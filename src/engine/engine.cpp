@@ -105,7 +105,7 @@ void Engine::release_operations(const Tracer::Occurrence& occurrence) {
     // The mark comes first: futures for this fragment may fill a peer's window until it has the mark's credit.
     publish_mark();
     executor_.wait_for_memory();
-    executor_.release(release, position);
+    if (executor_.release(release, position)) report.tasks_with_stored_rounds += recording.task_count;
   }
   replayer_.end_fragment(occurrence, tracer_);
 }

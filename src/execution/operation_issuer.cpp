@@ -42,7 +42,7 @@ std::span<const std::uint32_t> OperationIssuer::link_entry_uses(std::span<const 
   return {merged, count};
 }
 
-void OperationIssuer::release(const Release& release, std::uint64_t position) {
+bool OperationIssuer::release(const Release& release, std::uint64_t position) {
   const std::span<const OperationPlan> plans = release.recording->operations;
 
   const bool is_depth_first = loop_.has_long_tasks();
@@ -99,6 +99,7 @@ void OperationIssuer::release(const Release& release, std::uint64_t position) {
   loop_.end_release();
   if (!is_large && release.recording->transfer_bytes != 0)
     loop_.call_when_retired(nullptr, release.recording->transfer_bytes);
+  return has_stored_rounds;
 }
 
 /// Holds the operation back until its message or its futures have arrived.

@@ -12,7 +12,8 @@ class OperationIssuer {
       : options_(options), arena_(arena), loop_(loop), messenger_(messenger) {}
 
   /// Issues the operations of a fragment that starts at `position`. Blocks while the window is full.
-  void release(const Release& release, std::uint64_t position);
+  /// Returns whether they took their rounds from `release.schedule`.
+  bool release(const Release& release, std::uint64_t position);
 
  private:
   std::span<const std::uint32_t> link_entry_uses(std::span<const std::uint32_t> distances, const DependenceGraph& links,

@@ -32,7 +32,8 @@ const RuntimeOptions& validate_options(const RuntimeOptions& options) {
 }
 
 TracerOptions get_tracer_options(const RuntimeOptions& options) {
-  return {options.is_tracing, options.is_hash_constant, options.mean_fragment_length, options.trace_cache_bytes};
+  return {options.is_tracing, options.is_hash_constant, options.mean_fragment_length, options.trace_cache_bytes,
+          options.mean_trace_weight};
 }
 
 class ParallelBackend final : public Backend {

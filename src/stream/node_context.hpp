@@ -42,11 +42,12 @@ struct RuntimeOptions {
   std::size_t profile_event_limit = 0;  ///< Events that this node keeps; 0: by the node count. May differ.
 
   // For tests and benchmarks.
-  std::size_t strip_bytes = 32 << 10;  ///< Of one view in one call of a splittable task. May differ.
-  bool is_hash_constant = false;       ///< Every token hashes alike, so only exact comparison tells launches apart.
-  bool is_replay_disabled = false;     ///< This node analyzes everything, with unchanged boundaries. May differ.
-  Duration analysis_delay{0};          ///< Added for each task that this node analyzes and runs. May differ.
-  std::uint64_t initial_position = 0;  ///< First value of the stream position and the operation counter.
+  std::size_t strip_bytes = 32 << 10;      ///< Of one view in one call of a splittable task. May differ.
+  std::uint32_t mean_trace_weight = 2048;  ///< A trace has at least 12 times this many launches.
+  bool is_hash_constant = false;           ///< Every token hashes alike, so only exact comparison tells launches apart.
+  bool is_replay_disabled = false;         ///< This node analyzes everything, with unchanged boundaries. May differ.
+  Duration analysis_delay{0};              ///< Added for each task that this node analyzes and runs. May differ.
+  std::uint64_t initial_position = 0;      ///< First value of the stream position and the operation counter.
 };
 
 /// This node's counters. Task counts follow the definition of `--report`, and leave out fast-forwarded launches. After
@@ -55,6 +56,7 @@ struct NodeReport {
   std::uint64_t task_position = 0;   ///< Tasks launched so far, fast-forwarded ones included. Equal on all nodes.
   std::uint64_t tasks_analyzed = 0;  ///< Among the tasks that this node runs.
   std::uint64_t tasks_replayed = 0;
+  std::uint64_t tasks_with_stored_rounds = 0;  ///< Among those. It is not sent to the agent.
   std::uint64_t mismatch_count = 0;
   std::uint64_t boundary_digest = 0;
   MigrationTotals migrations{};

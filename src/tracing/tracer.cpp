@@ -10,8 +10,9 @@ constexpr std::uint64_t owner_mask =
 
 /// A trace must be long against the distance of most dependences for its links to pay. A fragment weighs its stream
 /// positions, and at least 32.
-constexpr Chunker::Limits trace_limits{
-    .mean_weight = 2048, .min_weight = 24576, .min_loop_weight = 0, .max_length = 2048};
+Chunker::Limits get_trace_limits(std::uint64_t mean_weight) {
+  return {.mean_weight = mean_weight, .min_weight = 12 * mean_weight, .min_loop_weight = 0, .max_length = 2048};
+}
 
 /// The window of bytes blocks only between fragments. Each point counts as a byte, so position offsets fit 32 bits.
 constexpr std::size_t max_fragment_buffer_bytes = std::size_t{32} << 20;
@@ -93,7 +94,7 @@ Tracer::Tracer(const Registry& registry, const TileMap& tile_map, const NodeLayo
       fragments_(options.cache_bytes, get_probation_bytes(options), std::move(listener.on_fragment_evicted)),
       fragment_chunker_(get_fragment_limits(options)),
       traces_(options.cache_bytes / 16, options.cache_bytes / 128, std::move(listener.on_trace_evicted)),
-      trace_chunker_(trace_limits) {
+      trace_chunker_(get_trace_limits(options.mean_trace_weight)) {
   cursor_ = &no_prediction;
 }
 

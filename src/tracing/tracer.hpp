@@ -13,6 +13,7 @@ struct TracerOptions {
   bool is_hash_constant = false;
   std::uint32_t mean_fragment_length = 32;
   std::size_t cache_bytes = 0;
+  std::uint64_t mean_trace_weight = 0;
 };
 
 /// Cuts the stream into fragments, recognizes those that recur, composes them into traces and predicts the next

@@ -29,14 +29,27 @@ double count_frames(const Program& program) {
   return static_cast<double>(frame_count);
 }
 
+void issue_independent_libraries(Node& node) {
+  const std::array libraries{Ring(node, ring_node_count), Ring(node, ring_node_count), Ring(node, ring_node_count)};
+  for (std::size_t step = 0; step < ring_step_count; ++step) {
+    for (const Ring& library : libraries) library.issue_steps(1);
+  }
+}
+
 TEST(Frames, CarryTheHalosOfIndependentLibrariesTogether) {
-  const double frame_count = count_frames([](Node& node) {
-    const std::array libraries{Ring(node, ring_node_count), Ring(node, ring_node_count), Ring(node, ring_node_count)};
-    for (std::size_t step = 0; step < ring_step_count; ++step) {
-      for (const Ring& library : libraries) library.issue_steps(1);
-    }
-  });
-  EXPECT_LT(frame_count, 1.5 * min_ring_frame_count) << "separate libraries would need 3 times the minimum";
+  EXPECT_LT(count_frames(issue_independent_libraries), 1.5 * min_ring_frame_count)
+      << "separate libraries would need 3 times the minimum";
+}
+
+TEST(Frames, KeepTheirContentsUnderAStoredSchedule) {
+  std::atomic<std::uint64_t> frame_count = 0;
+  ClusterConfig config = create_config(ring_node_count);
+  config.options.mean_trace_weight = 16;
+  config.options.window_size = 256;
+  make_frames_costly(config, &frame_count);
+  const ClusterResult result = check_against_sequential(config, issue_independent_libraries);
+  EXPECT_GT(result.sum_counter(&NodeReport::tasks_with_stored_rounds), 0U);
+  EXPECT_LT(static_cast<double>(frame_count), 1.5 * min_ring_frame_count);
 }
 
 // Neighbours that each waited for two rounds of the other would take turns.

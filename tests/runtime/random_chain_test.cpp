@@ -89,7 +89,7 @@ Word get_parity(Word value) { return value % 2; }
 
 enum class Interruption : std::uint8_t { changed_launch, read, dump, write, replaced_field, checkpoint, migration };
 
-/// Repeats a random sequence of launches. Each iteration is interrupted one launch later than the previous one.
+/// Repeats a random sequence of launches. Each interruption comes one launch later in it than the previous one.
 class ChainProgram {
  public:
   ChainProgram(Node& node, std::uint64_t seed, bool may_use_star_stencil)
@@ -105,11 +105,12 @@ class ChainProgram {
     condition_ = runtime_.launch<get_parity>(seed);
   }
 
-  void run(Interruption interruption) {
-    for (std::size_t iteration = 0; iteration < 2 * body_length; ++iteration) {
+  /// One in `interval` iterations is interrupted.
+  void run(Interruption interruption, std::size_t interval) {
+    for (std::size_t iteration = 0; iteration < interval * body_length; ++iteration) {
       for (std::size_t index = 0; index < body_length; ++index) {
         random_.seed(mix_words(seed_, body_length + iteration));
-        if (iteration == 2 * index + 1) interrupt_chain(interruption);
+        if (iteration + 1 == interval * (index + 1)) interrupt_chain(interruption);
         random_.seed(mix_words(seed_, index));
         launch_kernel(iteration);
       }
@@ -205,7 +206,7 @@ ClusterConfig create_chain_config(std::uint64_t seed) {
 
 Program create_program(std::uint64_t seed, Interruption interruption, bool may_use_star_stencil = true) {
   return [=](Node& node) {
-    ChainProgram(node, mix_words(seed, static_cast<Word>(interruption)), may_use_star_stencil).run(interruption);
+    ChainProgram(node, mix_words(seed, static_cast<Word>(interruption)), may_use_star_stencil).run(interruption, 2);
   };
 }
 
@@ -237,22 +238,59 @@ TEST(RandomChains, SurviveMigrations) {
   });
 }
 
+/// Compares every checkpoint with that of the sequential mode, and resumes from one.
+ClusterResult check_checkpoints(const ClusterConfig& config, const Program& program) {
+  const std::uint64_t seed = config.seed;
+  SCOPED_TRACE(config.description);
+  MemoryCheckpointStore expected_store;
+  MemoryCheckpointStore store;
+  const ClusterResult expected = expected_store.run(create_sequential_config(), program);
+  ClusterResult result = store.run(config, program);
+  expect_equal_results(expected, result);
+  EXPECT_EQ(store.count_acknowledged(), expected_store.count_acknowledged());
+  for (std::size_t index = 0; index < store.count_acknowledged(); ++index)
+    EXPECT_TRUE(store.get_checkpoint(index).tiles == expected_store.get_checkpoint(index).tiles) << index;
+  expect_equal_results(expected, MemoryCheckpointStore(&store.get_checkpoint(seed % store.count_acknowledged()))
+                                     .run(create_chain_config(seed + 1), program));
+  return result;
+}
+
 TEST(RandomChains, SaveEveryValueInACheckpoint) {
   check_seeds(16, [](std::uint64_t seed) {
-    const Program program = create_program(seed, Interruption::checkpoint);
-    const ClusterConfig config = create_chain_config(seed);
-    SCOPED_TRACE(config.description);
-    MemoryCheckpointStore expected_store;
-    MemoryCheckpointStore store;
-    const ClusterResult expected = expected_store.run(create_sequential_config(), program);
-    expect_equal_results(expected, store.run(config, program));
-    ASSERT_EQ(store.count_acknowledged(), expected_store.count_acknowledged());
-    for (std::size_t index = 0; index < store.count_acknowledged(); ++index)
-      EXPECT_TRUE(store.get_checkpoint(index).tiles == expected_store.get_checkpoint(index).tiles) << index;
-    expect_equal_results(expected, MemoryCheckpointStore(&store.get_checkpoint(seed % store.count_acknowledged()))
-                                       .run(create_chain_config(seed + 1), program));
+    check_checkpoints(create_chain_config(seed), create_program(seed, Interruption::checkpoint));
   });
 }
+
+/// Traces are so short that their schedules are stored between any two interruptions.
+void check_stored_schedules(Interruption interruption) {
+  std::uint64_t stored_count = 0;
+  check_seeds(4, [&](std::uint64_t seed) {
+    ClusterConfig config = create_chain_config(seed);
+    config.max_message_delay /= 10;
+    config.options.node_count = 2 + seed % 3;
+    config.options.mean_fragment_length = 1;
+    config.options.mean_trace_weight = 8U << seed % 2;
+    config.options.window_size = 32U << seed % 3;
+    config.configure_node = [=](NodeContext& context) {
+      context.options.is_replay_disabled = context.options.node_index == 2;
+      if (interruption == Interruption::migration)
+        context.choose_tile_map = create_random_placement(seed, {1, 2, 3, 4, 6, 8, 12}, 40);
+    };
+    const Program program = [=](Node& node) {
+      ChainProgram(node, mix_words(seed, static_cast<Word>(interruption)), true).run(interruption, 14);
+    };
+    stored_count +=
+        (interruption == Interruption::checkpoint ? check_checkpoints : check_against_sequential)(config, program)
+            .sum_counter(&NodeReport::tasks_with_stored_rounds);
+  });
+  EXPECT_GT(stored_count, 0U);
+}
+
+TEST(StoredSchedules, SurviveAChangedLaunch) { check_stored_schedules(Interruption::changed_launch); }
+TEST(StoredSchedules, ShowEveryValueToARead) { check_stored_schedules(Interruption::read); }
+TEST(StoredSchedules, ShowEveryValueToADump) { check_stored_schedules(Interruption::dump); }
+TEST(StoredSchedules, SaveEveryValueInACheckpoint) { check_stored_schedules(Interruption::checkpoint); }
+TEST(StoredSchedules, SurviveMigrations) { check_stored_schedules(Interruption::migration); }
 
 TEST(RandomChains, PassTheCheckedMode) {
   check_seeds(4, [](std::uint64_t seed) {

@@ -102,6 +102,7 @@ TEST(RandomProgramWithTracesOfDefaultLength, EqualsSequential) {
     ClusterConfig config = create_random_config(seed + 2);
     config.max_message_delay = {};
     config.options.mean_fragment_length = RuntimeOptions().mean_fragment_length;
+    config.options.mean_trace_weight = RuntimeOptions().mean_trace_weight;
     check_random_program(
         config, {.operation_count = 1, .max_body_length = 300, .min_iteration_count = 300, .mutation_interval = 200});
   });

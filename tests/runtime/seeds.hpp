@@ -21,7 +21,8 @@ inline void check_seeds(std::uint64_t default_count, const std::function<void(st
   for (std::uint64_t seed = first_seed; seed < end_seed && !::testing::Test::HasFailure(); ++seed) check(seed);
 }
 
-/// Any 8 consecutive seeds cover 1 to 8 nodes. The worker count (1 to 4), message delay and fragment length vary too.
+/// Any 8 consecutive seeds cover 1 to 8 nodes. The worker count (1 to 4), the message delay and the lengths of
+/// fragments and traces vary too.
 inline ClusterConfig create_random_config(std::uint64_t seed) {
   using std::chrono::microseconds;
   std::mt19937_64 random(seed);
@@ -30,6 +31,7 @@ inline ClusterConfig create_random_config(std::uint64_t seed) {
   config.description = "REPRISE_FIRST_SEED=" + std::to_string(seed);
   config.max_message_delay = std::array{microseconds(0), microseconds(20), microseconds(200)}[random() % 3];
   config.options.mean_fragment_length = std::array{4U, 8U, 32U, 32U}[random() % 4];
+  config.options.mean_trace_weight = std::array{2048U, 2048U, 64U, 8U}[random() % 4];
   config.options.stall_report_interval = config.timeout;  // A probe would hide a deadlock of held frames.
   return config;
 }
