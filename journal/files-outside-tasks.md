@@ -73,10 +73,57 @@ Edits between two invocations found a loss. An input that the program appends to
 hashes of such files when its program ends, and a resume refuses a difference. A killed agent records none, and its last writes
 cannot be told from an edit.
 
-Four programs still fail. Two write through one of several hard links: the other name keeps its content, with status 0.
-Writing in place would need a copy in the journal first and would give up fencing by inode, and refusing would stop every
-case directory that was cloned by `cp -al`. Two read back a mode or a time that they have set on an original, and diverge.
-Copying the file at a `chmod` was rejected, since a resume would then overwrite the user's later edits of it.
+Four programs failed until the changes of the next section: two write through one of several hard links, and two read back a
+mode or a time.
+
+## Existing files
+
+Replacing a file by a copy at the first write left other hard links, mappings and other processes' descriptors with the old
+content, with status 0.
+
+| Option | Verdict |
+| --- | --- |
+| Always write in place, after a copy to the journal | Reads are native, so a slower node or a task that has the inode open would read the new bytes. After a recovery, the other links would stay with the fenced inode |
+| Let readers hold a lock, and wait for them | It conflicts with the locks of SQLite and HDF5, and a follower may hold it until the next checkpoint |
+| Give every reader a snapshot | A copy of each input on each node |
+| Refuse files with several links | Stops every case that `cp -al` has cloned |
+| **In place if nobody can be reading. Otherwise a copy, which is written back at the end** | No program ever has a shared inode open for writing, so fencing holds |
+
+All nodes make the same calls, so rank 0 knows whether any node's `main` has the inode open. Tasks leave one note for each
+directory in the journal. `stat` returns the attributes that the server saw, since the file may grow before the caller looks.
+Fortran's default `OPEN` is a reader, so its log still gets a copy.
+
+A `chmod` as a copy on write was rejected, since a resume would then regenerate a script over the user's edit. The other
+nodes change a placeholder, and the journal has the first mode and time.
+
+## Edits of regenerated files
+
+| Evidence that a file is the failed writer's own | Verdict |
+| --- | --- |
+| Its hash when the program ends | Absent after a kill, and includes edits during the run |
+| Its time, against the program's last `open` | Needs a tolerance, and says nothing about an open file |
+| inotify's close events | They name no process, and miss other NFS clients |
+| **None: keep it unless the regenerated or the final file starts with it** | Loses nothing. A log with times, or a NetCDF history whose record count had grown, leaves one copy for each recovery |
+
+## Separate disks
+
+- An append cannot count as a read, since only the coordinator has the last job's log, and Fortran opens a log without
+  `O_TRUNC`. The checkpoint has a hash of the original's end, and whether rank 0's file still has it.
+- A second journal in a shared directory would be found by a name that NFS caches as absent. Rank 0 leaves only a marker there,
+  and a file that has changed since is refused.
+- The catalog of outputs keeps one version for each path, so only the last of several renamed ones can be restored. The new
+  rank 0 would have given that content to all of them.
+
+Links and modes in the random program, with one early kill in each of about 450 short runs, found the first four of these faults.
+
+| Wrong guess | Symptom |
+| --- | --- |
+| Only `readdir` observes a directory | A repeated `mv out old` also moved the failed epoch's later outputs, with status 0 |
+| An output may replace whatever the failed epoch has left | It inherited a later mode. A half-removed store stopped the run |
+| Missing directories can simply be created | The failed epoch had replaced one by a file |
+| A rename always removes its source | Not between two links of one file |
+| A removed temporary file can be forgotten | An output may take its name, and the repeat gets `EEXIST` |
+| A new rank 0 has not waited for outputs yet | Any child of its fast-forward had, so it did not wait for their restoration |
 
 ## Tasks that write to the program's streams
 

@@ -47,7 +47,7 @@ enum class Operation : std::uint8_t {
   open,               ///< `flags` are those of open(2), and `value` is the mode.
   look_up,            ///< Returns a descriptor with the file's attributes.
   change_attributes,  ///< Returns the descriptor on which to change them.
-  locate,             ///< Returns a path that the kernel can execute, load or enter.
+  locate,             ///< Returns a path that the kernel can load or enter, or execute if `flags` is X_OK.
   canonicalize,
   get_working_directory,  ///< Returns the absolute path of ".".
   list_directory,         ///< Returns a file of dirent64 records.
@@ -58,6 +58,7 @@ enum class Operation : std::uint8_t {
   link,
   symlink,  ///< The second path is the link's content.
   declare_input,
+  traverse_tree,   ///< Refused unless the path is direct.
   declare_output,  ///< `value` is the point count of an index launch, or 0. `flags` is O_DIRECTORY for a store.
 
   // On the deferred descriptor `directories[0]`, which a descriptor in the reply replaces.
@@ -66,6 +67,10 @@ enum class Operation : std::uint8_t {
 
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,
+  /// Returns the copy of the first replaced file from index `value` on that the process has open or mapped, and the
+  /// next
+  /// index. The text is a list of Mapping, which an empty one ends.
+  find_replacement,
 
   // From the runtime. Records travel in a file: the descriptor `directories[0]`, or that of the reply.
   get_counters,
@@ -103,12 +108,28 @@ struct ReplacedFile {
   std::int64_t modification_time = 0;  ///< In nanoseconds. It distinguishes a later file with the same inode.
 };
 
+/// A shared read-only mapping of a file.
+struct Mapping {
+  std::uint64_t address = 0;
+  std::uint64_t size = 0;
+  std::uint64_t offset = 0;
+};
+
+/// What stat() returns, even if rank 0 changes the file before the caller has examined the reply's descriptor.
+struct FileStatus {
+  bool is_set = false;
+  std::uint32_t mode = 0;
+  std::uint64_t size = 0;
+  std::int64_t modification_time = 0;  ///< In nanoseconds.
+};
+
 /// Followed by a text.
 struct ReplyHeader {
   Outcome outcome = Outcome::done;
   int error = 0;
   std::uint64_t value = 0;
   ReplacedFile replaced_file{};
+  FileStatus status{};
 };
 
 struct ReceivedReply : ReplyHeader {
@@ -120,6 +141,8 @@ struct ReceivedReply : ReplyHeader {
 struct Counters {
   std::atomic<std::uint64_t> record_count;        ///< Grows with each new or changed input record.
   std::atomic<std::uint64_t> write_access_count;  ///< Grows with each call that may change a file.
+  std::atomic<std::uint64_t> replacement_count;   ///< See Operation::find_replacement.
+  std::atomic<bool> has_renamed_outputs;
 };
 
 struct RuntimeHooks {
@@ -143,6 +166,14 @@ struct PreloadInterface {
   void (*report_task_write)(int descriptor);
 };
 inline constexpr const char* interface_symbol = "reprise_preload_interface";
+
+inline constexpr std::int64_t nanoseconds_per_second = 1'000'000'000;
+
+inline timespec convert_to_timespec(std::int64_t nanoseconds) {
+  const std::int64_t seconds =
+      nanoseconds / nanoseconds_per_second - (nanoseconds % nanoseconds_per_second < 0 ? 1 : 0);
+  return {seconds, nanoseconds - seconds * nanoseconds_per_second};
+}
 
 /// Whether `path` is `directory` or lies below it.
 inline bool is_within(std::string_view path, std::string_view directory) {

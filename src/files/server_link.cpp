@@ -77,6 +77,8 @@ void report_published_outputs() {
   if (get_interface() != nullptr) call_server({Operation::report_published_outputs});
 }
 
+bool has_renamed_outputs() { return get_counters().has_renamed_outputs; }
+
 void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume) {
   if (get_interface() == nullptr) return;
   call_server({Operation::expect_records, {}, {create_memory_file(records).get()}, is_resume ? 1 : 0, position});

@@ -20,6 +20,8 @@ void report_task_write(int descriptor);
 void declare_output(std::string_view path, std::uint64_t point_count, bool is_store);
 /// The outputs of all launches so far are published.
 void report_published_outputs();
+/// Whether code outside tasks has renamed an output. For any thread.
+bool has_renamed_outputs();
 
 /// `records` are those of the checkpoint at `position`, which an earlier invocation has saved if `is_resume`.
 void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume);

@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "checkpoint/temporary_files.hpp"
+#include "files/server_link.hpp"
 #include "output/output_copies.hpp"
 #include "output/output_files.hpp"
 #include "reprise/error.hpp"
@@ -300,6 +301,7 @@ void OutputPublisher::sync_outputs() {
 
 // A program that uses its outputs may have removed one after this checkpoint, so its copies stay until the next one.
 void OutputPublisher::release_removed_files() {
+  if (files::has_renamed_outputs()) return;  // Another machine would restore the missing file, and rename it again.
   const auto is_removed = [this](const VersionPointer& version) {
     try {
       return !context_.disk.exists(version->target) && !catalog_.has_later_version(*version);

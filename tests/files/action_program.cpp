@@ -2,12 +2,14 @@
 //
 //   sh:COMMAND       runs a shell command outside tasks, and prints its exit status
 //   task:COMMAND     runs it in a task of the last node, and prints what it has printed
+//   launch:COMMAND   starts that task, and does not wait for it
 //   output:PATH      a task of the last node writes the number of the action. skipped:PATH has a false predicate
 //   save:PATH        adds 1 to the state, and saves it. load:PATH loads and prints it
 //   open:PATH        opens the file for appending, and leaves it open. Prints whether its inode is the previous one's
 //   call:NAME        calls a function of ./plugin.so. task-call:NAME calls it in a task of each node
 //   checkpoint:NAME  waits for a checkpoint
 //   crash:PATH       kills the first process that gets here and can create the directory PATH
+//   gate:PATH        creates the directory PATH-reached, and waits until PATH exists
 //   loop:COUNT       repeats the remaining actions with registered loop state. $STEP is the iteration
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -79,6 +81,9 @@ class ActionProgram {
     } else if (name == "task") {
       const std::vector<char> text = runtime_.wait(runtime_.launch<capture_command>(state_[tiles_[1]], argument));
       std::cout << std::string_view(text.data(), text.size());
+    } else if (name == "launch") {
+      runtime_.launch<capture_command>(state_[tiles_[1]], argument);
+      runtime_.flush_launches();
     } else if (name == "output") {
       runtime_.launch<write_number>(state_[tiles_[1]], number, argument);
     } else if (name == "skipped") {
@@ -100,6 +105,9 @@ class ActionProgram {
         runtime_.wait(runtime_.launch<call_plugin_in_task>(state_[tiles_[index]], argument));
     } else if (name == "checkpoint") {
       runtime_.wait(argument.empty() ? runtime_.request_checkpoint() : runtime_.request_checkpoint(argument));
+    } else if (name == "gate") {
+      syscall(SYS_mkdirat, AT_FDCWD, (argument + "-reached").c_str(), 0700);
+      while (syscall(SYS_faccessat, AT_FDCWD, argument.c_str(), F_OK) != 0) usleep(10'000);
     } else if (name == "crash" && syscall(SYS_mkdirat, AT_FDCWD, argument.c_str(), 0700) == 0) {
       raise(SIGKILL);
     }

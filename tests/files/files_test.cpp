@@ -1,61 +1,14 @@
 // Code outside tasks acts on files once, and a repeat reads what the run first read. tests/promises has random cases.
-#include <gmock/gmock.h>
-
 #include <fstream>
 
-#include "cluster/run_observer.hpp"
+#include "files_fixture.hpp"
 
 namespace reprise::testing {
 namespace {
 
 namespace fs = std::filesystem;
-using ::testing::HasSubstr;
-using ::testing::Not;
 
 constexpr std::uintmax_t large_file_bytes = std::uintmax_t{40} << 20;
-
-class FilesTest : public ::testing::Test {
- protected:
-  Arguments create_command(const Arguments& options, const Arguments& actions) {
-    const Arguments command{get_program_path("reprise"),
-                            "run",
-                            "--nodes=" + std::to_string(node_count),
-                            "--workers=1",
-                            "--checkpoint-interval=1000",
-                            "--run-directory",
-                            run_directory};
-    return concatenate(concatenate(concatenate(concatenate(command, options), {"--"}), wrapper),
-                       concatenate({REPRISE_BINARY_DIRECTORY "/test-bin/action_program"}, actions));
-  }
-
-  CommandResult run_program(const Arguments& actions, const Arguments& options = {}) {
-    return run_command(create_command(options, actions), default_timeout, directory.get_path());
-  }
-
-  /// The run must succeed.
-  std::string get_output(const Arguments& actions, const Arguments& options = {}) {
-    const CommandResult result = run_program(actions, options);
-    EXPECT_EQ(result.exit_status, 0) << result;
-    return result.standard_output;
-  }
-
-  void expect_refusal(const Arguments& actions, const Arguments& options, const std::string& message) {
-    const CommandResult result = run_program(actions, options);
-    EXPECT_EQ(result.exit_status, 1) << result;
-    EXPECT_THAT(result.standard_error, HasSubstr(message));
-  }
-
-  std::string run_shell(const std::string& script) {
-    return run_command({"sh", "-c", script}, default_timeout, directory.get_path()).standard_output;
-  }
-
-  TemporaryDirectory directory;
-  TemporaryDirectory other_directory;
-  fs::path run_directory = other_directory / "run";
-  std::string crash = "crash:" + (other_directory / "crashed").string();
-  Arguments wrapper;
-  int node_count = 2;
-};
 
 TEST_F(FilesTest, ClearingTheOutputDirectoryIsNotRepeated) {
   for (const char* location : {"--output-location=auto", "--output-location=coordinator"}) {
@@ -104,6 +57,23 @@ TEST_F(FilesTest, OutputsCanBeReadRenamedAndRemoved) {
 TEST_F(FilesTest, ARecoveryKeepsAnOutputThatHasReplacedAnExclusivelyCreatedFile) {
   get_output({"sh:set -C; echo reserved > a", "output:a", "checkpoint:", crash});
   EXPECT_EQ(run_shell("cat a"), "1\n");
+}
+
+TEST_F(FilesTest, ARepeatDoesNotSeeTheLaterChangesOfTheFailedEpoch) {
+  run_shell("mkdir directory; echo 1 > directory/table");
+  EXPECT_EQ(get_output({"sh:set -C; echo > lock && rm lock && touch locked", "output:lock", "output:a",
+                        "sh:stat -c %a a > mode; chmod 606 a",
+                        "sh:echo 2 >> directory/table && mv directory old && echo > directory", "task:true", crash,
+                        "checkpoint:"}),
+            "");
+  EXPECT_EQ(run_shell("cat mode old/table; ls locked"), run_shell("stat -c %a mode") + "1\n2\nlocked\n");
+}
+
+TEST_F(FilesTest, ARepeatDoesNotListOrMoveTheLaterOutputsOfTheFailedEpoch) {
+  run_shell("mkdir out results; echo 1 > out/a");
+  get_output({"sh:mv out old; ls results > names", "output:out/b", "output:results/day/c", "sh:cat out/b results/day/c",
+              crash});
+  EXPECT_EQ(run_shell("cat names; ls old out"), "old:\na\n\nout:\nb\n");
 }
 
 TEST_F(FilesTest, AChildReadsAnOutputImmediatelyAfterARecovery) {
@@ -294,15 +264,11 @@ TEST_F(FilesTest, ARedirectionOfAWrapperContinuesAfterARecovery) {
 }
 
 TEST_F(FilesTest, ALogGrowsDuringTheRun) {
-  const std::string gate = other_directory / "gate";
-  BackgroundCommand command(
-      create_command({},
-                     {"sh:echo 1 >> log", "task:until [ -e " + gate + " ]; do sleep 0.01; done", "sh:echo 2 >> log"}),
-      directory.get_path());
+  const auto command = run_to_gate({"sh:echo 1 >> log", gate, "sh:echo 2 >> log"});
   ASSERT_TRUE(wait_until([&] { return exists(directory / "log") && read_file(directory / "log") == "1\n"; }));
   std::ifstream log(directory / "log");
-  write_file(gate, "");
-  EXPECT_EQ(command.wait().exit_status, 0);
+  open_gate();
+  EXPECT_EQ(command->wait().exit_status, 0);
   EXPECT_EQ((std::ostringstream() << log.rdbuf()).str(), "1\n2\n");
 }
 
@@ -385,6 +351,56 @@ TEST_F(FilesTest, ResumeDoesNotOverwriteAnEditOfAFileThatTheProgramChanges) {
   run_shell("mv table edited");
   get_output(actions, {"--resume"});
   EXPECT_EQ(run_shell("cat table edited"), "1\n2\n1\n2\n3\n");
+}
+
+TEST_F(FilesTest, ARecoveryOrAResumeKeepsTheEditsOfFilesThatItRegenerates) {
+  const Arguments actions{"sh:echo 1 | tee log unedited > replaced; cp log exclusive; cp log removed; rm removed",
+                          "checkpoint:",
+                          "sh:echo 2 | tee -a unedited > later",
+                          "task:true",
+                          gate,
+                          crash,
+                          "sh:echo 3 >> log"};
+  for (const bool is_killed : {false, true}) {
+    run_shell("rm -rf * " + other_directory.get_path().string() + "/*");
+    auto command = run_to_gate(actions);
+    ASSERT_TRUE(wait_until([&] { return run_shell("cat later unedited") == "2\n1\n2\n"; }));
+    if (is_killed) {
+      const std::vector<pid_t> agents = list_children(command->get_pid());
+      for (const pid_t agent : agents) kill(agent, SIGSTOP);
+      command.reset();
+      for (const pid_t agent : agents) kill(agent, SIGKILL);
+    }
+    run_shell("echo edit | tee -a log exclusive later > removed; sed -i s/1/edit/ replaced");
+    open_gate();
+    const CommandResult result = is_killed ? run_program(actions, {"--resume"}) : command->wait();
+    EXPECT_EQ(result.exit_status, 0) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("the run has regenerated exclusive, later, log, removed, replaced;"));
+    EXPECT_EQ(run_shell("cat *"), "1\n2\n1\n3\n1\n1\n2\n");
+    EXPECT_EQ(run_shell("head -qn 2 " + run_directory.string() + "/node-*/replaced-files/*/*"),
+              "1\nedit\n2\nedit\n1\nedit\nedit\nedit\n");
+  }
+}
+
+TEST_F(FilesTest, ARecoveryKeepsAnEditOfAnInputThatIsOpenForWriting) {
+  write_file(directory / "table", "1\n");
+  const auto command = run_to_gate({"sh:cat table", "open:table", "checkpoint:", gate, crash});
+  write_file(directory / "table", "2\n");
+  open_gate();
+  EXPECT_THAT(command->wait().standard_error, HasSubstr("the run has regenerated table;"));
+  EXPECT_EQ(run_shell("cat table " + run_directory.string() + "/node-*/replaced-files/*/table"), "1\n2\n");
+}
+
+TEST_F(FilesTest, CallsThatCannotBeInterceptedAreRefused) {
+  write_file(directory / "append.c", "#include <stdio.h>\nint main(void) { fputs(\"1\", fopen(\"log\", \"a\")); }");
+  write_file(directory / "walk.c",
+             "#include <fts.h>\nint main(int count, char** roots) { return !fts_open(roots + 1, FTS_PHYSICAL, 0); }");
+  ASSERT_EQ(run_shell("mkdir data; cc -static -o append append.c && cc -o walk walk.c; echo $?"), "0\n");
+  expect_refusal({"sh:./append"}, {}, "starts append, which is statically linked");
+  EXPECT_FALSE(exists(directory / "log"));
+  expect_refusal({"sh:./walk data"}, {"--overwrite"}, "passes data to fts_open");
+  EXPECT_EQ(get_output({"sh:./walk /usr/share; find data", "task:./append && ./walk data && cat log"}, {"--overwrite"}),
+            "data\n1");
 }
 
 TEST_F(FilesTest, ResumeNoticesAChangedStore) {

@@ -12,7 +12,7 @@ namespace {
 
 files::VersionJournal create_journal() {
   static const testing::TemporaryDirectory directory;
-  return {directory / "journals", "history", directory.get_path()};
+  return {directory / "journals", "history", directory.get_path(), [](const std::string&) {}};
 }
 
 /// The input is one entry with a valid checksum, followed by itself as the raw rest of the file.
@@ -32,7 +32,7 @@ void parse_input_records(std::string_view input) {
     std::atomic<std::uint64_t> record_count = 0;
     files::InputRecords records(journal, role, "/model", record_count, {});
     records.expect_records(bytes, 100, true);
-    return records.encode_known_records();
+    return records.encode_known_records({});
   };
   std::string canonical;
   if (try_parse([&] { canonical = convert_records(input); }))
@@ -50,8 +50,13 @@ std::vector<Target> list_file_targets() {
        {encode_seed(R"([0,1,"",5])"), encode_seed(R"([2,1,"log.txt"])"), encode_seed(R"([3,1,"output",1,["a","b"]])"),
         encode_seed(R"([1,1,"log.txt",{"kind":1,"mode":420,"size":9,"modification_time":1,"version":2,)"
                     R"("end_position":8,"expiry_position":9,"is_permanent":false,"is_complete":true,)"
-                    R"("is_temporary":false,"content_name":"1-1"}])")}},
-      {"input_records", parse_input_records, {encode_seed(R"({"tide.csv":[1,2,3,40,5,6,7,true,false]})")}}};
+                    R"("is_temporary":false,"content_name":"1-1","inode":7,"link_count":2,)"
+                    R"("is_changed_by_program":true}])"),
+        encode_seed(R"([5,1,"log.txt",3,420,1])")}},
+      {"input_records",
+       parse_input_records,
+       {encode_seed(R"({"tide.csv":[1,2,3,40,5,6,7,true,false]})"),
+        encode_seed(R"({"":[{"log":{"size":4,"hash":5,"is_retained":true}},[[1,1,420,2,3]]]})")}}};
 }
 
 }  // namespace reprise::fuzzing

@@ -143,7 +143,7 @@ class FileProgram {
   std::string change_entry(const std::string& path) {
     const std::string directory = draw_directory();
     std::error_code error;
-    switch (draw(12)) {
+    switch (draw(16)) {
       case 0:
         return "unlink " + format_result(unlink(path.c_str()));
       case 1:
@@ -159,6 +159,17 @@ class FileProgram {
         return "symlink " + format_result(symlink("f0", path.c_str()));
       case 7:
         return run_shell_command(path, directory);
+      case 8:
+      case 9:
+        return "link " + format_result(link(path.c_str(), draw_file().c_str()));
+      case 10:
+        return "chmod " + format_result(chmod(path.c_str(), 0600 | draw(0200)));
+      case 11: {
+        const std::array<timespec, 2> times{{{0, UTIME_OMIT}, {draw(1000), 0}}};
+        struct stat status {};
+        if (utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0) stat(path.c_str(), &status);
+        return "time " + std::to_string(status.st_mtime);
+      }
       default:
         return "mkdir " + format_result(mkdir(directory.c_str(), 0755));
     }
@@ -177,7 +188,7 @@ class FileProgram {
     static std::set<std::string> names;
     names.clear();
     std::error_code error;
-    switch (draw(8)) {
+    switch (draw(9)) {
       case 0:
         return "size " + std::to_string(fs::file_size(path, error));
       case 1:
@@ -197,6 +208,8 @@ class FileProgram {
         nftw(draw_directory().c_str(), add_name, 8, FTW_PHYS);
         return "walk " + join_names(names);
       }
+      case 5:
+        return "mode " + std::to_string(static_cast<int>(fs::status(path, error).permissions()));
       default:
         return "read " + std::to_string(hash_text(read_text(path)));
     }

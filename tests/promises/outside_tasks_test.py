@@ -27,13 +27,16 @@ def create_inputs(directory: Path) -> None:
     for name in ["f0", "f1", "d0/f0", "d0/f2", "d0/d1/f3", "d1/f1", "table"]:
         (directory / "data" / name).parent.mkdir(parents=True, exist_ok=True)
         (directory / "data" / name).write_text(f"the original {name}\n")
+    for name, link_name in [("f0", "data/d1/f3"), ("d0/f0", "data/f2"), ("d0/f0", "unused-link")]:
+        (directory / link_name).hardlink_to(directory / "data" / name)
 
 
 def read_tree(directory: Path) -> dict[str, bytes | str]:
     """Leaves out the run directory and standard output."""
     paths = [path for path in directory.rglob("*") if path.relative_to(directory).parts[0] not in ("run", "stdout")]
     return {str(path.relative_to(directory)):
-            f"link to {path.readlink()}" if path.is_symlink() else "directory" if path.is_dir() else path.read_bytes()
+            f"link to {path.readlink()}" if path.is_symlink() else "directory" if path.is_dir()
+            else b"%o: %b" % (path.stat().st_mode, path.read_bytes())
             for path in paths}
 
 

@@ -202,6 +202,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
     agent.has_fma = !is_math_portable();
     outcome = run_agent(get_system_platform(), agent, host);
     if (outcome.epoch != 0) remove_pinned_code(agent);
+    for (const std::string& message : finish_program_files(agent, outcome)) host.emit_event(LogMessage{message});
   } catch (const std::exception& error) {
     outcome.exit_status = 1;
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + ": " + error.what()});

@@ -1,9 +1,12 @@
 #include "cluster/system/program_files.hpp"
 
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <csignal>
 
+#include "cluster/messages.hpp"
+#include "files/server/file_backups.hpp"
 #include "files/server/file_server.hpp"
 
 namespace reprise::cluster {
@@ -11,8 +14,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr NodeId max_explaining_node_count = 2;
+
+/// The server of the agent's last program that has executed tasks, or else of any that has ended.
+std::shared_ptr<files::FileServer> final_server;
+std::mutex final_server_mutex;
+
 Path get_node_directory(const AgentConfig& agent) { return weakly_canonical(absolute(Path(agent.directory))); }
 Path get_private_parent_directory(const AgentConfig& agent) { return get_node_directory(agent) / "private-files"; }
+Path get_backup_directory(const AgentConfig& agent) { return get_node_directory(agent) / "replaced-files"; }
 
 Path get_journal_parent_directory(const AgentConfig& agent) {
   return (agent.shared_directory.empty() ? get_node_directory(agent).parent_path()
@@ -40,6 +50,7 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
           get_node_directory(agent).parent_path(),
           get_journal_parent_directory(agent),
           get_private_parent_directory(agent) / std::to_string(++program_count),
+          get_backup_directory(agent),
           config.history_id,
           list_direct_paths()};
 }
@@ -47,7 +58,7 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
 }  // namespace
 
 ProgramFiles::ProgramFiles(const AgentConfig& agent, const ProgramConfig& config)
-    : server_(std::make_unique<files::FileServer>(create_view_options(agent, config))) {
+    : server_(std::make_shared<files::FileServer>(create_view_options(agent, config))) {
   observe_config(config);
 }
 
@@ -72,7 +83,13 @@ void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMe
   });
 }
 
-void ProgramFiles::stop_serving() { server_->stop_serving(); }
+void ProgramFiles::stop_serving() {
+  server_->stop_serving();
+  const std::scoped_lock lock(final_server_mutex);
+  const files::ViewRole& role = server_->get_final_role();
+  if (!final_server || (role.is_executing && role.epoch >= final_server->get_final_role().epoch))
+    final_server = server_;
+}
 
 void ProgramFiles::observe_config(const ProgramConfig& config) {
   const auto record = decode_commit_record(config.resume_record);
@@ -102,6 +119,21 @@ void prepare_program_files(const AgentConfig& agent) {
   std::error_code ignored;
   remove_all(get_private_parent_directory(agent), ignored);
   files::link_journals(get_journal_parent_directory(agent), fs::current_path(ignored));
+}
+
+std::vector<std::string> finish_program_files(const AgentConfig& agent, const Outcome& outcome) {
+  const std::scoped_lock lock(final_server_mutex);
+  if (final_server && outcome.exit_status == 0 && outcome.epoch != 0) final_server->finish_run(outcome.epoch);
+  std::error_code ignored;
+  std::vector messages{files::prune_backups(get_backup_directory(agent), fs::current_path(ignored))};
+  if (const std::string path = final_server ? final_server->get_uncertain_path() : "";
+      !path.empty() && agent.id < max_explaining_node_count &&
+      outcome.message.find("the program diverged") != std::string::npos) {
+    messages.push_back(fmt::format(
+        "node {} may have seen {} differently from rank 0, whose working directory it does not share", agent.id, path));
+  }
+  std::erase(messages, "");
+  return messages;
 }
 
 void clean_up_program_files(const AgentConfig& agent) {

@@ -14,6 +14,8 @@ class FileServer;
 
 namespace reprise::cluster {
 
+struct Outcome;
+
 /// Connects the FileServer of one program with the messages between the program and its agent. Thread-safe.
 class ProgramFiles {
  public:
@@ -35,11 +37,13 @@ class ProgramFiles {
   std::atomic<bool> can_reject_checkpoint_ = false;
   std::mutex mutex_;
   std::vector<std::uint64_t> kept_positions_;  ///< Of the commit record that is not acknowledged yet.
-  std::unique_ptr<files::FileServer> server_;
+  std::shared_ptr<files::FileServer> server_;
 };
 
 // An agent calls these at its start and at its end.
 void prepare_program_files(const AgentConfig& agent);
+/// Returns messages for the user. Throws Error.
+std::vector<std::string> finish_program_files(const AgentConfig& agent, const Outcome& outcome);
 void clean_up_program_files(const AgentConfig& agent);
 
 }  // namespace reprise::cluster

@@ -31,19 +31,38 @@ auto look_up_with(Function function, const char* path, Arguments... arguments) {
 }
 
 /// Returns `result`, which is that of the call that has filled `status`.
-int translate_status(int result, struct stat* status) {
-  if (result == 0) std::tie(status->st_dev, status->st_ino) = translate_file_id({status->st_dev, status->st_ino});
-  return result;
+int translate_status(int result, struct stat* status, const FileStatus& expected = {}) {
+  if (result != 0) return result;
+  std::tie(status->st_dev, status->st_ino) = translate_file_id({status->st_dev, status->st_ino});
+  if (!expected.is_set) return 0;
+  status->st_mode = S_IFREG | expected.mode;
+  status->st_size = expected.size;
+  status->st_mtim = convert_to_timespec(expected.modification_time);
+  return 0;
 }
 
-int translate_status(int result, struct statx* status) {
+int translate_status(int result, struct statx* status, const FileStatus& expected) {
   if (result != 0) return result;
   const auto [device, inode] =
       translate_file_id({makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino});
   status->stx_dev_major = major(device);
   status->stx_dev_minor = minor(device);
   status->stx_ino = inode;
+  if (!expected.is_set) return 0;
+  const timespec time = convert_to_timespec(expected.modification_time);
+  status->stx_mode = S_IFREG | expected.mode;
+  status->stx_size = expected.size;
+  status->stx_mtime.tv_sec = time.tv_sec;
+  status->stx_mtime.tv_nsec = time.tv_nsec;
   return 0;
+}
+
+/// `call` fills `status`. See call_on_file().
+template <class Status, class Call>
+int read_status(PathAt target, int flags, Status* status, const Call& call) {
+  FileStatus expected;
+  const int result = call_on_file(Operation::look_up, target, flags, call, &expected);
+  return translate_status(result, status, expected);
 }
 
 }  // namespace
@@ -52,14 +71,16 @@ int translate_status(int result, struct statx* status) {
 extern "C" {
 
 int fstatat(int directory, const char* path, struct stat* status, int flags) noexcept {
-  return call_on_file(Operation::look_up, {directory, path}, flags, [&](int parent, const char* file, int file_flags) {
-    return translate_status(REPRISE_NEXT(fstatat)(parent, file, status, file_flags), status);
+  return read_status({directory, path}, flags, status, [&](int parent, const char* file, int file_flags) {
+    return REPRISE_NEXT(fstatat)(parent, file, status, file_flags);
   });
 }
 int stat(const char* path, struct stat* status) noexcept {
-  return translate_status(look_up_with(REPRISE_NEXT(stat), path, status), status);
+  return read_status({AT_FDCWD, path}, 0, status,
+                     [&](int, const char* file, int) { return REPRISE_NEXT(stat)(file, status); });
 }
 int fstat(int descriptor, struct stat* status) noexcept {
+  follow_replacements();
   return translate_status(REPRISE_NEXT(fstat)(descriptor, status), status);
 }
 int lstat(const char* path, struct stat* status) noexcept {
@@ -83,8 +104,8 @@ REPRISE_ALIAS(__fxstat64, __fxstat);
 REPRISE_ALIAS(__fxstatat64, __fxstatat);
 
 int statx(int directory, const char* path, int flags, unsigned mask, struct statx* status) noexcept {
-  return call_on_file(Operation::look_up, {directory, path}, flags, [&](int parent, const char* file, int file_flags) {
-    return translate_status(REPRISE_NEXT(statx)(parent, file, file_flags, mask, status), status);
+  return read_status({directory, path}, flags, status, [&](int parent, const char* file, int file_flags) {
+    return REPRISE_NEXT(statx)(parent, file, file_flags, mask, status);
   });
 }
 
@@ -166,6 +187,10 @@ int utimensat(int directory, const char* path, const timespec times[2], int flag
 }
 int utimes(const char* path, const timeval times[2]) noexcept {
   return call_variant(Operation::change_attributes, 0, REPRISE_NEXT(utimes), REPRISE_NEXT(utimes), path, times);
+}
+int lutimes(const char* path, const timeval times[2]) noexcept {
+  return call_variant(Operation::change_attributes, AT_SYMLINK_NOFOLLOW, REPRISE_NEXT(utimes), REPRISE_NEXT(lutimes),
+                      path, times);
 }
 int utime(const char* path, const utimbuf* times) noexcept {
   return call_variant(Operation::change_attributes, 0, REPRISE_NEXT(utime), REPRISE_NEXT(utime), path, times);

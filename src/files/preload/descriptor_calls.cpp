@@ -32,6 +32,7 @@ bool update_deferred_descriptor(Operation operation, int descriptor) {
 }
 
 void report_first_read(int descriptor) {
+  follow_replacements();
   if (descriptor < 0 || descriptor >= std::ssize(is_read_watched) ||
       !is_read_watched[descriptor].load(std::memory_order_relaxed)) [[likely]] {
     return;
@@ -70,7 +71,9 @@ extern "C" {
 
 ssize_t read(int descriptor, void* buffer, size_t size) {
   report_first_read(descriptor);
-  return REPRISE_NEXT(read)(descriptor, buffer, size);
+  const ssize_t result = REPRISE_NEXT(read)(descriptor, buffer, size);
+  follow_replacements();  // The data may come from a process that has just written a file.
+  return result;
 }
 
 ssize_t __read_chk(int descriptor, void* buffer, size_t size, size_t buffer_size) {  // NOLINT(*-identifier-naming)
@@ -155,9 +158,21 @@ int fcntl(int descriptor, int command, ...) {
   // A lock belongs to the file, so the file must not be replaced afterwards.
   if (command == F_SETLK || command == F_SETLKW || command == F_OFD_SETLK || command == F_OFD_SETLKW)
     make_writable(descriptor);
+  if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) prepare_duplication(descriptor);
   return REPRISE_NEXT(fcntl)(descriptor, command, argument);
 }
 REPRISE_ALIAS(fcntl64, fcntl);
+
+int dup(int descriptor) noexcept {
+  prepare_duplication(descriptor);
+  return REPRISE_NEXT(dup)(descriptor);
+}
+
+int dup2(int descriptor, int new_descriptor) noexcept {
+  report_first_read(descriptor);
+  if (new_descriptor != STDIN_FILENO) prepare_duplication(descriptor);
+  return REPRISE_NEXT(dup2)(descriptor, new_descriptor);
+}
 
 void* mmap(void* address, size_t length, int protection, int flags, int descriptor, off_t offset) noexcept {
   report_first_read(descriptor);

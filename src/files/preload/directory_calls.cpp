@@ -1,6 +1,7 @@
 // The functions that list or enter a directory. A listing comes from the server, sorted by name. The C library's own
 // traversals call its internal functions, so they are built here from the interposed ones.
 #include <dirent.h>
+#include <fts.h>
 #include <ftw.h>
 #include <glob.h>
 #include <sys/mman.h>
@@ -226,6 +227,14 @@ int ftw(const char* root, int (*visit)(const char*, const struct stat*, int), in
   });
 }
 REPRISE_ALIAS(ftw64, ftw);
+
+FTS* fts_open(char* const* roots, int options, int (*compare)(const FTSENT**, const FTSENT**)) {
+  for (char* const* root = roots; *root != nullptr; ++root) {
+    if (ServerCall(Operation::traverse_tree, {AT_FDCWD, *root}).get_result() != 0) return nullptr;
+  }
+  return REPRISE_NEXT(fts_open)(roots, options, compare);
+}
+REPRISE_ALIAS(fts64_open, fts_open);
 
 int chdir(const char* path) noexcept {
   const ServerCall reply(Operation::locate, {AT_FDCWD, path});

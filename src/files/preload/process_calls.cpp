@@ -5,6 +5,7 @@
 #include <spawn.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include <cstdarg>
 #include <cstdio>
@@ -80,7 +81,7 @@ struct InterpreterLine {
 /// Starts the view's file `path`. A script gets that path as $0, even if its content is in a private copy.
 template <class Start>
 int start_executable(const char* path, char* const* arguments, char* const* variables, const Start& start) {
-  const ServerCall reply(Operation::locate, {AT_FDCWD, path});
+  const ServerCall reply(Operation::locate, {AT_FDCWD, path}, X_OK);
   if (reply.get_path() == path) return start(path, arguments, variables);
   const InterpreterLine line(reply.get_path());
   const std::size_t argument_count = count_strings(arguments);
@@ -161,6 +162,12 @@ int execute_argument_list(const char* first_argument, va_list& list, const Execu
   return execute(arguments);
 }
 
+/// Returns `result`, which is that of a call that has waited for a child.
+int finish_waiting(int result) {
+  follow_replacements_of_child();
+  return result;
+}
+
 struct ThreadStart {
   void* (*function)(void*);
   void* argument;
@@ -224,7 +231,19 @@ vfork:
 )");
 #endif
 
-int system(const char* command) { return run_shell_command(command, REPRISE_NEXT(system)); }
+int system(const char* command) { return finish_waiting(run_shell_command(command, REPRISE_NEXT(system))); }
+int pclose(FILE* stream) { return finish_waiting(REPRISE_NEXT(pclose)(stream)); }
+pid_t wait(int* status) { return finish_waiting(REPRISE_NEXT(wait)(status)); }
+pid_t waitpid(pid_t pid, int* status, int flags) { return finish_waiting(REPRISE_NEXT(waitpid)(pid, status, flags)); }
+int waitid(idtype_t type, id_t id, siginfo_t* status, int flags) {
+  return finish_waiting(REPRISE_NEXT(waitid)(type, id, status, flags));
+}
+pid_t wait3(int* status, int flags, rusage* usage) noexcept {
+  return finish_waiting(REPRISE_NEXT(wait3)(status, flags, usage));
+}
+pid_t wait4(pid_t pid, int* status, int flags, rusage* usage) noexcept {
+  return finish_waiting(REPRISE_NEXT(wait4)(pid, status, flags, usage));
+}
 
 FILE* popen(const char* command, const char* mode) {
   return run_shell_command(command, [&](const char* text) { return REPRISE_NEXT(popen)(text, mode); });

@@ -1,5 +1,6 @@
-// The program's first write to an existing file replaces it by a copy. These functions hide that from a process that
-// has the file open. SQLite and the Fortran library, for example, identify an open file by its inode.
+// The program's first write to a file that it has read replaces it by a copy. These functions hide that from a process
+// that has the file open. SQLite and the Fortran library, for example, identify an open file by its inode.
+#include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -19,8 +20,10 @@ constinit std::array<Replacement, 1024> replacements{};
 std::atomic<std::size_t> replacement_count;
 
 /// A task keeps the version of its launch, so only the descriptors of code outside tasks follow a replacement.
-enum class DescriptorKind : std::uint8_t { other, program, deferred };
+enum class DescriptorKind : std::uint8_t { unknown, task, program, deferred };
 std::array<std::atomic<DescriptorKind>, 4096> descriptor_kinds;
+/// A descriptor of unknown kind up to this number is assumed to come from a shell's redirection.
+constexpr int max_inherited_descriptor = 9;
 
 bool is_reader_of(int descriptor, const ReplacedFile& file) {
   struct stat status {};
@@ -34,9 +37,14 @@ bool redirect_readers(const ServerCall& reply) {
   bool has_reader = false;
   for (int reader = 0; reader < std::ssize(descriptor_kinds); ++reader) {
     const DescriptorKind kind = descriptor_kinds[reader];
-    if (kind == DescriptorKind::other || !is_reader_of(reader, reply.replaced_file)) continue;
+    const bool is_inherited = kind == DescriptorKind::unknown;
+    if (kind == DescriptorKind::task || (is_inherited && reader > max_inherited_descriptor) ||
+        !is_reader_of(reader, reply.replaced_file)) {
+      continue;
+    }
+    const bool is_deferred = is_inherited ? reply.outcome == Outcome::deferred : kind == DescriptorKind::deferred;
     const auto copy = static_cast<int>(syscall(SYS_openat, AT_FDCWD, format_descriptor_path(reply.descriptor).data(),
-                                               (kind == DescriptorKind::deferred ? O_RDWR : O_RDONLY) | O_CLOEXEC));
+                                               (is_deferred ? O_RDWR : O_RDONLY) | O_CLOEXEC));
     has_reader |= redirect_descriptor(reader, copy);
     syscall(SYS_close, copy);
   }
@@ -62,7 +70,64 @@ void add_replacement(FileId old_id, int new_descriptor) {
   replacements[index].is_complete = true;
 }
 
+void redirect_mappings(const ServerCall& reply) {
+  for (const char* bytes = reply.text.data();; bytes += sizeof(Mapping)) {
+    Mapping mapping;
+    std::memcpy(&mapping, bytes, sizeof mapping);
+    if (mapping.size == 0) return;
+    syscall(SYS_mmap, mapping.address, mapping.size, PROT_READ, MAP_SHARED | MAP_FIXED, reply.descriptor,
+            mapping.offset);
+  }
+}
+
+std::atomic<std::uint64_t> followed_count;
+std::atomic<pid_t> following_pid;
+
+[[gnu::noinline]] void follow_new_replacements(std::uint64_t count) {
+  if (describe_caller().scope != Scope::program) return;
+  const int previous_error = errno;
+  for (std::uint64_t index = followed_count; index < count;) {
+    const ServerCall reply(Operation::find_replacement, {}, 0, index);
+    if (reply.descriptor < 0) break;
+    if (redirect_readers(reply)) add_replacement(reply.replaced_file.id, reply.descriptor);
+    redirect_mappings(reply);
+    index = reply.value;
+  }
+  followed_count = count;
+  following_pid = getpid();
+  errno = previous_error;
+}
+
 }  // namespace
+
+void follow_replacements() {
+  if (const std::uint64_t count = get_counters().replacement_count; count != followed_count) [[unlikely]]
+    follow_new_replacements(count);
+}
+
+void follow_replacements_of_child() {
+  if (following_pid != getpid()) followed_count = 0;
+  follow_replacements();
+}
+
+void prepare_duplication(int descriptor) {
+  if (descriptor < 0 || descriptor >= std::ssize(descriptor_kinds) ||
+      descriptor_kinds[descriptor] != DescriptorKind::deferred || describe_caller().scope != Scope::program) {
+    return;
+  }
+  descriptor_kinds[descriptor] = DescriptorKind::program;
+  report_read(descriptor);
+  make_writable(descriptor);
+}
+
+void prepare_inherited_descriptors() {
+  const int previous_error = errno;
+  for (int descriptor = 0; descriptor < std::ssize(descriptor_kinds); ++descriptor) {
+    if (descriptor_kinds[descriptor] == DescriptorKind::deferred && syscall(SYS_fcntl, descriptor, F_GETFD) == 0)
+      prepare_duplication(descriptor);
+  }
+  errno = previous_error;
+}
 
 bool redirect_descriptor(int descriptor, int source) {
   return source >= 0 && lseek(source, lseek(descriptor, 0, SEEK_CUR), SEEK_SET) >= 0 &&
@@ -72,11 +137,8 @@ bool redirect_descriptor(int descriptor, int source) {
 void register_descriptor(int descriptor, const ServerCall& reply) {
   const DescriptorKind kind = reply.outcome == Outcome::deferred ? DescriptorKind::deferred : DescriptorKind::program;
   if (descriptor >= 0 && descriptor < std::ssize(descriptor_kinds))
-    descriptor_kinds[descriptor] = describe_caller().scope == Scope::program ? kind : DescriptorKind::other;
-  const int previous_error = errno;
-  if (reply.replaced_file.id != FileId{} && redirect_readers(reply))
-    add_replacement(reply.replaced_file.id, reply.descriptor);
-  errno = previous_error;
+    descriptor_kinds[descriptor] = describe_caller().scope == Scope::program ? kind : DescriptorKind::task;
+  follow_replacements();
 }
 
 void transfer_file_id(int old_descriptor, int new_descriptor) {

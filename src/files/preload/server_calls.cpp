@@ -110,7 +110,7 @@ constinit const Counters zero_counters{};
 bool needs_server(Operation operation, const char* path, const char* second_path) {
   if (path == nullptr || second_path == nullptr) return false;
   if (operation == Operation::record_read || operation == Operation::make_writable ||
-      operation == Operation::check_task_write)
+      operation == Operation::check_task_write || operation == Operation::find_replacement)
     return true;
   if (operation == Operation::link || operation == Operation::rename) return *second_path != '\0';
   return *path != '\0' && !is_system_path(path);
@@ -147,6 +147,7 @@ const Counters& get_counters() {
 bool is_intercepting() { return get_server_assignment() != nullptr && describe_caller().scope != Scope::runtime; }
 
 void prepare_child_process() {
+  prepare_inherited_descriptors();
   if (is_intercepting() && describe_caller().can_wait) runtime_hooks.load()->wait_for_outputs(0);
 }
 

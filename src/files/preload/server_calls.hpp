@@ -72,8 +72,10 @@ class ServerCall : public ReceivedReply {
 
 /// Returns `call(directory, path, flags)` for the file that `target` and the AT_ `flags` name in this process's view.
 template <class Call>
-auto call_on_file(Operation operation, PathAt target, int flags, const Call& call) -> decltype(call(0, "", 0)) {
+auto call_on_file(Operation operation, PathAt target, int flags, const Call& call, FileStatus* status = nullptr)
+    -> decltype(call(0, "", 0)) {
   const ServerCall reply(operation, target, flags);
+  if (status != nullptr) *status = reply.status;
   if (reply.is_direct()) return call(target.directory, reply.get_path(), flags);
   if (reply.get_result() != 0) return -1;
   return call(AT_FDCWD, format_descriptor_path(reply.descriptor).data(), flags & ~AT_SYMLINK_NOFOLLOW);
@@ -93,8 +95,17 @@ void report_task_write(int descriptor);
 
 /// Makes `descriptor` refer to the file of `source`, at the same offset. Returns false after an error.
 bool redirect_descriptor(int descriptor, int source);
-/// Call this for each `descriptor` that gets the file of `reply`. It moves the readers of a replaced file to the copy.
+/// Call this for each `descriptor` that gets the file of `reply`.
 void register_descriptor(int descriptor, const ServerCall& reply);
+/// Moves this process's descriptors and mappings of the files that any process has replaced to their copies. Call this
+/// wherever the process may have learned of a write. It preserves errno.
+void follow_replacements();
+/// The same, for the end of a child, which may have shared this process's memory.
+void follow_replacements_of_child();
+/// Call this before `descriptor` is duplicated: the duplicates of a deferred one would not share their offset later.
+void prepare_duplication(int descriptor);
+/// Calls prepare_duplication() for the descriptors that a new program would inherit.
+void prepare_inherited_descriptors();
 /// See PreloadInterface.
 void transfer_file_id(int old_descriptor, int new_descriptor);
 /// Returns the identity that the process must see: a copy keeps that of the file that it has replaced.

@@ -39,14 +39,14 @@ std::string get_note_name(const Fingerprint& fingerprint) {
 Fingerprint ContentHashes::compute_fingerprint(const FileState& file) {
   const Descriptor descriptor = open_path(file.location, O_RDONLY);
   const std::uint64_t hash = hash_samples(descriptor, file.size);
-  if (read_attributes(descriptor) != file) throw RetryRequest{};
+  require_unchanged(file, read_attributes(descriptor));
   return {file.size, hash, file.modification_time, journal_.get_token()};
 }
 
 std::string ContentHashes::find_difference(const FileState& file, const Fingerprint& expected, bool is_thorough) {
   constexpr const char* difference = "its content differs";
   const Descriptor descriptor = open_path(file.location, O_RDONLY);
-  if (read_attributes(descriptor) != file) throw RetryRequest{};
+  require_unchanged(file, read_attributes(descriptor));
   if (file.size < expected.size || hash_samples(descriptor, expected.size) != expected.hash) return difference;
   if (expected.size <= max_small_file_bytes || file.modification_time == expected.modification_time ||
       expected.token != journal_.get_token() || !is_thorough) {

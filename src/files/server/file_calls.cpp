@@ -18,18 +18,6 @@ bool should_follow(int flags) { return (flags & AT_SYMLINK_NOFOLLOW) == 0; }
 
 FileReply reply_directly(const FileState& file) { return {.outcome = Outcome::direct, .text = file.path}; }
 
-/// Throws RetryRequest if the writer has replaced the real file since it was resolved.
-Descriptor open_location(const FileState& file, int flags) {
-  Descriptor descriptor(open(file.location.c_str(), (flags & ~(O_CREAT | O_EXCL | O_TRUNC)) | O_NOFOLLOW | O_CLOEXEC));
-  const int error = errno;
-  if (file.source == FileSource::original && file.location == file.first_path &&
-      (descriptor.get() < 0 ? read_attributes(file.location) : read_attributes(descriptor)) != file) {
-    throw RetryRequest{};
-  }
-  if (descriptor.get() < 0) throw_errno(error);
-  return descriptor;
-}
-
 /// Creation applies the agent's mask, or a default ACL, unless the program has set a mask of its own.
 void apply_umask(const std::string& location, mode_t mode, pid_t pid) try {
   static const mode_t own_mask = read_umask(getpid());
@@ -44,6 +32,12 @@ void resolve_tree(FileView& view, const FileState& file, const Access& access) {
     resolve_tree(view, view.resolve_entry(file, name, access), access);
 }
 
+bool are_hard_links(const FileView& view, const FileState& file, const FileState& other) {
+  if (!file.exists() || file.is_directory() || file.kind != other.kind || file.source != other.source) return false;
+  if (file.is_versioned()) return view.get_content_key(file) == view.get_content_key(other);
+  return file.inode == other.inode && file == other;
+}
+
 void append_directory_record(std::string& records, const std::string& name, FileKind kind) {
   constexpr std::array<unsigned char, 5> types{DT_UNKNOWN, DT_REG, DT_DIR, DT_LNK, DT_UNKNOWN};
   dirent64 record{};
@@ -56,8 +50,12 @@ void append_directory_record(std::string& records, const std::string& name, File
 
 }  // namespace
 
+FileState FileCalls::resolve_path(const std::string& path, bool should_follow, const Access& access) {
+  return copies_.follow_link(view_.resolve_path(path, should_follow, access), access);
+}
+
 FileState FileCalls::find_existing_file(const std::string& path, bool should_follow, const Access& access) {
-  FileState file = view_.resolve_path(path, should_follow, access);
+  FileState file = resolve_path(path, should_follow, access);
   view_.record_lookup(file, access);
   if (!file.exists() && !is_direct(file)) throw_errno(ENOENT);
   return file;
@@ -102,21 +100,24 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
 }
 
 Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const Access& access) {
+  if (const std::string* placeholder = attributes_.find_placeholder(file)) return open_path(*placeholder, flags);
   // The journal gets the content of an output only when the writer reads it.
   const bool may_move = file.source == FileSource::output && !view_.role.is_writer() && !is_task(access);
-  if (!may_move && !file.location.empty()) return open_location(file, flags);
-  return open_path(editor_.get_private_files().get_placeholder(file), flags);
+  if (!may_move && !file.location.empty()) return open_location(attributes_.locate_changed_file(file), flags);
+  return open_path(editor_.get_private_files().get_placeholder(view_.get_content_key(file), file), flags);
 }
 
 Descriptor FileCalls::open_content(const FileState& file, int flags) {
-  const std::string* placeholder = editor_.get_private_files().fill_placeholder(file);
-  return placeholder != nullptr ? open_path(*placeholder, flags) : open_location(file, flags);
+  attributes_.find_placeholder(file);
+  const std::string* placeholder = editor_.get_private_files().fill_placeholder(view_.get_content_key(file), file);
+  return placeholder != nullptr ? open_path(*placeholder, flags)
+                                : open_location(attributes_.locate_changed_file(file), flags);
 }
 
 FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, const Access& access) {
   const bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
   const bool is_writing = (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0;
-  const FileState file = view_.resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive, access);
+  const FileState file = resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive, access);
   if (is_direct(file)) return reply_directly(file);
   if ((flags & O_TMPFILE) == O_TMPFILE) throw_errno(EOPNOTSUPP);
   if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) view_.record_lookup(file, access);
@@ -130,11 +131,15 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.source == FileSource::program) view_.usages[file.path].is_read = true;
+  if (is_task(access) && file.exists()) editor_.announce_task_read(file);
   if (file.exists() && !is_writing)
     return reply_with_reader(Outcome::done, open_content(view_.record_read(file, access), flags), file, access);
 
   if (!file.exists()) check_directory_is_writable(file);
-  if (file.exists() && ::access(file.location.c_str(), W_OK) != 0 && errno != ENOENT) throw_errno(errno);
+  const std::string* placeholder = attributes_.find_placeholder(file);
+  if (file.exists() && ::access((placeholder != nullptr ? *placeholder : file.location).c_str(), W_OK) != 0 &&
+      errno != ENOENT)
+    throw_errno(errno);
   const bool may_only_read = file.exists() && (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
   if (may_only_read && (file.is_versioned() || (is_task(access) && file.source == FileSource::program))) {
     // A library may open a file that it then replaces without reading it, as HDF5 does.
@@ -149,8 +154,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
 
 FileReply FileCalls::reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file,
                                        const Access& access) {
-  if (file.is_versioned() && !is_task(access))
-    view_.usages[file.first_path].opened_id = read_file_id(get_descriptor_path(descriptor));
+  if (file.is_versioned() && !is_task(access)) copies_.add_reader(file, descriptor);
   return {outcome, std::move(descriptor)};
 }
 
@@ -162,28 +166,58 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     if ((flags & O_TRUNC) != 0) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
     return {.descriptor = std::move(descriptor)};
   }
-  const bool needs_content = file.exists() && (flags & O_TRUNC) == 0;
-  const Descriptor content =
-      needs_content ? open_location(view_.require_content(file, access), O_RDONLY) : Descriptor();
-  editor_.replace_file(file, access, (flags & O_EXCL) != 0, [&](const std::string& location) {
-    if (needs_content) copy_open_file(content, location, view_.format_path(file.path));
-    descriptor = open_path(location, flags | O_CREAT, mode);
-    if (file.exists()) {
-      fchmod(descriptor.get(), file.mode);
-    } else {
+  const bool is_truncated = (flags & O_TRUNC) != 0;
+  if (file.exists()) {
+    // The programs of the other nodes have made the same calls, and may still be reading what this one has read.
+    const bool is_unread = !view_.usages[file.first_path].is_read && !copies_.has_reader(file);
+    const FileState source = is_truncated ? file : view_.require_content(file, access);
+    if (is_unread) descriptor = editor_.adopt_original(file, access, flags);
+    if (descriptor.get() < 0) descriptor = open_copy(source, flags, access);
+    if (is_truncated) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
+    if (file.is_versioned()) copies_.add_copy(file, is_truncated, access);
+  } else {
+    editor_.replace_file(file, access, (flags & O_EXCL) != 0, [&](const std::string& location) {
+      descriptor = open_path(location, flags | O_CREAT, mode);
       apply_umask(location, mode, access.pid);
-    }
-  });
+    });
+  }
   // The checkpoint's record of a missing file serves a machine without the journal, on which one may be left over.
-  if ((flags & O_TRUNC) != 0) view_.records.forget_lookup(file.path);
-  const FileId replaced_id = file.exists() ? std::exchange(view_.usages[file.first_path].opened_id, {}) : FileId{};
-  return {.descriptor = std::move(descriptor), .replaced_file = {replaced_id, file.modification_time}};
+  if (is_truncated) view_.records.forget_lookup(file.path);
+  return {.descriptor = std::move(descriptor)};
+}
+
+Descriptor FileCalls::open_copy(const FileState& file, int flags, const Access& access) {
+  const FileAttributes attributes = attributes_.get_attributes(file);
+  const Descriptor content = (flags & O_TRUNC) == 0 ? open_location(file, O_RDONLY) : Descriptor();
+  if (view_.role.is_writer()) copies_.keep_inode(file);
+  Descriptor descriptor;
+  editor_.replace_file(file, access, false, [&](const std::string& location) {
+    if (content.get() >= 0) {
+      copy_open_file(content, location, view_.format_path(file.path));
+      require_unchanged(file, read_attributes(content));
+      chmod(location.c_str(), S_IRUSR | S_IWUSR);
+    }
+    descriptor = open_path(location, flags | O_CREAT, S_IRUSR | S_IWUSR);
+    if (view_.role.is_writer()) copy_access_rights(file.path, location);
+    set_attributes(location, attributes);
+  });
+  return descriptor;
+}
+
+FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index) {
+  auto replacement = copies_.find_replacement(pid, first_index);
+  if (!replacement) return {};
+  auto& [replaced_file, index, copy, mappings] = *replacement;
+  mappings.emplace_back();
+  return {deferred_files_.contains(replaced_file.id) ? Outcome::deferred : Outcome::done, std::move(copy),
+          std::string(reinterpret_cast<const char*>(mappings.data()), mappings.size() * sizeof(Mapping)), index + 1,
+          replaced_file};
 }
 
 FileReply FileCalls::record_deferred_read(FileId id, const Access& access) {
   const auto deferred = deferred_files_.find(id);
   if (deferred == deferred_files_.end()) return {};
-  const FileState file = view_.resolve_path(deferred->second.path, false, access);
+  const FileState file = resolve_path(deferred->second.path, false, access);
   if (file.is_versioned() && file.exists()) open_content(view_.record_read(file, access), O_PATH);
   return {};
 }
@@ -191,7 +225,7 @@ FileReply FileCalls::record_deferred_read(FileId id, const Access& access) {
 FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
   const auto deferred = deferred_files_.find(id);
   if (deferred == deferred_files_.end()) return {};
-  const FileState file = view_.resolve_path(deferred->second.path, false, access);
+  const FileState file = resolve_path(deferred->second.path, false, access);
   if (file.kind != FileKind::regular) {
     throw Error(fmt::format("the program first writes to the open file {} after it has renamed or removed it",
                             view_.format_path(file.path)));
@@ -228,18 +262,26 @@ bool FileCalls::is_open_for_writing(const OpenFile& file) const {
 }
 
 FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_changing, const Access& access) {
-  const FileState file = find_existing_file(path, should_follow(flags), access);
+  const FileState file = resolve_path(path, should_follow(flags), access);
+  view_.record_lookup(file, access);
+  if (file.source == FileSource::output && view_.role.is_writer() && !is_task(access) &&
+      view_.changes.contains(file.path))
+    view_.records.record_output(view_.get_content_key(file), file);
+  if (!file.exists() && !is_direct(file)) throw_errno(ENOENT);
   if (is_direct(file) || (is_changing && is_task(access))) return reply_directly(file);
   if (file.is_directory()) return {.descriptor = open_path(locate_directory(file), O_PATH)};
-  if (is_changing && file.source != FileSource::program && !view_.role.is_writer()) {
-    view_.usages[file.first_path].has_ignored_attribute_change = true;
+  const bool is_version = file.is_versioned() && file.kind == FileKind::regular;
+  if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file), O_PATH)};
+  if (is_changing && file.source != FileSource::program && !view_.role.is_writer())
     return {.descriptor = create_memory_file({})};
-  }
-  return {.descriptor = open_unread_file(file, O_PATH, access)};
+  const FileAttributes attributes = attributes_.get_attributes(file);
+  return {.descriptor = open_unread_file(file, O_PATH, access),
+          .status = {is_version && file.source == FileSource::original, attributes.mode, attributes.size,
+                     attributes.modification_time}};
 }
 
-FileReply FileCalls::locate_file(const std::string& path, const Access& access) {
-  FileState file = view_.resolve_path(path, true, access);
+FileReply FileCalls::locate_file(const std::string& path, bool is_executed, const Access& access) {
+  FileState file = resolve_path(path, true, access);
   if (is_direct(file)) return reply_directly(file);
   if (!file.exists()) throw_errno(ENOENT);
   if (file.is_directory()) {
@@ -247,23 +289,28 @@ FileReply FileCalls::locate_file(const std::string& path, const Access& access) 
     return {.text = is_real ? file.path : locate_directory(file)};
   }
   if (file.source == FileSource::output) file = view_.require_content(file, access);
-  const auto usage = view_.usages.find(file.first_path);
-  const bool needs_execute_permission = file.is_versioned() && (file.mode & S_IXUSR) == 0 &&
-                                        usage != view_.usages.end() && usage->second.has_ignored_attribute_change;
+  if (is_executed && !is_task(access) && is_statically_linked(file.location)) {
+    throw Error(
+        fmt::format("code outside tasks starts {}, which is statically linked, so every node and every recovery would "
+                    "repeat its file operations. Link it dynamically, or name it in {} if a repeat is harmless",
+                    view_.format_path(file.path), direct_paths_variable));
+  }
+  if (file.is_versioned() && !file.location.empty()) copies_.add_reader(file, open_location(file, O_PATH));
+  const bool has_placeholder = attributes_.find_placeholder(file) != nullptr;
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
-  if (file.location == file.path && !needs_execute_permission)
+  if (file.location == file.path && !has_placeholder)
     return {.text = read_file_id(path) == read_file_id(file.path) ? "" : file.path};
   const std::string directory = editor_.get_private_files().allocate_location();
   fs::create_directory(directory);
   const std::string location = directory + '/' + get_file_name(path);
-  const auto create_file = needs_execute_permission ? copy_file : link_or_copy_file;
-  create_file(view_.require_content(file, access).location, location, view_.format_path(file.path));
-  if (needs_execute_permission) chmod(location.c_str(), S_IRWXU);
+  (has_placeholder ? copy_file : link_or_copy_file)(view_.require_content(file, access).location, location,
+                                                    view_.format_path(file.path));
+  if (has_placeholder) set_attributes(location, attributes_.get_attributes(file));
   return {.text = location};
 }
 
 FileReply FileCalls::canonicalize_path(const std::string& path, const Access& access) {
-  const FileState file = view_.resolve_path(path, true, access);
+  const FileState file = resolve_path(path, true, access);
   if (is_direct(file)) return reply_directly(file);
   if (!file.is_directory()) view_.record_lookup(file, access);
   if (!file.exists()) throw_errno(ENOENT);
@@ -271,7 +318,7 @@ FileReply FileCalls::canonicalize_path(const std::string& path, const Access& ac
 }
 
 FileReply FileCalls::list_directory(const std::string& path, const Access& access) {
-  const FileState directory = view_.resolve_path(path, true, access);
+  const FileState directory = resolve_path(path, true, access);
   if (is_direct(directory)) return reply_directly(directory);
   std::string records;
   for (const char* name : {".", ".."}) append_directory_record(records, name, FileKind::directory);
@@ -285,7 +332,7 @@ FileReply FileCalls::list_directory(const std::string& path, const Access& acces
 }
 
 FileReply FileCalls::make_directory(const std::string& path, int flags, mode_t mode, const Access& access) {
-  const FileState file = view_.resolve_path(path.substr(0, path.find_last_not_of('/') + 1), false, access);
+  const FileState file = resolve_path(path.substr(0, path.find_last_not_of('/') + 1), false, access);
   if (is_direct(file)) return reply_directly(file);
   view_.record_lookup(file, access);
   if (file.exists()) throw_errno(EEXIST);
@@ -297,7 +344,7 @@ FileReply FileCalls::make_directory(const std::string& path, int flags, mode_t m
 }
 
 FileReply FileCalls::make_special_file(const std::string& path, const Access& access) {
-  const FileState file = view_.resolve_path(path, false, access);
+  const FileState file = resolve_path(path, false, access);
   return file.exists() ? reply_directly(file) : prepare_direct_change(file);
 }
 
@@ -313,8 +360,8 @@ FileReply FileCalls::remove_file(const std::string& path, int flags, const Acces
 
 FileReply FileCalls::rename_file(const std::string& old_path, const std::string& new_path, int flags,
                                  const Access& access) {
-  const FileState source = view_.resolve_path(old_path, false, access);
-  const FileState destination = view_.resolve_path(new_path, false, access);
+  const FileState source = resolve_path(old_path, false, access);
+  const FileState destination = resolve_path(new_path, false, access);
   view_.record_lookup(source, access);
   if (!source.exists() && !is_direct(source)) throw_errno(ENOENT);
   if (is_task(access) || (is_direct(source) && is_direct(destination))) {
@@ -325,7 +372,7 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
   if ((flags & ~RENAME_NOREPLACE) != 0) throw_errno(EINVAL);
   if (flags != 0) view_.record_lookup(destination, access);
   if (flags != 0 && destination.exists()) throw_errno(EEXIST);
-  if (source.path == destination.path) return {};
+  if (source.path == destination.path || are_hard_links(view_, source, destination)) return {};
   if (is_within(destination.path, source.path)) throw_errno(EINVAL);
   if (destination.exists() && destination.is_directory() != source.is_directory())
     throw_errno(source.is_directory() ? ENOTDIR : EISDIR);
@@ -340,7 +387,7 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
 FileReply FileCalls::link_file(const std::string& old_path, const std::string& new_path, int flags,
                                const Access& access) {
   const FileState source = find_existing_file(old_path, (flags & AT_SYMLINK_FOLLOW) != 0, access);
-  const FileState destination = view_.resolve_path(new_path, false, access);
+  const FileState destination = resolve_path(new_path, false, access);
   const bool is_real = is_direct(source) || source.location == source.path;
   if (is_real && (is_task(access) || is_direct(destination))) return prepare_direct_change(destination);
   if (is_task(access) || is_direct(source) || is_direct(destination)) throw_errno(EXDEV);
@@ -349,11 +396,12 @@ FileReply FileCalls::link_file(const std::string& old_path, const std::string& n
   if (source.is_directory()) throw_errno(EPERM);
   check_directory_is_writable(destination);
   editor_.link_entry(source, destination, access);
+  if (source.is_versioned()) copies_.add_link(source);
   return {};
 }
 
 FileReply FileCalls::make_symlink(const std::string& path, const std::string& content, const Access& access) {
-  const FileState file = view_.resolve_path(path, false, access);
+  const FileState file = resolve_path(path, false, access);
   view_.record_lookup(file, access);
   if (file.exists()) throw_errno(EEXIST);
   if (is_direct(file) || is_task(access)) return prepare_direct_change(file);
@@ -362,6 +410,15 @@ FileReply FileCalls::make_symlink(const std::string& path, const std::string& co
   editor_.replace_file(file, access, false,
                        [&](const std::string& location) { fs::create_symlink(content, location); });
   return {};
+}
+
+FileReply FileCalls::traverse_tree(const std::string& path, const Access& access) {
+  const FileState root = view_.resolve_path(path, true, internal_access);
+  if (is_direct(root) || is_task(access)) return {};
+  throw Error(fmt::format(
+      "code outside tasks passes {} to fts_open, which would see the files of another node or a later step. "
+      "Use nftw, or name the directory in {} if the run does not change it",
+      view_.format_path(root.path), direct_paths_variable));
 }
 
 FileReply FileCalls::declare_input(const std::string& path, const Access& access) {

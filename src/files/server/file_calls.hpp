@@ -1,6 +1,7 @@
 #pragma once
 
-#include "files/server/view_editor.hpp"
+#include "files/server/attribute_changes.hpp"
+#include "files/server/copied_files.hpp"
 
 namespace reprise::files {
 
@@ -10,18 +11,19 @@ struct FileReply {
   std::string text{};
   std::uint64_t value = 0;
   ReplacedFile replaced_file{};
+  FileStatus status{};
 };
 
 /// The path calls of the C library on a view, with their POSIX errors as std::system_error. Paths are absolute.
 /// Operation describes the parameters. A task's changes go directly to the real files.
 class FileCalls {
  public:
-  FileCalls(FileView& view, ViewEditor& editor, Counters& counters)
-      : view_(view), editor_(editor), counters_(counters) {}
+  FileCalls(FileView& view, ViewEditor& editor, CopiedFiles& copies, AttributeChanges& attributes, Counters& counters)
+      : view_(view), editor_(editor), copies_(copies), attributes_(attributes), counters_(counters) {}
 
   FileReply open_file(const std::string& path, int flags, mode_t mode, const Access& access);
   FileReply look_up_file(const std::string& path, int flags, bool is_changing, const Access& access);
-  FileReply locate_file(const std::string& path, const Access& access);
+  FileReply locate_file(const std::string& path, bool is_executed, const Access& access);
   FileReply canonicalize_path(const std::string& path, const Access& access);
   FileReply list_directory(const std::string& path, const Access& access);
   FileReply make_directory(const std::string& path, int flags, mode_t mode, const Access& access);
@@ -31,6 +33,8 @@ class FileCalls {
   FileReply link_file(const std::string& old_path, const std::string& new_path, int flags, const Access& access);
   FileReply make_symlink(const std::string& path, const std::string& content, const Access& access);
   FileReply declare_input(const std::string& path, const Access& access);
+  FileReply traverse_tree(const std::string& path, const Access& access);
+  FileReply find_replacement(pid_t pid, std::uint64_t first_index);
 
   // These do nothing unless `id` is that of a deferred descriptor.
   FileReply record_deferred_read(FileId id, const Access& access);
@@ -43,6 +47,7 @@ class FileCalls {
   [[nodiscard]] bool is_open_for_writing(const OpenFile& file) const;
 
  private:
+  FileState resolve_path(const std::string& path, bool should_follow, const Access& access);
   FileState find_existing_file(const std::string& path, bool should_follow, const Access& access);
   std::string locate_directory(const FileState& directory);
   void check_directory_is_writable(const FileState& file) const;
@@ -50,12 +55,15 @@ class FileCalls {
   Descriptor open_content(const FileState& file, int flags);
   FileReply reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file, const Access& access);
   FileReply open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access);
+  Descriptor open_copy(const FileState& file, int flags, const Access& access);
   /// Throws Error with `message`, unless tasks run in program order. Then only a resume would lose the task's change.
   void refuse_task_change(const std::string& path, const std::string& message);
   FileReply prepare_direct_change(const FileState& file, bool is_removal = false);
 
   FileView& view_;
   ViewEditor& editor_;
+  CopiedFiles& copies_;
+  AttributeChanges& attributes_;
   Counters& counters_;
   std::map<FileId, FileState> deferred_files_;
 };

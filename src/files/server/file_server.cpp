@@ -9,6 +9,8 @@
 
 #include <random>
 
+#include "files/server/file_backups.hpp"
+
 namespace reprise::files {
 namespace {
 
@@ -36,7 +38,7 @@ Counters* map_counters(const Descriptor& file) {
 }
 
 void send_reply(const Descriptor& connection, FileReply& reply, int error) {
-  ReplyHeader header{reply.outcome, error, reply.value, reply.replaced_file};
+  ReplyHeader header{reply.outcome, error, reply.value, reply.replaced_file, reply.status};
   std::array parts{iovec{&header, sizeof header}, iovec{reply.text.data(), reply.text.size()}};
   msghdr message{};
   message.msg_iov = parts.data();
@@ -70,12 +72,23 @@ void FileServer::stop_serving() {
   is_stopping_ = true;
   eventfd_write(notifier_.get(), 1);
   thread_.join();
+  apply_next_role();
+  if (is_installing_) return;
   try {
     editor_.install_remaining_copies();
     editor_.record_final_contents();
   } catch (const std::exception& error) {
     handle_failure_(error.what(), std::nullopt);
   } catch (const RetryRequest&) {  // A later epoch writes the files.
+  }
+  if (editor_.get_detached_copies().empty()) editor_.get_private_files().remove_files();
+}
+
+void FileServer::finish_run(std::uint64_t final_epoch) {
+  if (view_.role.is_writer() && view_.role.epoch == final_epoch) {
+    copies_.restore_inodes();
+  } else if (view_.journal.is_created()) {
+    back_up_abandoned_files(view_, final_epoch);
   }
 }
 
@@ -144,7 +157,9 @@ void FileServer::perform_maintenance() {
   const std::vector<std::uint64_t> kept_positions = std::exchange(kept_positions_, {});
   lock.unlock();
   try {
-    if (!kept_positions.empty()) view_.journal.release_contents(kept_positions);
+    if (kept_positions.empty()) return;
+    copies_.update_prefixes();
+    view_.journal.release_contents(kept_positions);
   } catch (const std::exception&) {  // The contents only take up space.
   }
 }
@@ -190,12 +205,17 @@ std::string FileServer::get_absolute_path(const Request& request, std::size_t in
   return editor_.get_private_files().translate_proxy(directory) + '/' + path;
 }
 
-FileReply FileServer::handle_request(Request request) {
+void FileServer::apply_next_role() {
   if (const std::scoped_lock lock(command_mutex_); next_role_) {
     has_real_files_ |= view_.role.is_writer() && editor_.get_change_count() != 0;
     view_.role = *std::exchange(next_role_, std::nullopt);
     view_.published_position = 0;
+    has_awaited_outputs_ = false;
   }
+}
+
+FileReply FileServer::handle_request(Request request) {
+  apply_next_role();
   Caller& caller = request.caller;
   if (caller.position == max_position) {
     caller.position = issuing_thread_.position;
@@ -216,6 +236,8 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::check_task_write:
       calls_.check_task_write(get_peer_descriptor_path(request.pid, request.directories[0]));
       return {};
+    case Operation::find_replacement:
+      return calls_.find_replacement(request.pid, request.value);
     case Operation::get_counters:
       return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDONLY)};
     case Operation::report_published_outputs:
@@ -233,7 +255,7 @@ FileReply FileServer::handle_request(Request request) {
       view_.records.merge_records(read_records());
       return {};
     case Operation::get_all_records:
-      return {.descriptor = create_memory_file(view_.records.encode_known_records())};
+      return {.descriptor = create_memory_file(view_.records.encode_known_records(copies_.update_prefixes()))};
     case Operation::count_changes: {
       const bool has_open_file = std::ranges::any_of(list_open_files(program_pid_, request.pid),
                                                      std::bind_front(&FileCalls::is_open_for_writing, &calls_));
@@ -267,7 +289,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     case Operation::change_attributes:
       return calls_.look_up_file(path, flags, request.operation == Operation::change_attributes, access);
     case Operation::locate:
-      return calls_.locate_file(path, access);
+      return calls_.locate_file(path, flags == X_OK, access);
     case Operation::canonicalize:
       return calls_.canonicalize_path(path, access);
     case Operation::list_directory:
@@ -284,6 +306,8 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
       return calls_.link_file(path, get_absolute_path(request, 1), flags, access);
     case Operation::symlink:
       return calls_.make_symlink(path, request.paths[1], access);
+    case Operation::traverse_tree:
+      return calls_.traverse_tree(path, access);
     case Operation::declare_input:
       return calls_.declare_input(path, access);
     default:
@@ -295,14 +319,22 @@ FileReply FileServer::start_execution(const Request& request) try {
   if (has_real_files_ && !view_.role.has_rank_zero) throw Error(former_writer_message);
   // The new epoch restores the output files of its checkpoint, also those that the program has since removed or
   // renamed.
-  if (view_.role.has_rank_zero && editor_.has_changed_outputs() && view_.published_position == 0) throw RetryRequest{};
+  if (view_.role.has_rank_zero && editor_.has_changed_outputs() && !std::exchange(has_awaited_outputs_, true))
+    throw RetryRequest{};
   if (view_.role.has_rank_zero && view_.records.is_resume()) editor_.verify_final_contents();
+  if (view_.role.has_rank_zero && !view_.usages.empty()) {
+    copies_.verify_prefixes();
+    copies_.keep_inodes();
+  }
   view_.role.is_executing = true;
   if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};
   outputs_.add_declared_outputs();
+  is_installing_ = true;
   std::string reopened_files;
   for (const auto& [descriptor, path] : editor_.install_changes(list_open_files(program_pid_, request.pid)))
     reopened_files += fmt::format("{}{}{}", descriptor, path, '\0');
+  attributes_.install_changes();
+  is_installing_ = false;
   return {.descriptor = create_memory_file(reopened_files)};
 } catch (const std::system_error& error) {
   throw Error(fmt::format("cannot install the files that code outside tasks has written: {}", error.what()));

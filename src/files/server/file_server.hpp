@@ -26,6 +26,12 @@ class FileServer {
   void start_serving(pid_t program_pid, FailureHandler handle_failure);
   /// The program must have ended.
   void stop_serving();
+  /// The role in which the program has ended. Call this after stop_serving().
+  [[nodiscard]] const ViewRole& get_final_role() const { return view_.role; }
+  /// See FileView::uncertain_path. Call this after stop_serving().
+  [[nodiscard]] std::string get_uncertain_path() const { return view_.format_path(view_.uncertain_path); }
+  /// Call this after stop_serving(), once the programs of all nodes have succeeded in `final_epoch`. Throws Error.
+  void finish_run(std::uint64_t final_epoch);
   /// Must precede the commit of a checkpoint.
   void sync_journal();
   /// `kept_positions` are those of the acknowledged checkpoint, and then of the earlier kept ones.
@@ -40,6 +46,7 @@ class FileServer {
   void serve_requests();
   void serve_connection(const Descriptor& connection);
   void perform_maintenance();
+  void apply_next_role();
   FileReply handle_request(Request request);
   FileReply handle_path_request(const Request& request, const Access& access);
   FileReply start_execution(const Request& request);
@@ -64,10 +71,14 @@ class FileServer {
   std::mutex view_mutex_;
   FileView view_;
   ViewEditor editor_{view_, *counters_};
-  TaskOutputs outputs_{view_, editor_};
-  FileCalls calls_{view_, editor_, *counters_};
+  CopiedFiles copies_{view_, editor_, *counters_};
+  AttributeChanges attributes_{view_, editor_};
+  TaskOutputs outputs_{view_, editor_, attributes_};
+  FileCalls calls_{view_, editor_, copies_, attributes_, *counters_};
   Caller issuing_thread_{.position = 0};  ///< At its latest request.
   bool has_real_files_ = false;           ///< It was the writer of an earlier epoch.
+  bool is_installing_ = false;            ///< It stays set if the installation fails.
+  bool has_awaited_outputs_ = false;      ///< At the start of its execution in this epoch.
   std::jthread thread_;
 };
 

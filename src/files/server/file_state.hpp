@@ -19,10 +19,16 @@ struct FileAttributes {
   std::uint32_t mode = 0;
   std::uint64_t size = 0;
   std::int64_t modification_time = 0;  ///< In nanoseconds.
+  // These two do not count in a comparison.
+  std::uint64_t inode = 0;
+  std::uint64_t link_count = 0;
 
   [[nodiscard]] bool exists() const { return kind != FileKind::absent; }
   [[nodiscard]] bool is_directory() const { return kind == FileKind::directory; }
-  bool operator==(const FileAttributes&) const = default;
+  bool operator==(const FileAttributes& other) const {
+    return kind == other.kind && mode == other.mode && size == other.size &&
+           modification_time == other.modification_time;
+  }
 };
 
 /// Who has produced a file, or its absence.
@@ -44,6 +50,7 @@ struct FileState : FileAttributes {
   std::string first_path{};   ///< Its path before the program renamed it.
   std::uint64_t version = 0;  ///< The stream position after the launch of an output, or 0.
   bool is_complete = false;   ///< The directory has no entries but those in the journal.
+  bool is_kept = false;       ///< The attributes come from the journal.
 
   [[nodiscard]] bool is_versioned() const { return source == FileSource::original || source == FileSource::output; }
 };

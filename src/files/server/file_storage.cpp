@@ -1,8 +1,10 @@
 #include "files/server/file_storage.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "files/server/file_backups.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -15,7 +17,7 @@ constexpr std::size_t max_placeholder_count = 8;
 
 }  // namespace
 
-PrivateFiles::~PrivateFiles() {
+void PrivateFiles::remove_files() {
   std::error_code error;
   fs::remove_all(directory_, error);
 }
@@ -62,25 +64,44 @@ std::string PrivateFiles::translate_proxy(const std::string& location) const {
   return path == paths_by_proxy_.end() ? location : path->second;
 }
 
-const std::string& PrivateFiles::get_placeholder(const FileState& file) {
-  const std::pair version(file.first_path, file.version);
-  const auto placeholder = std::ranges::find(placeholders_, version, &Placeholder::version);
-  if (placeholder != placeholders_.end()) return placeholder->location;
-  for (; placeholders_.size() >= max_placeholder_count; placeholders_.pop_front())
-    unlink(placeholders_.front().location.c_str());
-  const std::string location = allocate_location();
-  create_placeholder(location, file);
-  placeholders_.push_back({version, location});
-  return placeholders_.back().location;
+const std::string& PrivateFiles::get_placeholder(std::uint64_t key, const FileAttributes& file, bool should_pin) {
+  if (!placeholders_.contains(key)) {
+    for (; recent_keys_.size() >= max_placeholder_count; recent_keys_.pop_front()) {
+      if (find_pinned_placeholder(recent_keys_.front()) == nullptr) remove_placeholder(recent_keys_.front());
+    }
+    const std::string location = allocate_location();
+    create_placeholder(location, file);
+    placeholders_[key].location = location;
+    recent_keys_.push_back(key);
+  }
+  Placeholder& placeholder = placeholders_[key];
+  placeholder.is_pinned |= should_pin;
+  return placeholder.location;
 }
 
-const std::string* PrivateFiles::fill_placeholder(const FileState& file) {
-  const auto placeholder =
-      std::ranges::find(placeholders_, std::pair(file.first_path, file.version), &Placeholder::version);
-  if (placeholder == placeholders_.end() || !file.is_versioned()) return nullptr;
-  if (!placeholder->is_filled) copy_file(file.location, placeholder->location, file.path);
-  placeholder->is_filled = true;
-  return &placeholder->location;
+const std::string* PrivateFiles::find_pinned_placeholder(std::uint64_t key) const {
+  const auto entry = placeholders_.find(key);
+  return entry != placeholders_.end() && entry->second.is_pinned ? &entry->second.location : nullptr;
+}
+
+const std::string* PrivateFiles::fill_placeholder(std::uint64_t key, const FileState& file) {
+  const auto entry = placeholders_.find(key);
+  if (entry == placeholders_.end() || !file.is_versioned()) return nullptr;
+  Placeholder& placeholder = entry->second;
+  if (!placeholder.is_filled) {
+    const FileAttributes attributes = read_attributes(placeholder.location);
+    const Descriptor content = open_location(file, O_RDONLY);
+    chmod(placeholder.location.c_str(), S_IRUSR | S_IWUSR);
+    copy_open_file(content, placeholder.location, file.path);
+    set_attributes(placeholder.location, attributes);
+    require_unchanged(file, read_attributes(content));
+  }
+  placeholder.is_filled = true;
+  return &placeholder.location;
+}
+
+void PrivateFiles::remove_placeholder(std::uint64_t key) {
+  if (const auto entry = placeholders_.extract(key); !entry.empty()) unlink(entry.mapped().location.c_str());
 }
 
 void PrivateFiles::check_free_space() {
@@ -93,10 +114,17 @@ void PrivateFiles::require_complete_copies(const std::string& path) {
     throw Error(fmt::format("cannot regenerate {}, because the disk of {} was full", path, directory_));
 }
 
+void RealFiles::create_parent_directories(const std::string& path) {
+  // A failed epoch may have replaced one by a file.
+  if (const std::string parent = get_parent_path(path); !parent.empty() && !read_attributes(parent).is_directory())
+    create_directory(parent, ACCESSPERMS);
+}
+
 std::string RealFiles::allocate_location(const std::string& path) {
   check_epoch();
   const std::string directory = get_parent_path(path) + '/';
-  fs::create_directories(directory);
+  create_parent_directories(path);
+  journal_.mark_directory(path);
   std::string location;
   for (const std::uint64_t epoch : journal_.get_recent_epochs()) {  // A failed writer may have left its file.
     location = fmt::format("{}{}new-{:x}-{}", directory, hidden_name_prefix, journal_.get_token(), epoch);
@@ -114,7 +142,8 @@ std::string RealFiles::move_into_fence(const std::string& location) {
 }
 
 void RealFiles::move_file(const std::string& location, const std::string& path) {
-  fs::create_directories(get_parent_path(path) + '/');
+  create_parent_directories(path);
+  journal_.mark_directory(path);
   const std::string fenced_location = move_into_fence(location);
   if (read_attributes(path).is_directory()) fs::remove_all(path);  // A failed epoch has left it.
   if (rename(fenced_location.c_str(), path.c_str()) == 0) {
@@ -137,14 +166,17 @@ void RealFiles::remove_tree(const std::string& path) { fs::remove_all(move_into_
 
 void RealFiles::create_directory(const std::string& path, mode_t mode) {
   check_epoch();
+  create_parent_directories(path);
   if (read_attributes(path).is_directory()) return;
+  back_up_file(view_, path);
   remove_file(path);
-  fs::create_directories(get_parent_path(path) + '/');
+  journal_.mark_directory(path);
   if (mkdir(path.c_str(), mode) != 0 && errno != EEXIST) throw_errno(errno);
 }
 
 void RealFiles::remove_directory(const std::string& path) {
   check_epoch();
+  unlink(journal_.get_marker_path(path + '/').c_str());
   if (rmdir(path.c_str()) != 0 && errno != ENOTEMPTY && errno != ENOENT && errno != ENOTDIR) throw_errno(errno);
 }
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "files/server/version_journal.hpp"
+#include "files/server/file_view.hpp"
 
 namespace reprise::files {
 
@@ -14,7 +14,9 @@ class PrivateFiles {
  public:
   explicit PrivateFiles(std::string directory) : directory_(std::move(directory)) {}
   PrivateFiles(const PrivateFiles&) = delete;
-  ~PrivateFiles();
+  ~PrivateFiles() { remove_files(); }
+
+  void remove_files();
 
   /// Returns an unused location.
   std::string allocate_location();
@@ -28,9 +30,13 @@ class PrivateFiles {
   [[nodiscard]] std::string translate_proxy(const std::string& location) const;
 
   /// Stands for `file` until its content is read. `cp`, for one, needs the same inode from stat() and from open().
-  const std::string& get_placeholder(const FileState& file);
+  /// `key` is its content key. Only the most recent placeholders are kept, besides the pinned ones.
+  const std::string& get_placeholder(std::uint64_t key, const FileAttributes& file, bool should_pin = false);
+  /// Returns null unless the placeholder is pinned.
+  [[nodiscard]] const std::string* find_pinned_placeholder(std::uint64_t key) const;
   /// Returns null unless `file` has a placeholder.
-  const std::string* fill_placeholder(const FileState& file);
+  const std::string* fill_placeholder(std::uint64_t key, const FileState& file);
+  void remove_placeholder(std::uint64_t key);
 
   /// Writes to the copies are native, so the only sign of a failed one is a full disk. Call this periodically.
   void check_free_space();
@@ -40,13 +46,14 @@ class PrivateFiles {
 
  private:
   struct Placeholder {
-    std::pair<std::string, std::uint64_t> version;
     std::string location;
     bool is_filled = false;
+    bool is_pinned = false;
   };
 
   const std::string directory_;
-  std::deque<Placeholder> placeholders_;  ///< The most recent ones.
+  std::map<std::uint64_t, Placeholder> placeholders_;
+  std::deque<std::uint64_t> recent_keys_;
   std::uint64_t location_count_ = 0;
   std::map<std::string, std::string> proxies_;
   std::map<std::string, std::string> paths_by_proxy_;
@@ -57,10 +64,10 @@ class PrivateFiles {
 /// so a writer that returns from a pause cannot complete a change that it has begun.
 class RealFiles {
  public:
-  RealFiles(VersionJournal& journal, const ViewRole& role) : journal_(journal), role_(role) {}
+  explicit RealFiles(FileView& view) : view_(view) {}
 
   /// Throws RetryRequest if a later epoch has a writer.
-  void check_epoch() { journal_.claim_epoch(role_.epoch, role_.start_position); }
+  void check_epoch() { journal_.claim_epoch(view_.role.epoch, view_.role.start_position); }
   /// Returns an unused hidden path beside `path`, whose missing directories it creates.
   std::string allocate_location(const std::string& path);
   /// Replaces whatever is at `path`.
@@ -74,9 +81,10 @@ class RealFiles {
  private:
   /// Returns the file's new location, which is the old one if it is on another file system than the journal.
   std::string move_into_fence(const std::string& location);
+  void create_parent_directories(const std::string& path);
 
-  VersionJournal& journal_;
-  const ViewRole& role_;
+  FileView& view_;
+  VersionJournal& journal_ = view_.journal;
 };
 
 }  // namespace reprise::files

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "files/server/file_backups.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -25,13 +26,40 @@ bool is_python_entry(const std::string& name) { return name.ends_with(".py") || 
 
 FileView::FileView(ViewOptions view_options, Counters& counters)
     : options(std::move(view_options)),
-      journal(options.journal_parent_directory, options.history_id, options.working_directory),
+      journal(options.journal_parent_directory, options.history_id, options.working_directory,
+              std::bind_front(&FileView::remove_temporary_file, this)),
       records(journal, role, options.working_directory, counters.record_count,
               std::bind_front(&FileView::find_original, this)) {}
 
 std::string FileView::get_note_name(std::string_view kind, const std::string& path) const {
   const std::string name = format_path(path);
   return fmt::format("{}-{:016x}", kind, XXH3_64bits(name.data(), name.size()));
+}
+
+std::uint64_t FileView::get_content_key(const FileState& file) const {
+  // Machines number their devices differently.
+  if (file.source == FileSource::original) return XXH3_64bits_withSeed(&file.inode, sizeof file.inode, file.size);
+  const std::string name = format_path(file.first_path);
+  return XXH3_64bits_withSeed(name.data(), name.size(), file.version);
+}
+
+void FileView::remove_temporary_file(const std::string& path) {
+  if (changes.contains(path)) return;  // This process has chosen the same name.
+  back_up_file(*this, path);
+  std::error_code ignored;
+  std::filesystem::remove_all(path, ignored);
+}
+
+void FileView::check_original(const FileState& file, bool is_required) {
+  if (!is_input(file) || file.is_kept || !file.exists() || file.location != file.first_path ||
+      !journal.is_changed_by_other_writer(file.first_path))
+    return;
+  uncertain_path = file.path;
+  if (!is_required || file.is_directory()) return;
+  throw Error(
+      fmt::format("rank 0 may already have changed {}, whose directory the nodes share although their working "
+                  "directories differ. Start the run in a directory that all nodes share",
+                  file.first_path));
 }
 
 bool FileView::is_direct(const std::string& path) const {
@@ -93,9 +121,13 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
   file.first_path = file.path;
   const auto change = changes.find(file.path);
   if (change != changes.end()) {
-    const auto& [source, kind, location, first_path, version, is_temporary, end_position, was_original] =
-        change->second;
-    file = {{kind, kind == FileKind::directory ? 0755U : 0644U}, file.path, source, location, first_path, version};
+    const Change& entry = change->second;
+    file = {{entry.kind, entry.kind == FileKind::directory ? 0755U : 0644U},
+            file.path,
+            entry.source,
+            entry.location,
+            entry.first_path,
+            entry.version};
   } else if (!directory.is_directory()) {
     return file;
   } else if (directory.source == FileSource::output || directory.source == FileSource::task) {
@@ -107,6 +139,10 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
     resolve_version(file, change == changes.end() && directory.is_complete, access);
   } else if (!file.location.empty()) {
     static_cast<FileAttributes&>(file) = read_attributes(file.location);
+  }
+  if (access.caller.scope != Scope::task || file.source != FileSource::program || file.link_count < 2) return file;
+  for (const auto& [end_position, state] : states_for_tasks) {  // The program may have written through another link.
+    if (access.caller.position < end_position && state.inode == file.inode && state.link_count > 1) return state;
   }
   return file;
 }
@@ -149,6 +185,7 @@ void FileView::resolve_version(FileState& file, bool is_parent_complete, const A
 void FileView::apply_kept_version(FileState& file, const KeptVersion& kept, const Access& access) const {
   static_cast<FileAttributes&>(file) = kept;
   file.is_complete = kept.is_complete;
+  file.is_kept = true;
   file.location = journal.get_content_path(kept);
   if (file.location.empty() && kept.end_position == max_position &&
       (role.is_writer() || access.caller.scope != Scope::program || file.source == FileSource::original)) {
@@ -175,6 +212,12 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
       records.was_absent(path, access.caller.position)) {
     attributes = {};
   }
+  // An earlier invocation may have changed the file through another link.
+  if (const KeptVersion* kept = journal.find_linked_original(attributes.inode);
+      kept != nullptr && read_file_id(journal.get_inode_path(kept->inode)) == read_file_id(path)) {
+    apply_kept_version(file, *kept, access);
+    return true;
+  }
   if (file.source == FileSource::original && !usage.original_attributes) usage.original_attributes = attributes;
   static_cast<FileAttributes&>(file) = attributes;
   file.location = path;
@@ -184,7 +227,12 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
 void FileView::resolve_output_for_program(FileState& file, const Access& access) {
   if (!role.is_writer()) {
     wait_for_writer(file, access);
-    file.is_complete = true;  // This node sees an empty file or directory, whose content it cannot read.
+    // This node cannot read the content. Past the checkpoint, it sees an empty file or directory.
+    const auto& outputs = records.get_writer_records().outputs;
+    if (const auto output = outputs.find(get_content_key(file)); output != outputs.end())
+      static_cast<FileAttributes&>(file) = output->second;
+    uncertain_path = file.path;
+    file.is_complete = true;
     return;
   }
   if (file.version > published_position &&
@@ -285,6 +333,7 @@ bool FileView::is_input(const FileState& file) const {
 void FileView::record_lookup(const FileState& file, const Access& access) {
   if (!file.is_versioned() || access.caller.scope == Scope::runtime) return;
   usages[file.first_path].is_observed = true;
+  check_original(file, role.is_writer());
   if (access.caller.scope == Scope::program && is_input(file)) records.record_lookup(file, access.caller.position);
 }
 
@@ -315,6 +364,7 @@ FileState FileView::require_content(FileState file, const Access& access) {
 }
 
 FileState FileView::record_read(const FileState& file, const Access& access, bool is_declared) {
+  check_original(file, true);
   FileState located_file = require_content(file, access);
   if (is_input(located_file)) records.record_read(located_file, access.caller.position, is_declared);
   return located_file;
@@ -333,6 +383,7 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
   kept.expiry_position = retention.expiry_position;
   kept.is_complete |= file.is_complete;
   kept.is_temporary = retention.is_temporary;
+  kept.is_changed_by_program |= retention.is_changed_by_program;
   const Usage& usage = usages[file.first_path];
   std::string linked_path;
   if (file.source == FileSource::output && retention.is_permanent && !kept.is_permanent && !file.location.empty() &&
@@ -350,7 +401,9 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
   if (file.exists() && !file.is_directory() && kept.content_name.empty() && !file.location.empty() &&
       (is_required || is_useful)) {
     kept.content_name = journal.keep_content(file.location, format_path(file.path),
-                                             is_required ? KeepingMethod::link_or_copy : KeepingMethod::link);
+                                             retention.is_modified_in_place ? KeepingMethod::copy
+                                             : is_required                  ? KeepingMethod::link_or_copy
+                                                                            : KeepingMethod::link);
   }
   if (previous == nullptr || *previous != kept) journal.add_version(kept);
   if (!linked_path.empty()) unlink(linked_path.c_str());
@@ -368,8 +421,8 @@ void FileView::keep_tree(FileState file, const Retention& retention) {
 void FileView::announce_directories(const std::string& path, std::uint64_t position) {
   for (std::string directory = get_parent_path(path); !directory.empty(); directory = get_parent_path(directory)) {
     const auto usage = usages.find(directory);
-    if (usage != usages.end() && usage->second.is_observed && usage->second.original_attributes == FileAttributes{} &&
-        announced_directories_.insert(directory).second) {
+    if (usage != usages.end() && (usage->second.is_observed || is_listed(get_parent_path(directory))) &&
+        usage->second.original_attributes == FileAttributes{} && announced_directories_.insert(directory).second) {
       journal.write_note(get_note_name("absent", directory), position);
     }
   }

@@ -14,6 +14,7 @@ struct ViewOptions {
   std::string run_directory;
   std::string journal_parent_directory;
   std::string private_directory;  ///< For the copies of this process. It is created on demand, and removed at the end.
+  std::string backup_directory;   ///< See back_up_file().
   std::string history_id;
   std::vector<std::string> direct_paths{};
 };
@@ -41,16 +42,18 @@ class FileView {
     bool is_temporary = false;  ///< See KeptVersion.
     /// One more than the stream position of the program's last change other than the creation of a directory, or 0.
     std::uint64_t end_position = 0;
-    bool was_original = false;  ///< Of a removed file.
+    bool was_original = false;     ///< Of a removed file.
+    std::uint64_t copied_key = 0;  ///< The content key of the original or the output that this file continues, or 0.
+    bool has_other_links = false;  ///< That original has hard links that the view may not know.
   };
 
   /// What this process has learned about the original or the output at a path.
   struct Usage {
     std::optional<FileAttributes> original_attributes;
     std::optional<FileAttributes> confirmed_attributes;  ///< Of the real file, when the journal last had no entry.
-    FileId opened_id{};                                  ///< Of the descriptor that the program last got for the file.
     std::uint64_t listing_count = 0;
-    bool has_ignored_attribute_change = false;  ///< Only the writer can apply one.
+    std::uint64_t output_version = 0;  ///< Of the latest output with this path.
+    bool has_changed_attributes = false;
     bool is_observed = false;
     bool is_read = false;
     bool is_read_by_program = false;
@@ -68,6 +71,8 @@ class FileView {
   std::deque<std::pair<std::uint64_t, FileState>> states_for_tasks;
   std::uint64_t published_position = 0;  ///< The outputs up to this version are published.
   std::uint64_t skipped_position = 0;    ///< The process has jumped here, and has not seen the launches before it.
+  /// The last file of which the program has learned less or more than it does on rank 0, whose journal it lacks.
+  std::string uncertain_path;
 
   /// Resolves an absolute path. If a directory is missing, this throws ENOENT unless the scope is Scope::runtime.
   FileState resolve_path(const std::string& path, bool should_follow, const Access& access);
@@ -92,6 +97,8 @@ class FileView {
     bool needs_content = false;
     bool is_temporary = false;
     bool is_permanent = false;
+    bool is_changed_by_program = false;
+    bool is_modified_in_place = false;
   };
   /// For the writer. Adds `file` to the journal, or updates its entry.
   void keep_version(const FileState& file, const Retention& retention);
@@ -102,11 +109,17 @@ class FileView {
   [[nodiscard]] std::string format_path(const std::string& path) const {
     return shorten_path(path, options.working_directory);
   }
+  /// Identifies an original or an output under all its names, among the processes that share the journal.
+  [[nodiscard]] std::uint64_t get_content_key(const FileState& file) const;
   /// The name of the journal's note of the given `kind` about `path`.
   [[nodiscard]] std::string get_note_name(std::string_view kind, const std::string& path) const;
 
  private:
   [[nodiscard]] bool is_direct(const std::string& path) const;
+  void remove_temporary_file(const std::string& path);
+  /// `file` may seem original only because this process lacks the journal of the writer that has changed it. Then this
+  /// throws Error if `is_required`, and otherwise sets `uncertain_path`.
+  void check_original(const FileState& file, bool is_required);
   [[nodiscard]] bool is_input(const FileState& file) const;
   [[nodiscard]] std::uint64_t get_lookup_position(const FileState& file) const;
   [[nodiscard]] const KeptVersion* find_kept_version(const FileState& file) const;

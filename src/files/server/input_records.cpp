@@ -5,7 +5,21 @@
 #include "encoding/document.hpp"
 
 namespace reprise::files {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterRecords::Prefix, size, hash, is_retained)
+
 namespace {
+
+/// No file has this path.
+constexpr const char* writer_records_key = "";
+
+nlohmann::json decode_document(std::string_view bytes) {
+  return bytes.empty() ? nlohmann::json::object() : decode_message_pack(bytes);
+}
+
+std::string encode_document(const nlohmann::json& document) {
+  return document.empty() ? "" : encode_message_pack(document);
+}
 
 auto get_fields(auto& record) {
   auto& fingerprint = record.fingerprint;
@@ -111,7 +125,14 @@ void InputRecords::refuse_input(const std::string& path, const InputRecord& know
 }
 
 void InputRecords::expect_records(std::string_view bytes, std::uint64_t position, bool is_resume) {
-  known_records_ = decode_records(bytes);
+  const nlohmann::json document = decode_document(bytes);
+  known_records_ = decode_records(document);
+  writer_records_ = {};
+  if (const auto records = document.find(writer_records_key); records != document.end()) {
+    records->at(0).get_to(writer_records_.prefixes);
+    for (const nlohmann::json& output : records->at(1))
+      writer_records_.outputs[output.at(0)] = {output.at(1), output.at(2), output.at(3), output.at(4)};
+  }
   is_resume_ = is_resume;
   ++record_count_;
   for (auto& [path, known] : known_records_) {
@@ -139,11 +160,11 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
 std::string InputRecords::take_new_records() {
   Records records;
   for (const std::string& path : std::exchange(unsent_paths_, {})) records[path] = own_records_.at(path);
-  return encode_records(records);
+  return encode_document(encode_records(records));
 }
 
 void InputRecords::merge_records(std::string_view bytes) {
-  for (const auto& [path, record] : decode_records(bytes)) {
+  for (const auto& [path, record] : decode_records(decode_document(bytes))) {
     InputRecord& known = known_records_[path];
     if (known.is_read() && record.is_read() && !has_equal_content(known.fingerprint, record.fingerprint))
       refuse_input(path, known, "its content differs");
@@ -163,18 +184,31 @@ void InputRecords::merge_records(std::string_view bytes) {
   ++record_count_;
 }
 
-std::string InputRecords::encode_records(const Records& records) const {
-  if (records.empty()) return "";
-  nlohmann::json document;
-  for (const auto& [path, record] : records) document[shorten_path(path, working_directory_)] = get_fields(record);
-  return encode_message_pack(document);
+void InputRecords::record_output(std::uint64_t key, const FileAttributes& attributes) {
+  const auto [entry, is_new] = writer_records_.outputs.try_emplace(key);
+  if (std::exchange(entry->second, attributes) != attributes || is_new) ++record_count_;
 }
 
-InputRecords::Records InputRecords::decode_records(std::string_view bytes) const {
+std::string InputRecords::encode_known_records(WriterRecords::Prefixes prefixes) const {
+  nlohmann::json document = encode_records(known_records_);
+  nlohmann::json outputs = nlohmann::json::array();
+  for (const auto& [key, file] : writer_records_.outputs)
+    outputs.push_back({key, file.kind, file.mode, file.size, file.modification_time});
+  if (!prefixes.empty() || !outputs.empty())
+    document[writer_records_key] = nlohmann::json::array({std::move(prefixes), std::move(outputs)});
+  return encode_document(document);
+}
+
+nlohmann::json InputRecords::encode_records(const Records& records) const {
+  nlohmann::json document;
+  for (const auto& [path, record] : records) document[shorten_path(path, working_directory_)] = get_fields(record);
+  return document;
+}
+
+InputRecords::Records InputRecords::decode_records(const nlohmann::json& document) const {
   Records records;
-  if (bytes.empty()) return records;
-  const nlohmann::json document = decode_message_pack(bytes);
   for (const auto& entry : document.items()) {
+    if (entry.key() == writer_records_key) continue;
     std::size_t index = 0;
     std::apply([&](auto&... fields) { (entry.value().at(index++).get_to(fields), ...); },
                get_fields(records[expand_path(entry.key(), working_directory_)]));

@@ -22,6 +22,20 @@ struct InputRecord {
   [[nodiscard]] bool is_read() const { return read_position != max_position; }
 };
 
+/// What rank 0 has seen of the files that other machines may lack.
+struct WriterRecords {
+  /// The content of an original that the program has opened for writing without truncating it.
+  struct Prefix {
+    std::uint64_t size = 0;
+    std::uint64_t hash = 0;   ///< Of its last bytes.
+    bool is_retained = true;  ///< The program's file still starts with it.
+  };
+  using Prefixes = std::map<std::string, Prefix>;  ///< By shortened path.
+
+  Prefixes prefixes;
+  std::map<std::uint64_t, FileAttributes> outputs;  ///< Those that the program has looked up, by content key.
+};
+
 /// Records the inputs of one process, and compares them with those of the checkpoint and of the other nodes. A
 /// difference throws ChangedInputError. docs/checkpoint-format.md describes the encoding.
 class InputRecords {
@@ -45,7 +59,10 @@ class InputRecords {
   std::string take_new_records();
   /// Adds the result of another node's take_new_records().
   void merge_records(std::string_view bytes);
-  [[nodiscard]] std::string encode_known_records() const { return encode_records(known_records_); }
+  [[nodiscard]] std::string encode_known_records(WriterRecords::Prefixes prefixes) const;
+  /// Those of the checkpoint, and the outputs that this process has recorded.
+  [[nodiscard]] const WriterRecords& get_writer_records() const { return writer_records_; }
+  void record_output(std::uint64_t key, const FileAttributes& attributes);
   void wait_for_hashing() { hashes_.wait_for_hashing(); }
   /// Whether an earlier invocation has saved the expected records.
   [[nodiscard]] bool is_resume() const { return is_resume_; }
@@ -58,8 +75,8 @@ class InputRecords {
   /// Replaces the fingerprint of `known` if the file is an equal copy, or has grown before a resume.
   void verify_content(const FileState& file, InputRecord& known, bool may_have_grown);
   [[noreturn]] void refuse_input(const std::string& path, const InputRecord& known, std::string_view cause) const;
-  [[nodiscard]] std::string encode_records(const Records& records) const;
-  [[nodiscard]] Records decode_records(std::string_view bytes) const;
+  [[nodiscard]] nlohmann::json encode_records(const Records& records) const;
+  [[nodiscard]] Records decode_records(const nlohmann::json& document) const;
 
   VersionJournal& journal_;
   const ViewRole& role_;
@@ -69,6 +86,7 @@ class InputRecords {
   ContentHashes hashes_{journal_};
   Records own_records_;
   Records known_records_;  ///< From the checkpoint, and on rank 0 also from all nodes.
+  WriterRecords writer_records_;
   std::set<std::string> unsent_paths_;
   bool is_resume_ = false;
 };

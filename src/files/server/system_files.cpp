@@ -1,18 +1,20 @@
 #include "files/server/system_files.hpp"
 
+#include <elf.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 
 namespace reprise::files {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr std::int64_t nanoseconds_per_second = 1'000'000'000;
 
 FileAttributes convert_status(const struct stat& status) {
   const std::uint32_t mode = status.st_mode & ALLPERMS;
@@ -20,13 +22,15 @@ FileAttributes convert_status(const struct stat& status) {
   return {S_ISREG(status.st_mode)   ? FileKind::regular
           : S_ISLNK(status.st_mode) ? FileKind::symlink
                                     : FileKind::special,
-          mode, static_cast<std::uint64_t>(status.st_size),
-          status.st_mtim.tv_sec * nanoseconds_per_second + status.st_mtim.tv_nsec};
+          mode,
+          static_cast<std::uint64_t>(status.st_size),
+          status.st_mtim.tv_sec * nanoseconds_per_second + status.st_mtim.tv_nsec,
+          status.st_ino,
+          status.st_nlink};
 }
 
 void set_modification_time(const std::string& path, std::int64_t time) {
-  const std::array times{timespec{0, UTIME_OMIT},
-                         timespec{time / nanoseconds_per_second, time % nanoseconds_per_second}};
+  const std::array times{timespec{0, UTIME_OMIT}, convert_to_timespec(time)};
   utimensat(AT_FDCWD, path.c_str(), times.data(), 0);
 }
 
@@ -39,11 +43,8 @@ void append_open_files(pid_t pid, pid_t descriptor_pid, std::vector<OpenFile>& f
                      (symlink_status(*link, error).permissions() & fs::perms::owner_write) != fs::perms::none,
                      pid == descriptor_pid ? std::stoi(link->path().filename()) : -1});
   }
-  std::ifstream mappings(directory / "maps");
-  for (std::string line; std::getline(mappings, line);) {
-    if (line.find(" rw-s ") == std::string::npos || line.find('/') == std::string::npos) continue;
-    const std::string path = line.substr(line.find('/'));
-    files.push_back({read_file_id(path), path, true});
+  for (const MappedFile& file : list_shared_mappings(pid)) {
+    if (file.is_writable) files.push_back({read_file_id(file.path), file.path, true});
   }
   for (fs::directory_iterator thread(directory / "task", error), end; thread != end; thread.increment(error)) {
     std::ifstream children(thread->path() / "children");
@@ -98,8 +99,82 @@ std::string get_descriptor_path(const Descriptor& file) { return fmt::format("/p
 void create_placeholder(const std::string& path, const FileAttributes& attributes) {
   const Descriptor file = open_path(path, O_WRONLY | O_CREAT, 0600);
   check_system_call(ftruncate(file.get(), attributes.size), "ftruncate");
-  set_modification_time(get_descriptor_path(file), attributes.modification_time);
-  fchmod(file.get(), attributes.mode | S_IWUSR);
+  set_attributes(path, attributes);
+}
+
+void set_attributes(const std::string& path, const FileAttributes& attributes) {
+  set_modification_time(path, attributes.modification_time);
+  chmod(path.c_str(), attributes.mode);
+}
+
+void copy_access_rights(const std::string& source, const std::string& destination) {
+  struct stat status {};
+  const FileAttributes attributes = read_attributes(destination);
+  if (lstat(source.c_str(), &status) != 0 || !S_ISREG(status.st_mode) || attributes.kind != FileKind::regular) return;
+  std::ignore = chown(destination.c_str(), geteuid() == 0 ? status.st_uid : geteuid(), status.st_gid);
+  std::string names(std::max<ssize_t>(0, listxattr(source.c_str(), nullptr, 0)), '\0');
+  listxattr(source.c_str(), names.data(), names.size());
+  for (const char* name = names.c_str(); *name != '\0'; name += std::strlen(name) + 1) {
+    std::string value(XATTR_SIZE_MAX, '\0');
+    if (const ssize_t size = getxattr(source.c_str(), name, value.data(), value.size()); size >= 0)
+      setxattr(destination.c_str(), name, value.data(), size, 0);
+  }
+  chmod(destination.c_str(), attributes.mode);
+}
+
+void require_unchanged(const FileState& file, const FileAttributes& attributes) {
+  if (file.source != FileSource::original || attributes == file) return;
+  if (!file.is_kept && file.location == file.first_path) throw RetryRequest{};
+  if (attributes.size != file.size)
+    throw Error(fmt::format("the version of {} that the run has kept was changed through another link or descriptor",
+                            file.first_path));
+}
+
+Descriptor open_location(const FileState& file, int flags) {
+  Descriptor descriptor(open(file.location.c_str(), (flags & ~(O_CREAT | O_EXCL | O_TRUNC)) | O_NOFOLLOW | O_CLOEXEC));
+  const int error = errno;
+  if (file.source == FileSource::original)
+    require_unchanged(file, descriptor.get() < 0 ? read_attributes(file.location) : read_attributes(descriptor));
+  if (descriptor.get() < 0) throw_errno(error);
+  return descriptor;
+}
+
+bool is_prefix_of(const std::string& path, const std::string& other_path) {
+  const FileAttributes attributes = read_attributes(path);
+  const FileAttributes other_attributes = read_attributes(other_path);
+  if (attributes.size == 0) return true;
+  if (other_attributes.kind != FileKind::regular || other_attributes.size < attributes.size) return false;
+  std::ifstream file(path);
+  std::ifstream other_file(other_path);
+  std::string block(std::min<std::uint64_t>(attributes.size, 1 << 20), '\0');
+  std::string other_block = block;
+  for (std::uint64_t offset = 0; offset < attributes.size; offset += block.size()) {
+    const std::streamsize size = std::min(block.size(), attributes.size - offset);
+    if (!file.read(block.data(), size) || !other_file.read(other_block.data(), size) || block != other_block)
+      return false;
+  }
+  return true;
+}
+
+void overwrite_file(const std::string& source, const std::string& destination) {
+  const Descriptor input = open_path(source, O_RDONLY);
+  const Descriptor output = open_path(destination, O_WRONLY);
+  while (check_system_call(sendfile(output.get(), input.get(), nullptr, 1 << 30), "cannot write", destination) != 0)
+    continue;
+  check_system_call(ftruncate(output.get(), read_attributes(input).size), "cannot write", destination);
+  check_system_call(fsync(output.get()), "cannot write", destination);
+}
+
+bool is_statically_linked(const std::string& path) {
+  std::ifstream file(path);
+  Elf64_Ehdr header{};
+  if (!file.read(reinterpret_cast<char*>(&header), sizeof header) ||
+      std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0 || header.e_ident[EI_CLASS] != ELFCLASS64) {
+    return false;
+  }
+  std::vector<Elf64_Phdr> segments(header.e_phnum);
+  file.seekg(header.e_phoff).read(reinterpret_cast<char*>(segments.data()), segments.size() * sizeof(Elf64_Phdr));
+  return std::ranges::count(segments, Elf64_Word{PT_INTERP}, &Elf64_Phdr::p_type) == 0;
 }
 
 void copy_file(const std::string& source, const std::string& destination, const std::string& path) {
@@ -130,6 +205,24 @@ mode_t read_umask(pid_t pid) {
   const std::size_t offset = status.find(label);
   if (offset == std::string::npos) throw_errno(ESRCH);
   return std::stoul(status.substr(offset + label.size()), nullptr, 8);
+}
+
+std::vector<MappedFile> list_shared_mappings(pid_t pid) {
+  std::vector<MappedFile> files;
+  std::ifstream mappings(fmt::format("/proc/{}/maps", pid));
+  for (std::string line; std::getline(mappings, line);) {
+    const bool is_writable = line.find(" rw-s ") != std::string::npos;
+    if ((!is_writable && line.find(" r--s ") == std::string::npos) || line.find('/') == std::string::npos) continue;
+    MappedFile file{{}, 0, line.substr(line.find('/')), is_writable};
+    std::uint64_t end_address = 0;
+    std::string ignored;
+    char separator = 0;
+    std::istringstream(line) >> std::hex >> file.address >> separator >> end_address >> ignored >> file.offset >>
+        ignored >> std::dec >> file.inode;
+    file.size = end_address - file.address;
+    files.push_back(std::move(file));
+  }
+  return files;
 }
 
 std::vector<OpenFile> list_open_files(pid_t root_pid, pid_t pid) {

@@ -27,6 +27,21 @@ Descriptor open_path(const std::string& path, int flags, mode_t mode = 0);
 std::string get_descriptor_path(const Descriptor& file);
 /// Creates a sparse file with the size, mode and time of `attributes`.
 void create_placeholder(const std::string& path, const FileAttributes& attributes);
+/// Sets the mode and the time, as far as that is permitted.
+void set_attributes(const std::string& path, const FileAttributes& attributes);
+/// Copies the owner, group, ACL and extended attributes between regular files, as far as that is permitted.
+void copy_access_rights(const std::string& source, const std::string& destination);
+
+/// `attributes` are those of `file.location` now. Throws RetryRequest if the writer has changed the real file since it
+/// was resolved, and Error if someone has changed the journal's.
+void require_unchanged(const FileState& file, const FileAttributes& attributes);
+/// Neither creates nor truncates the file. See require_unchanged().
+Descriptor open_location(const FileState& file, int flags);
+/// Whether the file `other_path` starts with the content of the regular file `path`.
+bool is_prefix_of(const std::string& path, const std::string& other_path);
+/// Gives the inode of `destination` the content of `source`, durably.
+void overwrite_file(const std::string& source, const std::string& destination);
+bool is_statically_linked(const std::string& path);
 
 /// Copies a regular file or a symbolic link, with its mode and time. Throws Error, which names `path`, if the disk of
 /// `destination` lacks the space.
@@ -36,6 +51,13 @@ void copy_open_file(const Descriptor& source, const std::string& destination, co
 void link_or_copy_file(const std::string& source, const std::string& destination, const std::string& path);
 
 mode_t read_umask(pid_t pid);
+
+struct MappedFile : Mapping {
+  std::uint64_t inode = 0;
+  std::string path;
+  bool is_writable = false;
+};
+std::vector<MappedFile> list_shared_mappings(pid_t pid);
 
 struct OpenFile {
   FileId id;

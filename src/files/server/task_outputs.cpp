@@ -32,8 +32,8 @@ void TaskOutputs::declare_output(const std::string& path, std::uint64_t point_co
     const std::string resolved_path = directory + '/' + get_file_name(first_path);
     prepare_real_path(first_path, resolved_path, is_store, access);
     view_.announce_directories(resolved_path, access.caller.position);
-    is_visible |=
-        view_.usages.contains(resolved_path) || view_.changes.contains(resolved_path) || view_.is_listed(directory);
+    is_visible |= view_.usages.contains(resolved_path) || view_.changes.contains(resolved_path) ||
+                  view_.is_listed(directory) || editor_.may_be_forgotten(resolved_path);
   }
   if (!is_visible && !declared_outputs_.empty() && declared_outputs_.back().path == path &&
       declared_outputs_.back().point_count == point_count) {
@@ -60,9 +60,16 @@ void TaskOutputs::prepare_real_path(const std::string& path, const std::string& 
       if (is_writer) journal.clear_temporary_flag(prefix);  // A recovery does not write the output again.
       // A failed epoch may have left another kind of file.
       const FileKind kind = read_attributes(prefix).kind;
-      if (kind == FileKind::absent ||
-          kind == (is_store || prefix != whole_path ? FileKind::directory : FileKind::regular) ||
-          kind == view_.resolve_path(prefix, false, internal_access).kind) {
+      // It may also have been killed while it removed a store, whose remainder an output must not replace.
+      const std::string group_path = prefix + "/.zgroup";
+      const bool is_partial_store = is_store && prefix == whole_path && kind == FileKind::directory &&
+                                    journal.get_versions().contains(group_path) &&
+                                    !read_attributes(group_path).exists() && !read_directory(prefix).empty() &&
+                                    (view_.resolve_path(group_path, false, internal_access).exists() ||
+                                     !view_.resolve_path(prefix, false, internal_access).exists());
+      if (!is_partial_store && (kind == FileKind::absent ||
+                                kind == (is_store || prefix != whole_path ? FileKind::directory : FileKind::regular) ||
+                                kind == view_.resolve_path(prefix, false, internal_access).kind)) {
         continue;
       }
       if (is_writer) editor_.get_real_files().remove_tree(prefix);
@@ -94,8 +101,14 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     const FileState file =
         view_.resolve_path(format_point_path(output.path, output.point_count, point), true, internal_access);
     if (file.source == FileSource::direct) continue;
+    // The view has only the path of an output that is not published yet.
+    if (should_keep_versions && !output.is_store && view_.journal.get_recent_epochs().size() > 1 &&
+        !file.is_directory() && (file.source != FileSource::output || file.is_kept)) {
+      editor_.restore_real_file(file, attributes_.get_attributes(file).mode);
+    }
     const auto member_usages = get_descendants(view_.usages, file.path);
     const bool is_used = view_.usages[file.path].is_observed ||
+                         (file.source == FileSource::original && editor_.may_be_forgotten(file.path)) ||
                          std::ranges::any_of(member_usages, [](const auto& entry) { return entry.second.is_observed; });
     // Other nodes read the other chunks of a store.
     const bool is_loaded = std::ranges::any_of(member_usages, [](const auto& entry) { return entry.second.is_read; });
@@ -108,6 +121,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     for (auto& [path, usage] : get_descendants(view_.usages, file.path)) usage = {usage.original_attributes, {}};
     view_.usages[file.path] = {is_used || is_noticeable ? view_.usages[file.path].original_attributes : std::nullopt,
                                {}};
+    view_.usages[file.path].output_version = output.position + 1;
     const auto members = get_descendants(view_.changes, file.path);
     view_.changes.erase(members.begin(), members.end());
     for (std::string directory = get_parent_path(file.path); !directory.empty();
@@ -115,6 +129,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
       if (view_.resolve_path(directory, false, internal_access).exists()) break;
       view_.changes[directory] = {.kind = FileKind::directory, .end_position = view_.changes[directory].end_position};
     }
+    editor_.detach_copy(file.path);
     editor_.set_change(file.path, {FileSource::output, output.is_store ? FileKind::directory : FileKind::regular, "",
                                    file.path, output.position + 1});
   }

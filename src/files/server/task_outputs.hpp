@@ -1,13 +1,14 @@
 #pragma once
 
-#include "files/server/view_editor.hpp"
+#include "files/server/attribute_changes.hpp"
 
 namespace reprise::files {
 
 /// Puts the output files of launches into a view, in program order with the changes of code outside tasks.
 class TaskOutputs {
  public:
-  TaskOutputs(FileView& view, ViewEditor& editor) : view_(view), editor_(editor) {}
+  TaskOutputs(FileView& view, ViewEditor& editor, AttributeChanges& attributes)
+      : view_(view), editor_(editor), attributes_(attributes) {}
 
   /// The next launch writes `path`. In an index launch, each of the `point_count` points replaces "{}" in it.
   void declare_output(const std::string& path, std::uint64_t point_count, bool is_store, const Access& access);
@@ -30,6 +31,7 @@ class TaskOutputs {
 
   FileView& view_;
   ViewEditor& editor_;
+  AttributeChanges& attributes_;
   std::vector<OutputDeclaration> declared_outputs_;
   bool is_journal_private_ = false;
 };

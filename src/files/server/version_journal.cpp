@@ -1,9 +1,11 @@
 // The journal's directory holds:
 //   entries          MessagePack arrays, each after its size and checksum. Only the writer appends to it
 //   content/NAME     kept files
+//   inodes/NUMBER    see get_inode_path()
 //   notes/NAME       symbolic links to numbers
 //   fence-EPOCH/     see RealFiles
-// Its home in the run directory also holds `location`, the path of the working directory.
+// Its home in the run directory also holds `location`, the path of the working directory, and in
+// `markers/` a symbolic link to each result of mark_directory().
 #include "files/server/version_journal.hpp"
 
 #include <fcntl.h>
@@ -20,14 +22,15 @@
 namespace reprise::files {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KeptVersion, kind, mode, size, modification_time, version, end_position,
-                                   expiry_position, is_permanent, is_complete, is_temporary, content_name)
+                                   expiry_position, is_permanent, is_complete, is_temporary, content_name, inode,
+                                   link_count, is_changed_by_program)
 
 namespace {
 
 namespace fs = std::filesystem;
 
 /// An entry is [type, epoch, path, ...].
-enum class EntryType : std::uint8_t { claim, version, removal, listing, progress };
+enum class EntryType : std::uint8_t { claim, version, removal, listing, progress, attributes };
 
 struct EntryHeader {
   std::uint64_t size;
@@ -37,6 +40,7 @@ struct EntryHeader {
 constexpr std::size_t max_recent_epoch_count = 4;
 constexpr const char* entries_name = "entries";
 constexpr const char* location_name = "location";
+constexpr const char* markers_name = "markers";
 constexpr const char* usage_note_name = "has-versions";
 
 Path get_link_path(const Path& home_directory, const Path& working_directory) {
@@ -65,12 +69,18 @@ std::vector<Path> list_paths(const Path& directory) {
   return paths;
 }
 
+void remove_markers(const Path& home_directory) {
+  std::error_code error;
+  for (const Path& link : list_paths(home_directory / markers_name)) remove(read_symlink(link, error), error);
+}
+
 }  // namespace
 
 VersionJournal::VersionJournal(const Path& parent_directory, const std::string& history_id,
-                               std::string working_directory)
+                               std::string working_directory, TemporaryFileRemover remove_temporary_file)
     : home_directory_(parent_directory / fmt::format("{:016x}", XXH3_64bits(history_id.data(), history_id.size()))),
-      working_directory_(std::move(working_directory)) {}
+      working_directory_(std::move(working_directory)),
+      remove_temporary_file_(std::move(remove_temporary_file)) {}
 
 // A process that only reads must work on a full disk, so errors appear when the writer appends.
 void VersionJournal::open_directory() {
@@ -81,8 +91,9 @@ void VersionJournal::open_directory() {
   if (mkdir(home_directory_.c_str(), 0700) == 0) remove_journals(home_directory_.parent_path(), home_directory_);
   create_link(home_directory_, working_directory_);
   directory_ = canonical(get_link_path(home_directory_, working_directory_), error);
+  is_linked_ = !error;
   if (error) directory_ = home_directory_;
-  for (const char* name : {"content", "notes"}) mkdir((directory_ / name).c_str(), 0700);
+  for (const char* name : {"content", "inodes", "notes"}) mkdir((directory_ / name).c_str(), 0700);
   const Descriptor entries(open((directory_ / entries_name).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
 }
 
@@ -152,8 +163,13 @@ void VersionJournal::apply_entry(const nlohmann::json& entry) {
       if (!version.content_name.empty() && !version.is_permanent && version.expiry_position != max_position)
         expiring_versions_.emplace(path, version.version);
       versions_[path][version.version] = version;
+      if (version.version == 0 && version.link_count > 1 && version.is_permanent)
+        linked_paths_.emplace(version.inode, path);
       break;
     }
+    case EntryType::attributes:
+      first_attributes_[entry.at(3)] = {FileKind::regular, entry.at(4), 0, entry.at(5)};
+      break;
     case EntryType::removal:
       versions_.erase(path);
       break;
@@ -184,6 +200,49 @@ const std::set<std::string>* VersionJournal::find_listing(const std::string& dir
   return later == listings->second.begin() ? nullptr : &std::prev(later)->second;
 }
 
+const FileAttributes* VersionJournal::find_first_attributes(std::uint64_t key) const {
+  const auto attributes = first_attributes_.find(key);
+  return attributes == first_attributes_.end() ? nullptr : &attributes->second;
+}
+
+const KeptVersion* VersionJournal::find_linked_original(std::uint64_t inode) const {
+  const auto path = linked_paths_.find(inode);
+  return path == linked_paths_.end() ? nullptr : find_version(path->second, 0);
+}
+
+std::string VersionJournal::get_inode_path(std::uint64_t inode) {
+  open_directory();
+  return directory_ / "inodes" / std::to_string(inode);
+}
+
+std::string VersionJournal::get_marker_path(const std::string& path) const {
+  return fmt::format("{}/{}writer-{}", get_parent_path(path), hidden_name_prefix, home_directory_.filename().string());
+}
+
+void VersionJournal::mark_directory(const std::string& path) {
+  if (is_within(path, working_directory_)) return;
+  const std::string marker = get_marker_path(path);
+  if (symlink(std::to_string(get_token()).c_str(), marker.c_str()) != 0) return;
+  std::error_code error;
+  for (std::string directory = get_parent_path(path); !directory.empty(); directory = get_parent_path(directory))
+    fs::create_symlink("1", get_link_path(home_directory_, directory) / "notes" / other_writer_note_name, error);
+  fs::create_directory(home_directory_ / markers_name, error);
+  fs::create_symlink(marker, home_directory_ / markers_name / std::to_string(XXH3_64bits(marker.data(), marker.size())),
+                     error);
+}
+
+bool VersionJournal::is_changed_by_other_writer(const std::string& path) {
+  if (is_within(path, working_directory_)) return false;
+  const std::string marker = get_marker_path(path);
+  struct stat marker_status {};
+  struct stat status {};
+  std::error_code error;
+  return lstat(marker.c_str(), &marker_status) == 0 && fs::read_symlink(marker, error) != std::to_string(get_token()) &&
+         lstat(path.c_str(), &status) == 0 &&
+         std::pair(status.st_ctim.tv_sec, status.st_ctim.tv_nsec) >=
+             std::pair(marker_status.st_ctim.tv_sec, marker_status.st_ctim.tv_nsec);
+}
+
 void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_position) try {
   read_new_entries({});
   if (writer_epoch_ > epoch) throw RetryRequest{};
@@ -200,7 +259,7 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
   for (const auto& [path, versions] : versions_) {
     for (const auto& [position, version] : versions) {
       content_names.insert(version.content_name);
-      if (std::error_code ignored; version.is_temporary) fs::remove_all(path, ignored);
+      if (version.is_temporary) remove_temporary_file_(path);
     }
   }
   for (const Path& path : list_paths(directory_ / "content")) {
@@ -259,6 +318,12 @@ void VersionJournal::add_listing(const std::string& directory, std::uint64_t ord
   append_entry({EntryType::listing, claimed_epoch_, shorten_path(directory, working_directory_), ordinal, names});
 }
 
+void VersionJournal::add_first_attributes(const std::string& path, std::uint64_t key,
+                                          const FileAttributes& attributes) {
+  append_entry({EntryType::attributes, claimed_epoch_, shorten_path(path, working_directory_), key, attributes.mode,
+                attributes.modification_time});
+}
+
 std::string VersionJournal::keep_content(const std::string& location, const std::string& path,
                                          KeepingMethod method) try {
   std::string name = fmt::format("{}-{}", claimed_epoch_, ++content_count_);
@@ -272,6 +337,21 @@ std::string VersionJournal::keep_content(const std::string& location, const std:
   return name;
 } catch (const std::system_error& error) {
   throw_write_error(error);
+}
+
+void VersionJournal::separate_contents(const std::string& path) {
+  const FileId id = read_file_id(path);
+  const std::string location = get_fence_directory() + "/copy";
+  for (const auto& [kept_path, versions] : versions_) {
+    for (const auto& [position, version] : versions) {
+      if (version.inode != id.second || read_file_id(get_content_path(version)) != id) continue;
+      copy_file(path, location, kept_path);
+      check_system_call(fsync(open_path(location, O_RDONLY).get()), "cannot write", location);
+      fs::rename(location, get_content_path(version));
+    }
+  }
+  unsynced_paths_.insert(directory_ / "content");
+  prepare_sync()();
 }
 
 void VersionJournal::release_contents(std::span<const std::uint64_t> kept_positions) {
@@ -310,6 +390,7 @@ void remove_journals(const Path& parent_directory, const Path& kept_home_directo
   std::error_code error;
   for (const Path& home_directory : list_paths(parent_directory)) {
     if (home_directory == kept_home_directory) continue;
+    remove_markers(home_directory);
     if (Path working_directory; std::ifstream(home_directory / location_name) >> working_directory)
       remove_all(get_link_path(home_directory, working_directory), error);
     remove_all(home_directory, error);
@@ -319,6 +400,7 @@ void remove_journals(const Path& parent_directory, const Path& kept_home_directo
 void unlink_journals(const Path& parent_directory, const Path& working_directory) {
   std::error_code error;
   for (const Path& home_directory : list_paths(parent_directory)) {
+    remove_markers(home_directory);
     const Path link = get_link_path(home_directory, working_directory);
     if (is_symlink(link, error) ? equivalent(link, home_directory, error)
                                 : !is_symlink(link / "notes" / usage_note_name, error)) {

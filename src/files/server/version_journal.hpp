@@ -16,6 +16,8 @@ namespace reprise::files {
 
 /// In the run directory. It holds one journal for each history.
 inline constexpr const char* journal_directory_name = "file-versions";
+/// A writer with another working directory has changed a file in that of this journal.
+inline constexpr const char* other_writer_note_name = "has-other-writer";
 
 /// A version of a path that the real file system no longer shows, or whose attributes the other nodes need.
 struct KeptVersion : FileAttributes {
@@ -29,6 +31,7 @@ struct KeptVersion : FileAttributes {
   bool is_temporary = false;   ///< The program has created the path exclusively, so a repeat may choose another name.
   std::string content_name{};  ///< In the journal's directory. Empty if the content is not kept.
   std::uint64_t epoch = 0;     ///< That wrote this entry.
+  bool is_changed_by_program = false;  ///< Code outside tasks has ended this version.
 
   bool operator==(const KeptVersion&) const = default;
 };
@@ -41,9 +44,16 @@ class VersionJournal {
  public:
   using Versions = std::map<std::uint64_t, KeptVersion>;
 
-  /// Touches no file until it is used.
-  VersionJournal(const Path& parent_directory, const std::string& history_id, std::string working_directory);
+  using TemporaryFileRemover = std::function<void(const std::string& path)>;
 
+  /// Touches no file until it is used.
+  VersionJournal(const Path& parent_directory, const std::string& history_id, std::string working_directory,
+                 TemporaryFileRemover remove_temporary_file);
+
+  /// Whether any process has used the journal.
+  [[nodiscard]] bool is_created() const { return std::filesystem::exists(home_directory_); }
+  /// Whether every process that has the same working directory finds the journal.
+  [[nodiscard]] bool is_linked() const { return is_linked_; }
   /// Reads the entries that other processes have added. Returns whether one concerns `path`, or a path above or below.
   bool read_new_entries(const std::string& path);
   /// Equal for the processes that share this journal.
@@ -59,6 +69,14 @@ class VersionJournal {
   [[nodiscard]] std::string get_content_path(const KeptVersion& version) const;
   /// The original entries that listing number `ordinal` of `directory` has found, or null.
   [[nodiscard]] const std::set<std::string>* find_listing(const std::string& directory, std::uint64_t ordinal) const;
+  /// The mode and time that the file with the content `key` had before the program changed them, or null.
+  [[nodiscard]] const FileAttributes* find_first_attributes(std::uint64_t key) const;
+  /// The original that has `inode` and several hard links, or null.
+  [[nodiscard]] const KeptVersion* find_linked_original(std::uint64_t inode) const;
+  /// Where the writer keeps a link to the `inode` of an original whose content it must update at the end of the run.
+  std::string get_inode_path(std::uint64_t inode);
+  /// Whether a writer with another journal may have changed the real file `path`. See mark_directory().
+  bool is_changed_by_other_writer(const std::string& path);
 
   // Any process may write a note. The first value of a name stays.
   void write_note(const std::string& name, std::uint64_t value);
@@ -77,8 +95,15 @@ class VersionJournal {
   /// Keeps later writers from removing `path` as a temporary file.
   void clear_temporary_flag(const std::string& path);
   void add_listing(const std::string& directory, std::uint64_t ordinal, const std::set<std::string>& names);
+  void add_first_attributes(const std::string& path, std::uint64_t key, const FileAttributes& attributes);
+  /// Precedes a write to `path`. Outside the working directory, it leaves a hidden link beside the file, for the nodes
+  /// that share that directory but not the journal.
+  void mark_directory(const std::string& path);
+  [[nodiscard]] std::string get_marker_path(const std::string& path) const;
   /// Adds the file at `location`, and returns its name in the journal, or an empty text if no link is possible.
   std::string keep_content(const std::string& location, const std::string& path, KeepingMethod method);
+  /// Replaces the kept files that are hard links of `path` by durable copies.
+  void separate_contents(const std::string& path);
   /// Deletes the content that no checkpoint at `kept_positions`, nor a later one than the first of them, needs.
   void release_contents(std::span<const std::uint64_t> kept_positions);
   /// Returns a function that makes the entries so far durable. Any thread may call it.
@@ -92,7 +117,9 @@ class VersionJournal {
 
   const Path home_directory_;
   const std::string working_directory_;
+  const TemporaryFileRemover remove_temporary_file_;
   Path directory_;  ///< Empty until it is opened.
+  bool is_linked_ = false;
   std::uint64_t token_ = 0;
   std::uint64_t read_size_ = 0;
   std::uint64_t writer_epoch_ = 0;
@@ -104,6 +131,8 @@ class VersionJournal {
   std::map<std::string, Versions> versions_;
   std::set<std::pair<std::string, std::uint64_t>> expiring_versions_;
   std::map<std::string, std::map<std::uint64_t, std::set<std::string>>> listings_;
+  std::map<std::uint64_t, FileAttributes> first_attributes_;
+  std::map<std::uint64_t, std::string> linked_paths_;  ///< By inode.
 };
 
 /// An agent calls this at its start, so that other nodes find the journals in `parent_directory`.

@@ -4,12 +4,22 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "files/server/file_backups.hpp"
+
 namespace reprise::files {
 namespace {
 
 /// A file that no task has read yet is copied for the unfinished tasks only up to these sizes.
 constexpr std::uint64_t max_replaced_bytes_for_tasks = std::uint64_t{64} << 20;
 constexpr std::uint64_t max_modified_bytes_for_tasks = std::uint64_t{64} << 10;
+
+constexpr const char* task_read_note_kind = "read";
+
+/// `change` is another name for the program's file `source`.
+void copy_origin(const FileView::Change& source, FileView::Change& change) {
+  change.copied_key = source.copied_key;
+  change.has_other_links = source.has_other_links;
+}
 
 std::string get_final_note_name(const FileView& view, std::uint64_t epoch, const std::string& path) {
   return view.get_note_name(fmt::format("final-{}", epoch), path);
@@ -30,7 +40,8 @@ std::optional<std::uint64_t> hash_real_file(VersionJournal& journal, const std::
 
 }  // namespace
 
-void ViewEditor::keep_for_tasks(const FileState& file, const Access& access, std::uint64_t max_unread_bytes) {
+void ViewEditor::keep_for_tasks(const FileState& file, const Access& access, std::uint64_t max_unread_bytes,
+                                bool is_modified) {
   const Caller& caller = access.caller;
   auto& states = view_.states_for_tasks;
   for (; !states.empty() && states.front().first <= caller.oldest_task_position; states.pop_front())
@@ -45,24 +56,38 @@ void ViewEditor::keep_for_tasks(const FileState& file, const Access& access, std
       (file.size <= max_unread_bytes || view_.usages[file.path].is_read)) {
     state.location = private_files_.allocate_location();
     try {
-      (file.source == FileSource::program ? copy_file : link_or_copy_file)(file.location, state.location, file.path);
+      (is_modified || file.source == FileSource::program ? copy_file : link_or_copy_file)(file.location, state.location,
+                                                                                          file.path);
     } catch (const std::system_error&) {  // Handled below, unless the file is unreadable for the tasks too.
     }
-    if (file.location == file.first_path && read_attributes(file.location) != file) {  // The writer was faster.
+    if (!file.is_kept && file.location == file.first_path &&
+        read_attributes(file.location) != file) {  // The writer was faster.
       unlink(state.location.c_str());
-      return keep_for_tasks(view_.resolve_path(file.path, false, internal_access), access, max_unread_bytes);
+      return keep_for_tasks(view_.resolve_path(file.path, false, internal_access), access, max_unread_bytes,
+                            is_modified);
     }
   }
   states.emplace_back(caller.position, std::move(state));
 }
 
-void ViewEditor::retire_entry(const FileState& file, const Access& access, bool is_moved, bool is_temporary) {
-  keep_for_tasks(file, access, max_replaced_bytes_for_tasks);
+void ViewEditor::retire_entry(const FileState& file, const Access& access, Retirement retirement, bool is_temporary) {
+  const bool is_moved = retirement == Retirement::moved;
+  keep_for_tasks(file, access, max_replaced_bytes_for_tasks, retirement == Retirement::modified);
+  if (!is_moved) detach_copy(file.path);
   end_position_ = access.caller.position + 1;
   has_changed_outputs_ |= file.source == FileSource::output;
-  if (!view_.role.is_writer() || !file.is_versioned()) return;
+  if (!view_.role.is_writer()) return;
+  // An earlier writer has been here.
+  if ((file.source == FileSource::original || !file.exists()) && view_.journal.get_versions().contains(file.path) &&
+      read_attributes(file.path) != file) {
+    real_files_.check_epoch();
+    back_up_file(view_, file.path, file.is_kept ? file.location : "");
+  }
+  if (!file.is_versioned()) return;
   const std::uint64_t position = access.caller.position;
-  view_.keep_version(file, {position, is_moved ? max_position : position, is_moved, is_temporary});
+  view_.keep_version(
+      file, {position, is_moved ? max_position : position, is_moved, is_temporary,
+             retirement == Retirement::modified && file.source == FileSource::original && file.link_count > 1, true});
   // A power loss must not keep the change and lose the entry. While a directory is cleared, a repeat has the same
   // result either way, and the next checkpoint syncs the entries.
   const FileView::Usage& usage = view_.usages[file.first_path];
@@ -93,6 +118,7 @@ void ViewEditor::mark_removed(const FileState& file) {
   private_files_.remove_proxy(path);
   if (!is_temporary) return;
   // A program may use a new temporary name in every step.
+  forgotten_paths_.set(get_path_bit(path));
   view_.changes.erase(path);
   view_.usages.erase(path);
   view_.records.forget_lookup(path);
@@ -102,13 +128,16 @@ void ViewEditor::mark_removed(const FileState& file) {
 void ViewEditor::replace_file(const FileState& file, const Access& access, bool is_temporary,
                               const std::function<void(const std::string& location)>& create) {
   is_temporary &= file.source == FileSource::original;
-  retire_entry(file, access, false, is_temporary);
+  retire_entry(file, access, Retirement::modified, is_temporary);
   const bool is_writer = view_.role.is_writer();
   const std::string location =
       is_writer ? real_files_.allocate_location(file.path) : private_files_.allocate_location();
   try {
     create(location);
     if (is_writer) real_files_.move_file(location, file.path);
+  } catch (const RetryRequest&) {
+    unlink(location.c_str());
+    throw;
   } catch (const std::system_error& error) {
     unlink(location.c_str());
     if (is_writer) throw;
@@ -119,20 +148,54 @@ void ViewEditor::replace_file(const FileState& file, const Access& access, bool 
              {.kind = read_attributes(final_location).kind, .location = final_location, .is_temporary = is_temporary});
 }
 
+// A task writes its note and then reads the journal, and the writer does the reverse, so one of them sees the other.
+void ViewEditor::announce_task_read(const FileState& file) {
+  const std::string directory = get_parent_path(file.first_path);
+  if (file.source != FileSource::original || !task_directories_.insert(directory).second) return;
+  view_.journal.write_note(view_.get_note_name(task_read_note_kind, directory + "/."), 1);
+  if (view_.journal.read_new_entries(file.first_path)) throw RetryRequest{};
+}
+
+Descriptor ViewEditor::adopt_original(const FileState& file, const Access& access, int open_flags) {
+  if (!view_.role.is_writer() || file.source != FileSource::original || file.link_count != 1 || file.is_kept ||
+      file.location != file.path) {
+    return Descriptor();
+  }
+  Descriptor descriptor = open_location(file, open_flags);  // Before the epoch is checked: see prepare_modification().
+  const std::uint64_t position = access.caller.position;
+  view_.keep_version(file, {.end_position = position, .expiry_position = position, .is_modified_in_place = true});
+  if (view_.journal.read_note(view_.get_note_name(task_read_note_kind, get_parent_path(file.path) + "/.")))
+    return Descriptor();
+  retire_entry(file, access, Retirement::modified);
+  view_.journal.mark_directory(file.path);
+  set_change(file.path, {.kind = FileKind::regular, .location = file.path});
+  return descriptor;
+}
+
+void ViewEditor::detach_copy(const std::string& path) {
+  const auto change = view_.changes.find(path);
+  if (change == view_.changes.end() || !change->second.has_other_links ||
+      !read_attributes(change->second.location).exists())
+    return;
+  std::string& location = detached_copies_[change->second.copied_key];
+  unlink(std::exchange(location, private_files_.allocate_location()).c_str());
+  link_or_copy_file(change->second.location, location, view_.format_path(path));
+}
+
 void ViewEditor::prepare_modification(const FileState& file, const Access& access, int open_flags) {
   // A later writer gives the path a new inode, so a descriptor that was opened before this check cannot reach its file.
   if (view_.role.is_writer()) real_files_.check_epoch();
   if ((open_flags & O_TRUNC) != 0) {
-    keep_for_tasks(file, access, max_replaced_bytes_for_tasks);
+    keep_for_tasks(file, access, max_replaced_bytes_for_tasks, true);
   } else if ((open_flags & O_APPEND) == 0) {
-    keep_for_tasks(file, access, max_modified_bytes_for_tasks);
+    keep_for_tasks(file, access, max_modified_bytes_for_tasks, true);
   }
   ++change_count_;
   ++counters_.write_access_count;
 }
 
 void ViewEditor::create_directory(const FileState& file, const Access& access, mode_t mode, bool is_temporary) {
-  retire_entry(file, access, false, is_temporary);
+  retire_entry(file, access, Retirement::removed, is_temporary);
   if (view_.role.is_writer()) {
     real_files_.create_directory(file.path, mode);
   } else {
@@ -157,19 +220,30 @@ void ViewEditor::link_version(const FileState& source, const std::string& path) 
   real_files_.move_file(location, path);
 }
 
+void ViewEditor::restore_real_file(const FileState& file, mode_t mode) {
+  const FileAttributes real = read_attributes(file.path);
+  if (file.exists() ? real.kind == FileKind::regular && real.mode == mode : real.kind != FileKind::regular) return;
+  real_files_.check_epoch();
+  back_up_file(view_, file.path, file.location);
+  if (!file.exists()) return real_files_.remove_file(file.path);
+  if (!file.location.empty() && file.location != file.path) link_version(file, file.path);
+  chmod(file.path.c_str(), mode);
+}
+
 // A directory moves entry by entry, since the real one may already hold the files of later launches.
 void ViewEditor::move_entry(const FileState& source, const FileState& destination, const Access& access) {
   if (!source.exists()) return;  // Its task was skipped.
   if (source.is_directory()) {
     if (!destination.exists()) create_directory(destination, access, source.mode | S_IRWXU, false);
-    for (const auto& [name, kind] : view_.list_directory(source, internal_access)) {
+    for (const auto& [name, kind] : view_.list_directory(source, access)) {
       move_entry(view_.resolve_entry(source, name, access),
                  view_.resolve_path(destination.path + '/' + name, false, internal_access), access);
     }
     private_files_.rename_proxy(source.path, destination.path);
     return remove_entry(source, access);
   }
-  retire_entry(source, access, true);
+  if (source.source == FileSource::output) counters_.has_renamed_outputs = true;
+  retire_entry(source, access, Retirement::moved);
   retire_entry(destination, access);
   const bool is_writer = view_.role.is_writer();
   if (source.is_versioned()) {
@@ -185,14 +259,16 @@ void ViewEditor::move_entry(const FileState& source, const FileState& destinatio
     if (is_writer) real_files_.remove_file(source.path);
     set_change(destination.path, {.kind = source.kind, .location = location});
   }
+  copy_origin(view_.changes[source.path], view_.changes[destination.path]);
   mark_removed(source);
 }
 
 void ViewEditor::link_entry(const FileState& source, const FileState& destination, const Access& access) {
   if (!source.is_versioned()) {
-    return replace_file(destination, access, false, [&](const std::string& location) {
-      std::filesystem::create_hard_link(source.location, location);
-    });
+    replace_file(destination, access, false,
+                 [&](const std::string& location) { std::filesystem::create_hard_link(source.location, location); });
+    if (source.source == FileSource::program) copy_origin(view_.changes[source.path], view_.changes[destination.path]);
+    return;
   }
   retire_entry(destination, access);
   view_.usages[source.first_path].is_read_by_program = true;  // Its content must outlast either path.
@@ -211,15 +287,41 @@ void ViewEditor::skip_to_position(std::uint64_t position) {
 void ViewEditor::keep_original(const std::string& path, const FileView::Change& change) {
   const std::optional<FileAttributes> attributes = view_.usages[path].original_attributes;
   if (!attributes || view_.journal.get_versions().contains(path)) return;
+  // The journal forgets a temporary file that was removed, so this may be a new file of the user.
+  if (view_.journal.get_recent_epochs().size() > 1 && change.source == FileSource::program)
+    back_up_file(view_, path, change.location);
   FileState original{*attributes, path, FileSource::original, read_attributes(path) == attributes ? path : "", path};
-  view_.keep_version(original, {0, 0, true, change.is_temporary});
+  view_.keep_version(original,
+                     {0, 0, true, change.is_temporary, change.has_other_links, change.source == FileSource::program});
 }
 
 void ViewEditor::install_copy(const std::string& path, FileView::Change& change) {
   private_files_.require_complete_copies(view_.format_path(path));
   const std::string location = real_files_.allocate_location(path);
-  link_or_copy_file(change.location, location, view_.format_path(path));
+  const auto [installed, is_first_link] = installed_paths_.try_emplace(read_file_id(change.location), path);
+  link_or_copy_file(is_first_link ? change.location : installed->second, location, view_.format_path(path));
+  const bool is_original = read_attributes(path) == view_.find_original(path);
+  if (!is_original) back_up_file(view_, path, change.location);
+  if (!is_original || change.copied_key != 0) copy_access_rights(path, location);
   real_files_.move_file(location, path);
+}
+
+void ViewEditor::install_version(const std::string& path) {
+  FileState source = view_.resolve_path(path, false, internal_access);
+  // A machine without the journal gets only the latest output of each path, and only while the checkpoint has its
+  // copies.
+  bool is_available = source.exists();
+  if (source.source == FileSource::output && !source.is_kept) {
+    for (std::string prefix = source.first_path; !prefix.empty(); prefix = get_parent_path(prefix))
+      is_available &= view_.usages[prefix].output_version <= source.version;
+  }
+  if (is_available) {
+    view_.keep_version(source, {.needs_content = true});
+    if (read_attributes(path) != view_.find_original(path)) back_up_file(view_, path, source.location);
+  } else {
+    source.location.clear();
+  }
+  link_version(source, path);
 }
 
 std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::vector<OpenFile>& open_files) {
@@ -247,17 +349,19 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
       }
       unlink(std::exchange(change.location, path).c_str());
     } else if (!change.first_path.empty() && change.first_path != path) {
-      const FileState source = view_.resolve_path(path, false, internal_access);
-      if (source.exists()) view_.keep_version(source, {.needs_content = true});
-      link_version(source.exists() ? source : FileState{{}, path, change.source, "", change.first_path}, path);
+      install_version(path);
     }
   }
   for (auto entry = view_.changes.rbegin(); entry != view_.changes.rend(); ++entry) {
     const auto& [path, change] = *entry;
     if (change.source != FileSource::program || change.kind != FileKind::absent) continue;
     // Another file in the place of a removed original is the user's, or one that the program will write again.
-    if (!change.was_original || read_attributes(path) == view_.find_original(path)) real_files_.remove_file(path);
+    const bool is_original = read_attributes(path) == view_.find_original(path);
+    if (!is_original && change.was_original) continue;
+    if (!is_original && view_.usages[path].output_version == 0) back_up_file(view_, path);
+    real_files_.remove_file(path);
   }
+  installed_paths_.clear();
   return reopened_files;
 }
 
@@ -269,6 +373,8 @@ void ViewEditor::install_remaining_copies() {
 
 void ViewEditor::record_final_contents() {
   if (!view_.role.is_writer()) return;
+  if (view_.journal.is_created()) view_.journal.read_new_entries({});
+  if (!view_.journal.get_versions().empty()) real_files_.check_epoch();  // See back_up_abandoned_files().
   for (const auto& [path, versions] : view_.journal.get_versions()) {
     const auto change = view_.changes.find(path);
     if (!is_kept_input(versions) || change == view_.changes.end() || change->second.location.empty()) continue;

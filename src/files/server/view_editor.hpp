@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <functional>
 
 #include "files/server/file_storage.hpp"
@@ -22,6 +23,11 @@ class ViewEditor {
   /// Replaces `file` by the regular file or the symbolic link that `create` makes at the location that it receives.
   void replace_file(const FileState& file, const Access& access, bool is_temporary,
                     const std::function<void(const std::string& location)>& create);
+  /// Makes the original `file` the program's without replacing its inode, and opens it without truncating it. Returns
+  /// no descriptor, and changes nothing, unless this is the writer and no task can be reading that inode.
+  Descriptor adopt_original(const FileState& file, const Access& access, int open_flags);
+  /// Call this before a task opens the original `file`. Throws RetryRequest if the file must be resolved again.
+  void announce_task_read(const FileState& file);
   /// Call this between opening the program's own `file` and changing its content.
   void prepare_modification(const FileState& file, const Access& access, int open_flags);
   void create_directory(const FileState& file, const Access& access, mode_t mode, bool is_temporary);
@@ -29,6 +35,16 @@ class ViewEditor {
   void remove_entry(const FileState& file, const Access& access);
   void move_entry(const FileState& source, const FileState& destination, const Access& access);
   void link_entry(const FileState& source, const FileState& destination, const Access& access);
+
+  /// The last content of each file with Change::has_other_links that has lost its path, by content key.
+  [[nodiscard]] const std::map<std::uint64_t, std::string>& get_detached_copies() const { return detached_copies_; }
+  /// Call this before the file `path` loses that name.
+  void detach_copy(const std::string& path);
+
+  /// For the writer, before an output replaces `file` and inherits its `mode`. Undoes the changes of an earlier writer.
+  void restore_real_file(const FileState& file, mode_t mode);
+  /// Whether the program may have created `path` exclusively and removed it, which the view has then forgotten.
+  [[nodiscard]] bool may_be_forgotten(const std::string& path) const { return forgotten_paths_[get_path_bit(path)]; }
 
   /// Only changes the view.
   void set_change(const std::string& path, FileView::Change change);
@@ -51,19 +67,32 @@ class ViewEditor {
   void verify_final_contents();
 
  private:
-  /// Precedes each change of the entry `file`. With `is_moved`, its content lives on at another path.
-  void retire_entry(const FileState& file, const Access& access, bool is_moved = false, bool is_temporary = false);
-  void keep_for_tasks(const FileState& file, const Access& access, std::uint64_t max_unread_bytes);
+  static constexpr std::size_t path_bit_count = 1 << 16;
+  static std::size_t get_path_bit(const std::string& path) { return std::hash<std::string>()(path) % path_bit_count; }
+
+  /// What happens to the inode of an entry.
+  enum class Retirement : std::uint8_t { removed, moved, modified };
+
+  /// Precedes each change of the entry `file`.
+  void retire_entry(const FileState& file, const Access& access, Retirement retirement = Retirement::removed,
+                    bool is_temporary = false);
+  void keep_for_tasks(const FileState& file, const Access& access, std::uint64_t max_unread_bytes, bool is_modified);
   void mark_removed(const FileState& file);
   /// Gives the original or output `source` the further path `path`.
   void link_version(const FileState& source, const std::string& path);
   void keep_original(const std::string& path, const FileView::Change& change);
+  /// Gives a renamed or linked original or output its path `path`.
+  void install_version(const std::string& path);
   void install_copy(const std::string& path, FileView::Change& change);
 
   FileView& view_;
   Counters& counters_;
   PrivateFiles private_files_{view_.options.private_directory};
-  RealFiles real_files_{view_.journal, view_.role};
+  RealFiles real_files_{view_};
+  std::map<std::uint64_t, std::string> detached_copies_;
+  std::map<FileId, std::string> installed_paths_;  ///< Of the copies with several links, during an installation.
+  std::bitset<path_bit_count> forgotten_paths_;    ///< A Bloom filter.
+  std::set<std::string> task_directories_;
   std::uint64_t end_position_ = 0;
   std::uint64_t change_count_ = 0;
   bool has_changed_outputs_ = false;

@@ -1,0 +1,67 @@
+#include "files/server/attribute_changes.hpp"
+
+namespace reprise::files {
+namespace {
+
+bool is_concerned(const FileState& file) { return file.is_versioned() && file.kind == FileKind::regular; }
+
+}  // namespace
+
+const std::string* AttributeChanges::find_placeholder(const FileState& file) {
+  if (!is_concerned(file)) return nullptr;
+  const std::uint64_t key = view_.get_content_key(file);
+  const FileAttributes* first = view_.journal.find_first_attributes(key);
+  if (first == nullptr || real_keys_.contains(key)) return editor_.get_private_files().find_pinned_placeholder(key);
+  return &editor_.get_private_files().get_placeholder(
+      key, {file.kind, first->mode, file.size, first->modification_time}, true);
+}
+
+FileAttributes AttributeChanges::get_attributes(const FileState& file) {
+  if (const std::string* placeholder = find_placeholder(file)) return read_attributes(*placeholder);
+  const bool is_changed =
+      is_concerned(file) && real_keys_.contains(view_.get_content_key(file)) && !file.location.empty();
+  return is_changed ? read_attributes(locate_changed_file(file).location) : static_cast<const FileAttributes&>(file);
+}
+
+FileState AttributeChanges::locate_changed_file(FileState file) {
+  if (!is_concerned(file) || !real_keys_.contains(view_.get_content_key(file))) return file;
+  // The journal may have a copy, and an earlier writer may have replaced the real file.
+  if (const FileAttributes real = read_attributes(file.path);
+      real.kind == file.kind && real.size == file.size &&
+      (real.inode == file.inode || read_file_id(file.path).first != read_file_id(file.location).first)) {
+    file.location = file.path;
+  }
+  return file;
+}
+
+std::string AttributeChanges::prepare_change(const FileState& file) {
+  const std::uint64_t key = view_.get_content_key(file);
+  const FileAttributes attributes = get_attributes(file);
+  view_.usages[file.first_path].has_changed_attributes = true;
+  if (!view_.role.is_writer() || file.location.empty())
+    return editor_.get_private_files().get_placeholder(key, attributes, true);
+  editor_.get_real_files().check_epoch();
+  if (view_.journal.find_first_attributes(key) == nullptr)
+    view_.journal.add_first_attributes(file.first_path, key, attributes);
+  editor_.get_private_files().remove_placeholder(key);
+  real_keys_.insert(key);
+  std::string location = locate_changed_file(file).location;
+  if (read_attributes(location) != attributes) set_attributes(location, attributes);
+  return location;
+}
+
+void AttributeChanges::install_changes() {
+  std::set<std::string> paths;
+  for (const auto& [path, usage] : view_.usages) {
+    if (usage.has_changed_attributes) paths.insert(path);
+  }
+  for (const auto& [path, change] : view_.changes) {
+    if (!change.first_path.empty() && change.first_path != path) paths.insert(path);
+  }
+  for (const std::string& path : paths) {
+    if (const FileState file = view_.resolve_path(path, false, internal_access); find_placeholder(file) != nullptr)
+      prepare_change(file);
+  }
+}
+
+}  // namespace reprise::files

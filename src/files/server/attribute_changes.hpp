@@ -1,0 +1,30 @@
+#pragma once
+
+#include "files/server/view_editor.hpp"
+
+namespace reprise::files {
+
+/// The mode and the time of the originals and outputs whose content the program does not change. The writer changes
+/// those of the real file, after it has added them to the journal. Any other process changes a pinned placeholder.
+class AttributeChanges {
+ public:
+  AttributeChanges(FileView& view, ViewEditor& editor) : view_(view), editor_(editor) {}
+
+  /// Returns the placeholder that has the mode and the time of `file` in this view, or null if it needs none.
+  const std::string* find_placeholder(const FileState& file);
+  /// The attributes of `file`, with the changes that this process has made so far.
+  FileAttributes get_attributes(const FileState& file);
+  /// Returns `file`, with the location on which the writer changes the attributes if it has done so.
+  FileState locate_changed_file(FileState file);
+  /// Returns the location on which the program changes the attributes of the regular `file`.
+  std::string prepare_change(const FileState& file);
+  /// Applies the changes of a fast-forward to the real files.
+  void install_changes();
+
+ private:
+  FileView& view_;
+  ViewEditor& editor_;
+  std::set<std::uint64_t> real_keys_;  ///< The content keys of the real files that this process has changed.
+};
+
+}  // namespace reprise::files

@@ -1,0 +1,230 @@
+#include "files/server/copied_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "identity/file_hash.hpp"
+
+namespace reprise::files {
+namespace {
+
+constexpr std::uint64_t hashed_prefix_bytes = 4096;
+constexpr std::size_t max_mapping_count = PATH_MAX / sizeof(Mapping) - 1;
+
+/// Returns nothing if the file is unreadable or shorter than `size`.
+std::optional<std::uint64_t> hash_prefix(const std::string& location, std::uint64_t size) {
+  const Descriptor file(open(location.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0 || read_attributes(file).size < size) return std::nullopt;
+  const std::uint64_t byte_count = std::min(size, hashed_prefix_bytes);
+  return hash_file_range(file.get(), size - byte_count, byte_count, 0);
+}
+
+bool is_owned(const std::string& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) != 0 || status.st_uid == geteuid();
+}
+
+}  // namespace
+
+void CopiedFiles::add_reader(const FileState& file, const Descriptor& reader) {
+  const std::uint64_t key = view_.get_content_key(file);
+  const std::string descriptor_path = get_descriptor_path(reader);
+  const FileId id = read_file_id(descriptor_path);
+  const std::string location = std::filesystem::read_symlink(descriptor_path);
+  const auto [first, last] = readers_.equal_range(key);
+  if (std::none_of(first, last,
+                   [&](const auto& entry) { return entry.second.file.id == id && entry.second.location == location; }))
+    readers_.emplace(key, Reader{{id, read_attributes(reader).modification_time}, location});
+}
+
+void CopiedFiles::keep_inode(const FileState& original) {
+  if (original.source != FileSource::original || (original.link_count < 2 && is_owned(original.location))) return;
+  const std::string inode_path = view_.journal.get_inode_path(original.inode);
+  if (read_attributes(original.location).inode == original.inode)
+    std::ignore = link(original.location.c_str(), inode_path.c_str());
+  if (original.link_count < 2 || read_attributes(inode_path).exists()) return;
+  throw Error(
+      fmt::format("code outside tasks writes to {}, which has {} hard links and is on another file system than the "
+                  "working directory. Start the run on that file system, or replace the file by a copy",
+                  view_.format_path(original.path), original.link_count));
+}
+
+void CopiedFiles::keep_inodes() {
+  for (const auto& [key, copy] : copies_) {
+    if (copy.original.source == FileSource::original) keep_inode(view_.find_original(copy.original.first_path));
+  }
+}
+
+void CopiedFiles::add_copy(const FileState& original, bool is_truncated, const Access& access) {
+  const std::uint64_t key = view_.get_content_key(original);
+  const bool is_original = original.source == FileSource::original;
+  FileView::Change& change = view_.changes.at(original.path);
+  change.copied_key = key;
+  change.has_other_links = is_original && original.link_count > 1;
+  copies_[key] = {original, access.caller.position};
+  if (const auto hash = is_original && !is_truncated ? hash_prefix(change.location, original.size) : std::nullopt) {
+    prefixes_[view_.format_path(original.first_path)] = {original.size, *hash};
+    keys_with_prefix_.insert(key);
+    ++counters_.record_count;
+  }
+  const auto [first, last] = readers_.equal_range(key);
+  replaced_readers_.insert(replaced_readers_.end(), first, last);
+  readers_.erase(first, last);
+  counters_.replacement_count = replaced_readers_.size();
+
+  if (linked_keys_.erase(key) == 0) return;
+  std::set<std::string> paths{original.first_path};
+  for (const auto& [path, other_change] : view_.changes) {
+    if (other_change.first_path == original.first_path && other_change.version == original.version) paths.insert(path);
+  }
+  for (const std::string& path : paths) {
+    const FileState file = view_.resolve_path(path, false, internal_access);
+    if (file.is_versioned() && file.first_path == original.first_path && file.version == original.version)
+      editor_.link_entry(find_copy(key), file, access);
+  }
+}
+
+std::vector<std::string> CopiedFiles::list_paths(std::uint64_t key) const {
+  std::vector<std::string> paths;
+  for (const auto& [path, change] : view_.changes) {
+    if (change.copied_key == key) paths.push_back(path);
+  }
+  return paths;
+}
+
+FileState CopiedFiles::find_copy(std::uint64_t key, const Access& access) {
+  const std::string& first_path = copies_.at(key).original.path;
+  const auto change = view_.changes.find(first_path);
+  const std::vector<std::string> paths =
+      change != view_.changes.end() && change->second.copied_key == key ? std::vector{first_path} : list_paths(key);
+  if (!paths.empty()) return view_.resolve_path(paths.front(), false, access);
+  const auto detached = editor_.get_detached_copies().find(key);
+  if (detached == editor_.get_detached_copies().end()) return {};
+  return {read_attributes(detached->second), "", FileSource::program, detached->second};
+}
+
+FileState CopiedFiles::follow_link(FileState file, const Access& access) {
+  if (file.source != FileSource::original || file.kind != FileKind::regular) return file;
+  const std::uint64_t key = view_.get_content_key(file);
+  const auto entry = copies_.find(key);
+  const bool is_task = access.caller.scope == Scope::task;
+  if (entry == copies_.end() || entry->second.original.link_count < 2 ||
+      (is_task && access.caller.position < entry->second.position))
+    return file;
+  FileState copy = find_copy(key, access);
+  if (!copy.exists()) return file;
+  if (is_task) {
+    copy.path = file.path;
+    return copy;
+  }
+  editor_.replace_file(file, access, false, [&](const std::string& location) {
+    link_or_copy_file(copy.location, location, view_.format_path(file.path));
+  });
+  view_.changes[file.path].copied_key = key;
+  view_.changes[file.path].has_other_links = true;
+  return view_.resolve_path(file.path, false, access);
+}
+
+std::optional<CopiedFiles::Replacement> CopiedFiles::find_replacement(pid_t pid, std::uint64_t first_index) {
+  const std::vector<OpenFile> open_files = list_open_files(pid, pid);
+  const std::vector<MappedFile> mapped_files = list_shared_mappings(pid);
+  for (std::uint64_t index = first_index; index < replaced_readers_.size(); ++index) {
+    const auto& [key, reader] = replaced_readers_[index];
+    std::vector<Mapping> mappings;
+    for (const MappedFile& file : mapped_files) {
+      // The device in /proc may not be that of stat(). NFS renames a replaced file that is open.
+      if (!file.is_writable && file.inode == reader.file.id.second &&
+          (file.path.starts_with(reader.location) || get_file_name(file.path).starts_with(".nfs"))) {
+        mappings.push_back({file.address, file.size, file.offset});
+      }
+    }
+    if (mappings.empty() && std::ranges::count(open_files, reader.file.id, &OpenFile::id) == 0) continue;
+    const FileState copy = find_copy(key);
+    if (!copy.exists()) continue;
+    if (mappings.size() > max_mapping_count) {
+      throw Error(fmt::format("code outside tasks writes to {} while it has more than {} read-only mappings",
+                              view_.format_path(copy.path), max_mapping_count));
+    }
+    Replacement replacement{reader.file, index, open_location(copy, O_RDONLY), std::move(mappings)};
+    if (view_.role.is_writer()) editor_.get_real_files().check_epoch();
+    return replacement;
+  }
+  return std::nullopt;
+}
+
+const WriterRecords::Prefixes& CopiedFiles::update_prefixes() {
+  counters_.record_count += std::erase_if(keys_with_prefix_, [this](std::uint64_t key) {
+    WriterRecords::Prefix& prefix = prefixes_.at(view_.format_path(copies_.at(key).original.first_path));
+    prefix.is_retained = hash_prefix(find_copy(key).location, prefix.size) == prefix.hash;
+    return !prefix.is_retained;
+  });
+  return prefixes_;
+}
+
+void CopiedFiles::verify_prefixes() {
+  if (view_.role.is_changed_input_accepted) return;
+  const auto refuse_prefix = [](const std::string& name, std::uint64_t size) {
+    throw Error(
+        fmt::format("the run has appended to {}, which had {} bytes on the machine of rank 0 and differs on this one. "
+                    "Resume on that machine, or give this one the same bytes and pass --resume",
+                    name, size));
+  };
+  const WriterRecords::Prefixes& expected_prefixes = view_.records.get_writer_records().prefixes;
+  for (const auto& [name, prefix] : update_prefixes()) {
+    if (prefix.is_retained && prefix.size != 0 && !expected_prefixes.contains(name) &&
+        view_.records.was_absent(expand_path(name, view_.options.working_directory), 0)) {
+      refuse_prefix(name, 0);
+    }
+  }
+  for (const auto& [name, expected] : expected_prefixes) {
+    const auto change = view_.changes.find(expand_path(name, view_.options.working_directory));
+    if (!expected.is_retained || change == view_.changes.end()) continue;
+    const auto entry = prefixes_.find(name);
+    const WriterRecords::Prefix prefix = entry != prefixes_.end() ? entry->second : WriterRecords::Prefix{0, 0, false};
+    // The program may only have renamed the original so far.
+    const FileState original = view_.find_original(change->first);
+    if (entry == prefixes_.end()
+            ? original.size == expected.size &&
+                  (expected.size == 0 || hash_prefix(original.location, expected.size) == expected.hash)
+            : prefix.size == expected.size && prefix.hash == expected.hash) {
+      continue;
+    }
+    // The program may have overwritten the original with the same bytes.
+    if ((prefix.is_retained && prefix.size != 0) ||
+        hash_prefix(change->second.location, expected.size) != expected.hash)
+      refuse_prefix(name, expected.size);
+  }
+}
+
+void CopiedFiles::restore_inodes() {
+  for (const auto& [key, copy] : copies_) {
+    const std::string inode_path = view_.journal.get_inode_path(copy.original.inode);
+    try {
+      if (copy.original.source == FileSource::original && read_attributes(inode_path).exists())
+        restore_inode(key, inode_path);
+    } catch (const std::system_error& error) {
+      throw Error(fmt::format("cannot update the other hard links of {}: {}", view_.format_path(copy.original.path),
+                              error.what()));
+    }
+  }
+}
+
+void CopiedFiles::restore_inode(std::uint64_t key, const std::string& inode_path) {
+  const FileState copy = find_copy(key);
+  if (copy.kind != FileKind::regular) return;
+  // Another case may be reading the file, so an unchanged one is not written.
+  if (copy.size != read_attributes(inode_path).size || !is_prefix_of(copy.location, inode_path)) {
+    view_.journal.separate_contents(inode_path);
+    overwrite_file(copy.location, inode_path);
+  }
+  set_attributes(inode_path, copy);
+  RealFiles& real_files = editor_.get_real_files();
+  for (const std::string& path : list_paths(key)) {
+    const std::string location = real_files.allocate_location(path);
+    std::filesystem::create_hard_link(inode_path, location);
+    real_files.move_file(location, path);
+  }
+}
+
+}  // namespace reprise::files

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "files/server/view_editor.hpp"
+
+namespace reprise::files {
+
+/// The program modifies a copy of an original or an output, since other nodes may still be reading its inode. This
+/// class makes the copy stand for that inode: for its other hard links, descriptors and mappings, and on other
+/// machines.
+class CopiedFiles {
+ public:
+  CopiedFiles(FileView& view, ViewEditor& editor, Counters& counters)
+      : view_(view), editor_(editor), counters_(counters) {}
+
+  /// The program gets the descriptor `reader` for `file`.
+  void add_reader(const FileState& file, const Descriptor& reader);
+  [[nodiscard]] bool has_reader(const FileState& file) const { return readers_.contains(view_.get_content_key(file)); }
+  /// The program has given `file` another hard link.
+  void add_link(const FileState& file) { linked_keys_.insert(view_.get_content_key(file)); }
+  /// For the writer, before it replaces `original`. Keeps its inode for restore_inodes() if a copy cannot stand for it.
+  void keep_inode(const FileState& original);
+  /// A copy has just replaced `original`. Unless `is_truncated`, it has the same content.
+  void add_copy(const FileState& original, bool is_truncated, const Access& access);
+  /// Returns `file`, or the copy if the program has modified `file` through another hard link.
+  FileState follow_link(FileState file, const Access& access);
+
+  struct Replacement {
+    ReplacedFile replaced_file;
+    std::uint64_t index = 0;
+    Descriptor copy;
+    std::vector<Mapping> mappings;
+  };
+  /// See Operation::find_replacement.
+  std::optional<Replacement> find_replacement(pid_t pid, std::uint64_t first_index);
+
+  /// Finds out which copies still start with the content of their originals.
+  const WriterRecords::Prefixes& update_prefixes();
+  /// Throws Error if a copy continues another original than the checkpoint's rank 0 did.
+  void verify_prefixes();
+  /// Calls keep_inode() for the originals that a fast-forward has copied.
+  void keep_inodes();
+  /// For the writer, once all nodes have ended. Writes the copies to the kept inodes, which get their paths back.
+  void restore_inodes();
+
+ private:
+  struct Copy {
+    FileState original;
+    std::uint64_t position = 0;
+  };
+  struct Reader {
+    ReplacedFile file;
+    std::string location;
+  };
+
+  [[nodiscard]] std::vector<std::string> list_paths(std::uint64_t key) const;
+  /// The result has no path if the program has removed it, and does not exist if no other link can lead to it either.
+  FileState find_copy(std::uint64_t key, const Access& access = internal_access);
+  void restore_inode(std::uint64_t key, const std::string& inode_path);
+
+  FileView& view_;
+  ViewEditor& editor_;
+  Counters& counters_;
+  // By content key.
+  std::map<std::uint64_t, Copy> copies_;
+  std::multimap<std::uint64_t, Reader> readers_;
+  std::vector<std::pair<std::uint64_t, Reader>> replaced_readers_;
+  std::set<std::uint64_t> linked_keys_;
+  std::set<std::uint64_t> keys_with_prefix_;
+
+  WriterRecords::Prefixes prefixes_;
+};
+
+}  // namespace reprise::files

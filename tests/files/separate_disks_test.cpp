@@ -1,0 +1,161 @@
+// Code outside tasks on machines that have their own working directories.
+#include "cli/port_reservation.hpp"
+#include "files_fixture.hpp"
+
+namespace reprise::testing {
+namespace {
+
+constexpr int machine_count = 3;
+
+class SeparateDisksTest : public FilesTest {
+ protected:
+  SeparateDisksTest() { run_shell("mkdir 0 1 2 shared; umask 077; echo a secret for one test > secret"); }
+
+  void start_machine(int index, const Arguments& actions, const Arguments& options = {}) {
+    const std::string prefix = get_private_loopback_prefix();
+    const Arguments command{get_program_path("reprise"),
+                            "node",
+                            "--hosts=" + prefix + "1," + prefix + "2," + prefix + "3",
+                            "--port=" + std::to_string(port),
+                            "--index=" + std::to_string(index),
+                            "--secret-file=../secret",
+                            "--run-directory=run",
+                            "--output-location=coordinator",
+                            "--workers=1",
+                            "--checkpoint-interval=1000"};
+    machines[index] = std::make_unique<BackgroundCommand>(
+        concatenate(concatenate(command, options),
+                    concatenate({"--", REPRISE_BINARY_DIRECTORY "/test-bin/action_program"}, actions)),
+        directory / std::to_string(index));
+  }
+
+  void start_machines(const Arguments& actions, const Arguments& options = {}) {
+    for (int index = 0; index < machine_count; ++index) start_machine(index, actions, options);
+  }
+
+  /// Returns the highest exit status, and the output of all machines.
+  CommandResult wait_for_machines() {
+    CommandResult total{};
+    total.exit_status = 0;
+    for (const auto& [index, command] : std::exchange(machines, {})) {
+      const CommandResult result = command->wait();
+      total.exit_status = std::max(total.exit_status, result.exit_status);
+      total.standard_output += result.standard_output;
+      total.standard_error += result.standard_error;
+    }
+    return total;
+  }
+
+  /// Kills the first machine at the gate, once the shell command `condition` succeeds.
+  CommandResult run_and_lose_coordinator(const Arguments& actions, const std::string& condition = "true") {
+    start_machines(actions);
+    wait_for_gate();
+    EXPECT_TRUE(wait_until([&] { return run_shell(condition + "; echo $?") == "0\n"; }));
+    machines.erase(0);
+    open_gate();
+    return wait_for_machines();
+  }
+
+  static void expect_failure(const CommandResult& result, const std::string& message) {
+    EXPECT_EQ(result.exit_status, 1) << result;
+    EXPECT_THAT(result.standard_error, HasSubstr(message));
+  }
+
+  std::vector<Descriptor> reservations;
+  std::uint16_t port = cli::reserve_ports(reservations);
+  std::map<int, std::unique_ptr<BackgroundCommand>> machines;
+};
+
+TEST_F(SeparateDisksTest, AnAppendIsNotRegeneratedWithoutTheEarlierContent) {
+  run_shell("echo old > 0/log");
+  const Arguments actions{"sh:echo 1 >> log", "checkpoint:", gate, "sh:echo 2 >> log"};
+  expect_failure(run_and_lose_coordinator(actions), "the run has appended to log, which had 4 bytes");
+  EXPECT_EQ(run_shell("cat ?/log; rm -r 0/run; echo old | tee 0/log 1/log > 2/log"), "old\n1\n");
+  start_machines(actions, {"--resume"});
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat $(ls -S ?/log)"), "old\n1\n2\nold\nold\n");
+}
+
+TEST_F(SeparateDisksTest, AnAppendDoesNotContinueTheFileOfAnotherJob) {
+  run_shell("echo first > 0/log; echo other | tee 1/log > 2/log");
+  expect_failure(run_and_lose_coordinator({"sh:echo 1 >> log", "checkpoint:", gate}), "the run has appended to log");
+}
+
+TEST_F(SeparateDisksTest, AFileIsRegeneratedIfItsEarlierContentIsEqualOrOverwritten) {
+  run_shell("echo old | tee 0/log 0/rows 1/rows > 2/rows");
+  const CommandResult result =
+      run_and_lose_coordinator({"sh:echo longer | dd of=log conv=notrunc; echo 1 >> rows", "checkpoint:", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/log $(ls -S [12]/rows)"), "longer\nold\n1\nold\n");
+}
+
+TEST_F(SeparateDisksTest, ARepeatSeesTheSizeOfAnOutput) {
+  const CommandResult result =
+      run_and_lose_coordinator({"output:a", "skipped:b", "sh:stat -c %s a b > sizes; true", "checkpoint:", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/sizes"), "2\n");
+}
+
+TEST_F(SeparateDisksTest, ARenamedOutputDoesNotGetTheContentOfALaterOne) {
+  expect_failure(run_and_lose_coordinator({"output:new", "sh:mv new a", "output:new", "checkpoint:", gate}),
+                 "the program renames new to a");
+  EXPECT_EQ(run_shell("ls ?/a"), "0/a\n");
+}
+
+TEST_F(SeparateDisksTest, ARenamedOutputSurvivesTheLossOfTheCoordinator) {
+  const CommandResult result =
+      run_and_lose_coordinator({"output:new", "sh:mv new a", "checkpoint:", "task:true", "checkpoint:", "task:true",
+                                "checkpoint:", "task:true", "checkpoint:", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/a [12]/new"), "0\n");
+}
+
+TEST_F(SeparateDisksTest, AFormerCoordinatorKeepsNoIncompleteFile) {
+  const Arguments actions{"sh:echo 1 >> log", "checkpoint:", gate, "sh:echo 2 >> log", "checkpoint:", gate + "-2"};
+  start_machines(actions);
+  wait_for_gate();
+  machines.erase(0);
+  open_gate();
+  ASSERT_TRUE(wait_until([&] { return exists(other_directory / "gate-2-reached"); }));
+  start_machine(0, actions);
+  ASSERT_TRUE(wait_until([&] { return !run_shell("ls 0/run/node-0/private-files/*").empty(); }));
+  write_file(other_directory / "gate-2", "");
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat ?/log"), "1\n2\n") << result;
+}
+
+TEST_F(SeparateDisksTest, ANewCoordinatorDoesNotTakeAChangedFileInASharedDirectoryForTheOriginal) {
+  write_file(directory / "shared/counter", "5\n");
+  const Arguments actions{"checkpoint:", "sh:[ ${PWD##*/} = 0 ] || until [ -e ../.reprise-lost ]; do sleep 0.01; done",
+                          "sh:cd ../shared; echo $(($(cat counter) + 1)) > next; mv next counter", gate};
+  start_machines(actions);
+  wait_for_gate();
+  machines.erase(0);
+  open_gate();
+  write_file(directory / ".reprise-lost", "");
+  expect_failure(wait_for_machines(), "shared/counter, whose directory the nodes share");
+  EXPECT_EQ(read_file(directory / "shared/counter"), "6\n");
+}
+
+TEST_F(SeparateDisksTest, ADivergenceNamesTheFileThatANodeCannotSeeAsRankZeroDoes) {
+  start_machines({"output:a", "sh:test -s a"});
+  expect_failure(wait_for_machines(), "may have seen a differently");
+  start_machines({"sh:[ ${PWD##*/} = 0 ] || until [ -e ../.reprise-done ]; do sleep 0.01; done",
+                  "sh:mkdir ../shared/work && touch ../.reprise-done"},
+                 {"--overwrite"});
+  expect_failure(wait_for_machines(), "shared/work differently");
+}
+
+TEST_F(SeparateDisksTest, TheProgramWritesToASharedDirectoryOnce) {
+  run_shell("echo old | tee shared/input > shared/log");
+  start_machines({"sh:echo 1 >> ../shared/log",
+                  "checkpoint:", "sh:cd ../shared; cat input >> log; mkdir -p work; echo 2 > work/a; rm -rf work"});
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("ls -A shared; cat shared/log"), "input\nlog\nold\n1\nold\n");
+}
+
+}  // namespace
+}  // namespace reprise::testing
