@@ -20,6 +20,8 @@ add_test(NAME Promises.HoldWithMigrationAndSharedOutput COMMAND ${drive_grid_fau
 add_test(NAME Promises.HoldWithMigrationAndCoordinatorOutput
          COMMAND ${drive_grid_faults} coordinator --nodes 4 --seed 6 --loop-state)
 add_test(NAME Promises.HoldWithMigrationAndLocalOutput COMMAND ${drive_grid_faults} local --seed 7 --loop-state)
+add_test(NAME Promises.HoldWithDemotionsAndUnwrittenTiles
+         COMMAND ${drive_faults} --grid --large-field --standby follower --nodes 4 --workers 2 --seed 9)
 
 set(compare_runs ${python} ${CMAKE_CURRENT_SOURCE_DIR}/comparison_test.py ${PROJECT_BINARY_DIR})
 add_test(NAME Promises.HoldForHotStarts COMMAND ${compare_runs} -k hot_start)
@@ -42,4 +44,5 @@ add_custom_target(promise_campaign
                   COMMAND ${drive_faults} --mode machines --nodes 5 --rounds 5 --seed 3 --workers 3
                   COMMAND ${drive_faults} --mode launcher --nodes 8 --rounds 5 --seed 4
                   COMMAND ${drive_grid_faults} local --nodes 8 --rounds 5 --seed 8 --loop-state
+                  COMMAND ${drive_grid_faults} auto --nodes 7 --spares 2 --rounds 5 --seed 10 --large-field
                   DEPENDS promise_recorder reprise_cli USES_TERMINAL)

@@ -4,6 +4,7 @@
 import argparse
 import bisect
 import itertools
+import math
 import sys
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -12,7 +13,7 @@ from typing import Any
 
 from feature_counts import FEATURES, count_features
 from model import SequentialModel
-from record import Log, Record, get_events, hash_content, read_record
+from record import Log, Record, get_events, hash_content, list_inactive_times, read_record
 
 EXIT_STATUS_AFTER_SIGTERM = 143
 
@@ -81,16 +82,23 @@ class Checker:
                            f"acknowledgement of position {position} {start_time - time:.3f} s before the start")
                     break
 
+    def is_demoted(self, program: Log, start_time: float, end_position: int) -> bool:
+        """Whether `program` was seen without a rank after `start_time`, and before its tasks reached `end_position`."""
+        end_time = min((time for position, _, time in program.events["task"] if position >= end_position),
+                       default=math.inf)
+        return any(start_time < time < end_time for time in list_inactive_times(self.record, program))
+
     def check_task_times(self) -> Iterator[str]:
         """The same promise for standbys and handovers, whose processes start before the acknowledgement."""
         acknowledgements = sorted((time, position) for _, time, position in self.list_acknowledgements())
         times = [time + self.clock_skew_seconds for time, _ in acknowledgements]
         positions = list(itertools.accumulate((position for _, position in acknowledgements), max, initial=0))
         for log in self.record.programs:
-            # A process of an obsolete epoch may run tasks, but receives no newer acknowledgement.
+            # A process of an obsolete epoch may run tasks. It receives a newer acknowledgement only if it is demoted.
             last_position = max((position for _, position in log.events["acknowledgement"]), default=0)
             for position, _, time in log.events["task"]:
-                if position < (acknowledged := positions[bisect.bisect_left(times, time)]) < last_position:
+                acknowledged = positions[bisect.bisect_left(times, time)]
+                if position < acknowledged < last_position and not self.is_demoted(log, time, acknowledged):
                     yield f"{log.path}: task {position} ran after position {acknowledged} was acknowledged"
 
     def check_resumed_positions(self) -> Iterator[str]:

@@ -26,7 +26,7 @@ class CheckerTest(unittest.TestCase):
     def setUpClass(cls) -> None:
         directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
         deployment = Deployment(directory, cls.build_directory, 2, None, ["--workers", "1", "--placement", "static"],
-                                ["--tiles", "8", "--steps", "200", "--task-us", "500", "--grid"])
+                                ["--tiles", "8", "--steps", "200", "--task-us", "500", "--grid", "--large-field"])
         deployment.start_all_commands()
         cls.addClassCleanup(deployment.kill_commands, [0])
         deployment.wait_for_step(70)
@@ -114,6 +114,19 @@ class CheckerTest(unittest.TestCase):
         self.replace_events("program-*.jsonl",
                             lambda event: [[*event[:3], time] if event[:2] == ["task", 0] else event])
         self.assertEqual(self.list_failed_checks(), {"check_task_times"})
+
+    def test_accepts_a_late_task_only_if_a_demotion_follows(self) -> None:
+        digests = Checker(read_record([self.record], False), 0).model.task_digests
+        position = max(position for position, digest in enumerate(digests) if digest is not None)
+        self.append_events(self.record / "program-0-1.jsonl", ["start", 0], ["task", 0, digests[0], 3e9],
+                           ["acknowledgement", 5e9, 10**9], ["task", position, digests[position], 4e9])
+        self.replace_events("command-*.jsonl",
+                            lambda event: [] if event[0] == "status" and event[3] > position else [event])
+        for time, pid in [(2.5e9, 2), (3.2e9, 1), (4.5e9, 2)]:
+            self.append_events(self.command, ["processes", time, [pid]])
+        self.assertEqual(self.list_failed_checks(), {"check_task_times"})
+        self.append_events(self.command, ["processes", 3.5e9, [2]])
+        self.assertEqual(self.list_failed_checks(), set())
 
     def test_rejects_a_task_that_runs_despite_its_predicate(self) -> None:
         position = Checker(read_record([self.record], False), 0).model.task_digests.index(None)

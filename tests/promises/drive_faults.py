@@ -156,8 +156,9 @@ class FaultInjector:
 
 
 def list_required_features(options: argparse.Namespace) -> list[str]:
-    # With spares, a node that returns stays a spare.
-    return [name for name in FEATURES if options.grid and not (name == "handovers" and options.spares)]
+    # With spares, a node that returns stays a spare. A program with loop state is never demoted.
+    is_possible = {"handovers": not options.spares, "demotions": not options.loop_state}
+    return [name for name in FEATURES if options.grid and is_possible.get(name, True)]
 
 
 def run_with_faults(deployment: Deployment, options: argparse.Namespace) -> None:
@@ -208,6 +209,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--loop-state", action="store_true", help="the recorder registers its loop state")
     parser.add_argument("--grid", action="store_true",
                         help=f"as for the recorder; the record must have {', '.join(FEATURES)}")
+    parser.add_argument("--large-field", action="store_true", help="as for the recorder")
     return parser.parse_args()
 
 
@@ -225,6 +227,7 @@ def main() -> int:
                    "--standby", options.standby, "--output-location", options.output_location]
     recorder_options = ["--tiles", str(4 * options.nodes), "--seed", str(options.seed), "--task-us", "400"]
     recorder_options += ["--grid"] if options.grid else []
+    recorder_options += ["--large-field"] if options.large_field else []
     deployment = Deployment(directory, options.build_directory.resolve(), options.nodes, network, run_options,
                             recorder_options + (["--loop-state"] if options.loop_state else []))
     if options.output_location == "shared":

@@ -1,11 +1,12 @@
 """Counts the features that a recorded run has used, so that a check cannot pass without exercising them."""
 
 from collections import defaultdict
+from pathlib import Path
 
 from model import SequentialModel
 from record import Log, Record, get_events
 
-FEATURES = ("migrations", "standbys", "handovers")
+FEATURES = ("migrations", "standbys", "handovers", "demotions")
 # The steps of a process's first and last tasks are incomplete. The recorder waits for all nodes this often.
 STEPS_BETWEEN_WAITS = 10
 
@@ -41,6 +42,17 @@ def count_standbys(record: Record) -> int:
     return sum(is_standby(log) for log in record.programs if log.has_progressed)
 
 
+def count_demotions(record: Record) -> int:
+    """Counts the programs that became active again, after another process of their node had been."""
+    active_pids: dict[tuple[Path, int], list[int]] = defaultdict(list)
+    for log, (_, pids) in get_events(record.commands, "processes"):
+        for node, pid in enumerate(pids):
+            if pid and [pid] != active_pids[log.path, node][-1:]:
+                active_pids[log.path, node].append(pid)
+    return sum(len(pids) - len(set(pids)) for pids in active_pids.values())
+
+
 def count_features(record: Record, model: SequentialModel) -> dict[str, int]:
     return {"migrations": count_migrations(record, model), "standbys": count_standbys(record),
-            "handovers": len({position for _, (position,) in get_events(record.commands, "handover")})}
+            "handovers": len({position for _, (position,) in get_events(record.commands, "handover")}),
+            "demotions": count_demotions(record)}

@@ -41,6 +41,7 @@ class TableBuilder {
     table_.output = add_tile_loop([&](std::size_t tile) {
       return LaunchDescription{{{0, Privilege::read, {get_window(tile, 1, 2 * tile_size)}}}};
     });
+    add_large_field_launches();
     return table_;
   }
 
@@ -78,6 +79,19 @@ class TableBuilder {
     }
     table_.launches.push_back(launch);
     return table_.launches.size() - 1;
+  }
+
+  void add_large_field_launches() {
+    const auto describe_access = [](Privilege privilege, Indices indices) {
+      for (std::size_t& index : indices) index *= large_field_stride;
+      return LaunchDescription{{{large_field, privilege, {indices}}}};
+    };
+    table_.large_reads = add_tile_loop(
+        [&](std::size_t tile) { return describe_access(Privilege::read, get_window(tile, 0, tile_size)); });
+    table_.large_writes = add_tile_loop([&](std::size_t tile) {
+      const std::array privileges{Privilege::write, Privilege::read_write, Privilege::sum};
+      return describe_access(privileges.at(tile % privileges.size()), draw_neighbours(tile));
+    });
   }
 
   void add_variants() {

@@ -13,6 +13,9 @@ using Indices = std::vector<std::size_t>;
 
 constexpr std::size_t tile_size = 6;
 constexpr std::size_t temporary_field = 4;  ///< The fields before it live for the whole run.
+/// Its tiles are large enough for a checkpoint to skip those that have not been written.
+constexpr std::size_t large_field = 5;
+constexpr std::size_t large_field_stride = 16;  ///< Launches use only the indices that are multiples of it.
 
 struct AccessDescription {
   std::size_t field = 0;
@@ -43,7 +46,7 @@ struct Variant {
 struct LaunchTable {
   std::vector<LaunchDescription> launches;
   std::array<LaunchRange, 2> stencil;  ///< By the parity of the step.
-  LaunchRange unaligned, scatter, update, temporary, output;
+  LaunchRange unaligned, scatter, update, temporary, output, large_reads, large_writes;
   std::vector<Variant> variants;
 };
 

@@ -65,8 +65,8 @@ class SequentialModel:
                 case ["reduce", reduction, count]:
                     self._total = functools.reduce(FOLDS[reduction], self._results[-count:])
                     self._results.clear()
-                case ["create", field]:
-                    self._fields[field] = [0.0] * self._element_count
+                case ["create", field, element_count]:
+                    self._fields[field] = [0.0] * element_count
                 case ["wait"]:
                     values += get_bits([self._total])
                 case ["read", field, begin, end]:

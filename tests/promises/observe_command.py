@@ -44,13 +44,19 @@ class Observer:
         for line in stream:
             self.append_event("line", time.time(), line)
 
+    def get_option(self, name: str) -> str:
+        return self.command[self.command.index(name) + 1]
+
     def record_status(self) -> None:
-        run_directory = self.command[self.command.index("--run-directory") + 1]
+        run_directory = self.get_option("--run-directory")
         result = subprocess.run([self.command[0], "status", "--json", "--run-directory", run_directory],
                                 capture_output=True, check=False)
         if result.returncode == 0:
             status = json.loads(result.stdout)
             self.append_event("status", time.time(), status["epoch"], status["last_acknowledged_position"])
+            pids = [node["pid"] for node in status["nodes"]
+                    if "--index" not in self.command or str(node["index"]) == self.get_option("--index")]
+            self.append_event("processes", time.time(), pids)
 
     def record_files(self) -> None:
         for path, content_hash in hash_outputs(self.directory).items() - self.file_hashes.items():

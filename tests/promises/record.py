@@ -68,6 +68,14 @@ def get_events(logs: list[Log], name: str) -> Iterator[tuple[Log, list[Any]]]:
     return ((log, event) for log in logs for event in log.events[name])
 
 
+def list_inactive_times(record: Record, program: Log) -> list[float]:
+    """Returns the times at which `reprise status` did not show the process of `program` as active."""
+    pid = int(program.path.stem.rpartition("-")[2])
+    observations = [event for log, event in get_events(record.commands, "processes")
+                    if log.path.parent == program.path.parent]
+    return [time for time, pids in observations if pid not in pids]
+
+
 def read_log(path: Path, parsed_lines: dict[bytes, tuple[str, list[Any]]]) -> Log:
     log = Log(path)
     # A power loss leaves zeros or half a line at the end.

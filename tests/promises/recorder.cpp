@@ -24,6 +24,7 @@ struct Options {
   std::uint64_t task_microseconds = 500;
   bool has_loop_state = false;
   bool has_grid = false;
+  bool has_large_field = false;
 };
 
 struct TaskEnvironment {
@@ -131,6 +132,9 @@ class Recorder {
                   &runtime_.define_task("second", run_task<1>, &environment_, reprise::element_type_of<double>)};
     for (const LaunchDescription& launch : table_.launches) subsets_.push_back(create_subsets(launch));
     if (options.has_grid) create_grid();
+    if (!options.has_large_field) return;
+    large_tiles_ = runtime_.create_partition(element_count * large_field_stride, options.tile_count);
+    fields_[large_field] = runtime_.create_field<double>("large", large_tiles_);
   }
 
   void run_steps() {
@@ -192,6 +196,28 @@ class Recorder {
                          {{"step", static_cast<std::int64_t>(step)}});
   }
 
+  /// Between two checkpoints, a few tiles are written, and each mostly in only one way.
+  void use_large_field(std::uint64_t step, std::uint64_t choice) {
+    const std::size_t tile = (choice >> 24) % options_.tile_count;
+    if (step % 211 == 0) {
+      runtime_.destroy(fields_[large_field]);
+      create_field(large_field, "large", large_tiles_);
+    }
+    // Every second write is one of three, which recur often enough to be replayed.
+    if (step % 13 == 0) launch_range({table_.large_writes.first + (step % 2 == 0 ? tile : tile % 3), 1});
+    if (step % 47 == 0) {
+      const std::vector values(tile_size * large_field_stride, derive_value(choice));
+      calls_.push_back({"write", large_field, large_tiles_.get_offset(tile), values});
+      runtime_.write(fields_[large_field][large_tiles_[tile]], values);
+    }
+    if (step % 7 == 0) launch_range(table_.large_reads);
+  }
+
+  void create_field(std::size_t field, const char* name, const reprise::Partition& tiles) {
+    calls_.push_back({"create", field, tiles.get_element_count()});
+    fields_.at(field) = runtime_.create_field<double>(name, tiles);
+  }
+
   void issue_step(std::uint64_t step) {
     const std::uint64_t choice = mix_word(mix_word(options_.seed, step), 0);
     if (step == 0) launch_and_reduce(table_.update, reprise::Reduction::sum);
@@ -204,6 +230,7 @@ class Recorder {
     reduce_results(step % 3 == 0 ? reprise::Reduction::max : reprise::Reduction::sum);
     if (options_.has_grid) launch_on_grid(step);
     if (options_.has_grid && step % 29 == 28) save_store(step);
+    if (options_.has_large_field) use_large_field(step, choice);
     if (step % 10 == 9) run_data_dependent_loop(step);
     if (step % 23 == 22) exchange_tile(choice % temporary_field, (choice >> 8) % options_.tile_count);
     if (step % 19 == 18) {
@@ -249,8 +276,7 @@ class Recorder {
   }
 
   void launch_with_temporary() {
-    calls_.push_back({"create", temporary_field});
-    fields_[temporary_field] = runtime_.create_field<double>("temporary", tiles_);
+    create_field(temporary_field, "temporary", tiles_);
     launch_range(table_.temporary);
     runtime_.destroy(fields_[temporary_field]);
   }
@@ -320,7 +346,8 @@ class Recorder {
   TaskEnvironment environment_;
   reprise::Runtime runtime_;
   reprise::Partition tiles_;
-  std::array<reprise::Field<double>, temporary_field + 1> fields_;
+  reprise::Partition large_tiles_;
+  std::array<reprise::Field<double>, large_field + 1> fields_;
   std::array<const reprise::TaskType*, 2> functions_{};
   reprise::Partition grid_;
   std::array<reprise::Field<double>, 2> grid_fields_;
@@ -345,6 +372,7 @@ int run_recorder(int argument_count, char** arguments) {
   app.add_option("--task-us", options.task_microseconds, "Mean sleep of a task")->capture_default_str();
   app.add_flag("--loop-state", options.has_loop_state, "Resume without fast-forward");
   app.add_flag("--grid", options.has_grid, "Add stores, and predicated tasks with ghost cells and uneven durations");
+  app.add_flag("--large-field", options.has_large_field, "Add a field whose tiles are large and rarely written");
   CLI11_PARSE(app, argument_count, arguments);
   Recorder(options).run_steps();
   return 0;
