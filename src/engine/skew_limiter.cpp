@@ -8,7 +8,9 @@ using namespace std::chrono_literals;
 constexpr std::size_t max_open_round_count = 3;
 
 /// The time between rounds. On many nodes, a round costs the inner nodes of the tree more.
-Duration get_round_duration(std::uint32_t node_count) { return 100ms + node_count * 500us; }
+Duration get_round_duration(std::uint32_t node_count, bool uses_sockets) {
+  return std::chrono::milliseconds(uses_sockets ? 100 : 20) + node_count * 500us;
+}
 
 /// A loop over the tiles reaches the last node's only after those of all others, so the open rounds must span it.
 std::uint64_t get_min_interval(const Stream& stream) {
@@ -60,8 +62,9 @@ std::uint64_t SkewLimiter::choose_interval(std::uint64_t position, bool is_every
   // Rounds that block every node are too short for the latency of a collective, however long they take. The growth
   // follows the completed rounds: growing from the last choice would compound over those that are still open.
   double interval = 2 * position_count / max_open_round_count;
+  const Duration duration = get_round_duration(stream_.layout.node_count, engine_.get_messenger().needs_socket_polls());
   if (!is_every_node_blocked && now != first_time)
-    interval = std::min(interval, position_count * get_round_duration(stream_.layout.node_count) / (now - first_time));
+    interval = std::min(interval, position_count * duration / (now - first_time));
   return std::max(get_min_interval(stream_), static_cast<std::uint64_t>(interval));
 }
 

@@ -9,7 +9,7 @@ namespace reprise {
 
 /// Keeps the operations in flight to about one second of work. A checkpoint is taken where issuing has got to, so a
 /// full window of long tasks would delay it, and with it a stop that a batch scheduler has asked for. Beyond 1,024
-/// operations for each worker, it keeps them to an eighth of a second: a new tile map takes effect there too, and tasks
+/// operations for each worker, it keeps them to 1/32 of a second: a new tile map takes effect there too, and tasks
 /// of low priority lag by the whole window.
 class IssueLimit {
  public:
@@ -19,7 +19,7 @@ class IssueLimit {
         start_time_(now),
         start_count_(retired_count) {}
 
-  [[nodiscard]] std::uint64_t get_limit() const { return std::max(limit_ / 8, std::min(limit_, full_limit_)); }
+  [[nodiscard]] std::uint64_t get_limit() const { return std::max(limit_ / 32, std::min(limit_, full_limit_)); }
 
   /// `retired_count` is the number of operations that have finished so far.
   void update(Duration now, std::uint64_t retired_count) {

@@ -228,6 +228,23 @@ TEST(Migration, ReachesANodeThatWaitsForNoOther) {
   EXPECT_GT(result.nodes[1].report.tasks_replayed, 15'000U);
 }
 
+TEST(Migration, DurationLeavesOutTheWaitOfANodeThatIsAhead) {
+  bool is_due = false;
+  ClusterConfig config = create_config(2);
+  config.task_duration = std::chrono::milliseconds(1);
+  add_migration(config, {1}, is_due);
+  const ClusterResult result = run_cluster(config, [&](Node& node) {
+    const Partition tiles = node.runtime.create_partition(1, 1);
+    const auto field = node.runtime.create_field<Word>("field", tiles);
+    for (int step = 0; step < 2500; ++step) {
+      if (node.index == 0 && step == 1000) is_due = true;
+      node.runtime.launch<update_tile>(field[tiles[0]], node.create_id());
+    }
+  });
+  ASSERT_EQ(result.nodes[0].report.migrations.count, 1U);
+  EXPECT_LT(result.nodes[0].report.migrations.duration, std::chrono::milliseconds(300));
+}
+
 TEST(SkewLimiter, BoundsTheLeadOfANodeWithoutTilesUnderBothPlacements) {
   constexpr int step_count = 16'000;
   for (const bool is_placement_static : {false, true}) {
