@@ -15,6 +15,8 @@ constexpr double short_window_seconds = 0.15;
 constexpr double short_window_sample_count = 64;
 /// A new partition moves most tiles, so it must gain this much more than diffusion.
 constexpr double min_partition_gain = 0.03;
+/// Connected regions of a plane have a mean of 6 neighbours, or 8 if corners count.
+constexpr double max_planar_peer_count = 8;
 /// The time that a task and its scheduling take depends by this much on the caches, and so on its placement.
 constexpr double task_uncertainty_seconds = 1e-6;
 constexpr double utilization_weight = 0.1;
@@ -34,6 +36,13 @@ double measure_utilization(const LoadWindow& window) {
     utilizations.push_back(std::clamp(busy_share / node.worker_count, 0.0, 1.0));
   }
   return compute_power_mean(utilizations, 8);
+}
+
+double get_mean_peer_count(const Assignment& assignment) {
+  const std::size_t node_count = assignment.get_model().nodes.size();
+  std::size_t total = 0;
+  for (std::uint32_t node = 0; node < node_count; ++node) total += assignment.get_peer_count(node);
+  return static_cast<double>(total) / static_cast<double>(node_count);
 }
 
 /// Sorts `entries` by `get_key`, and adds up those with equal keys.
@@ -97,9 +106,10 @@ bool Balancer::merge_window(const LoadWindow& window) {
     for (const NodeLoad& node : window.nodes) merge_load(merged_window_.nodes[node.node], node);
   }
   // More than half of the time must belong to tiles with enough samples. A node's loads are sorted by tile.
-  const double required_count = window_count_ >= 2 && merged_window_.elapsed_seconds < short_window_seconds
-                                    ? short_window_sample_count
-                                    : min_sample_count;
+  // The first window is discarded, and the second is all that the first plan has.
+  const double min_seconds = short_window_seconds * (window_count_ == 0 ? 0 : window_count_ == 1 ? 3 : 1);
+  const double required_count =
+      merged_window_.elapsed_seconds < min_seconds ? short_window_sample_count : min_sample_count;
   double balance_seconds = 0;
   std::uint64_t total_sample_count = 0;
   std::uint64_t tile_count = 0;
@@ -107,7 +117,8 @@ bool Balancer::merge_window(const LoadWindow& window) {
     for (auto load = node.tiles.begin(); load != node.tiles.end(); ++tile_count) {
       TileLoad sum{load->tile};
       for (; load != node.tiles.end() && load->tile == sum.tile; ++load) {
-        sum.sample_count += load->sample_count;
+        // The samples may be of tasks from before the window.
+        sum.sample_count += std::min(load->sample_count, static_cast<std::uint32_t>(load->task_count));
         sum.seconds += load->seconds;
       }
       total_sample_count += sum.sample_count;
@@ -125,8 +136,9 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   if (++window_count_ == 1) return {};  // It holds the program's set-up.
   model_.add_window(merged);
   // Waits that uneven phases explain do not count.
-  utilization_.add_sample(std::max(measure_utilization(merged), phase_utilization_),
-                          std::max(utilization_weight, 2 / static_cast<double>(window_count_)));
+  const double utilization = std::max(measure_utilization(merged), phase_utilization_);
+  if (window_count_ == 2) utilization_.reset(utilization);
+  utilization_.add_sample(utilization, std::max(utilization_weight, 2 / static_cast<double>(window_count_)));
   const double wait_share = get_wait_share(utilization_.get_value());
   std::vector<std::uint32_t> homes = model_.list_homes(tile_map);
   const CostModel& cost_model = model_.update_cost_model(homes, wait_share);
@@ -158,7 +170,13 @@ Assignment Balancer::plan_assignment(const Assignment& current, double wait_shar
   if (method_ == BalancingMethod::partition) return partition_graph(current);
   Assignment diffused = current;
   diffuse_load(diffused, wait_share);
+  if (Assignment spread = current; spread_subcycles(spread)) {
+    diffuse_load(spread, wait_share);
+    if (spread.get_run_seconds() < diffused.get_run_seconds()) diffused = std::move(spread);
+  }
   if (method_ == BalancingMethod::diffusion || window_count_ < next_partition_window_) return diffused;
+  // Partitioning stalls 800 nodes for 0.1 s, and helps nodes that mostly wait only if it removes peers.
+  if (wait_share > 0.5 && get_mean_peer_count(current) <= max_planar_peer_count) return diffused;
   Assignment partitioned = partition_graph(current);
   diffuse_load(partitioned, wait_share);
   if (diffused.get_run_seconds() - partitioned.get_run_seconds() >

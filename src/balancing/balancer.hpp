@@ -11,7 +11,7 @@ enum class BalancingMethod : std::uint8_t { combined, diffusion, partition };
 /// Decides from the measured windows which tiles move, and when. It runs on node 0, and reads no clock.
 class Balancer {
  public:
-  explicit Balancer(BalancingMethod method = BalancingMethod::combined) : method_(method) { utilization_.reset(1); }
+  explicit Balancer(BalancingMethod method = BalancingMethod::combined) : method_(method) {}
 
   /// Returns the moves to make now. `tile_map` is in effect at the end of the window, and the live fields have
   /// `field_bytes` in total.

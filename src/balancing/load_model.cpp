@@ -19,12 +19,14 @@ constexpr double typical_tile_variance = 0.02;
 constexpr double typical_slowness_variance = 0.01;
 /// A change of speed by this factor is followed as soon as two windows show it.
 constexpr double slowness_step_factor = 1.5;
+/// The windows that set the speeds without a filter.
+constexpr std::uint64_t initial_window_count = 2;
 /// A node's slowness returns to 1 with this time constant unless moves confirm it.
 constexpr double slowness_decay_seconds = 120;
 /// The same for a node that has no timed tile, so that an emptied node is tried again.
 constexpr double untimed_decay_seconds = 4;
-/// A node that shares its core is preempted mostly while it is idle, so it seems fast once it has been relieved. The
-/// slowness that plans use therefore falls with this time constant at most.
+/// A node that shares its core is preempted mostly while it is idle, so it seems fast once it has been relieved. A
+/// large slowness therefore falls with this time constant at most.
 constexpr double recovery_seconds = 3;
 /// A node that seems faster is taken to have light tiles, so that it receives work in steps instead of too much at
 /// once.
@@ -33,6 +35,8 @@ constexpr double min_slowness = 0.8;
 constexpr double min_timed_work_share = 0.15;
 /// A phase with a smaller share of the work is balanced together with the largest one.
 constexpr double min_phase_share = 0.1;
+/// A tile that runs this many times more tasks than a typical one is taken to have subcycles.
+constexpr double min_subcycle_ratio = 1.5;
 /// The edges of a tile with more neighbours, such as one that all tasks read, are cut under any assignment.
 constexpr std::size_t max_degree = 96;
 /// Bounds the part of a node's overhead that is assumed to move with each task.
@@ -101,14 +105,10 @@ void LoadModel::add_window(const LoadWindow& window) {
   elapsed_seconds_ = recent_seconds_ / recent_position_count_;
   store_measurements(window);
   store_traffic(window);
-  if (window_count_++ == 0) {
+  ++window_count_ == 1 ? initialize_noise() : update_noise();
+  if (window_count_ <= initial_window_count) {
     initialize_speeds();
-    for (const Tile& tile : tiles_) {
-      noise_seconds_ += initial_noise_share * tile.latest.get_seconds() /
-                        static_cast<double>(nodes_.size() * nodes_[tile.node].totals.worker_count);
-    }
   } else {
-    update_noise();
     update_speeds();
     correct_speeds_by_moves();
   }
@@ -203,6 +203,11 @@ bool LoadModel::is_speed_sample(const Tile& tile) const {
 
 /// Tasks that are longer than most are explained half by their tiles and half by their node.
 void LoadModel::initialize_speeds() {
+  // Other processes often delay one node at the start of a run.
+  for (Tile& tile : tiles_) {
+    if (tile.previous.task_seconds > 0)
+      tile.latest.task_seconds = std::min(tile.latest.task_seconds, tile.previous.task_seconds);
+  }
   const auto list_durations = [this](const Node& node, WeightedValues& durations) {
     for (const std::uint32_t vertex : node.vertices) {
       const Measurement& latest = tiles_[vertex].latest;
@@ -218,6 +223,23 @@ void LoadModel::initialize_speeds() {
     const double duration = get_weighted_median(durations);
     node.latest_slowness = duration > typical_duration ? std::sqrt(duration / typical_duration) : 1;
     node.slowness.reset(node.latest_slowness);
+  }
+}
+
+/// One window cannot tell whether a node's tasks stay longer than the others', so only task counts can justify a move.
+void LoadModel::initialize_noise() {
+  double total_seconds = 0;
+  double total_task_rate = 0;
+  std::vector<double> seconds(nodes_.size());
+  for (const Tile& tile : tiles_) {
+    seconds[tile.node] += tile.latest.get_seconds();
+    total_seconds += tile.latest.get_seconds();
+    total_task_rate += tile.latest.task_rate;
+  }
+  const double error = initial_noise_share * total_seconds / static_cast<double>(nodes_.size());
+  for (const Node& node : nodes_) {
+    const double excess_seconds = seconds[node.totals.node] - total_seconds * node.task_rate / total_task_rate;
+    noise_seconds_ = std::max(noise_seconds_, std::max(error, excess_seconds / 2) / node.totals.worker_count);
   }
 }
 
@@ -315,6 +337,7 @@ void LoadModel::correct_speeds_by_moves() {
 }
 
 void LoadModel::update_work(std::uint64_t position_count) {
+  const bool is_initial = window_count_ <= initial_window_count;
   min_timed_work_ = 0;
   for (Tile& tile : tiles_) {
     const Node& node = nodes_[tile.node];
@@ -325,10 +348,14 @@ void LoadModel::update_work(std::uint64_t position_count) {
     if (tile.latest.sample_count != 0) {
       const double seconds = tile.latest.task_seconds / node.latest_slowness;
       const double lasting_seconds = std::max(2 * tile.task_seconds, tile.previous.task_seconds / node.latest_slowness);
-      const double weight = node.get_reliability() * (tile.node != tile.previous_node && !is_rare ? 1 : work_weight);
-      tile.task_seconds = tile.transition_window_count != 0 || tile.task_seconds <= 0
-                              ? seconds
-                              : std::lerp(tile.task_seconds, std::min(seconds, lasting_seconds), weight);
+      if (tile.transition_window_count != 0 || is_initial) tile.confidence = 0;
+      if (tile.node != tile.previous_node && !is_rare) tile.confidence /= 8;
+      // The first windows cannot tell how reliable they are.
+      const double weight = is_initial ? 0.1 : node.get_reliability();
+      tile.task_seconds = tile.confidence == 0 ? seconds
+                                               : std::lerp(tile.task_seconds, std::min(seconds, lasting_seconds),
+                                                           weight / (tile.confidence + weight));
+      tile.confidence = std::min(tile.confidence + weight, 1 / work_weight - 1);
     }
     tile.sample_count = tile.latest.sample_count;
     min_timed_work_ += min_timed_work_share * tile.get_work() / static_cast<double>(tiles_.size());
@@ -368,20 +395,33 @@ const CostModel& LoadModel::update_cost_model(const std::vector<std::uint32_t>& 
     cost_model_.pinned_vertex = entry->second;
   if (std::exchange(has_stale_edges_, false)) build_edges();
   calibrate_overheads(homes);
+  find_subcycles();
   return cost_model_;
 }
 
 double LoadModel::estimate_slowness(Node& node, double wait_share) const {
   const double slowness = node.slowness.get_value();
+  const std::uint64_t count = std::max(window_count_, initial_window_count) - initial_window_count + 1;
   const double weight =
-      std::clamp(node.totals.elapsed_seconds / penalty_memory_seconds, 1 / static_cast<double>(window_count_), 1.0);
+      std::clamp(node.totals.elapsed_seconds / penalty_memory_seconds, 1 / static_cast<double>(count), 1.0);
   const double sample = std::min(node.latest_slowness, max_slowness_jump * slowness);
   node.mean_penalty += weight * (std::pow(sample, min_penalty_exponent) - node.mean_penalty);
   node.mean_penalty = std::min(node.mean_penalty, std::pow(max_slowness_jump * slowness, min_penalty_exponent));
-  // The first values have not passed the filter.
-  const double retention = window_count_ <= 3 ? 0 : std::exp(-node.totals.elapsed_seconds / recovery_seconds);
+  const bool is_held = window_count_ > initial_window_count && node.peak_slowness > slowness_step_factor;
+  const double retention = is_held ? std::exp(-node.totals.elapsed_seconds / recovery_seconds) : 0;
   node.peak_slowness = std::max(slowness, retention * node.peak_slowness);
   return std::lerp(node.peak_slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent), wait_share);
+}
+
+void LoadModel::find_subcycles() {
+  WeightedValues rates;
+  for (const Tile& tile : tiles_) rates.emplace_back(tile.task_rate, tile.get_work());
+  const double typical_rate = get_weighted_median(rates);
+  cost_model_.subcycle_work.clear();
+  for (const Tile& tile : tiles_) {
+    const bool has_subcycles = tile.task_rate > min_subcycle_ratio * typical_rate;
+    cost_model_.subcycle_work.push_back(has_subcycles ? (tile.task_rate - typical_rate) * tile.task_seconds : 0);
+  }
 }
 
 void LoadModel::build_edges() {

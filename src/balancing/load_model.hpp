@@ -78,6 +78,7 @@ class LoadModel {
     std::uint32_t node = 0;  ///< Where it was last timed.
     std::uint32_t previous_node = 0;
     double task_seconds = 0;  ///< On a typical node.
+    double confidence = 0;    ///< The weight of `task_seconds` against that of one reliable window.
     double task_rate = 0;
     double sample_count = 0;
     bool has_new_rate = false;  ///< It runs another number of tasks than before.
@@ -111,11 +112,13 @@ class LoadModel {
   /// Whether the latest durations of `tile` can be compared with its earlier ones.
   [[nodiscard]] bool is_speed_sample(const Tile& tile) const;
   void initialize_speeds();
+  void initialize_noise();
   void update_noise();
   void update_speeds();
   void correct_speeds_by_moves();
   void update_work(std::uint64_t position_count);
   double estimate_slowness(Node& node, double wait_share) const;
+  void find_subcycles();
   void build_edges();
   void calibrate_overheads(const std::vector<std::uint32_t>& homes);
 

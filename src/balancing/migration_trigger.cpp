@@ -6,7 +6,8 @@
 namespace reprise {
 namespace {
 
-/// Smaller gains, as a share of the elapsed time, are within the error of the cost model.
+/// Smaller gains, as a share of the elapsed time, are within the error of the cost model. Half of it applies after a
+/// change of the load.
 constexpr double min_gain_share = 0.015;
 /// The gain that noise alone suggests, over the typical error of a load.
 constexpr double noise_factor = 2;
@@ -21,14 +22,16 @@ constexpr double max_bytes_per_second = 1e9;
 }  // namespace
 
 bool MigrationTrigger::should_migrate(const Plan& plan) {
-  const double gain = plan.predicted_gain - std::max(plan.model_error_seconds, min_gain_share * plan.elapsed_seconds);
-  const bool was_significant = std::exchange(is_significant_, gain > 3 * noise_factor * plan.noise_seconds);
+  const bool was_significant =
+      std::exchange(is_significant_, plan.predicted_gain >
+                                         3 * noise_factor * plan.noise_seconds + min_gain_share * plan.elapsed_seconds);
   // Task counts are not subject to the noise of the timings.
   if (plan.has_stream_changed || (is_significant_ && (was_significant || quiet_window_count_ < settling_window_count)))
     quiet_window_count_ = 0;
-  const double noise_seconds =
-      noise_factor * plan.noise_seconds * std::min(quiet_window_count_++ / settling_window_count, 1.0);
-  const double excess_gain = gain - noise_seconds;
+  const double settled_share = std::min(quiet_window_count_++ / settling_window_count, 1.0);
+  const double noise_seconds = settled_share * noise_factor * plan.noise_seconds;
+  const double min_gain = (1 + settled_share) / 2 * min_gain_share * plan.elapsed_seconds;
+  const double excess_gain = plan.predicted_gain - std::max(plan.model_error_seconds, min_gain) - noise_seconds;
   if (excess_gain <= 0) {
     lost_seconds_ = total_excess_gain_ = 0;
     return false;

@@ -17,6 +17,52 @@ TEST(Balancer, MovesNothingUnderAnEvenLoad) {
   }
 }
 
+TEST(Balancer, IgnoresTheDurationsOfEmptyTasks) {
+  SyntheticCluster cluster(8, 32);
+  cluster.get_task_seconds = [](double, double y) { return y < 0.25 ? 6e-7 : 2e-7; };
+  cluster.get_task_count = [](double, double, std::uint32_t) { return 400; };
+  cluster.run_windows(50);
+  EXPECT_EQ(cluster.moved_tile_count, 0);
+}
+
+TEST(Balancer, RemovesALargeImbalanceAfterTheFirstMeasuredWindow) {
+  SyntheticCluster cluster(8, 16);
+  cluster.get_task_count = [](double, double y, std::uint32_t) { return y < 0.4 ? 37 : 4; };
+  cluster.run_windows(3);
+  EXPECT_GT(cluster.get_efficiency(), 0.9);
+}
+
+TEST(Balancer, FollowsALargeChangeOfSpeedAfterThreeWindowsAndFurtherOnesAfterTwo) {
+  SyntheticCluster cluster(16, 16);
+  cluster.run_windows(10);
+  for (const std::uint32_t node : {3, 12, 7}) {
+    cluster.slowness[node] = 3;
+    cluster.run_windows(node == 3 ? 4 : 3);
+    EXPECT_GT(cluster.get_efficiency(), 0.9) << node;
+  }
+}
+
+TEST(Balancer, KeepsRelievingANodeThatIsSlowOnlyUnderLoad) {
+  SyntheticCluster cluster(8, 8);
+  int slow_window_count = 0;
+  for (int window = 0; window < 200; ++window) {
+    cluster.slowness[2] = cluster.count_tiles(2) > 4 ? 3 : 1;
+    cluster.run_windows(1);
+    slow_window_count += cluster.slowness[2] > 1 ? 1 : 0;
+  }
+  EXPECT_LT(slow_window_count, 30);
+}
+
+TEST(Balancer, GivesAdjacentTilesWithSubcyclesToDifferentNodes) {
+  SyntheticCluster cluster(16, 16);
+  cluster.get_task_count = [](double x, double y, std::uint32_t) { return x < 0.5 && y < 0.05 ? 40 : 10; };
+  cluster.run_windows(12);
+  std::set<std::uint32_t> homes;
+  for (std::uint32_t tile = 0; tile < 8; ++tile) homes.insert(cluster.get_home(tile));
+  EXPECT_EQ(homes.size(), 8);
+  EXPECT_GT(cluster.get_efficiency(), 0.9);
+}
+
 TEST(Balancer, MovesNothingWithOneTileOnEachNode) {
   SyntheticCluster cluster(16, 4);
   cluster.get_task_count = [](double x, double, std::uint32_t) { return 10 + 8 * x; };
@@ -25,13 +71,15 @@ TEST(Balancer, MovesNothingWithOneTileOnEachNode) {
 }
 
 TEST(Balancer, IgnoresOneSlowWindow) {
-  SyntheticCluster cluster(16, 16);
-  cluster.run_windows(10);
-  cluster.slowness[3] = 5;
-  cluster.run_windows(1);
-  cluster.slowness[3] = 1;
-  cluster.run_windows(10);
-  EXPECT_EQ(cluster.moved_tile_count, 0);
+  for (const int earlier_window_count : {0, 1, 2, 3, 10}) {
+    SyntheticCluster cluster(16, 16);
+    cluster.run_windows(earlier_window_count);
+    cluster.slowness[3] = 5;
+    cluster.run_windows(1);
+    cluster.slowness[3] = 1;
+    cluster.run_windows(10);
+    EXPECT_EQ(cluster.moved_tile_count, 0) << earlier_window_count;
+  }
 }
 
 TEST(Balancer, UnloadsASlowNodeAndRefillsItOnceItRecovers) {
@@ -147,6 +195,7 @@ TEST(Assignment, UpdatesItsLoadsAsANewOneComputesThem) {
   model.peer_seconds = 3;
   for (std::uint32_t vertex = 0; vertex < vertex_count; ++vertex) {
     model.work.push_back({1.0 + random() % 9, 1.0 + random() % 5});
+    model.subcycle_work.push_back(vertex % 2);
     model.edge_offsets.push_back(model.edges.size());
     for (const std::uint32_t distance : {1U, vertex_count - 1, 7U, vertex_count - 7}) {
       model.edges.push_back({(vertex + distance) % vertex_count, distance == 1 || distance == vertex_count - 1, 0.5});
@@ -159,6 +208,7 @@ TEST(Assignment, UpdatesItsLoadsAsANewOneComputesThem) {
     const Assignment expected(model, assignment.get_homes());
     for (std::uint32_t node = 0; node < model.nodes.size(); ++node)
       ASSERT_EQ(assignment.get_penalty(node, 1), expected.get_penalty(node, 1));
+    ASSERT_EQ(assignment.get_max_subcycle_load(), expected.get_max_subcycle_load());
     ASSERT_EQ(assignment.get_communication_seconds(), expected.get_communication_seconds());
   }
 }
