@@ -170,10 +170,6 @@ Assignment Balancer::plan_assignment(const Assignment& current, double wait_shar
   if (method_ == BalancingMethod::partition) return partition_graph(current);
   Assignment diffused = current;
   diffuse_load(diffused, wait_share);
-  if (Assignment spread = current; spread_subcycles(spread)) {
-    diffuse_load(spread, wait_share);
-    if (spread.get_run_seconds() < diffused.get_run_seconds()) diffused = std::move(spread);
-  }
   if (method_ == BalancingMethod::diffusion || window_count_ < next_partition_window_) return diffused;
   // Partitioning stalls 800 nodes for 0.1 s, and helps nodes that mostly wait only if it removes peers.
   if (wait_share > 0.5 && get_mean_peer_count(current) <= max_planar_peer_count) return diffused;

@@ -6,9 +6,6 @@
 namespace reprise {
 namespace {
 
-/// The share of a node's subcycles during which its neighbours have no other work.
-constexpr double subcycle_wait_share = 0.5;
-
 /// Several times faster than std::pow, which would take most of the planning time.
 double raise_to_power(double base, int exponent) {
   double power = 1;
@@ -33,7 +30,6 @@ Assignment::Assignment(const CostModel& model, std::vector<std::uint32_t> homes)
     Node& node = nodes_[homes_[vertex]];
     vertex_indices_[vertex] = node.vertices.size();
     node.vertices.push_back(vertex);
-    node.subcycle_work += model.get_subcycle_work(vertex);
     for (std::size_t phase = 0; phase < max_phase_count; ++phase) {
       node.work[phase] += model.work[vertex][phase];
       totals[phase] += model.work[vertex][phase];
@@ -73,8 +69,6 @@ void Assignment::move_vertex(std::uint32_t vertex, std::uint32_t destination) {
   vertices.pop_back();
   vertex_indices_[vertex] = nodes_[destination].vertices.size();
   nodes_[destination].vertices.push_back(vertex);
-  nodes_[source].subcycle_work -= model_->get_subcycle_work(vertex);
-  nodes_[destination].subcycle_work += model_->get_subcycle_work(vertex);
   for (std::size_t phase = 0; phase < phase_count_; ++phase) {
     nodes_[source].work[phase] -= model_->work[vertex][phase];
     nodes_[destination].work[phase] += model_->work[vertex][phase];
@@ -105,22 +99,7 @@ double Assignment::get_penalty(std::uint32_t node, double reference_load) const 
   return penalty;
 }
 
-double Assignment::get_subcycle_load(std::uint32_t node, double added_work) const {
-  const CostModel::Node& machine = model_->nodes[node];
-  return machine.slowness * (nodes_[node].subcycle_work + added_work) / machine.worker_count;
-}
-
-double Assignment::get_max_subcycle_load() const {
-  double load = 0;
-  for (std::uint32_t node = 0; node < nodes_.size(); ++node) load = std::max(load, get_subcycle_load(node));
-  return load;
-}
-
 double Assignment::get_run_seconds() const {
-  return get_load_seconds() + subcycle_wait_share * get_max_subcycle_load();
-}
-
-double Assignment::get_load_seconds() const {
   double seconds = 0;
   std::vector<double> loads(nodes_.size());
   for (std::size_t phase = 0; phase < phase_count_; ++phase) {

@@ -32,8 +32,6 @@ struct CostModel {
   };
 
   std::vector<PhaseTimes> work;  ///< By vertex.
-  /// By vertex, or empty: the part of `work` in tasks that most tiles do not have, and for which their neighbours wait.
-  std::vector<double> subcycle_work;
   std::vector<std::uint32_t> edge_offsets;
   std::vector<Edge> edges;  ///< Each edge appears at both of its vertices.
   std::vector<Node> nodes;
@@ -43,9 +41,6 @@ struct CostModel {
   /// predicts a run's time better than their maximum.
   int penalty_exponent = 8;
 
-  [[nodiscard]] double get_subcycle_work(std::uint32_t vertex) const {
-    return subcycle_work.empty() ? 0 : subcycle_work[vertex];
-  }
   [[nodiscard]] std::span<const Edge> get_edges(std::uint32_t vertex) const {
     return {edges.data() + edge_offsets[vertex], edges.data() + edge_offsets[vertex + 1]};
   }
@@ -71,19 +66,13 @@ class Assignment {
   [[nodiscard]] double get_phase_load(std::uint32_t node, std::size_t phase) const;
   /// The node's loads over `reference_load`, raised to `penalty_exponent` and averaged over the phases.
   [[nodiscard]] double get_penalty(std::uint32_t node, double reference_load) const;
-  /// The time that `node` would take for its subcycles with `added_work` more.
-  [[nodiscard]] double get_subcycle_load(std::uint32_t node, double added_work = 0) const;
-  [[nodiscard]] double get_max_subcycle_load() const;
   /// The sum over the phases of the power mean of the nodes' times.
-  [[nodiscard]] double get_load_seconds() const;
-  /// The same plus the wait for the longest subcycles.
   [[nodiscard]] double get_run_seconds() const;
   [[nodiscard]] std::size_t get_phase_count() const { return phase_count_; }
 
  private:
   struct Node {
     PhaseTimes work{};
-    double subcycle_work = 0;
     double cut_seconds = 0;
     std::vector<std::pair<std::uint32_t, int>> peers;  ///< With the number of frequent edges to each.
     std::vector<std::uint32_t> vertices;

@@ -16,8 +16,6 @@ constexpr double waiting_min_relief = 1;
 constexpr double waiting_communication_weight = 4;
 /// A pass that gains a smaller share is the last.
 constexpr double min_pass_gain = 0.003;
-/// Loads of subcycles count as equal up to this ratio.
-constexpr double subcycle_tolerance = 1.25;
 
 class Diffusion {
  public:
@@ -36,7 +34,6 @@ class Diffusion {
       penalties_[node] = assignment_.get_penalty(node, reference_load_);
       if (penalties_[node] > 1) queue.emplace(penalties_[node], node);
     }
-    max_subcycle_load_ = assignment_.get_max_subcycle_load();
     find_least_loaded_nodes();
     while (!queue.empty()) {
       const std::uint32_t node = queue.top().second;
@@ -78,10 +75,6 @@ class Diffusion {
   /// Returns the rise of the penalties plus the cost of the move. It is kept if `may_keep` and that is negative.
   double try_move(std::uint32_t vertex, std::uint32_t destination, bool may_keep) {
     const std::uint32_t source = assignment_.get_homes()[vertex];
-    if (const double work = model_.get_subcycle_work(vertex);
-        work > 0 && assignment_.get_subcycle_load(destination, work) > subcycle_tolerance * max_subcycle_load_) {
-      return 0;
-    }
     list_adjacent_nodes(vertex, affected_nodes_);
     add_unique(affected_nodes_, destination);
     const double communication_seconds = assignment_.get_communication_seconds();
@@ -132,7 +125,6 @@ class Diffusion {
   double move_penalty_;
   double communication_penalty_;
   double reference_load_ = 0;
-  double max_subcycle_load_ = 0;
   std::vector<double> penalties_ = std::vector<double>(model_.nodes.size());
   std::vector<std::uint32_t> least_loaded_nodes_;  ///< One for each phase.
   // Scratch memory.
@@ -144,34 +136,11 @@ class Diffusion {
 
 }  // namespace
 
-bool spread_subcycles(Assignment& assignment) {
-  const CostModel& model = assignment.get_model();
-  std::vector<std::uint32_t> vertices;
-  for (std::uint32_t vertex = 0; vertex < model.work.size(); ++vertex) {
-    if (model.get_subcycle_work(vertex) > 0 && vertex != model.pinned_vertex) vertices.push_back(vertex);
-  }
-  bool has_moved = false;
-  for (const std::uint32_t vertex : vertices) {
-    const double limit = assignment.get_subcycle_load(assignment.get_homes()[vertex]) / subcycle_tolerance;
-    std::optional<std::pair<double, std::uint32_t>> best;
-    for (std::uint32_t node = 0; node < model.nodes.size(); ++node) {
-      double load = assignment.get_subcycle_load(node, model.get_subcycle_work(vertex));
-      if (load >= limit) continue;
-      const auto is_on_node = [&](const CostModel::Edge& edge) { return assignment.get_homes()[edge.vertex] == node; };
-      if (std::ranges::none_of(model.get_edges(vertex), is_on_node)) load *= subcycle_tolerance;
-      if (!best || load < best->first) best = {load, node};
-    }
-    if (best) assignment.move_vertex(vertex, best->second);
-    has_moved |= best.has_value();
-  }
-  return has_moved;
-}
-
 void diffuse_load(Assignment& assignment, double wait_share) {
   Diffusion diffusion(assignment, wait_share);
-  for (double seconds = assignment.get_load_seconds(); seconds > 0;) {
+  for (double seconds = assignment.get_run_seconds(); seconds > 0;) {
     diffusion.run_pass(seconds);
-    const double previous_seconds = std::exchange(seconds, assignment.get_load_seconds());
+    const double previous_seconds = std::exchange(seconds, assignment.get_run_seconds());
     if (seconds > (1 - min_pass_gain * (1 + 20 * wait_share)) * previous_seconds) return;
   }
 }

@@ -35,8 +35,6 @@ constexpr double min_slowness = 0.8;
 constexpr double min_timed_work_share = 0.15;
 /// A phase with a smaller share of the work is balanced together with the largest one.
 constexpr double min_phase_share = 0.1;
-/// A tile that runs this many times more tasks than a typical one is taken to have subcycles.
-constexpr double min_subcycle_ratio = 1.5;
 /// The edges of a tile with more neighbours, such as one that all tasks read, are cut under any assignment.
 constexpr std::size_t max_degree = 96;
 /// Bounds the part of a node's overhead that is assumed to move with each task.
@@ -395,7 +393,6 @@ const CostModel& LoadModel::update_cost_model(const std::vector<std::uint32_t>& 
     cost_model_.pinned_vertex = entry->second;
   if (std::exchange(has_stale_edges_, false)) build_edges();
   calibrate_overheads(homes);
-  find_subcycles();
   return cost_model_;
 }
 
@@ -411,17 +408,6 @@ double LoadModel::estimate_slowness(Node& node, double wait_share) const {
   const double retention = is_held ? std::exp(-node.totals.elapsed_seconds / recovery_seconds) : 0;
   node.peak_slowness = std::max(slowness, retention * node.peak_slowness);
   return std::lerp(node.peak_slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent), wait_share);
-}
-
-void LoadModel::find_subcycles() {
-  WeightedValues rates;
-  for (const Tile& tile : tiles_) rates.emplace_back(tile.task_rate, tile.get_work());
-  const double typical_rate = get_weighted_median(rates);
-  cost_model_.subcycle_work.clear();
-  for (const Tile& tile : tiles_) {
-    const bool has_subcycles = tile.task_rate > min_subcycle_ratio * typical_rate;
-    cost_model_.subcycle_work.push_back(has_subcycles ? (tile.task_rate - typical_rate) * tile.task_seconds : 0);
-  }
 }
 
 void LoadModel::build_edges() {

@@ -118,7 +118,6 @@ class LoadModel {
   void correct_speeds_by_moves();
   void update_work(std::uint64_t position_count);
   double estimate_slowness(Node& node, double wait_share) const;
-  void find_subcycles();
   void build_edges();
   void calibrate_overheads(const std::vector<std::uint32_t>& homes);
 

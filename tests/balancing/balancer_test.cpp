@@ -53,16 +53,6 @@ TEST(Balancer, KeepsRelievingANodeThatIsSlowOnlyUnderLoad) {
   EXPECT_LT(slow_window_count, 30);
 }
 
-TEST(Balancer, GivesAdjacentTilesWithSubcyclesToDifferentNodes) {
-  SyntheticCluster cluster(16, 16);
-  cluster.get_task_count = [](double x, double y, std::uint32_t) { return x < 0.5 && y < 0.05 ? 40 : 10; };
-  cluster.run_windows(12);
-  std::set<std::uint32_t> homes;
-  for (std::uint32_t tile = 0; tile < 8; ++tile) homes.insert(cluster.get_home(tile));
-  EXPECT_EQ(homes.size(), 8);
-  EXPECT_GT(cluster.get_efficiency(), 0.9);
-}
-
 TEST(Balancer, MovesNothingWithOneTileOnEachNode) {
   SyntheticCluster cluster(16, 4);
   cluster.get_task_count = [](double x, double, std::uint32_t) { return 10 + 8 * x; };
@@ -195,7 +185,6 @@ TEST(Assignment, UpdatesItsLoadsAsANewOneComputesThem) {
   model.peer_seconds = 3;
   for (std::uint32_t vertex = 0; vertex < vertex_count; ++vertex) {
     model.work.push_back({1.0 + random() % 9, 1.0 + random() % 5});
-    model.subcycle_work.push_back(vertex % 2);
     model.edge_offsets.push_back(model.edges.size());
     for (const std::uint32_t distance : {1U, vertex_count - 1, 7U, vertex_count - 7}) {
       model.edges.push_back({(vertex + distance) % vertex_count, distance == 1 || distance == vertex_count - 1, 0.5});
@@ -208,7 +197,6 @@ TEST(Assignment, UpdatesItsLoadsAsANewOneComputesThem) {
     const Assignment expected(model, assignment.get_homes());
     for (std::uint32_t node = 0; node < model.nodes.size(); ++node)
       ASSERT_EQ(assignment.get_penalty(node, 1), expected.get_penalty(node, 1));
-    ASSERT_EQ(assignment.get_max_subcycle_load(), expected.get_max_subcycle_load());
     ASSERT_EQ(assignment.get_communication_seconds(), expected.get_communication_seconds());
   }
 }

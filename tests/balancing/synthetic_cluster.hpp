@@ -47,7 +47,6 @@ class SyntheticCluster {
   [[nodiscard]] std::ptrdiff_t count_tiles(std::uint32_t node) const {
     return std::ranges::count(tile_map_.get_homes(tiles_.size()), node);
   }
-  [[nodiscard]] std::uint32_t get_home(std::uint32_t tile) const { return tile_map_.get_home(tile, tiles_.size()); }
   [[nodiscard]] double get_mean_peer_count() const { return mean_peer_count_; }
 
  private:
