@@ -146,8 +146,15 @@ Single runs on a machine with a load of 40 on 32 cores, so only their order of m
 | Appends a row to a reopened file; the four quarters of 200,000 steps | 8, 9, 10, 9 µs | 98, 84, 120, 88 µs |
 | Writes a file and renames it over the last, with tasks in flight | 0.5 ms | 3.6 ms |
 
+Two later changes, each in three runs on 2 nodes at a load of about 50:
+
+| Change | Before | After | 0.3.0, 1 node |
+| --- | --- | --- | --- |
+| A process reopens a file for appending without a request, until it makes another kind of request or 200 ms have passed | 86 to 184 µs | 13 µs | 8 to 9 µs |
+| Unfinished tasks get a link to a replaced file, and nothing of a file that is newer than their launch. Creating the two copies had dominated the profile | 2.2 to 3.2 ms | 0.7 to 0.9 ms | 0.4 to 1.0 ms |
+
 A run of four steps on 200 local nodes took 2.3 and 2.2 s with an input of 2 bytes, and 2.1 and 2.8 s with a sparse one of 100 GB.
 
-A program that makes no path call and has no output pays one store for each task, and sends no request at a checkpoint. The
-second row includes two copies for the unfinished tasks; it was not profiled. Each checkpoint holds all input records, about
+A program that makes no path call and has no output pays one store for each task, and sends no request at a checkpoint.
+Each checkpoint holds all input records, about
 70 bytes and the path for each file, so a run that reads 100,000 files would need them in the wait log instead.

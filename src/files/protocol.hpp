@@ -44,7 +44,9 @@ struct Caller {
 
 enum class Operation : std::uint8_t {
   // On a path. Unless stated, `flags` are the AT_ flags of the system call.
-  open,               ///< `flags` are those of open(2), and `value` is the mode.
+  /// `flags` are those of open(2), and `value` is the mode. For an append to an existing file of the program, the reply
+  /// also has the file's location and Counters::generation.
+  open,
   look_up,            ///< Returns a descriptor with the file's attributes.
   change_attributes,  ///< Returns the descriptor on which to change them.
   locate,             ///< Returns a path that the kernel can load or enter, or execute if `flags` is X_OK.
@@ -142,6 +144,8 @@ struct Counters {
   std::atomic<std::uint64_t> record_count;        ///< Grows with each new or changed input record.
   std::atomic<std::uint64_t> write_access_count;  ///< Grows with each call that may change a file.
   std::atomic<std::uint64_t> replacement_count;   ///< See Operation::find_replacement.
+  /// Grows with each request that may invalidate the location in the reply to an Operation::open.
+  std::atomic<std::uint64_t> generation;
   std::atomic<bool> has_renamed_outputs;
 };
 

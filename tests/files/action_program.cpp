@@ -6,6 +6,7 @@
 //   output:PATH      a task of the last node writes the number of the action. skipped:PATH has a false predicate
 //   save:PATH        adds 1 to the state, and saves it. load:PATH loads and prints it
 //   open:PATH        opens the file for appending, and leaves it open. Prints whether its inode is the previous one's
+//   append:PATH      appends the iteration to the file, and closes it
 //   call:NAME        calls a function of ./plugin.so. task-call:NAME calls it in a task of each node
 //   checkpoint:NAME  waits for a checkpoint
 //   crash:PATH       kills the first process that gets here and can create the directory PATH
@@ -98,6 +99,8 @@ class ActionProgram {
       struct stat status {};
       fstat(open(argument.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600), &status);
       std::cout << (std::exchange(inode_, status.st_ino) == status.st_ino ? "same\n" : "new\n");
+    } else if (name == "append") {
+      std::ofstream(argument, std::ios::app) << step_ << '\n';
     } else if (name == "call") {
       call_plugin(argument);
     } else if (name == "task-call") {

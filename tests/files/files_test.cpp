@@ -281,6 +281,20 @@ TEST_F(FilesTest, ALoopIsSkippedOnlyUpToItsFirstWrite) {
   EXPECT_EQ(read_file(directory / "rows"), "5\n6\n7\n8\n") << result;
 }
 
+TEST_F(FilesTest, AReopenedFileFollowsItsPathAndKeepsALoopFromBeingSkipped) {
+  Arguments actions{
+      "sh:add() { for row in $*; do echo $row >> a; done; }; mkdir d; add 1 2 3; mv a b; add 4 5 6; cd d; add 7",
+      "append:rows",
+      "append:rows",
+      "loop:3",
+      "append:rows",
+      "checkpoint:"};
+  get_output(actions);
+  actions[3] = "loop:4";
+  get_output(actions, {"--resume"});
+  EXPECT_EQ(run_shell("paste -s -d ' ' b a d/a rows"), "1 2 3\n4 5 6\n7\n0 0 0 1 2 3\n");
+}
+
 TEST_F(FilesTest, ALoopIsNotSkippedWhileAFileIsOpenForWriting) {
   wrapper = {"sh", "-c", "exec \"$@\" 7> log", "sh"};
   get_output({"loop:4", "sh:echo $STEP >&7", "checkpoint:"});

@@ -51,12 +51,6 @@ bool redirect_readers(const ServerCall& reply) {
   return has_reader;
 }
 
-FileId read_file_id(int descriptor) {
-  struct stat status {};
-  syscall(SYS_fstat, descriptor, &status);
-  return {status.st_dev, status.st_ino};
-}
-
 void add_replacement(FileId old_id, int new_descriptor) {
   const FileId new_id = read_file_id(new_descriptor);
   const auto is_same = [&](const Replacement& other) {

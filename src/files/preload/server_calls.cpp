@@ -66,12 +66,6 @@ int exchange_messages(int socket, RequestHeader& request, const char* path, cons
   return header.error;
 }
 
-std::uint64_t get_milliseconds() {
-  timespec time{};
-  clock_gettime(CLOCK_MONOTONIC, &time);
-  return time.tv_sec * 1000 + time.tv_nsec / 1'000'000;
-}
-
 void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply) {
   const int previous_error = errno;
   for (const std::uint64_t start_time = get_milliseconds();;) {
@@ -151,6 +145,18 @@ void prepare_child_process() {
   if (is_intercepting() && describe_caller().can_wait) runtime_hooks.load()->wait_for_outputs(0);
 }
 
+std::uint64_t get_milliseconds() {
+  timespec time{};
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1000 + time.tv_nsec / 1'000'000;
+}
+
+FileId read_file_id(int descriptor) {
+  struct stat status {};
+  syscall(SYS_newfstatat, descriptor, "", &status, AT_EMPTY_PATH);
+  return {status.st_dev, status.st_ino};
+}
+
 std::array<char, 32> format_descriptor_path(int descriptor) {
   std::array<char, 32> path{};
   std::to_chars(stpcpy(path.data(), "/proc/self/fd/"), &path.back(), descriptor);
@@ -162,8 +168,17 @@ ServerCall::ServerCall(Operation operation, PathAt target, int flags, std::uint6
   outcome = Outcome::direct;
   text[0] = '\0';
   if (!needs_server(operation, target.path, second_target.path) || !is_intercepting()) return;
+  const bool is_cacheable = operation == Operation::open && target.directory == AT_FDCWD && !is_in_task() &&
+                            (flags & (O_APPEND | O_TRUNC | O_EXCL | O_NOFOLLOW)) == O_APPEND;
+  if (is_cacheable) descriptor = open_cached_file(target.path, flags);
+  if (descriptor >= 0) {
+    outcome = Outcome::done;
+    return;
+  }
+  const std::uint64_t request_time = get_milliseconds();
   call_server({operation, describe_caller(), {target.directory, second_target.directory}, flags, value}, target.path,
               second_target.path, *this);
+  if (is_cacheable && descriptor >= 0 && text[0] != '\0') add_cached_file(target.path, *this, request_time);
 }
 
 ServerCall::~ServerCall() {

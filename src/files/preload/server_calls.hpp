@@ -42,6 +42,9 @@ bool is_intercepting();
 /// Lets a new process see the output files of all earlier launches.
 void prepare_child_process();
 
+std::uint64_t get_milliseconds();
+/// `descriptor` may be AT_FDCWD. Returns zeros if it is invalid.
+FileId read_file_id(int descriptor);
 /// "/proc/self/fd/N".
 std::array<char, 32> format_descriptor_path(int descriptor);
 
@@ -80,6 +83,11 @@ auto call_on_file(Operation operation, PathAt target, int flags, const Call& cal
   if (reply.get_result() != 0) return -1;
   return call(AT_FDCWD, format_descriptor_path(reply.descriptor).data(), flags & ~AT_SYMLINK_NOFOLLOW);
 }
+
+/// Opens a file for appending without a request, if add_cached_file() has a valid entry. Otherwise returns -1.
+int open_cached_file(const char* path, int flags);
+/// `reply` has a location: see Operation::open. `request_time` is a result of get_milliseconds().
+void add_cached_file(const char* path, const ReceivedReply& reply, std::uint64_t request_time);
 
 /// Tells the server that the program reads from the deferred `descriptor`.
 void report_read(int descriptor);

@@ -164,7 +164,8 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     descriptor = open_location(file, flags);
     editor_.prepare_modification(file, access, flags);
     if ((flags & O_TRUNC) != 0) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
-    return {.descriptor = std::move(descriptor)};
+    const bool is_append = (flags & (O_APPEND | O_TRUNC)) == O_APPEND;
+    return {.descriptor = std::move(descriptor), .text = is_append ? file.location : "", .value = counters_.generation};
   }
   const bool is_truncated = (flags & O_TRUNC) != 0;
   if (file.exists()) {

@@ -188,6 +188,8 @@ void FileServer::serve_connection(const Descriptor& connection) {
     handle_failure_(error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt);
     error_number = EIO;
   }
+  if (header.operation != Operation::open || reply.outcome != Outcome::done || reply.text.empty())
+    ++counters_->generation;
   send_reply(connection, reply, error_number);
 }
 

@@ -50,14 +50,17 @@ void ViewEditor::keep_for_tasks(const FileState& file, const Access& access, std
       file.source == FileSource::output) {
     return;
   }
+  // No launch lies between the last change and this one.
+  if (const auto change = view_.changes.find(file.path);
+      change != view_.changes.end() && change->second.end_position > caller.position && file.link_count == 1)
+    return;
   FileState state = file;
   state.location.clear();
   if (!file.is_directory() && !file.location.empty() &&
       (file.size <= max_unread_bytes || view_.usages[file.path].is_read)) {
     state.location = private_files_.allocate_location();
     try {
-      (is_modified || file.source == FileSource::program ? copy_file : link_or_copy_file)(file.location, state.location,
-                                                                                          file.path);
+      (is_modified ? copy_file : link_or_copy_file)(file.location, state.location, file.path);
     } catch (const std::system_error&) {  // Handled below, unless the file is unreadable for the tasks too.
     }
     if (!file.is_kept && file.location == file.first_path &&
@@ -72,7 +75,9 @@ void ViewEditor::keep_for_tasks(const FileState& file, const Access& access, std
 
 void ViewEditor::retire_entry(const FileState& file, const Access& access, Retirement retirement, bool is_temporary) {
   const bool is_moved = retirement == Retirement::moved;
-  keep_for_tasks(file, access, max_replaced_bytes_for_tasks, retirement == Retirement::modified);
+  keep_for_tasks(
+      file, access, max_replaced_bytes_for_tasks,
+      retirement == Retirement::modified || (file.source == FileSource::program && (is_moved || file.link_count > 1)));
   if (!is_moved) detach_copy(file.path);
   end_position_ = access.caller.position + 1;
   has_changed_outputs_ |= file.source == FileSource::output;
