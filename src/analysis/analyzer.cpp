@@ -35,6 +35,7 @@ void Analyzer::reset() {
   draft_.task_count = 0;
   draft_.transfer_bytes = 0;
   links_.reset();
+  joiner_.reset();
   copy_uses_.clear();
   access_type_offsets_.clear();
   plan_views_.clear();
@@ -49,6 +50,7 @@ std::shared_ptr<Recording> Analyzer::finish() {
   auto recording = std::make_shared<Recording>(draft_);
   recording->id = ++recording_count_;
   if (!recording->operations.empty()) recording->links = links_.finish();
+  joiner_.store_parts(*recording);
   std::size_t offset = 0;
   auto access_type_offset = access_type_offsets_.begin();
   for (OperationPlan& operation : recording->operations) {
@@ -157,9 +159,11 @@ std::shared_ptr<TileOperations> Analyzer::plan_snapshot(LocalField& field,
     if (!field.has_ghost_cells) group->segments = Segments(segments);
     draft_.operations.push_back({.kind = OperationKind::snapshot,
                                  .worker = worker,
+                                 .point = 0,
                                  .peer = 0,
                                  .slice = std::exchange(group, nullptr),
-                                 .tag = 0});
+                                 .tag = 0,
+                                 .access_types = nullptr});
     links_.finish_operation();
     segments.clear();
   };
@@ -281,15 +285,44 @@ void Analyzer::fetch_slices(const Point& point, std::size_t access_index, Access
                             std::size_t first_slice_index) {
   const bool is_local = point.owner == layout_.node_index;
   if (is_local && plan.is_local) return;
+  absl::InlinedVector<TransferPart, 8> joined_receives;
   for (TileSlice& slice : plan.slices) {
     const std::uint32_t home = slice.tile->home;
     if (is_local == (home == layout_.node_index) || use_copy(local_data_.get_copy(slice, point.owner))) continue;
     const std::uint64_t tag =
         make_tag(MessageKind::fetch, access_index, first_slice_index + (&slice - plan.slices.data()));
-    if (!is_local) LocalData::prepare_home_slice(plan, slice);
-    add_transfer(is_local ? OperationKind::receive : OperationKind::send, point, tag, is_local ? home : point.owner,
-                 slice);
+    if (!is_local) {
+      LocalData::prepare_home_slice(plan, slice);
+      send_slice(point, tag, slice);
+    } else if (TransferJoiner::may_join(slice)) {
+      joined_receives.push_back({&slice, tag, home});
+    } else {
+      add_transfer(OperationKind::receive, point, tag, home, slice);
+    }
   }
+  if (joined_receives.empty()) return;
+  for (const TransferPart& part : std::span(joined_receives).subspan(1)) {
+    links_.add_use(*part.slice, true);
+    joiner_.add_part(draft_.operations.size(), part);
+  }
+  const TransferPart& first = joined_receives[0];
+  add_transfer(OperationKind::receive, point, first.tag, first.peer, *first.slice);
+}
+
+void Analyzer::send_slice(const Point& point, std::uint64_t tag, const TileSlice& slice) {
+  if (!TransferJoiner::may_join(slice) || slice.tile->has_partial_writes) {
+    add_transfer(OperationKind::send, point, tag, point.owner, slice);
+    return;
+  }
+  const TileSlice& whole = TransferJoiner::get_whole_slice(slice);
+  if (const auto* send = joiner_.find_open_send(*slice.tile);
+      send != nullptr && !is_overwritten(whole, send->write_count)) {
+    const std::uint32_t offset = point.position_offset - draft_.operations[send->operation].position_offset;
+    joiner_.add_part(send->operation, {&slice, tag, point.owner, offset});
+    return;
+  }
+  joiner_.open_send(*slice.tile, {draft_.operations.size(), get_write_count()});
+  add_transfer(OperationKind::send, point, tag, point.owner, slice, &whole);
 }
 
 bool Analyzer::find_padded_views(LaunchView launch, const Point& point) {
@@ -353,11 +386,13 @@ void Analyzer::plan_ghost_fills(LaunchView launch, const Point& point, bool is_c
     links_.finish_operation();
     draft_.operations.push_back({.kind = OperationKind::fill,
                                  .worker = choose_worker(point.placement),
+                                 .point = 0,
                                  .position_offset = point.position_offset,
                                  .placement = point.placement,
                                  .peer = layout_.node_index,
                                  .slice = &plan.padded->ghost_slice,
-                                 .ghost_fill = std::exchange(plan.fill, nullptr)});
+                                 .ghost_fill = std::exchange(plan.fill, nullptr),
+                                 .access_types = nullptr});
   }
 }
 
@@ -426,7 +461,8 @@ void Analyzer::add_task(LaunchView launch, const Point& point, std::uint32_t rec
                                .placement = point.placement,
                                .plan_offset = 0,
                                .task = &task,
-                               .views = nullptr});
+                               .views = nullptr,
+                               .access_types = nullptr});
   if (!task.is_internal) ++draft_.task_count;
 }
 
@@ -445,6 +481,7 @@ void Analyzer::update_slices(const Point& point, std::size_t access_index, Privi
   const bool is_local = point.owner == layout_.node_index;
   for (TileSlice& slice : plan.slices) {
     log_write(slice, point.position_offset);
+    if (slice.elements != nullptr) slice.tile->has_partial_writes = true;
     const bool is_home = slice.tile->home == layout_.node_index;
     const std::uint64_t tag = make_tag(MessageKind::update, access_index, &slice - plan.slices.data());
     if (is_home && !std::exchange(slice.tile->is_in_written_tiles, true)) draft_.written_tiles.push_back(slice.tile);
@@ -463,16 +500,18 @@ void Analyzer::update_slices(const Point& point, std::size_t access_index, Privi
 }
 
 OperationPlan& Analyzer::add_transfer(OperationKind kind, const Point& point, std::uint64_t tag, std::uint32_t peer,
-                                      TileSlice& slice) {
-  links_.add_use(slice, kind != OperationKind::send);
+                                      const TileSlice& slice, const TileSlice* used_slice) {
+  links_.add_use(used_slice != nullptr ? *used_slice : slice, kind != OperationKind::send);
   links_.finish_operation();
   draft_.transfer_bytes += slice.byte_count;
   return draft_.operations.emplace_back(OperationPlan{.kind = kind,
+                                                      .joined_part_count = 0,
                                                       .position_offset = point.position_offset,
                                                       .placement = point.placement,
                                                       .peer = peer,
                                                       .slice = &slice,
-                                                      .tag = tag});
+                                                      .tag = tag,
+                                                      .joined_parts = nullptr});
 }
 
 std::uint16_t Analyzer::choose_worker(Placement placement) {

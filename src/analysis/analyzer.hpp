@@ -3,7 +3,7 @@
 #include <memory>
 #include <span>
 
-#include "analysis/recording.hpp"
+#include "analysis/transfer_joiner.hpp"
 #include "data/launch.hpp"
 
 namespace reprise {
@@ -70,6 +70,8 @@ class Analyzer {
   bool find_ghost_plans(LaunchView launch, std::uint64_t point, bool is_local_task);
   /// The messages are numbered from `first_slice_index`.
   void fetch_slices(const Point& point, std::size_t access_index, AccessPlan& plan, std::size_t first_slice_index = 0);
+  /// Sends the home's `slice` to `point`, if possible in the operation that sends other slices of this version.
+  void send_slice(const Point& point, std::uint64_t tag, const TileSlice& slice);
   /// Sets GhostPlan::padded, and returns whether the task is chained.
   bool find_padded_views(LaunchView launch, const Point& point);
   [[nodiscard]] bool is_large_tile(const GhostPlan& plan) const;
@@ -83,8 +85,9 @@ class Analyzer {
   /// The current task's access types start at `first`. Replaces them with those of the previous task if they are equal.
   void share_access_types(std::size_t first);
   void update_slices(const Point& point, std::size_t access_index, Privilege privilege, AccessPlan& plan);
+  /// The operation depends on `used_slice` instead of `slice` if that is set.
   OperationPlan& add_transfer(OperationKind kind, const Point& point, std::uint64_t tag, std::uint32_t peer,
-                              TileSlice& slice);
+                              const TileSlice& slice, const TileSlice* used_slice = nullptr);
   [[nodiscard]] std::uint16_t choose_worker(Placement placement);
 
   [[nodiscard]] std::uint32_t get_write_count() const {
@@ -110,6 +113,7 @@ class Analyzer {
   // State of the analysis in progress.
   Recording draft_;
   DependenceGraphBuilder links_;
+  TransferJoiner joiner_;
   std::vector<AccessPlan*> point_plans_;
   std::vector<GhostPlan> ghost_plans_;  ///< Parallel to `point_plans_`, if the program has ghost cells.
   std::vector<CopyUse> copy_uses_;

@@ -18,6 +18,17 @@ constexpr std::uint64_t make_tag(MessageKind kind, std::uint64_t access = 0, std
   return static_cast<std::uint64_t>(kind) | access << 3 | slice << 16;
 }
 
+/// A payload of at least this size is passed to the transport from where it is, in pieces.
+inline constexpr std::size_t min_large_payload_bytes = std::size_t{32} << 10;
+
+/// One message of a send or a receive.
+struct TransferPart {
+  const TileSlice* slice = nullptr;
+  std::uint64_t tag = 0;
+  std::uint32_t peer = 0;
+  std::uint32_t position_offset = 0;  ///< From the position of the operation.
+};
+
 enum class OperationKind : std::uint8_t {
   task,
   send,      ///< Sends `slice` to `peer`.
@@ -40,7 +51,10 @@ struct OperationPlan {
   bool has_following_views : 1 = false;  ///< `views` continues with at least twice as many of later tasks.
   std::uint16_t worker = 0;
   std::uint16_t access_count = 0;
-  std::uint32_t point = 0;
+  union {
+    std::uint32_t point = 0;          ///< Of a task.
+    std::uint32_t joined_part_count;  ///< Of a send, a receive or a fold.
+  };
   std::uint32_t record_index = 0;  ///< Among the fragment's local launch records.
   std::uint32_t position_offset = 0;
   Placement placement{};  ///< Of the task, or of the task for which a transfer moves data.
@@ -61,7 +75,18 @@ struct OperationPlan {
     std::uint64_t tag;
     GhostFill* ghost_fill;
   };
-  const AccessType* access_types = nullptr;  ///< Of a task; one for each access.
+  union {
+    const AccessType* access_types = nullptr;  ///< One for each access.
+    TransferPart* joined_parts;                ///< The messages after the first. See TransferJoiner.
+  };
+
+  /// Calls `visit(const TransferPart&)` for each message of a send, a receive or a fold.
+  template <class Visitor>
+  void for_each_part(const Visitor& visit) const {
+    const TransferPart first{slice, tag, peer};
+    for (std::size_t index = 0; index <= joined_part_count; ++index)
+      visit(index == 0 ? first : joined_parts[index - 1]);
+  }
 
   static constexpr std::size_t staged_flag = std::size_t{1} << 63;
   /// Only in a run of several nodes, where the balancer needs it.
@@ -124,6 +149,7 @@ struct Recording {
   DependenceGraph links;
   std::vector<DynamicView> views;
   std::vector<AccessType> access_types;  ///< Consecutive tasks share equal ones.
+  std::vector<TransferPart> joined_parts;
   std::vector<std::shared_ptr<GhostFill>> ghost_fills;
   std::vector<Tile*> written_tiles;  ///< The local tiles that `operations` may write, each once.
   std::uint64_t write_version = 0;   ///< The Replayer's at the last release.
@@ -132,7 +158,8 @@ struct Recording {
   [[nodiscard]] std::size_t get_bytes() const {
     return sizeof(Recording) + links.get_bytes() + operations.size() * sizeof(OperationPlan) +
            views.size() * sizeof(DynamicView) + access_types.size() * sizeof(AccessType) +
-           written_tiles.size() * sizeof(void*) + coherence.written_ranges.size() * sizeof(Coherence::WrittenRange) +
+           joined_parts.size() * sizeof(TransferPart) + written_tiles.size() * sizeof(void*) +
+           coherence.written_ranges.size() * sizeof(Coherence::WrittenRange) +
            coherence.preconditions.size() * 3 * sizeof(Coherence::Precondition);
   }
 };

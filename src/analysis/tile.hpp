@@ -51,11 +51,13 @@ struct Tile : Resource {
   bool has_remote_copies = false;
   /// This node's last checkpoint has the tile, and no operation that may write it has been released since.
   bool is_saved = false;
-  bool is_in_written_tiles = false;      ///< Of the Analyzer's draft.
-  std::uint32_t analyzer_index = 0;      ///< Where Analyzer last logged the writes to this tile; it verifies the entry.
+  bool has_partial_writes = false;   ///< A task has written only a part, so the tile's sends have different producers.
+  bool is_in_written_tiles = false;  ///< Of the Analyzer's draft.
+  std::uint32_t analyzer_index = 0;  ///< Where Analyzer last logged the writes to this tile; it verifies the entry.
   std::uint64_t write_end_position = 0;  ///< Follows the last released write that a RoundSchedule has seen.
   ValidCopies valid_copies;
-  std::unique_ptr<Resource> ghost_cells;  ///< On the home, once a task has used them.
+  std::unique_ptr<Resource> ghost_cells;   ///< On the home, once a task has used them.
+  std::unique_ptr<TileSlice> whole_slice;  ///< See TransferJoiner.
 };
 
 /// One region of one field. It is the unit of transfer.

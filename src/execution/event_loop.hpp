@@ -134,7 +134,7 @@ class EventLoop final : public ExecutionState {
 
   OperationRunner runner_;
   Scheduler scheduler_;  ///< After the memory that its workers use, so that they stop before that is freed.
-  RoundSchedule schedule_{scheduler_, options_};
+  RoundSchedule schedule_{scheduler_, messenger_, options_};
 };
 
 }  // namespace reprise

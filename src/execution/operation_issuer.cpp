@@ -7,8 +7,9 @@ namespace {
 
 /// The operation's part of Recording::transfer_bytes.
 std::size_t count_transfer_bytes(const OperationPlan& plan) {
-  if (plan.kind != OperationKind::task) return plan.slice->byte_count;
   std::size_t bytes = 0;
+  if (plan.kind == OperationKind::send || plan.kind == OperationKind::receive || plan.kind == OperationKind::fold)
+    plan.for_each_part([&](const TransferPart& part) { bytes += part.slice->byte_count; });
   for (std::size_t access = 0; access < plan.access_count; ++access) {
     const AccessPlan* staged_plan = plan.get_staged_plan(access);
     if (staged_plan != nullptr && is_reduction(plan.access_types[access].privilege))
@@ -124,7 +125,10 @@ void OperationIssuer::gate_operation(Operation& operation) {
       return;
     }
   } else if (plan.kind == OperationKind::receive || plan.kind == OperationKind::fold) {
-    messenger_.expect_transfer(plan.peer, {operation.position, plan.tag}, index);
+    operation.gate_count += plan.joined_part_count;
+    plan.for_each_part([&](const TransferPart& part) {
+      messenger_.expect_transfer(part.peer, {{operation.position, part.tag}, index, part.slice});
+    });
     return;
   }
   open_gate(index);

@@ -21,7 +21,10 @@ void RoundSchedule::add_operation(Operation& operation) {
   const OperationPlan& plan = *operation.plan;
   const Round previous_round = last_round_;
   if (plan.kind == OperationKind::receive) {
-    join_exchange(operation, plan.slice->tile->write_end_position);
+    std::uint64_t position = 0;
+    plan.for_each_part(
+        [&](const TransferPart& part) { position = std::max(position, part.slice->tile->write_end_position); });
+    join_exchange(operation, position);
   } else if (plan.kind == OperationKind::send) {
     add_send(operation);
   } else if (plan.kind == OperationKind::snapshot || (plan.kind == OperationKind::task && plan.task->has_result)) {
@@ -132,13 +135,17 @@ void RoundSchedule::add_send(Operation& send) {
 }
 
 void RoundSchedule::append_send(const Operation& send) {
-  const std::uint64_t producer_end_position = find_producer_end_position(send);
-  std::unique_ptr<Sends>& peer_sends = peer_sends_[send.plan->peer];
-  if (!peer_sends) peer_sends = std::make_unique<Sends>();
-  for (Sends* sends : {&sends_, peer_sends.get()}) {
-    remove_finished_sends(*sends);
-    sends->push_back({send.index, producer_end_position, last_round_});
-  }
+  const auto append = [this, entry = Send{send.index, find_producer_end_position(send), last_round_}](Sends& sends) {
+    remove_finished_sends(sends);
+    if (sends.empty() || sends.back().operation != entry.operation) sends.push_back(entry);
+  };
+  append(sends_);
+  if (!messenger_.needs_socket_polls()) return;  // Only a frame for a socket is held.
+  send.plan->for_each_part([&](const TransferPart& part) {
+    std::unique_ptr<Sends>& peer_sends = peer_sends_[part.peer];
+    if (!peer_sends) peer_sends = std::make_unique<Sends>();
+    append(*peer_sends);
+  });
 }
 
 void RoundSchedule::advance_operation(Operation& operation, Round round) {

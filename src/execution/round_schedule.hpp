@@ -21,8 +21,9 @@ namespace reprise {
 /// Once two occurrences of a linked trace have had equal rounds, later ones take them from its TraceSchedule.
 class RoundSchedule {
  public:
-  RoundSchedule(Scheduler& scheduler, const ExecutionOptions& options)
+  RoundSchedule(Scheduler& scheduler, const Messenger& messenger, const ExecutionOptions& options)
       : scheduler_(scheduler),
+        messenger_(messenger),
         exchange_ids_(options.layout.node_count > 1 ? options.window_size : 0),
         peer_sends_(options.layout.node_count) {}
 
@@ -96,6 +97,7 @@ class RoundSchedule {
   }
 
   Scheduler& scheduler_;
+  const Messenger& messenger_;
   Round last_round_ = 0;
   std::deque<Exchange> exchanges_;
   std::uint64_t first_exchange_id_ = 1;

@@ -28,7 +28,7 @@ struct alignas(64) Operation : OperationInput {
   const std::uint32_t* distances = nullptr;  ///< To the predecessors, ascending.
   std::uint32_t distance_count = 0;
   std::uint32_t checked_count = 0;  ///< Predecessors that have finished, or on which the operation is parked.
-  std::uint32_t gate_count = 0;     ///< Futures that have not arrived. Only the issuing thread uses it.
+  std::uint32_t gate_count = 0;     ///< Futures or messages that have not arrived. Only the issuing thread uses it.
   /// finished_state, or else 1 + the slot of the first operation that waits for this one, or 0.
   std::atomic<std::uint32_t> state = 0;
   std::uint32_t next_waiter = 0;

@@ -19,14 +19,16 @@ class TransferRunner final : public TransferHandler {
   /// Runs a ready send or receive. A large send finishes only once the transport has taken its bytes.
   void run_transfer(Operation& operation);
 
-  void receive_transfer(std::uint64_t index, Payload payload) override;
+  void receive_transfer(std::uint64_t index, const TileSlice& slice, Payload payload) override;
   std::byte* find_destination(std::uint64_t index, std::size_t size) override;
   void finish_transfer(std::uint64_t index) override;
 
  private:
   /// Returns false if the messenger still reads the field.
-  bool send_slice(const Operation& operation);
-  void scatter_message(Operation& operation, std::string_view bytes);
+  bool send_part(const Operation& operation, const TransferPart& part);
+  /// Keeps the message for `slice` until the predecessors of `operation` have finished.
+  void buffer_message(const Operation& operation, const TileSlice& slice, Payload payload);
+  void scatter_buffered_messages(const Operation& operation);
 
   NodeLayout layout_;
   Profiler* profiler_;

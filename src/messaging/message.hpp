@@ -39,7 +39,8 @@ struct Payload {
 class TransferHandler {
  public:
   virtual ~TransferHandler() = default;
-  virtual void receive_transfer(std::uint64_t operation, Payload payload) = 0;
+  /// `slice` is that of one part of `operation`.
+  virtual void receive_transfer(std::uint64_t operation, const TileSlice& slice, Payload payload) = 0;
   /// The memory to which a message of `size` bytes may be written while it arrives, or null.
   virtual std::byte* find_destination(std::uint64_t operation, std::size_t size) = 0;
   /// The messenger has filled the memory of a receive, or no longer reads that of a send.

@@ -39,9 +39,10 @@ void MessageMatcher::expect(std::uint32_t source, MessageKey key, Handler handle
   pool_.return_buffer(std::move(payload));
 }
 
-bool MessageMatcher::deliver_early_transfer(std::uint32_t source, MessageKey key, std::uint64_t operation) {
-  if (!slots_.contains(get_slot_key(source, key))) return false;
-  expect(source, key, [this, operation](Payload payload) { transfer_handler_->receive_transfer(operation, payload); });
+bool MessageMatcher::deliver_early_transfer(std::uint32_t source, const TransferQueue::Entry& entry) {
+  if (!slots_.contains(get_slot_key(source, entry.key))) return false;
+  expect(source, entry.key,
+         [&](Payload payload) { transfer_handler_->receive_transfer(entry.operation, *entry.slice, payload); });
   return true;
 }
 

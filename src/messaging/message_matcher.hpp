@@ -19,9 +19,9 @@ class MessageMatcher {
 
   void set_transfer_handler(TransferHandler& handler) { transfer_handler_ = &handler; }
   /// Passes the message to the TransferHandler: now, if it has arrived. Calls must be in program order.
-  void expect_transfer(std::uint32_t source, MessageKey key, std::uint64_t operation) {
-    if (sources_[source].early_count != 0 && deliver_early_transfer(source, key, operation)) return;
-    sources_[source].transfers.push_entry({key, operation});
+  void expect_transfer(std::uint32_t source, const TransferQueue::Entry& entry) {
+    if (sources_[source].early_count != 0 && deliver_early_transfer(source, entry)) return;
+    sources_[source].transfers.push_entry(entry);
   }
   /// The memory to which the message may be written while it arrives, or null. If that is used, finish_transfer()
   /// replaces deliver().
@@ -33,7 +33,7 @@ class MessageMatcher {
   void deliver(MessageKey key, Payload payload) {
     TransferQueue& transfers = sources_[payload.source].transfers;
     if (TransferQueue::Entry* entry = transfers.find_entry(key)) {
-      transfer_handler_->receive_transfer(transfers.remove_entry(*entry), payload);
+      transfer_handler_->receive_transfer(transfers.remove_entry(*entry), *entry->slice, payload);
     } else {
       deliver_to_slot(key, payload);
     }
@@ -55,7 +55,7 @@ class MessageMatcher {
 
   static SlotKey get_slot_key(std::uint32_t source, MessageKey key);
   void deliver_to_slot(MessageKey key, Payload payload);
-  bool deliver_early_transfer(std::uint32_t source, MessageKey key, std::uint64_t operation);
+  bool deliver_early_transfer(std::uint32_t source, const TransferQueue::Entry& entry);
 
   NodeLayout layout_;
   BufferPool& pool_;

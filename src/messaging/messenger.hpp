@@ -48,8 +48,8 @@ class Messenger {
     if (peer.credit.is_low()) request_credit(transfer.destination);
     return true;
   }
-  void expect_transfer(std::uint32_t source, MessageKey key, std::uint64_t operation) {
-    matcher_.expect_transfer(source, key, operation);
+  void expect_transfer(std::uint32_t source, const TransferQueue::Entry& entry) {
+    matcher_.expect_transfer(source, entry);
   }
   void set_transfer_handler(TransferHandler& handler) {
     matcher_.set_transfer_handler(handler);

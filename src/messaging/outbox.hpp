@@ -15,8 +15,6 @@ namespace reprise {
 
 using SharedBytes = std::shared_ptr<const std::string>;
 
-/// A payload of at least this size is passed to the transport from where it is, in pieces.
-inline constexpr std::size_t min_large_payload_bytes = std::size_t{32} << 10;
 /// A smaller payload costs less to copy than a frame of its own.
 inline constexpr std::size_t min_in_place_bytes = 512;
 

@@ -14,6 +14,7 @@ class TransferQueue {
   struct Entry {
     MessageKey key;
     std::uint64_t operation;  ///< no_operation once it has arrived.
+    const TileSlice* slice;
   };
 
   /// `entry.key.position` must not be below that of an earlier entry.

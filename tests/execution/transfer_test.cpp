@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "runtime/ring.hpp"
+#include "runtime/seeds.hpp"
 #include "support/command.hpp"
 
 namespace reprise::testing {
@@ -103,6 +104,41 @@ TEST(MediumTransfer, IsGatheredIntoSharedMemoryInOrderWithLargeOnes) {
     });
     EXPECT_GT(committed_bytes, 0U);
   }
+}
+
+/// Every task reads a different part of every tile, and one of those parts is large. The tiles are rewritten between
+/// the readers, so messages arrive before and after the previous reader of their copy has finished.
+void exchange_parts_of_all_tiles(Node& node) {
+  constexpr std::size_t tile_count = 8;
+  constexpr std::size_t tile_size = 4200;
+  Runtime& runtime = node.runtime;
+  const Ring ring(node, tile_count, tile_size);
+  const Ring outputs(node, tile_count);
+  std::vector<Subset> halos;
+  for (std::size_t reader = 0; reader < tile_count; ++reader) {
+    std::vector<std::size_t> indices;
+    for (std::size_t tile = 0; tile < tile_count; ++tile) {
+      const std::size_t count = tile == (reader + 3) % tile_count ? tile_size - reader : 1 + tile;
+      for (std::size_t offset = 0; offset < count; ++offset) indices.push_back(tile * tile_size + reader + offset);
+    }
+    halos.push_back(runtime.create_subset(indices));
+  }
+  for (std::size_t launch = 0; launch < 400; ++launch) {
+    const std::size_t reader = launch % tile_count;
+    runtime.launch<copy_tile>(ring.fields[0][halos[reader]], outputs.fields[0][outputs.tiles[reader]],
+                              node.create_id());
+    if (launch % 3 != 0) runtime.launch<update_tile>(ring.fields[0][ring.tiles[launch * 5 % 7]], node.create_id());
+  }
+  node.observe_checksum();
+}
+
+TEST(JoinedTransfers, EqualSequentialWhenPeersGroupThemDifferently) {
+  check_seeds(8, [](std::uint64_t seed) {
+    ClusterConfig config = create_random_config(seed);
+    if (seed % 3 == 0) config.options.peer_credit_bytes = 100;
+    if (seed % 4 == 1) config.options.window_size = 2;
+    check_against_sequential(config, exchange_parts_of_all_tiles);
+  });
 }
 
 thread_local bool is_issuing_thread = false;
