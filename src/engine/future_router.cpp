@@ -68,6 +68,8 @@ void FutureRouter::start_combination(std::optional<Reduction> reduction, std::sp
 }
 
 void FutureRouter::limit_open_gathers(Collectives::Request& request) {
+  // Another node may block here at the next position, so no frame may hold the gather for a later send.
+  request.result->record_use(request.result->position + 1);
   engine_.get_executor().run_until([this] {
     return static_cast<std::size_t>(gather_size_.use_count() - 1) * gather_size_->get_bytes() <=
            stream_.context.options.window_bytes;

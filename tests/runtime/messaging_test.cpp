@@ -88,6 +88,25 @@ TEST(Frames, DoNotHoldAReductionThatReachesATaskThroughAnotherReduction) {
   });
 }
 
+// Node 0 blocks at each gather until the previous one is complete, while node 1 issues rounds that need node 0.
+TEST(Frames, DoNotHoldAGatherForWhichAnotherNodeHasStoppedIssuing) {
+  ClusterConfig config = create_config(2);
+  config.options.stall_report_interval = config.timeout;
+  config.configure_node = [](NodeContext& context) {
+    if (context.options.node_index == 0) context.options.window_bytes = 1;
+  };
+  check_against_sequential(config, [](Node& node) {
+    const std::array libraries{Ring(node, 2), Ring(node, 2), Ring(node, 2)};
+    std::mt19937 random(1);
+    for (std::size_t step = 0; step < 10 * ring_step_count; ++step) {
+      const Ring& ring = libraries[random() % 3];
+      ring.issue_launch(random() % ring.get_step_length());
+      if (random() % 2 == 0)
+        node.runtime.gather(node.runtime.launch_index<measure_tile>(2, ring.fields[0][ring.tiles], node.create_id()));
+    }
+  });
+}
+
 constexpr std::uint32_t broadcast_node_count = 50;
 constexpr std::size_t broadcast_count = 20;
 
