@@ -80,6 +80,7 @@ struct OperationPlan {
     TransferPart* joined_parts;                ///< The messages after the first. See TransferJoiner.
   };
 
+  [[nodiscard]] bool is_transfer() const { return kind == OperationKind::send || kind == OperationKind::receive; }
   /// Calls `visit(const TransferPart&)` for each message of a send, a receive or a fold.
   template <class Visitor>
   void for_each_part(const Visitor& visit) const {

@@ -179,7 +179,7 @@ void EventLoop::service_from_issue() {
 
 void EventLoop::handle_tick(Duration idle_duration) {
   next_tick_time_ = now_ + tick_interval;
-  issue_limit_.update(now_, scheduler_.get_first_pending());
+  issue_limit_.update(now_, get_retired_part_count());
   on_tick_(now_, idle_duration);
 }
 

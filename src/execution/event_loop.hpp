@@ -31,7 +31,8 @@ class EventLoop final : public ExecutionState {
   void wait_for_window(std::size_t operation_count) {
     const auto has_room = [&](std::uint64_t extra_count) {
       return scheduler_.get_free_count() >= operation_count + extra_count &&
-             scheduler_.get_issued_count() - scheduler_.get_first_pending() + extra_count < issue_limit_.get_limit();
+             scheduler_.get_issued_count() + joined_part_count_ - get_retired_part_count() + extra_count <
+                 issue_limit_.get_limit();
     };
     if (has_room(0)) return;
     // Long tasks evict the code and the data of issuing from the cache, so it resumes for many fragments at once.
@@ -39,6 +40,12 @@ class EventLoop final : public ExecutionState {
       const std::uint64_t limit = std::min<std::uint64_t>(options_.window_size, issue_limit_.get_limit());
       return has_room(has_long_tasks() && scheduler_.has_event() ? limit / 16 : 0);
     });
+  }
+  /// With several nodes, call it for each issued operation. The IssueLimit counts each message as an operation, so
+  /// joining them does not let issuing run further ahead.
+  void count_parts(const Operation& operation) {
+    earlier_joined_part_counts_[operation.index & (options_.window_size - 1)] = joined_part_count_;
+    if (operation.plan->is_transfer()) joined_part_count_ += operation.plan->joined_part_count;
   }
   /// Blocks while the bytes in flight exceed `ExecutionOptions::window_bytes`.
   void wait_for_memory() {
@@ -86,6 +93,11 @@ class EventLoop final : public ExecutionState {
     std::function<void()> callback;
   };
 
+  [[nodiscard]] std::uint64_t get_retired_part_count() const {
+    const std::uint64_t index = scheduler_.get_first_pending();
+    return index + (scheduler_.is_drained() ? joined_part_count_
+                                            : earlier_joined_part_counts_[index & (options_.window_size - 1)]);
+  }
   /// Returns whether other workers had posted results.
   bool retire_operations();
   void begin_loop();
@@ -130,6 +142,9 @@ class EventLoop final : public ExecutionState {
   Duration next_poll_time_{};
   Duration task_duration_{};  ///< A moving average.
 
+  std::uint64_t joined_part_count_ = 0;
+  /// For each operation in the window, `joined_part_count_` before it was issued.
+  std::vector<std::uint64_t> earlier_joined_part_counts_ = std::vector<std::uint64_t>(options_.window_size);
   IssueLimit issue_limit_{options_.worker_count, now_, options_.initial_position};
 
   OperationRunner runner_;

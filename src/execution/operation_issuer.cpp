@@ -8,7 +8,7 @@ namespace {
 /// The operation's part of Recording::transfer_bytes.
 std::size_t count_transfer_bytes(const OperationPlan& plan) {
   std::size_t bytes = 0;
-  if (plan.kind == OperationKind::send || plan.kind == OperationKind::receive || plan.kind == OperationKind::fold)
+  if (plan.is_transfer() || plan.kind == OperationKind::fold)
     plan.for_each_part([&](const TransferPart& part) { bytes += part.slice->byte_count; });
   for (std::size_t access = 0; access < plan.access_count; ++access) {
     const AccessPlan* staged_plan = plan.get_staged_plan(access);
@@ -49,7 +49,8 @@ bool OperationIssuer::release(const Release& release, std::uint64_t position) {
   const bool is_depth_first = loop_.has_long_tasks();
   scheduler_.set_depth_first(is_depth_first);
   RoundSchedule& schedule = loop_.get_schedule();
-  const bool has_rounds = options_.layout.node_count > 1 && (is_depth_first || messenger_.needs_socket_polls());
+  const bool is_distributed = options_.layout.node_count > 1;
+  const bool has_rounds = is_distributed && (is_depth_first || messenger_.needs_socket_polls());
   const bool has_stored_rounds = has_rounds && RoundSchedule::use_stored_rounds(release);
   const bool derives_rounds = has_rounds && !has_stored_rounds;
   std::span<const Coherence::Invalidation> writes = release.recording->coherence.invalidations;
@@ -70,6 +71,7 @@ bool OperationIssuer::release(const Release& release, std::uint64_t position) {
       const detail::LaunchRecord* record = arena_.get_record(plan.record_index);
       Operation& operation = scheduler_.add_operation({&plan, record, position + plan.position_offset}, distances,
                                                       schedule.get_default_round());
+      if (is_distributed) loop_.count_parts(operation);
       if (has_stored_rounds) [[unlikely]] {
         schedule.add_stored_operation(operation, release.schedule->entries[release.link_offset + begin]);
       } else if (derives_rounds) [[unlikely]] {

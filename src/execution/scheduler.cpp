@@ -104,7 +104,7 @@ inline bool Scheduler::check_predecessors(Operation& operation) {
 
 template <bool IsConcurrent>
 void Scheduler::push_ready(Operation& operation, bool is_continuation) {
-  if (operation.plan->kind == OperationKind::send || operation.plan->kind == OperationKind::receive) {
+  if (operation.plan->is_transfer()) {
     operation.next_waiter = first_ready_transfer_.load(std::memory_order_relaxed);
     if constexpr (IsConcurrent) {
       while (!first_ready_transfer_.compare_exchange_weak(operation.next_waiter, get_slot(operation) + 1)) {
