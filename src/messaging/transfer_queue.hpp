@@ -32,7 +32,11 @@ class TransferQueue {
     if (next_ < entries_.size() && is_match(entries_[next_])) [[likely]] {
       return &entries_[next_];
     }
-    auto entry = std::partition_point(entries_.begin() + static_cast<std::ptrdiff_t>(first_), entries_.end(),
+    // An exponential search, because most of the queue is for later steps, and not in the cache.
+    const auto first = entries_.begin() + static_cast<std::ptrdiff_t>(first_);
+    std::ptrdiff_t count = 4;
+    while (count < entries_.end() - first && first[count].key.position < key.position) count *= 4;
+    auto entry = std::partition_point(first, first + std::min(count, entries_.end() - first),
                                       [key](const Entry& other) { return other.key.position < key.position; });
     for (; entry != entries_.end() && entry->key.position == key.position; ++entry) {
       if (is_match(*entry)) return &*entry;
