@@ -53,4 +53,16 @@ void fold_values(Reduction reduction, ScalarType scalar, std::span<std::byte> va
   });
 }
 
+void fold_values(Reduction reduction, ScalarType scalar, std::span<std::byte> values,
+                 std::span<const char* const> operand_arrays) {
+  visit_scalar(scalar, [=]<class T>(T) {
+    for (std::size_t offset = 0; offset < values.size(); offset += sizeof(T)) {
+      T total = detail::load_value<T>(&values[offset]);
+      for (const char* operands : operand_arrays)
+        total = fold_scalar(reduction, total, detail::load_value<T>(operands + offset));
+      detail::store_value(&values[offset], total);
+    }
+  });
+}
+
 }  // namespace reprise

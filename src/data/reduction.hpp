@@ -27,5 +27,8 @@ void visit_scalar(ScalarType scalar, const Visitor& visit) {
 void fill_identity(Reduction reduction, ScalarType scalar, std::span<std::byte> values);
 /// Folds each scalar of `operands` into the corresponding one of `values`. Neither needs to be aligned.
 void fold_values(Reduction reduction, ScalarType scalar, std::span<std::byte> values, const void* operands);
+/// The same for each element of `operand_arrays` in turn. It suits many short arrays.
+void fold_values(Reduction reduction, ScalarType scalar, std::span<std::byte> values,
+                 std::span<const char* const> operand_arrays);
 
 }  // namespace reprise

@@ -14,6 +14,12 @@ constexpr Duration save_interval_per_node = 30ms;
 /// Saving a profile stalls the node for milliseconds, which the next profile would show.
 constexpr Duration profile_interval = 60s;
 constexpr std::string_view wait_name = "wait";
+constexpr Duration max_coarse_resolution = 10ms;
+
+/// The precise clock would slow such waits, and the sum of many readings of the coarse clock is accurate too.
+bool has_many_short_waits(const SiteRecord& site) {
+  return site.wait_count >= 10'000 && Duration(site.wait_time) < static_cast<std::int64_t>(site.wait_count) * 10us;
+}
 
 /// Bounds the events of the whole run, and keeps a node's document small enough for its agent to relay.
 std::size_t get_default_event_limit(std::uint32_t node_count) {
@@ -69,18 +75,24 @@ void DiagnosticsCollector::save_documents(Duration now, bool includes_profile) {
 DiagnosticsCollector::WaitScope::WaitScope(DiagnosticsCollector& collector, CallSite site)
     : collector_(collector),
       site_(collector.sites_.find_or_add(wait_name, site)),
-      start_time_(collector.clock_.get_time().count()),
+      is_coarse_(!collector.profiler_ && has_many_short_waits(collector.sites_[site_])),
+      start_time_(read_clock()),
       start_busy_time_(collector.profiler_ ? collector.profiler_->get_issuer_busy_time() : 0) {
   collector_.recorder_.set_wait_site(site_);
 }
 
+std::int64_t DiagnosticsCollector::WaitScope::read_clock() const {
+  return (is_coarse_ ? collector_.clock_.get_coarse_time() : collector_.clock_.get_time()).count();
+}
+
 DiagnosticsCollector::WaitScope::~WaitScope() {
   collector_.recorder_.set_wait_site(no_site);
-  const std::int64_t duration = collector_.clock_.get_time().count() - start_time_;
+  const std::int64_t duration = read_clock() - start_time_;
   SiteRecord& site = collector_.sites_[site_];
   ++site.wait_count;
   site.wait_time += duration;
-  site.max_wait_time = std::max(site.max_wait_time, duration);
+  if (!is_coarse_ || Duration(duration) > max_coarse_resolution)
+    site.max_wait_time = std::max(site.max_wait_time, duration);
   if (Profiler* profiler = collector_.get_profiler()) {
     site.wait_idle_time += duration - (profiler->get_issuer_busy_time() - start_busy_time_);
     profiler->record_wait(start_time_, site_);

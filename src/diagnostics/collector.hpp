@@ -26,8 +26,11 @@ class DiagnosticsCollector {
     ~WaitScope();
 
    private:
+    [[nodiscard]] std::int64_t read_clock() const;
+
     DiagnosticsCollector& collector_;
     SiteId site_;
+    bool is_coarse_;
     std::int64_t start_time_;
     std::int64_t start_busy_time_;
   };

@@ -47,8 +47,8 @@ std::string fold_sequence(Reduction reduction, ScalarType scalar, std::size_t si
                           std::span<const char* const> values) {
   std::string result(values.front(), size);
   // A minimum or maximum folds the first value into itself, so that a single NaN becomes the canonical one too.
-  for (const char* operand : values.subspan(reduction == Reduction::sum ? 1 : 0))
-    fold_values(reduction, scalar, std::as_writable_bytes(std::span(result)), operand);
+  const std::span operands = values.subspan(reduction == Reduction::sum ? 1 : 0);
+  fold_values(reduction, scalar, std::as_writable_bytes(std::span(result)), operands);
   return result;
 }
 

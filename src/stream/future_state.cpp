@@ -23,6 +23,7 @@ void FutureState::throw_missing() const {
 
 void FutureState::set_ready() {
   is_ready = true;
+  if (waiters.empty()) return;
   for (const auto& waiter : std::exchange(waiters, {})) waiter();
 }
 

@@ -38,7 +38,7 @@ struct FutureState final : detail::FutureHeader, FutureHook, Pooled<FutureState>
   std::uint64_t pending_point_count = 0;  ///< Local points of a list that have not returned.
   std::string value;  ///< For a list: entries (see append_entry) of the local points, keyed by stream position.
   std::vector<FutureReference>* released_futures = nullptr;  ///< Of its Stream.
-  std::vector<std::function<void()>> waiters;
+  absl::InlinedVector<std::function<void()>, 2> waiters;
   absl::InlinedVector<std::uint32_t, 2> destinations;  ///< Nodes to which the owner sends the value.
 
   /// Throws Error if `is_missing`.

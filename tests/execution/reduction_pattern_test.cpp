@@ -119,11 +119,12 @@ TEST(ReductionPattern, OfBlockingReductionsDetectsANodeThatWaitsInTheTree) {
   expect_divergence_among_blocking_sums([](Runtime& runtime) { runtime.collect_statistics(); });
 }
 
-TEST(ReductionPattern, OfBlockingReductionsKeepsTheSequentialBits) {
+void check_blocking_reductions(const std::function<void(NodeContext&)>& configure_node) {
   for (const std::uint32_t node_count : {2, 3, 5, 8}) {
     ClusterConfig config = create_config(node_count, node_count == 5 ? 2 : 1);
     config.options.may_spin = true;
     config.max_message_delay = std::chrono::microseconds(200);
+    config.configure_node = configure_node;
     check_against_sequential(config, [](Node& node) {
       const Ring ring(node, 7);
       for (int step = 0; step < 60; ++step) {
@@ -133,6 +134,20 @@ TEST(ReductionPattern, OfBlockingReductionsKeepsTheSequentialBits) {
       }
     });
   }
+}
+
+TEST(ReductionPattern, OfBlockingReductionsKeepsTheSequentialBits) { check_blocking_reductions({}); }
+
+TEST(ReductionPattern, OfBlockingReductionsKeepsTheSequentialBitsUnderMigrationsAndProbes) {
+  check_blocking_reductions([](NodeContext& context) {
+    context.options.stall_report_interval = {};
+    context.choose_tile_map = [generator = std::mt19937(context.options.node_count)](TileMap map) mutable {
+      std::vector<std::uint32_t> homes(7);
+      for (std::uint32_t& home : homes) home = generator() % map.get_node_count();
+      map.set_homes(7, std::move(homes));
+      return std::optional(std::move(map));
+    };
+  });
 }
 
 TEST(ReductionPattern, IsNeverTunedInAReduceCall) {
