@@ -11,6 +11,8 @@ constexpr Duration max_window_duration = 3s;
 /// A window lasts this many times as long as planning, so that node 0's share of time does not grow with the run's
 /// size.
 constexpr int planning_factor = 20;
+/// The network stack and the write-back cost as much as the threads that deliver output files.
+constexpr double delivery_cost_factor = 2;
 
 double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -63,6 +65,9 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   const FloatExceptionMask mask;
   window.position_count = requested_window_.value().position_count;
   window.elapsed_seconds = std::exchange(requested_window_, std::nullopt).value().elapsed_seconds;
+  if (const auto& outputs = stream_.context.outputs)
+    window.nodes[0].overhead_seconds +=
+        static_cast<float>(delivery_cost_factor * convert_to_seconds(outputs->take_delivery_cpu_time()));
   history_.add_window(convert_to_seconds(now - start_time_), window);
   const std::vector<TileMove> moves =
       balancer_.add_window(window, stream_.tile_map, count_field_bytes(stream_.registry));

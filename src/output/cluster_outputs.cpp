@@ -105,6 +105,8 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
     return false;
   }
 
+  Duration take_delivery_cpu_time() override { return publisher_ ? publisher_->take_delivery_cpu_time() : Duration(); }
+
   void finish_outputs() override {
     try_stop_waiting();
     start_flush();

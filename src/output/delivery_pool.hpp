@@ -9,8 +9,8 @@
 
 namespace reprise::output {
 
-/// The threads of node 0 that fetch replicated files. They compete with its tasks, so that the balancer moves tiles to
-/// other nodes. Thread-safe.
+/// The threads of node 0 that fetch replicated files. They use the time that tasks leave idle, until the program waits
+/// for them. Thread-safe.
 class DeliveryPool {
  public:
   using Job = std::function<void(storage::ReplicatedStore& store)>;
@@ -20,6 +20,8 @@ class DeliveryPool {
   void submit_job(Job job);
   /// Blocks until all jobs have finished, those that they submit included.
   void finish_jobs();
+  /// That of the threads, since the last call.
+  Duration take_cpu_time();
   /// Must be called before the destructor.
   void cancel();
 
@@ -31,7 +33,9 @@ class DeliveryPool {
     storage::JobQueue thread;
   };
 
-  void run_jobs(storage::ReplicatedStore& store);
+  /// Requires the lock.
+  void start_workers(std::size_t total_count, bool is_background);
+  void run_jobs(storage::ReplicatedStore& store, bool is_background);
 
   OutputContext& context_;
 
@@ -39,6 +43,8 @@ class DeliveryPool {
   std::unique_ptr<Monitor> monitor_;
   std::deque<Job> jobs_;
   std::size_t unfinished_job_count_ = 0;
+  Duration taken_cpu_time_{0};
+  bool is_urgent_ = false;
   bool is_cancelled_ = false;
   std::list<Worker> workers_;
 };

@@ -33,6 +33,7 @@ class OutputPublisher {
   bool is_published(std::uint64_t task_count);
   /// Blocks until all files are delivered and durable.
   void flush_outputs();
+  Duration take_delivery_cpu_time() { return pool_.take_cpu_time(); }
   OutputCatalog& get_catalog() { return catalog_; }
   /// Must be called before the destructor.
   void cancel() { pool_.cancel(); }

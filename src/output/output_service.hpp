@@ -8,6 +8,8 @@
 #include <string_view>
 #include <vector>
 
+#include "platform/clock.hpp"
+
 namespace reprise {
 
 /// The values of `--output-location`.
@@ -57,6 +59,8 @@ class OutputService {
   /// Any node may poll this alone. On node 0, it returns whether the files of the checkpoint and of `task_count` later
   /// tasks are at their final paths, and may block for their delivery.
   virtual bool is_published(std::uint64_t /*task_count*/) { return true; }
+  /// What this node has spent on fetching files from others since the last call, in background threads.
+  virtual Duration take_delivery_cpu_time() { return {}; }
   /// Called after the last confirm_outputs(). Blocks until all files are published.
   virtual void finish_outputs() = 0;
 };
