@@ -116,7 +116,7 @@ Succession::Succession(Node& node, SuccessionRequest request, const SilentTickCo
       awaited.max_tick_count = node.config.get_heartbeats_per_timeout() * 3 / 4;
     } else if (const auto neighbour = former_neighbours.find(child); neighbour != former_neighbours.end()) {
       awaited.max_tick_count = tick_count;
-      if (request_.attempt == 0) awaited.silent_tick_count = std::min(neighbour->second, tick_count - 1);
+      if (request_.attempt == 0) awaited.silent_tick_count = neighbour->second;
     } else {
       awaited.max_tick_count = std::min(2 * tick_count, get_storage_tick_count(node));  // It needs a new connection.
     }
