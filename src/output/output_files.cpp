@@ -16,11 +16,33 @@ constexpr std::string_view replaced_directory_name = ".reprise-replaced";
 /// What a staged or replaced store is renamed to before it loses a file, so that no part of it can be published.
 constexpr std::string_view removed_name = ".reprise-removed";
 
+/// Whether `path` is what remains of a store whose removal a failure has interrupted: it has only metadata and chunks.
+/// Chunks are named by numbers alone, so some metadata or the extension .zarr must show that they belong to a store.
+bool is_partial_store(Disk& disk, const Path& path) {
+  const auto is_metadata = [](std::string_view name) {
+    return name == ".zarray" || name == ".zattrs" || name == ".zmetadata";
+  };
+  bool is_store = path.extension() == ".zarr";
+  for (const std::string& name : disk.list_directory(path)) {
+    if (is_metadata(name) && name != ".zarray") {
+      is_store = true;
+      continue;
+    }
+    if (!disk.get_status(path / name).is_directory) return false;
+    for (const std::string& member : disk.list_directory(path / name)) {
+      const bool is_chunk = member.find_first_not_of("0123456789.") == std::string::npos;
+      if ((!is_chunk && !is_metadata(member)) || disk.get_status(path / name / member).is_directory) return false;
+      is_store |= !is_chunk;
+    }
+  }
+  return is_store;
+}
+
 bool is_replaceable_by_store(Disk& disk, const Path& path) {
   try {
     // Another node may be replacing the store, and removing the files of the old one.
     return !disk.exists(path) || disk.exists(path / ".zgroup") || disk.list_directory(path).empty() ||
-           disk.exists(path / ".zgroup");
+           is_partial_store(disk, path) || disk.exists(path / ".zgroup");
   } catch (const std::system_error& error) {
     return error.code() == std::errc::no_such_file_or_directory;
   }

@@ -320,6 +320,23 @@ TEST(StorePieces, CoverAnArrayAndReadEachChunkOnce) {
   }
 }
 
+TEST_F(FieldStoreTest, APartlyRemovedStoreIsReplaced) {
+  const auto save_store = [&](const std::string& target) {
+    return run_program(create_config(2), [&](Runtime& runtime) { runtime.save_fields(target, {}); });
+  };
+  const std::string target = path + "-state";
+  fs::create_directories(target + "/depth");
+  write_file(target + "/depth/0.1", "chunk");
+  EXPECT_THAT(save_store(target), HasSubstr("exists and is not a Zarr store"));
+  write_file(target + "/depth/.zarray", "{}");
+  write_file(target + "/depth/notes.txt", "text");
+  EXPECT_THAT(save_store(target), HasSubstr("exists and is not a Zarr store"));
+  fs::remove(target + "/depth/notes.txt");
+  EXPECT_EQ(save_store(target), "");
+  EXPECT_TRUE(fs::exists(target + "/.zgroup"));
+  EXPECT_FALSE(fs::exists(target + "/depth"));
+}
+
 TEST_F(FieldStoreTest, OnlyAStoreIsReplaced) {
   fs::create_directory(path);
   write_file(path + "/thesis.tex", "text");
