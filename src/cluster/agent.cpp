@@ -162,6 +162,13 @@ class Agent {
     leave_epoch(member, member.get_failure().value_or(failure), true);
   }
 
+  /// If so, the other nodes may have left the epoch long ago.
+  [[nodiscard]] bool was_paused() const {
+    const Duration now = node_.get_time();
+    return now - last_tick_time_ > node_.timeout.get_duration() ||
+           (node_.pause_end_time && now - *node_.pause_end_time < 2 * config_.failure_timeout);
+  }
+
   /// Destroys `member`.
   void leave_epoch(EpochMember& member, const Failure& failure, bool may_request_succession) {
     member.forward_failure(failure);
@@ -175,7 +182,7 @@ class Agent {
     EpochEnd end{failure, get_node_ids(member.get_active_nodes()), member.get_silent_tick_counts(), std::nullopt};
     if (may_request_succession)
       end.request = plan_succession(config_, member.get_active_nodes(), member.get_state(), failure);
-    member.demote_program();
+    member.release_program(!was_paused());
     state_.emplace<EpochSearch>(node_, end);
   }
 

@@ -43,9 +43,9 @@ class EpochMember {
   void process_events();
   /// Tells the neighbours that the epoch has ended.
   void forward_failure(const Failure& failure);
-  /// See ProgramMonitor::demote_program(). Only the destructor may follow.
-  void demote_program() {
-    if (program_) program_->demote_program();
+  /// See ProgramMonitor::release_program(). Only the destructor may follow.
+  void release_program(bool may_demote) {
+    if (program_) program_->release_program(may_demote);
   }
   /// Forwards `state` to the children, and acts on its differences from the previous state.
   void apply_state(EpochState state);

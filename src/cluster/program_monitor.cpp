@@ -9,6 +9,9 @@
 namespace reprise::cluster {
 namespace {
 
+/// The recovery waits for a demoted program, which must first finish its running tasks.
+constexpr Duration min_demotion_timeout = std::chrono::milliseconds(500);
+constexpr Duration max_demotion_timeout = std::chrono::seconds(2);
 constexpr std::size_t max_tail_bytes = 4096;
 constexpr std::ptrdiff_t max_output_tail_line_count = 10;
 
@@ -44,23 +47,32 @@ ProgramMonitor::ProgramMonitor(Node& node, const EpochStart& start, std::uint32_
   program_ = node.standbys.promote(config);
   is_promoted_ = program_ != nullptr;
   if (!is_promoted_) program_ = node.host.start_program(config);
+  if (is_promoted_) unsent_config_ = config;
   pid_ = program_->get_pid();
+  complete_promotion();
 }
 
-void ProgramMonitor::demote_program() {
+void ProgramMonitor::complete_promotion() {
+  if (!unsent_config_ || node_.standbys.is_demoting()) return;
+  program_->send_config(*std::exchange(unsent_config_, std::nullopt));
+  if (command_ != ProgramCommand{}) program_->send_command(command_);
+}
+
+void ProgramMonitor::release_program(bool may_demote) {
   if (exit_) return;
   if (standby_position_) return node_.standbys.add_stopped_program(std::move(program_), *standby_position_);
-  if (!node_.standbys.has_follower() || !is_running_ || report_.is_finishing || reported_error_ ||
+  if (!may_demote || !node_.standbys.has_follower() || !is_running_ || report_.is_finishing || reported_error_ ||
       program_->is_suspended())
     return;
   ProgramCommand command = command_;
   command.is_demoted = true;
   program_->send_command(command);
-  // The next program needs its port and its staging directory.
-  node_.standbys.add_demoted_program(std::move(program_), node_.config.get_heartbeat_interval() / 2);
+  node_.standbys.add_demoted_program(std::move(program_),
+                                     std::clamp(report_.restart_time / 4, min_demotion_timeout, max_demotion_timeout));
 }
 
 std::optional<ProgramEvent> ProgramMonitor::take_event() {
+  complete_promotion();
   auto event = program_->take_event();
   if (!event) return event;
   if (const auto* message = std::get_if<ProgramMessage>(&*event)) handle_message(*message);
@@ -206,7 +218,7 @@ void ProgramMonitor::handle_tick() {
 }
 
 void ProgramMonitor::send_command(const ProgramCommand& command) {
-  if (std::exchange(command_, command) != command) program_->send_command(command);
+  if (std::exchange(command_, command) != command && !unsent_config_) program_->send_command(command);
 }
 
 void ProgramMonitor::request_checkpoint(CheckpointService::Request request) {

@@ -11,8 +11,9 @@ namespace reprise::cluster {
 class ProgramMonitor {
  public:
   ProgramMonitor(Node& node, const EpochStart& start, std::uint32_t rank);
-  /// Call when the epoch ends. Makes the program a standby if it can be one. Otherwise the destructor kills it.
-  void demote_program();
+  /// Call when the epoch ends. Makes the program a standby if it stands by already or, with `may_demote`, can do so.
+  /// Otherwise the destructor kills it.
+  void release_program(bool may_demote);
 
   /// Handles the program's next event, and returns it. Returns nothing if there is none.
   std::optional<ProgramEvent> take_event();
@@ -37,6 +38,7 @@ class ProgramMonitor {
   [[nodiscard]] const std::map<std::string, Diagnostics>& get_diagnostics() const { return diagnostics_; }
 
  private:
+  void complete_promotion();
   void handle_message(const ProgramMessage& message);
   void handle_exit(const ProgramExit& exit);
   void set_error(int exit_status, const std::string& description);
@@ -50,6 +52,7 @@ class ProgramMonitor {
   Duration server_cpu_time_;  ///< At the last CheckpointCost.
   std::unique_ptr<Program> program_;
   bool is_promoted_ = false;
+  std::optional<ProgramConfig> unsent_config_;
   std::optional<std::uint64_t> standby_position_;
   int pid_ = 0;
   ProgramCommand command_;

@@ -1,19 +1,20 @@
 #include "cluster/standby_pool.hpp"
 
 namespace reprise::cluster {
-namespace {
-
-constexpr Duration demotion_poll_interval = std::chrono::milliseconds(1);
-
-}  // namespace
 
 void StandbyPool::add_demoted_program(std::unique_ptr<Program> program, Duration timeout) {
-  for (const Duration deadline = clock_.get_time() + timeout; clock_.get_time() < deadline;) {
-    clock_.sleep_for(demotion_poll_interval);
-    const StandbyEvents events = take_standby_events(*program);
-    if (events.has_failed) return;
+  demoted_program_ = std::move(program);
+  demotion_deadline_ = clock_.get_time() + timeout;
+}
+
+void StandbyPool::advance_demotion() {
+  const StandbyEvents events = take_standby_events(*demoted_program_);
+  if (events.ready && !events.has_failed) {
     // It has stopped inside a call, which must end before it can arrive at a checkpoint.
-    if (events.ready) return add_stopped_program(std::move(program), events.ready->position + 1);
+    add_stopped_program(std::move(demoted_program_), events.ready->position + 1);
+    fill_follower();
+  } else if (events.has_failed || clock_.get_time() >= demotion_deadline_) {
+    demoted_program_.reset();
   }
 }
 
@@ -22,6 +23,7 @@ void StandbyPool::fill_follower() {
 }
 
 void StandbyPool::set_follower_target(const ProgramConfig& config, bool needs_reserve) {
+  if (is_demoting()) return;  // A new process would replace the demoted one.
   fill_follower();
   is_reserve_following_ = needs_reserve;
   if (!needs_reserve) reserve_ = Follower(host_, clock_);
@@ -38,15 +40,17 @@ std::unique_ptr<Program> StandbyPool::promote(const ProgramConfig& config) {
   if (!program) program = reserve_.take_program(config);
   fill_follower();
   reserve_ = Follower(host_, clock_);
-  if (program) program->send_config(config);
+  if (!program) demoted_program_.reset();
   return program;
 }
 
 void StandbyPool::clear() {
+  demoted_program_.reset();
   for (Follower* follower : {&follower_, &reserve_}) follower->clear();
 }
 
 void StandbyPool::process_events() {
+  if (demoted_program_) advance_demotion();
   for (Follower* follower : {&follower_, &reserve_}) follower->process_events();
 }
 

@@ -18,12 +18,14 @@ class StandbyPool {
   void add_stopped_program(std::unique_ptr<Program> program, std::uint64_t position) {
     reserve_ = Follower(host_, clock_, std::move(program), position);
   }
-  /// Adds `program`, which has been told to stand by, once it does. Kills it after blocking for `timeout`.
+  /// Adds `program`, which has been told to stand by, once it does. Kills it after `timeout`.
   void add_demoted_program(std::unique_ptr<Program> program, Duration timeout);
+  /// While this is true, the demoted program holds the port and the staging directory that a promoted one needs.
+  [[nodiscard]] bool is_demoting() const { return demoted_program_ != nullptr; }
   /// Makes the follower move to the checkpoint of `config`, and with `needs_reserve` a second one.
   void set_follower_target(const ProgramConfig& config, bool needs_reserve);
   [[nodiscard]] bool has_follower() const { return follower_.has_program(); }
-  /// Sends `config` to the standby that is nearest to its checkpoint, and returns it. Returns null if there is none.
+  /// Returns the standby that is nearest to the checkpoint of `config`. If there is none, ends any demotion.
   std::unique_ptr<Program> promote(const ProgramConfig& config);
   void clear();
 
@@ -36,11 +38,14 @@ class StandbyPool {
  private:
   /// The reserve becomes the follower if there is none.
   void fill_follower();
+  void advance_demotion();
 
   Host& host_;
   Clock& clock_;
   Follower follower_{host_, clock_};
   Follower reserve_{host_, clock_};
+  std::unique_ptr<Program> demoted_program_;
+  Duration demotion_deadline_{0};
   bool is_reserve_following_ = false;  ///< It is then not ahead of the follower.
 };
 

@@ -87,7 +87,7 @@ class ParallelBackend final : public Backend {
       future.value = resumer_.read_wait_result(site);
     } else {
       resumer_.append_wait_result(future.value);
-      get_epoch().get_engine().tune_collectives();
+      lifecycle_.call_interruptibly([&](EpochRuntime& epoch) { epoch.get_engine().tune_collectives(); });
     }
     lifecycle_.pass_candidate();
   }
@@ -101,11 +101,13 @@ class ParallelBackend final : public Backend {
     totals.add_launch(read, compute_token(stream_.registry, read));
     stream_.add_launches(totals);
     begin_call(Call::wait, stream_.position - 1);
-    if (is_fast_forwarding()) {
+    const bool is_read = lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {
+      read_elements_in_pieces(stream_, epoch.get_engine(), read.get_access(0), destination);
+      epoch.wait_for_identity();
+    });
+    if (!is_read) {
       resumer_.read_wait_result(site).copy(reinterpret_cast<char*>(destination.data()), destination.size());
     } else {
-      read_elements_in_pieces(stream_, get_epoch().get_engine(), read.get_access(0), destination);
-      get_epoch().wait_for_identity();
       resumer_.append_wait_result(view_elements(destination));
     }
     lifecycle_.pass_candidate();
@@ -114,7 +116,8 @@ class ParallelBackend final : public Backend {
 
   void wait_for_local_tasks() override {
     release_launches();
-    if (!is_fast_forwarding()) get_epoch().block_until([this] { return get_epoch().get_executor().is_drained(); });
+    lifecycle_.call_interruptibly(
+        [&](EpochRuntime& epoch) { epoch.block_until([&] { return epoch.get_executor().is_drained(); }); });
     lifecycle_.return_to_program();
   }
 
@@ -136,26 +139,29 @@ class ParallelBackend final : public Backend {
     resumer_.record_request(previous_digest);
     DynamicFuture result = stream_.create_call_result(element_type_of<std::uint64_t>);
     get_state(result.get_header()).value = view_bytes(stream_.report.task_position);
-    if (!is_fast_forwarding()) get_epoch().get_checkpointer().request_checkpoint(get_state(result.get_header()), name);
+    lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {
+      epoch.get_checkpointer().request_checkpoint(get_state(result.get_header()), name);
+    });
     lifecycle_.pass_boundary();
     return result;
   }
 
   void wait_for_checkpoint() override {
     release_launches();
-    if (!is_fast_forwarding())
-      get_epoch().block_until([this] { return get_epoch().get_checkpointer().is_acknowledged(); });
+    lifecycle_.call_interruptibly(
+        [&](EpochRuntime& epoch) { epoch.block_until([&] { return epoch.get_checkpointer().is_acknowledged(); }); });
     lifecycle_.return_to_program();
   }
 
   void flush_outputs() override {
     begin_call(Call::flush_outputs);
-    if (!is_fast_forwarding() && stream_.context.outputs) {
-      get_epoch().run_collective({.is_fence = true});
+    lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {
+      if (!stream_.context.outputs) return;
+      epoch.run_collective({.is_fence = true});
       stream_.confirm_outputs(stream_.position);
       stream_.context.outputs->start_flush();
-      get_epoch().block_until([this] { return stream_.context.outputs->is_flushed(); });
-    }
+      epoch.block_until([this] { return stream_.context.outputs->is_flushed(); });
+    });
     lifecycle_.pass_candidate();
   }
 
@@ -287,12 +293,12 @@ class ParallelBackend final : public Backend {
     release_launches();
     if (call == Call::wait || call == Call::combine) tracer_.record_call();
     stream_.add_call(call, argument);
-    if (!is_fast_forwarding()) get_epoch().get_engine().publish_mark();
+    lifecycle_.call_interruptibly([](EpochRuntime& epoch) { epoch.get_engine().publish_mark(); });
   }
 
   void start_replication(FutureState& future) {
-    if (std::exchange(future.is_replicated, true) || future.is_restored || is_fast_forwarding()) return;
-    get_epoch().get_future_router().start_replication(future);
+    if (std::exchange(future.is_replicated, true) || future.is_restored) return;
+    lifecycle_.call_interruptibly([&](EpochRuntime& epoch) { epoch.get_future_router().start_replication(future); });
   }
 
   Stream& stream_;

@@ -47,6 +47,9 @@ TEST(StandbyPool, PromotesADemotedProgramOnlyAtALaterCheckpoint) {
   NiceMock<MockHost> host;
   StandbyPool pool(host, get_system_clock());
   pool.add_demoted_program(create_ready_program(100), std::chrono::minutes(1));
+  EXPECT_CALL(host, start_program).Times(0);
+  pool.set_follower_target(create_config(50), false);
+  pool.process_events();
   EXPECT_EQ(pool.promote(create_config(100)), nullptr);
   EXPECT_NE(pool.promote(create_config(101)), nullptr);
 }
@@ -54,7 +57,10 @@ TEST(StandbyPool, PromotesADemotedProgramOnlyAtALaterCheckpoint) {
 TEST(StandbyPool, KillsADemotedProgramThatDoesNotStandBy) {
   NiceMock<MockHost> host;
   StandbyPool pool(host, get_system_clock());
-  pool.add_demoted_program(std::make_unique<NiceMock<MockProgram>>(), std::chrono::milliseconds(5));
+  pool.add_demoted_program(std::make_unique<NiceMock<MockProgram>>(), Duration::zero());
+  EXPECT_TRUE(pool.is_demoting());
+  pool.process_events();
+  EXPECT_FALSE(pool.is_demoting());
   EXPECT_EQ(pool.promote(create_config(100)), nullptr);
 }
 
