@@ -111,6 +111,15 @@ TEST_F(SeparateDisksTest, ARenamedOutputSurvivesTheLossOfTheCoordinator) {
   EXPECT_EQ(run_shell("cat [12]/a [12]/new"), "0\n");
 }
 
+TEST_F(SeparateDisksTest, AFormerCoordinatorRepeatsAListingThatItsJournalLacks) {
+  run_shell("mkdir 0/data 1/data 2/data; touch 0/data/a 1/data/a 2/data/a");
+  const Arguments actions{"sh:ls data", "checkpoint:", gate, "sh:rm data/a; ls data", "checkpoint:"};
+  EXPECT_EQ(run_and_lose_coordinator(actions).exit_status, 0);
+  start_machines(actions, {"--resume"});
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+}
+
 TEST_F(SeparateDisksTest, AFormerCoordinatorKeepsNoIncompleteFile) {
   const Arguments actions{"sh:echo 1 >> log", "checkpoint:", gate, "sh:echo 2 >> log", "checkpoint:", gate + "-2"};
   start_machines(actions);

@@ -25,7 +25,7 @@ add_test(NAME Promises.HoldWithDemotionsAndUnwrittenTiles
 
 set(compare_runs ${python} ${CMAKE_CURRENT_SOURCE_DIR}/comparison_test.py ${PROJECT_BINARY_DIR})
 add_test(NAME Promises.HoldForHotStarts COMMAND ${compare_runs} -k hot_start)
-foreach(name OnSharedFiles OnSeparateDisks WithTheRunDirectoryElsewhere ForFortranFiles)
+foreach(name OnSharedFiles OnSeparateDisks WithFormerCoordinators WithTheRunDirectoryElsewhere ForFortranFiles)
   string(REGEX REPLACE "(.)([A-Z])" "\\1_\\2" pattern ${name})
   string(TOLOWER ${pattern} pattern)
   add_test(NAME Promises.HoldOutsideTasks${name}

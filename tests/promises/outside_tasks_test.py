@@ -49,11 +49,20 @@ class Machines:
         self.network = BridgedNetwork(len(directories))
         self.secret = tempfile.NamedTemporaryFile("w")
         print(secrets.token_hex(), file=self.secret, flush=True)
-        command = [reprise, "node", "--hosts", ",".join(self.network.hosts), "--secret-file", self.secret.name,
-                   "--run-directory", "run", "--spares", "1", *PARALLEL_OPTIONS[2:]]
-        self.processes = [
-            subprocess.Popen([*self.network.get_wrapper(index), *command, "--index", str(index), "--", *program],
-                             cwd=directory, stdout=subprocess.DEVNULL) for index, directory in enumerate(directories)]
+        self.program = program
+        self.processes = [self.start_machine(index) for index in range(len(directories))]
+
+    def start_machine(self, index: int, *options: str) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            [*self.network.get_wrapper(index), self.reprise, "node", "--hosts", ",".join(self.network.hosts),
+             "--secret-file", self.secret.name, "--run-directory", "run", "--spares", "1", *PARALLEL_OPTIONS[2:],
+             "--index", str(index), *options, "--", *self.program],
+            cwd=self.directories[index], stdout=subprocess.DEVNULL)
+
+    def restart_machines(self, *options: str) -> None:
+        """Starts the killed machines again, with their disks."""
+        self.processes = [process if process.poll() is None else self.start_machine(index, *options)
+                          for index, process in enumerate(self.processes)]
 
     def find_coordinator(self) -> tuple[int, Any]:
         """Returns the index and the status of the node that has had rank 0 in the latest epoch."""
@@ -131,17 +140,25 @@ class OutsideTasksTest(unittest.TestCase):
                 self.assertEqual(line, expected_line, directory)
             self.assertEqual(read_tree(directory).items() ^ read_tree(expected).items(), set())
 
-    def compare_run_on_machines(self, program: list[str]) -> None:
-        """Two coordinators are lost with their disks."""
+    def compare_run_on_machines(self, program: list[str], do_machines_return: bool = False) -> None:
+        """Two coordinators are lost with their disks, or return with them, the second after a total outage."""
         expected = self.run_sequentially(program, self.create_directory())
         try:
             machines = Machines(self.reprise, [self.create_directory() for _ in range(MACHINE_COUNT)], program)
         except PermissionError as error:
             self.skipTest(str(error))
         self.addCleanup(machines.close)
-        machines.kill_coordinator_after(machines.kill_coordinator_after(0))
+        position = machines.kill_coordinator_after(0)
+        if do_machines_return:
+            machines.restart_machines()
+            position += 1500  # The first coordinator's journal falls this many tasks behind.
+        machines.kill_coordinator_after(position)
+        if do_machines_return:
+            for index in range(MACHINE_COUNT):
+                machines.kill_machine(index)
+            machines.restart_machines("--resume")
         exit_statuses = [process.wait(STALL_TIMEOUT_SECONDS) for process in machines.processes]
-        self.assertEqual(exit_statuses.count(0), MACHINE_COUNT - 2, exit_statuses)
+        self.assertEqual(exit_statuses.count(0), MACHINE_COUNT - (0 if do_machines_return else 2), exit_statuses)
         directory = machines.directories[machines.find_coordinator()[0]]
         self.assertEqual(read_tree(directory).items() ^ read_tree(expected).items(), set())
 
@@ -159,6 +176,11 @@ class OutsideTasksTest(unittest.TestCase):
         for seed in SEEDS:
             with self.subTest(seed=seed):
                 self.compare_run_on_machines(self.get_file_program(seed))
+
+    def test_with_former_coordinators(self) -> None:
+        for seed in SEEDS:
+            with self.subTest(seed=seed):
+                self.compare_run_on_machines(self.get_file_program(seed), do_machines_return=True)
 
     def test_for_fortran_files(self) -> None:
         program = [str(self.build_directory / "bin/history"), "40000"]

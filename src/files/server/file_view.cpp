@@ -314,7 +314,10 @@ void FileView::repeat_listing(const FileState& directory, const std::set<std::st
     if (!first_names->contains(name)) entries.erase(name);
   }
   for (const std::string& name : *first_names) {
-    if (original_names.contains(name) || role.is_changed_input_accepted) continue;
+    // The journal of a former coordinator lacks the listings that followed the program's later changes.
+    if (original_names.contains(name) || changes.contains(directory.path + '/' + name) ||
+        role.is_changed_input_accepted)
+      continue;
     throw ChangedInputError(fmt::format(
         "the run has listed {}, which is missing now. Restore it, or pass --resume --accept-changed-program",
         format_path(directory.path + '/' + name)));
