@@ -137,7 +137,8 @@ std::string AllReducer::fold_records(const State& state) {
     // Unless the node count is a power of two, the last stage brings some records again.
     (is_ordered ? ordered_values_[ordinal] : ordered_values_.emplace_back()) = value;
   }
-  if (std::ranges::count(ordered_values_, nullptr) != 0) throw_malformed_message(state.mark.position - 1);
+  if (ordered_values_.empty() || std::ranges::count(ordered_values_, nullptr) != 0)
+    throw_malformed_message(state.mark.position - 1);
   const FloatEnvironmentScope scope(state.environment);
   return fold_sequence(state.reduction, type.scalar, type.size, ordered_values_);
 }

@@ -1,9 +1,11 @@
 // What a run records about the files of its program. The paths in an input are never opened.
+#include <elf.h>
 #include <xxhash.h>
 
 #include "data/bytes.hpp"
 #include "encoding/document.hpp"
 #include "files/server/input_records.hpp"
+#include "files/server/system_files.hpp"
 #include "fuzz/input_file.hpp"
 #include "fuzz/targets.hpp"
 
@@ -39,12 +41,26 @@ void parse_input_records(std::string_view input) {
     require_property(try_parse([&] { convert_records(canonical); }), "the next checkpoint's records are readable");
 }
 
+void parse_executable(std::string_view input) { files::is_statically_linked(write_input_file("executable", input)); }
+
+std::string create_executable() {
+  Elf64_Ehdr header{};
+  std::copy_n(ELFMAG, SELFMAG, header.e_ident);
+  header.e_ident[EI_CLASS] = ELFCLASS64;
+  header.e_phoff = sizeof header;
+  header.e_phnum = 1;
+  Elf64_Phdr segment{};
+  segment.p_type = PT_INTERP;
+  return std::string(view_bytes(header)).append(view_bytes(segment));
+}
+
 std::string encode_seed(const char* text) { return encode_message_pack(nlohmann::json::parse(text)); }
 
 }  // namespace
 
 std::vector<Target> list_file_targets() {
   return {
+      {"executable", parse_executable, {create_executable()}},
       {"version_journal",
        parse_version_journal,
        {encode_seed(R"([0,1,"",5])"), encode_seed(R"([2,1,"log.txt"])"), encode_seed(R"([3,1,"output",1,["a","b"]])"),

@@ -3,8 +3,10 @@
 #include "cluster/events.hpp"
 #include "encoding/serialization.hpp"
 #include "fuzz/targets.hpp"
+#include "messaging/all_reducer.hpp"
 #include "messaging/messenger.hpp"
 #include "messaging/relay.hpp"
+#include "supervision/agent_link_serialization.hpp"
 
 namespace reprise::fuzzing {
 namespace {
@@ -80,6 +82,67 @@ std::string create_relayed_stream() {
   return transport.outgoing;
 }
 
+/// Node 1 owns both values of each reduction. No call blocks, since few reductions are open.
+class ReducingNode final : ExecutionState {
+ public:
+  explicit ReducingNode(std::uint32_t index) : layout_{index, 2} {}
+
+  void start_reduction(Reduction reduction) {
+    std::vector<DynamicFuture> inputs{create_future(), create_future()};
+    for (const DynamicFuture& input : inputs) get_state(input.get_header()).add_result(0, view_bytes(1.5));
+    results_.push_back(create_future());
+    reducer_.start_reduction({results_.size(), 99}, reduction, detail::get_headers(inputs),
+                             get_state(results_.back().get_header()));
+  }
+  void receive_stream(std::string_view stream) {
+    transport_.incoming = stream;
+    transport_.frame_size = stream.size();
+    messenger_.poll(Duration::zero());
+  }
+  std::string take_sent_stream() {
+    messenger_.flush();
+    return std::move(transport_.outgoing);
+  }
+
+ private:
+  static DynamicFuture create_future() {
+    auto* future = new FutureState;
+    future->type = element_type_of<double>;
+    future->owner = 1;
+    return DynamicFuture(future);
+  }
+  void block_until(absl::FunctionRef<bool()> /*is_done*/) override {}
+  void call_when_retired(std::function<void()> callback, std::size_t /*bytes*/) override { callback(); }
+  std::uint64_t get_oldest_position() override { return no_position; }
+  std::optional<Round> find_current_round() override { return std::nullopt; }
+
+  NodeLayout layout_;
+  ScriptedTransport transport_;
+  Messenger messenger_{transport_, layout_, 100};
+  AllReducer reducer_{layout_, messenger_, *this};
+  std::vector<DynamicFuture> results_;
+};
+
+/// The messages of the last two reductions arrive before those have started.
+void parse_reduction_stream(std::string_view input) {
+  ReducingNode node(0);
+  try_parse<Error>([&] {
+    for (const Reduction reduction : {Reduction::sum, Reduction::min}) node.start_reduction(reduction);
+    node.receive_stream(input);
+    for (const Reduction reduction : {Reduction::sum, Reduction::min}) node.start_reduction(reduction);
+  });
+}
+
+/// The messages of node 0 have no values.
+std::string create_reduction_stream(std::uint32_t node_index, std::size_t omitted_count) {
+  ReducingNode node(node_index);
+  for (std::size_t index = 0; index < 4; ++index) {
+    if (index == omitted_count) node.take_sent_stream();
+    node.start_reduction(index % 2 == 0 ? Reduction::sum : Reduction::min);
+  }
+  return node.take_sent_stream();
+}
+
 void parse_agent_message(std::string_view input) {
   using cluster::decode;
   using cluster::encode;
@@ -90,6 +153,7 @@ void parse_agent_message(std::string_view input) {
   }
   const std::string line = encode_base64(input);
   try_parse([&] { cluster::decode_line<ProgramMessage>(line); });
+  try_parse([&] { deserialize_line<AgentMessage>(line); });
   try_parse([&] { cluster::decode_line<cluster::Event>(line); });
   try_parse([&] { cluster::decode_line<ProgramMessage>(input); });
 }
@@ -100,9 +164,12 @@ std::vector<std::string> create_agent_messages(std::index_sequence<Indices...> /
   start.state.checkpoint = {"record", {6, "partial line"}};
   start.state.history.recoveries.emplace_back();
   start.state.metadata_store.members.emplace_back();
-  return {cluster::encode(cluster::Message(std::in_place_index<Indices>))..., cluster::encode(cluster::Message(start)),
+  return {cluster::encode(cluster::Message(std::in_place_index<Indices>))...,
+          cluster::encode(cluster::Message(start)),
           cluster::encode(cluster::Message(cluster::Promise{1, cluster::ProbeResponse{}})),
           decode_base64(cluster::encode_line(cluster::Event(cluster::OutputLines{1, {"line"}}))),
+          serialize(AgentMessage(ProgramCommand{.is_demoted = true})),
+          serialize(AgentMessage(ProgramConfig{})),
           serialize(nlohmann::json::array({4, {{"node_index", 1}, {"name", "stream"}, {"content", "text"}}}))};
 }
 
@@ -110,6 +177,7 @@ std::vector<std::string> create_agent_messages(std::index_sequence<Indices...> /
 
 std::vector<Target> list_message_targets() {
   return {{"messenger", parse_messenger_stream, {create_messenger_stream(), create_relayed_stream()}},
+          {"reduction", parse_reduction_stream, {create_reduction_stream(1, 0), create_reduction_stream(0, 1)}},
           {"agent_message", parse_agent_message,
            create_agent_messages(std::make_index_sequence<std::variant_size_v<cluster::Message>>())}};
 }
