@@ -87,6 +87,15 @@ TEST_P(Structures, SubmergedWeirConvergesToTheWeirEquation) {
   EXPECT_LT(fine_error, 1e-5);
 }
 
+TEST_P(Structures, SubmergedWeirLosesTheHeadOfTheWeirEquationInATwoDimensionalFlow) {
+  Simulation simulation = create_basins(0.5, {.wind = {0, 0}, .discharges = {200}});
+  simulation.advance_until(20000);
+  const double level = read_level(simulation, 1);
+  const double speed = 0.2 / (level - 0.5);
+  EXPECT_NEAR(read_level(simulation, 0) - level, speed * speed / (2 * gravity) + compute_friction_loss(0.2, level, 790),
+              1e-4);
+}
+
 TEST_P(Structures, SubmergedVerticalWallHasNoHeadLoss) {
   mesh::SourceMesh source = create_channel(1);
   for (Structure& structure : source.structure_segments[1].structures) structure.kind = StructureKind::vertical_wall;
