@@ -8,6 +8,7 @@ set -euo pipefail
 
 source_directory=$(cd "$(dirname "$0")/../.." && pwd)
 jobs=${JOBS:-$(nproc)}
+batch_size=100
 [[ $# -gt 0 ]] || set -- "$source_directory"/tests/simulation/mutations/*.patch
 scratch_directory=$(mktemp -d)
 trap 'rm -rf "$scratch_directory"' EXIT
@@ -26,8 +27,15 @@ for patch_file in "$@"; do
   build_simulator
   schedule=$(sed -n 's/^Schedule: //p' "$patch_file")
   options=(--schedule "${schedule:-mixed}" --jobs "$jobs" --fail-fast)
-  output=$("$scratch_directory/build/test-bin/simulate_cluster" "${options[@]}" --count "${SEED_COUNT:-3000}" || true)
-  if failure=$(grep -E -m1 "^seed [0-9]+: ($(sed -n 's/^Expected: //p' "$patch_file"))" <<<"$output") &&
+  expected_pattern="^seed [0-9]+: ($(sed -n 's/^Expected: //p' "$patch_file"))"
+  # A batch ends at its first failure, which may be that of another check.
+  output=
+  for ((seed = 0; seed < ${SEED_COUNT:-3000}; seed += batch_size)); do
+    output+=$("$scratch_directory/build/test-bin/simulate_cluster" "${options[@]}" --seed "$seed" \
+      --count "$batch_size" || true)$'\n'
+    if grep -Eq "$expected_pattern" <<<"$output"; then break; fi
+  done
+  if failure=$(grep -E -m1 "$expected_pattern" <<<"$output") &&
     "$scratch_directory/original/test-bin/simulate_cluster" "${options[@]}" \
       --seed "$(tr -dc 0-9 <<<"${failure%%:*}")" >/dev/null; then
     echo "caught $(basename "$patch_file"): $failure"
