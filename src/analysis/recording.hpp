@@ -88,6 +88,13 @@ struct OperationPlan {
     for (std::size_t index = 0; index <= joined_part_count; ++index)
       visit(index == 0 ? first : joined_parts[index - 1]);
   }
+  /// Of all slices of an operation that is not a task.
+  [[nodiscard]] std::size_t count_slice_bytes() const {
+    std::size_t bytes = slice->byte_count;
+    for (std::size_t index = 0; is_transfer() && index < joined_part_count; ++index)
+      bytes += joined_parts[index].slice->byte_count;
+    return bytes;
+  }
 
   static constexpr std::size_t staged_flag = std::size_t{1} << 63;
   /// Only in a run of several nodes, where the balancer needs it.

@@ -41,7 +41,7 @@ void Profiler::record_issue(std::uint64_t index, const OperationPlan& plan, cons
   } else if (plan.kind != OperationKind::fill) {
     slot.event.tag = plan.tag;
     slot.event.peer = plan.peer;
-    slot.event.byte_count = saturate_size(plan.slice->byte_count);
+    slot.event.byte_count = saturate_size(plan.count_slice_bytes());
   }
   slot.distances.assign(distances.begin(), distances.end());
   slot.is_finished.store(false, std::memory_order_relaxed);

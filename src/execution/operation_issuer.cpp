@@ -7,9 +7,8 @@ namespace {
 
 /// The operation's part of Recording::transfer_bytes.
 std::size_t count_transfer_bytes(const OperationPlan& plan) {
+  if (plan.kind != OperationKind::task) return plan.count_slice_bytes();
   std::size_t bytes = 0;
-  if (plan.is_transfer() || plan.kind == OperationKind::fold)
-    plan.for_each_part([&](const TransferPart& part) { bytes += part.slice->byte_count; });
   for (std::size_t access = 0; access < plan.access_count; ++access) {
     const AccessPlan* staged_plan = plan.get_staged_plan(access);
     if (staged_plan != nullptr && is_reduction(plan.access_types[access].privilege))

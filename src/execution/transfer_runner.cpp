@@ -50,10 +50,8 @@ void TransferRunner::buffer_message(const Operation& operation, const TileSlice&
     return;
   }
   if (buffer.empty()) {
-    std::size_t size = 0;
-    operation.plan->for_each_part(
-        [&](const TransferPart& part) { size += sizeof(PartHeader) + part.slice->byte_count; });
-    buffer = pool.take_buffer(size);
+    buffer = pool.take_buffer((operation.plan->joined_part_count + 1) * sizeof(PartHeader) +
+                              operation.plan->count_slice_bytes());
     buffer.clear();
   }
   buffer.append(view_bytes(PartHeader{&slice})).append(payload.bytes);

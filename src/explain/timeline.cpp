@@ -91,9 +91,17 @@ class TimelineWriter {
 
   void add_event(std::uint32_t process, std::uint32_t thread, const ProfileEvent& event, const SiteRecord& site) {
     // In the order of EventKind.
-    static constexpr std::array names{"",         "pack for node {}", "unpack from node {}",  "fold from node {}",
-                                      "snapshot", "send to node {}",  "arrival from node {}", "flush to node {}",
-                                      "",         "checkpoint",       "ghost cells"};
+    static constexpr std::array names{"",
+                                      "pack",
+                                      "unpack",
+                                      "fold from node {}",
+                                      "snapshot",
+                                      "send to node {}",
+                                      "arrival from node {}",
+                                      "flush to node {}",
+                                      "",
+                                      "checkpoint",
+                                      "ghost cells"};
     static constexpr std::array categories{"task",    "transfer", "transfer", "transfer",   "checkpoint", "message",
                                            "message", "message",  "wait",     "checkpoint", "transfer"};
     const auto kind = static_cast<std::size_t>(event.kind);
