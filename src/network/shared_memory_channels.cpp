@@ -98,6 +98,7 @@ void SharedMemoryChannels::send_missed_wakeups() {
   for (Output* output : written_outputs_) {
     output->may_need_wakeup = false;
     if (output->inbox.is_owner_sleeping() && !output->ring.is_drained()) output->inbox.wake_owner();
+    output->ring.prefetch_next_record();  // After the fence, so that it does not delay the frames.
   }
   written_outputs_.clear();
 }

@@ -23,6 +23,17 @@ std::optional<RingReader::Record> RingReader::pop_record() {
   }
 }
 
+#ifdef __x86_64__
+[[gnu::target("prfchw")]]  // Otherwise the compiler emits a prefetch for reading.
+#endif
+void RingWriter::prefetch_next_record() const {
+  constexpr std::size_t max_prefetched_bytes = 4096;
+  const std::size_t end =
+      std::min(end_offset_, offset_ + Ring::line_bytes + std::min(last_record_bytes_, max_prefetched_bytes));
+  for (std::size_t line = offset_ + Ring::line_bytes; line < end; line += Ring::line_bytes)
+    __builtin_prefetch(ring_->get_data(line), 1);
+}
+
 bool RingWriter::switch_segment(std::size_t record_bytes) {
   const std::uint64_t read_jump_count = ring_->read_jump_count;
   for (std::size_t segment = 0; segment < Ring::segment_count; ++segment) {

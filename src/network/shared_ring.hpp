@@ -90,11 +90,14 @@ class RingWriter {
   /// Publishes the first `size` bytes of the last reservation.
   void commit(std::size_t size, bool is_last_fragment = true) {
     ++record_count_;
-    const std::size_t offset = std::exchange(offset_, offset_ + Ring::get_record_bytes(size));
+    last_record_bytes_ = Ring::get_record_bytes(size);
+    const std::size_t offset = std::exchange(offset_, offset_ + last_record_bytes_);
     ring_->get_header(offset_).store(Ring::absent, std::memory_order_relaxed);
     ring_->get_header(offset).store(size << 8 | (is_last_fragment ? Ring::last_fragment : Ring::fragment),
                                     std::memory_order_release);
   }
+  /// Takes the cache lines for another record like the last one from the reader, apart from the line that it polls.
+  void prefetch_next_record() const;
   /// Whether the reader has published a position after the last record.
   [[nodiscard]] bool is_drained() const {
     return ring_->read_record_count.load(std::memory_order_relaxed) == record_count_;
@@ -110,6 +113,7 @@ class RingWriter {
   std::size_t end_offset_ = Ring::get_segment_offset(1);
   std::uint64_t jump_count_ = 0;
   std::uint64_t record_count_ = 0;
+  std::size_t last_record_bytes_ = 0;
   /// A segment is free once the reader has passed this many jumps.
   std::array<std::uint64_t, Ring::segment_count> release_counts_{1};
 };
