@@ -168,7 +168,7 @@ In group 1, `coastal` ended before the partition caused a recovery. The pause co
 **A former coordinator keeps its incomplete files (open).** Its machine returns as a spare and exits with status 0, with the
 log, the history and the restart file as the power loss left them.
 
-**A spare that pauses just after a recovery stopped checkpoints for about 55 s (open).** This was seen on one machine, in two
+**A spare that pauses just after a recovery stopped checkpoints for about 55 s ([fixed](storage-failover.md)).** This was seen on one machine, in two
 of three runs of the Fortran case of `outside_tasks_test.py`. Tasks continued and the results were right,
 but the run ended late. The likely cause is that the
 repair of copies waits twice for the request timeout of 30 s, since a paused process's kernel still acknowledges TCP segments.
