@@ -386,8 +386,11 @@ const CostModel& LoadModel::update_cost_model(const std::vector<std::uint32_t>& 
   cost_model_.penalty_exponent =
       static_cast<int>(std::lerp(max_penalty_exponent, min_penalty_exponent, std::min(2 * wait_share, 1.0)));
   cost_model_.nodes.clear();
+  std::vector<std::size_t> tile_counts(nodes_.size());
+  for (const std::uint32_t home : homes) ++tile_counts[home];
   for (Node& node : nodes_)
-    cost_model_.nodes.push_back({estimate_slowness(node, wait_share), static_cast<double>(node.totals.worker_count)});
+    cost_model_.nodes.push_back({estimate_slowness(node, tile_counts[node.totals.node], wait_share),
+                                 static_cast<double>(node.totals.worker_count)});
   // The only tile of a partition stays on node 0, where programs run the tasks that need the coordinator's files.
   if (const auto entry = vertices_.find(get_tile_id(0, 1)); entry != vertices_.end())
     cost_model_.pinned_vertex = entry->second;
@@ -396,7 +399,7 @@ const CostModel& LoadModel::update_cost_model(const std::vector<std::uint32_t>& 
   return cost_model_;
 }
 
-double LoadModel::estimate_slowness(Node& node, double wait_share) const {
+double LoadModel::estimate_slowness(Node& node, std::size_t tile_count, double wait_share) const {
   const double slowness = node.slowness.get_value();
   const std::uint64_t count = std::max(window_count_, initial_window_count) - initial_window_count + 1;
   const double weight =
@@ -404,9 +407,10 @@ double LoadModel::estimate_slowness(Node& node, double wait_share) const {
   const double sample = std::min(node.latest_slowness, max_slowness_jump * slowness);
   node.mean_penalty += weight * (std::pow(sample, min_penalty_exponent) - node.mean_penalty);
   node.mean_penalty = std::min(node.mean_penalty, std::pow(max_slowness_jump * slowness, min_penalty_exponent));
-  const bool is_held = window_count_ > initial_window_count && node.peak_slowness > slowness_step_factor;
+  const bool is_held = tile_count < node.peak_tile_count && node.peak_slowness > slowness_step_factor;
   const double retention = is_held ? std::exp(-node.totals.elapsed_seconds / recovery_seconds) : 0;
   node.peak_slowness = std::max(slowness, retention * node.peak_slowness);
+  if (!is_held) node.peak_tile_count = tile_count;
   return std::lerp(node.peak_slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent), wait_share);
 }
 

@@ -95,10 +95,11 @@ class LoadModel {
     FilteredValue slowness;
     FilteredValue fixed_share;  ///< Of the elapsed time, which for each position is far longer in a set-up phase.
     double latest_slowness = 1;
-    double tile_variance = 0;  ///< Of the logarithms of its tiles' estimates of `latest_slowness`.
-    bool is_timed = true;      ///< Some tile has told its speed in the latest window.
-    double peak_slowness = 0;  ///< Rises with `slowness`, and falls at a limited rate.
-    double mean_penalty = 1;   ///< A long average of a high power of `latest_slowness`.
+    double tile_variance = 0;         ///< Of the logarithms of its tiles' estimates of `latest_slowness`.
+    bool is_timed = true;             ///< Some tile has told its speed in the latest window.
+    double peak_slowness = 0;         ///< Rises with `slowness`, and falls at a limited rate.
+    std::size_t peak_tile_count = 0;  ///< Its tiles when `peak_slowness` was measured.
+    double mean_penalty = 1;          ///< A long average of a high power of `latest_slowness`.
     double task_rate = 0;
     std::vector<std::uint32_t> vertices;  ///< The tiles that were last measured here.
 
@@ -117,7 +118,7 @@ class LoadModel {
   void update_speeds();
   void correct_speeds_by_moves();
   void update_work(std::uint64_t position_count);
-  double estimate_slowness(Node& node, double wait_share) const;
+  double estimate_slowness(Node& node, std::size_t tile_count, double wait_share) const;
   void build_edges();
   void calibrate_overheads(const std::vector<std::uint32_t>& homes);
 

@@ -27,7 +27,8 @@ class MigrationTrigger {
   double total_excess_gain_ = 0;  ///< By how much their gains have exceeded the threshold, summed over those windows.
   double unit_migration_seconds_ = 0;  ///< 0 until it has been measured.
   double quiet_window_count_ = 1e9;    ///< Since the load last changed beyond doubt.
-  bool is_significant_ = true;         ///< The last gain far exceeded the noise. The first one needs no confirmation.
+  double worthwhile_seconds_ = 0;      ///< For how long the plans have been worthwhile.
+  bool is_first_plan_ = true;
   double last_migration_size_ = 1;
 };
 

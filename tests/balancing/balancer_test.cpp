@@ -32,12 +32,12 @@ TEST(Balancer, RemovesALargeImbalanceAfterTheFirstMeasuredWindow) {
   EXPECT_GT(cluster.get_efficiency(), 0.9);
 }
 
-TEST(Balancer, FollowsALargeChangeOfSpeedAfterThreeWindowsAndFurtherOnesAfterTwo) {
+TEST(Balancer, FollowsALargeChangeOfSpeedAfterFourWindowsAndFurtherOnesAfterTwo) {
   SyntheticCluster cluster(16, 16);
   cluster.run_windows(10);
   for (const std::uint32_t node : {3, 12, 7}) {
     cluster.slowness[node] = 3;
-    cluster.run_windows(node == 3 ? 4 : 3);
+    cluster.run_windows(node == 3 ? 5 : 3);
     EXPECT_GT(cluster.get_efficiency(), 0.9) << node;
   }
 }
@@ -70,6 +70,17 @@ TEST(Balancer, IgnoresOneSlowWindow) {
     cluster.run_windows(10);
     EXPECT_EQ(cluster.moved_tile_count, 0) << earlier_window_count;
   }
+}
+
+TEST(Balancer, IgnoresANodeThatIsSlowForAFifthOfASecond) {
+  SyntheticCluster cluster(16, 4);
+  cluster.get_task_count = [](double, double, std::uint32_t) { return 12; };
+  cluster.run_windows(20);
+  cluster.slowness[3] = 4;
+  cluster.run_windows(4);
+  cluster.slowness[3] = 1;
+  cluster.run_windows(300);
+  EXPECT_EQ(cluster.moved_tile_count, 0);
 }
 
 TEST(Balancer, UnloadsASlowNodeAndRefillsItOnceItRecovers) {
