@@ -36,8 +36,11 @@ std::uint32_t TaskSampler::add_sample(std::size_t worker_index, const OperationP
       }
     }
   }
-  worker.mean_duration += (std::min(duration, 16 * sample_interval) - worker.mean_duration) / 32;
-  worker.stride = std::max<std::int64_t>(1, sample_interval / std::max(worker.mean_duration, Duration(30)));
+  // The first task of a wavefront takes the time of all. Sampling few such tasks would make the loads mostly noise.
+  const Duration bounded_duration = std::min(duration, 16 * sample_interval);
+  worker.typical_duration =
+      std::max(worker.typical_duration + (bounded_duration - worker.typical_duration) / 64, bounded_duration / 2);
+  worker.stride = std::max<std::int64_t>(1, sample_interval / std::max(worker.typical_duration, Duration(30)));
   // Random distances, so that the samples do not follow a period of the stream.
   worker.random_state = detail::mix_hash(worker.random_state, position);
   return 1 + (worker.random_state >> 32) % (2 * worker.stride - 1);

@@ -46,7 +46,7 @@ class TaskSampler {
     std::vector<Sample> samples;
     Traffic traffic;
     // Only the worker uses these.
-    Duration mean_duration = std::chrono::microseconds(10);
+    Duration typical_duration = std::chrono::microseconds(10);  ///< A moving average that one long task raises.
     std::uint32_t stride = 1;
     std::uint64_t random_state = 1;
   };
