@@ -101,3 +101,68 @@ The first version let interior tiles move. A node that had measured no messages 
 times slower. With that fixed, on 24 nodes, the storm's efficiency is 0.72 against 0.3.0's 0.75 with 1 subcycle, and 0.66 against 0.63 with 8.
 
 Extrapolating a moving load and taking an emptied node out of the trees were not built.
+
+## Where the storm's time went
+
+A log of every window on 8 nodes showed that the earlier account, delay alone, was incomplete.
+
+| Cause | Evidence |
+| --- | --- |
+| A wrong cost of moving | The first migration measured 332 ms, because idle nodes counted their wait for the busy ones. Its transfers took 1 ms. The trigger then refused gains of 10 to 17% for 2 s. This was the loss against 0.3.0 |
+| Delay | A cycle was a window of 0.15 s, 0.2 to 0.4 s of issued work, and a new window after the migration |
+| The start | 0.8 s at half the efficiency, or 4% of a run of 7 s |
+| False speeds | Equal nodes had a slowness of 0.8 to 1.2, because a tile's time for each position depends on where the window cuts a step |
+| What no placement removes | An even load reaches 0.93 on 24 nodes, and so does the storm on 24 workers of one node, which is the oracle's bound. With 8 subcycles, a hot tile's chain is about 15 ms of a step of 48, so it does not bound the step. Checkpoints cost 4% of a run of 7 s |
+
+## Changes, each with its own gain
+
+Machines of 8 cores with 8 nodes, unless noted; 2 or 3 runs each. The storm has 120 steps here, so it moves twice as fast as in the
+benchmark. The machines' speeds varied with their hosts, so only figures in one cell are comparable.
+
+| Change | Gain |
+| --- | --- |
+| A migration is timed between two fences | Storm with 1 subcycle: 0.73 to 0.79; 0.3.0 had 0.76. With 8: 0.71 and 0.71 |
+| Differences below 1 us for each task do not count | Empty tasks: 1 to 5 migrations in each short run, to none |
+| A window ends where issuing is and continues across a migration; speeds come from task durations | 1 subcycle: 0.79 to 0.80. 8: 0.71 to 0.745 (one run) |
+| Windows from 50 ms in shared memory | With 75 ms, 1 subcycle: 0.80 to 0.82 |
+| No allowance for noise soon after a change, and a first plan one window earlier | 24 nodes with sleeping tasks, single runs: 5% with 1 subcycle, and 2% with 8 |
+| Smaller moves after a change | 0.81 to 0.83 |
+| A large change of speed is followed at once; noisy tiles count less towards speeds | None alone: P5b 164 steps/s against 161. The slow node was relieved, seemed fast and was refilled, every 1.2 s |
+| A relieved node's slowness falls with a time constant of 3 s | 164 to 186 steps/s. 1.5 s gave 175, and 6 s 183 |
+| Issuing is 1/32 s ahead instead of 1/8; rounds of the skew limiter take 20 ms in shared memory | P5b 152 to 186 steps/s, and 43.5 to 57 on 24 nodes |
+| No partition while nodes mostly wait and have few peers | In the model of 800 nodes, the longest plan falls from 94 to 31 ms, at the same rate |
+
+Three of these made an even load move, and each needed a correction:
+
+- One slow first window counted twice in the filter. The first two windows now set the speeds together.
+- The peak slowness was held before any tile had left, so 0.15 s of slowness confirmed itself. After a quiet period, a gain must now last 0.4 s.
+- The first task of a wavefront takes the time of all. Sampled by the mean duration, the ocean's equal nodes seemed up to 5 times slower, lost
+  their tiles, and ran 1.5 times as long. Every task is now timed for a while after a long one.
+
+## Designs that lost
+
+| Design | Result |
+| --- | --- |
+| A queue of compared but unreleased fragments | Not built. The ring already gives the issued tasks, and a shorter lead bounds the rest: 400 operations instead of 1,024 gave P5b 2% on 8 nodes, and 9% in one run on 24. 512 gave the storm nothing on 8 nodes. The limit stays at 1,024, since its effect on separate machines is unmeasured. Both limiters therefore remain |
+| Cyclic placement at the start, then diffusion | 8 nodes: 1% slower. 24 nodes, single runs: equal with 1 subcycle, and 0.77 against 0.74 with 8. Not kept, since it multiplies the peers |
+| Tiles with subcycles on different nodes (729f026) | 0.77 against 0.78 on 8 nodes; 0.42 against 0.43 on 24 with sleeping tasks |
+| A nearly idle node takes a slow node's whole region | Model: 109 against 108 steps/s on 64 nodes, and 76 against 82 on 800 |
+| At most 3 or 6 new tiles for a node in one migration | Model of 800 nodes: 82 against 82 |
+| Other values of ten constants | Model: none gained more than 2% |
+| Recordings that survive a move; unwritten fields that stay at the former home | Not built. A local migration takes 1 ms. In the model, transfers that are 3.6 times cheaper gain 3 to 5% |
+
+The main job's plateau comes no sooner. Over 3,000 steps, the model gives 107.9 against 107.2 steps/s on 64 nodes and 79.8 against 79.6 on 800; over the
+first 600 on 800, 70.8 against 72.8. The balancer needs those seconds to see which machines have bursts.
+
+## Results
+
+24 local nodes on 32 idle cores, 5c26dc6 alternating with 0.3.0, 3 runs each. The storm has 200 steps.
+
+| | Result | 0.3.0 | Target |
+| --- | --- | --- | --- |
+| P1, 1, 4 and 8 subcycles | 0.86 (0.85-0.88), 0.86 (0.84-0.86), 0.77 | 0.76, 0.72, 0.66 | 0.9: missed |
+| P2, over MPI with cyclic placement, 1 and 8 subcycles | 1.01 (1.00-1.04), 1.07 | | 1.0; not measured on machines |
+| P3, the storm | 0.92 | | 0.95: missed |
+| P5b, `--refine 4` | 71 (64-81) steps/s; 0.71 (0.69-0.79) of the undisturbed rate | 41 steps/s; 0.75 of a lower undisturbed rate | 0.75: missed |
+| P6, the storm's slowest step over its mean | 1.4 to 1.6 | 2.1 to 3.0 | 2 |
+| P6, an even load over static placement | 1.00, with no migration | | 0.99 |
