@@ -6,12 +6,21 @@
 namespace reprise {
 namespace {
 
+/// A new epoch interrupts the reads that a server relays. Only a read that fails repeatedly means a deleted checkpoint.
+constexpr int max_read_attempt_count = 3;
+
 class FailingObserver final : public StorageObserver {
  public:
   void commit_checkpoint(const CommitRecord& /*record*/) override {
     throw std::logic_error("a follower cannot commit a checkpoint");
   }
-  void report_storage_status(const std::string& message) override { throw Error(message); }
+  void report_storage_status(const std::string& message) override {
+    failure_count_ = message.empty() ? 0 : failure_count_ + 1;
+    if (failure_count_ == max_read_attempt_count) throw Error(message);
+  }
+
+ private:
+  int failure_count_ = 0;  ///< Of the current read.
 };
 
 StorageClientOptions create_options(const ProgramConfig& config) {
