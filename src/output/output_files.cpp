@@ -28,7 +28,8 @@ bool is_partial_store(Disk& disk, const Path& path) {
       is_store = true;
       continue;
     }
-    if (!disk.get_status(path / name).is_directory) return false;
+    // A directory of separate arrays, such as a.zarr and b.zarr, has no .zgroup either.
+    if (!disk.get_status(path / name).is_directory || name.ends_with(".zarr")) return false;
     for (const std::string& member : disk.list_directory(path / name)) {
       const bool is_chunk = member.find_first_not_of("0123456789.") == std::string::npos;
       if ((!is_chunk && !is_metadata(member)) || disk.get_status(path / name / member).is_directory) return false;

@@ -332,6 +332,9 @@ TEST_F(FieldStoreTest, APartlyRemovedStoreIsReplaced) {
   write_file(target + "/depth/notes.txt", "text");
   EXPECT_THAT(save_store(target), HasSubstr("exists and is not a Zarr store"));
   fs::remove(target + "/depth/notes.txt");
+  fs::rename(target + "/depth", target + "/depth.zarr");
+  EXPECT_THAT(save_store(target), HasSubstr("exists and is not a Zarr store"));
+  fs::rename(target + "/depth.zarr", target + "/depth");
   EXPECT_EQ(save_store(target), "");
   EXPECT_TRUE(fs::exists(target + "/.zgroup"));
   EXPECT_FALSE(fs::exists(target + "/depth"));
