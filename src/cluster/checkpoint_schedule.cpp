@@ -12,10 +12,11 @@ using namespace std::chrono_literals;
 constexpr int interval_per_cost = 36;  ///< Unless failures are frequent, the estimated cost stays under 3%.
 /// The prior for the time between failures of one node. The run's own history soon outweighs it.
 constexpr Duration node_failure_interval = 24h;
-/// The slowest node delays all others, and the network's processing is not measured. So a run loses about half of the
-/// time that saving takes, within these multiples of the mean CPU time: waiting for disks costs nothing.
-constexpr int min_cost_per_cpu_time = 4;
-constexpr int max_cost_per_cpu_time = 8;
+/// The slowest node delays all others, and the network's processing is not measured. So a run loses this multiple of
+/// the mean CPU time (journal/checkpoint-interval.md).
+constexpr int cost_per_cpu_time = 5;
+/// Agreeing on a checkpoint and committing it cost this much for each node, even before the set-up has made any field.
+constexpr Duration min_cost_per_node = 200us;
 constexpr Duration min_interval = 950ms;  ///< Requests are made at ticks, which are 0.5 s apart.
 /// The disks and the network rest for this multiple of the time that saving took, up to `max_rest_time`.
 constexpr int rest_time_per_save_time = 2;
@@ -24,7 +25,7 @@ constexpr Duration max_rest_time = 60s;
 constexpr Duration unmeasured_cost = 2ms;
 constexpr Duration estimated_cost_per_byte = 3ns;
 /// The first checkpoint also saves the constant fields, so the second is assumed to cost this much less.
-constexpr int first_checkpoint_factor = 4;
+constexpr int first_checkpoint_factor = 2;
 /// A thread that interrupts one worker delays the others too, so further cores do not lower the cost.
 constexpr std::uint32_t max_core_percent = 400;
 
@@ -45,7 +46,7 @@ Duration CheckpointCostMeter::get_cost(std::uint64_t field_bytes) const {
 }
 
 bool CheckpointSchedule::take_request(Duration time, Duration cpu_time) {
-  const Duration cost = std::clamp(save_time_ / 2, min_cost_per_cpu_time * cpu_time, max_cost_per_cpu_time * cpu_time);
+  const Duration cost = std::max(cost_per_cpu_time * cpu_time, min_cost_per_node * node_count_);
   const Duration failure_interval =
       std::max(failure_interval_.value_or(node_failure_interval / node_count_), time - start_time_);
   // Young's interval minimizes the sum of the cost and the repeated work. In a long run without failures it would make
@@ -61,8 +62,8 @@ bool CheckpointSchedule::take_request(Duration time, Duration cpu_time) {
 }
 
 void CheckpointSchedule::handle_commit_request(Duration time) {
-  save_time_ = time - snapshot_end_time_.value_or(time);
-  earliest_time_ = time + std::min(max_rest_time, rest_time_per_save_time * save_time_);
+  const Duration save_time = time - snapshot_end_time_.value_or(time);
+  earliest_time_ = time + std::min(max_rest_time, rest_time_per_save_time * save_time);
 }
 
 void CheckpointSchedule::handle_acknowledgement() {

@@ -50,7 +50,6 @@ class CheckpointSchedule {
   Duration start_time_;
   std::optional<Duration> failure_interval_;
   int node_count_;
-  Duration save_time_{0};  ///< Of the last checkpoint, from its snapshot until all copies were durable.
   Duration period_start_time_;
   Duration earliest_time_;
   std::optional<Duration> request_time_;

@@ -48,8 +48,8 @@ TEST(FailureTimeout, StaysLongOnAnOversubscribedMachineAndWhenTheUserSetsIt) {
 TEST(CheckpointSchedule, KeepsTheCostWithinItsBound) {
   CheckpointSchedule schedule(0s);
   EXPECT_FALSE(schedule.take_request(500ms, 1ms));
-  EXPECT_FALSE(schedule.take_request(14300ms, 100ms));
-  EXPECT_TRUE(schedule.take_request(14400ms, 100ms));
+  EXPECT_FALSE(schedule.take_request(14300ms, 80ms));
+  EXPECT_TRUE(schedule.take_request(14400ms, 80ms));
   schedule.handle_acknowledgement();  // Of the resumed checkpoint.
   EXPECT_FALSE(schedule.take_request(20s, 1ms));
   schedule.handle_snapshot_end(20s);
@@ -61,29 +61,34 @@ TEST(CheckpointSchedule, KeepsTheCostWithinItsBound) {
 
 TEST(CheckpointSchedule, ShortensTheIntervalWhileFailuresAreFrequent) {
   CheckpointSchedule schedule(0s, 20s);
-  EXPECT_FALSE(schedule.take_request(1900ms, 25ms));
-  EXPECT_TRUE(schedule.take_request(2100ms, 25ms));
+  EXPECT_FALSE(schedule.take_request(1900ms, 20ms));
+  EXPECT_TRUE(schedule.take_request(2100ms, 20ms));
 }
 
 TEST(CheckpointSchedule, ExpectsMoreFailuresOfMoreNodes) {
   // 864 nodes fail every 100 s, and a checkpoint costs 0.5 s.
   CheckpointSchedule schedule(0s, std::nullopt, 864);
-  EXPECT_FALSE(schedule.take_request(9900ms, 125ms));
-  EXPECT_TRUE(schedule.take_request(10100ms, 125ms));
+  EXPECT_FALSE(schedule.take_request(9900ms, 100ms));
+  EXPECT_TRUE(schedule.take_request(10100ms, 100ms));
 }
 
-TEST(CheckpointSchedule, FollowsAStepInTheSaveTime) {
+TEST(CheckpointSchedule, LeavesTheSetUpOfManyNodesAlone) {
+  CheckpointSchedule schedule(0s, std::nullopt, 800);
+  EXPECT_FALSE(schedule.take_request(5700ms, 2ms));
+  EXPECT_TRUE(schedule.take_request(5800ms, 2ms));
+}
+
+TEST(CheckpointSchedule, FollowsAStepInTheCost) {
   CheckpointSchedule schedule(0s);
   Duration time = 2s;
   ASSERT_TRUE(schedule.take_request(time, 10ms));
-  for (const auto& [save_time, expected_interval] :
-       {std::pair{10ms, 1440ms}, {120ms, 2160ms}, {900ms, 2880ms}, {10ms, 1440ms}}) {
+  for (const auto& [cpu_time, expected_interval] : {std::pair{10ms, 1800ms}, {40ms, 7200ms}, {10ms, 1800ms}}) {
     schedule.handle_snapshot_end(time);
-    schedule.handle_commit_request(time + save_time);
+    schedule.handle_commit_request(time + 500ms);
     schedule.handle_acknowledgement();
     time += expected_interval;
-    EXPECT_FALSE(schedule.take_request(time - 1ms, 10ms));
-    EXPECT_TRUE(schedule.take_request(time, 10ms));
+    EXPECT_FALSE(schedule.take_request(time - 1ms, cpu_time));
+    EXPECT_TRUE(schedule.take_request(time, cpu_time));
   }
 }
 
