@@ -52,6 +52,7 @@ class StorageServer {
   virtual void set_membership(std::uint64_t epoch, std::vector<StoragePeer> peers) = 0;
   /// Call on every live agent, once `record` is acknowledged and no earlier. Deletes what `record` supersedes.
   virtual void collect_garbage(const CommitRecord& record) = 0;
+  /// Leaves out the time for the copies of output files.
   virtual Duration get_cpu_time() = 0;
 };
 

@@ -47,7 +47,14 @@ class Server final : public StorageServer {
     peers_ = std::make_shared<const std::vector<StoragePeer>>(std::move(peers));
   }
 
-  Duration get_cpu_time() override { return thread_->get_cpu_time() + relay_jobs_.get_cpu_time(); }
+  Duration get_cpu_time() override {
+    const std::scoped_lock lock(*monitor_);
+    const Duration previous_time = std::exchange(total_cpu_time_, thread_->get_cpu_time() + relay_jobs_.get_cpu_time());
+    const auto output_bytes = static_cast<double>(served_output_bytes_.exchange(0));
+    const auto other_bytes = static_cast<double>(served_other_bytes_.exchange(0) + 1);
+    return checkpoint_cpu_time_ += std::chrono::duration_cast<Duration>((total_cpu_time_ - previous_time) * other_bytes /
+                                                                        (other_bytes + output_bytes));
+  }
 
   void collect_garbage(const CommitRecord& record) override {
     {
@@ -73,6 +80,8 @@ class Server final : public StorageServer {
     try {
       const Request request = decode_request(frame);
       if (auto result = execute_request(connection, request, frame)) reply = Reply{true, std::move(*result)};
+      (request.pack.id.is_output() ? served_output_bytes_ : served_other_bytes_) +=
+          frame.size() + (reply ? reply->data.size() : 0);
     } catch (const std::exception& error) {
       reply = Reply{false, error.what()};
     }
@@ -287,6 +296,9 @@ class Server final : public StorageServer {
   const std::string upload_token_;
   const std::uint32_t default_mode_ = disk_.get_default_mode();
   std::atomic<bool> is_stopping_ = false;
+  // Since the last call of get_cpu_time().
+  std::atomic<std::uint64_t> served_output_bytes_ = 0;
+  std::atomic<std::uint64_t> served_other_bytes_ = 0;
 
   // Used by the serving thread.
   Endpoint endpoint_;
@@ -299,6 +311,8 @@ class Server final : public StorageServer {
 
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;
+  Duration total_cpu_time_{0};
+  Duration checkpoint_cpu_time_{0};
   std::uint64_t announced_epoch_ = 0;
   std::shared_ptr<const std::vector<StoragePeer>> peers_ = std::make_shared<const std::vector<StoragePeer>>();
   std::optional<CommitRecord> acknowledged_record_;

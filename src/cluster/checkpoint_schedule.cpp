@@ -25,7 +25,7 @@ constexpr Duration max_rest_time = 60s;
 constexpr Duration unmeasured_cost = 2ms;
 constexpr Duration estimated_cost_per_byte = 3ns;
 /// The first checkpoint also saves the constant fields, so the second is assumed to cost this much less.
-constexpr int first_checkpoint_factor = 2;
+constexpr int first_checkpoint_factor = 4;
 /// A thread that interrupts one worker delays the others too, so further cores do not lower the cost.
 constexpr std::uint32_t max_core_percent = 400;
 
@@ -41,7 +41,7 @@ void CheckpointCostMeter::add_checkpoint(Duration cpu_time) {
 
 Duration CheckpointCostMeter::get_cost(std::uint64_t field_bytes) const {
   if (!last_sample_) return scale_cpu_time(estimated_cost_per_byte * field_bytes);
-  // One sample may include a repair, migrated tiles or the copies of output files.
+  // One sample may include a repair or migrated tiles.
   return std::min(*last_sample_, previous_sample_.value_or(*last_sample_ / first_checkpoint_factor));
 }
 
