@@ -19,6 +19,12 @@ constexpr double min_partition_gain = 0.03;
 constexpr double max_planar_peer_count = 8;
 /// The time that a task and its scheduling take depends by this much on the caches, and so on its placement.
 constexpr double task_uncertainty_seconds = 1e-6;
+/// The program's set-up lasts until the mean task durations of two consecutive windows are within this ratio.
+constexpr double max_steady_duration_ratio = 1.4;
+constexpr int max_set_up_window_count = 8;
+/// Beside a plan that gains and moves these shares, a new partition costs little more.
+constexpr double large_plan_gain = 0.15;
+constexpr double large_plan_tile_share = 0.04;
 constexpr double utilization_weight = 0.1;
 
 /// 0 if the busier nodes hardly wait, and towards 1 if even they mostly wait for messages.
@@ -95,6 +101,14 @@ double get_migration_size(const Assignment& current, const Assignment& planned) 
          0.1 * static_cast<double>(current.get_homes().size()) / static_cast<double>(counts.size());
 }
 
+bool is_large_plan(const Assignment& current, const Assignment& planned) {
+  double moved_count = 0;
+  for (std::size_t vertex = 0; vertex < current.get_homes().size(); ++vertex)
+    moved_count += current.get_homes()[vertex] != planned.get_homes()[vertex] ? 1 : 0;
+  return moved_count > large_plan_tile_share * static_cast<double>(current.get_homes().size()) &&
+         planned.get_run_seconds() < (1 - large_plan_gain) * current.get_run_seconds();
+}
+
 }  // namespace
 
 bool Balancer::merge_window(const LoadWindow& window) {
@@ -130,10 +144,28 @@ bool Balancer::merge_window(const LoadWindow& window) {
          (balance_seconds > 0 || total_sample_count > 2 * required_count * tile_count);
 }
 
+bool Balancer::has_set_up_ended(const LoadWindow& window) {
+  if (window_count_ > 1) return true;
+  double seconds = 0;
+  double task_count = 0;
+  for (const NodeLoad& node : window.nodes) {
+    for (const TileLoad& load : node.tiles) {
+      seconds += load.seconds;
+      task_count += load.task_count;
+    }
+  }
+  const double previous_seconds = std::exchange(set_up_task_seconds_, seconds / std::max(task_count, 1.0));
+  window_count_ = 1;
+  if (++set_up_window_count_ == 1) return false;
+  const auto [shorter, longer] = std::minmax(previous_seconds, set_up_task_seconds_);
+  return longer <= max_steady_duration_ratio * shorter || set_up_window_count_ > max_set_up_window_count;
+}
+
 std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileMap& tile_map, double field_bytes) {
   if (!merge_window(window)) return {};
   const LoadWindow merged = std::exchange(merged_window_, {});
-  if (++window_count_ == 1) return {};  // It holds the program's set-up.
+  if (!has_set_up_ended(merged)) return {};
+  ++window_count_;
   model_.add_window(merged);
   // Waits that uneven phases explain do not count.
   const double utilization = std::max(measure_utilization(merged), phase_utilization_);
@@ -146,11 +178,9 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   const Assignment current(cost_model, std::move(homes));
   phase_utilization_ =
       current.get_phase_count() > 1 ? std::min(current.get_run_seconds() / model_.get_elapsed_seconds(), 1.0) : 0;
-  const Assignment planned = plan_assignment(current, wait_share);
-  // Noise makes even loads look uneven. While the nodes mostly wait, the speeds are long averages, which have little.
-  const double noise = model_.get_noise_seconds() * (1 - wait_share) * (1 - wait_share);
+  const Assignment planned = plan_assignment(current, wait_share, tile_map.get_version() == 0);
   if (!trigger_.should_migrate({model_.get_elapsed_seconds(), current.get_run_seconds() - planned.get_run_seconds(),
-                                noise, task_uncertainty_seconds * model_.get_worker_task_rate(),
+                                get_noise_seconds(wait_share), task_uncertainty_seconds * model_.get_worker_task_rate(),
                                 static_cast<double>(merged.position_count), get_migration_size(current, planned),
                                 field_bytes / std::max(1.0, static_cast<double>(cost_model.work.size())),
                                 model_.has_stream_changed()})) {
@@ -166,17 +196,29 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   return moves;
 }
 
-Assignment Balancer::plan_assignment(const Assignment& current, double wait_share) {
+// Noise makes even loads look uneven. While the nodes mostly wait, the speeds are long averages, which have little.
+double Balancer::get_noise_seconds(double wait_share) const {
+  return model_.get_noise_seconds() * (1 - wait_share) * (1 - wait_share);
+}
+
+Assignment Balancer::plan_assignment(const Assignment& current, double wait_share, bool is_initial_map) {
   if (method_ == BalancingMethod::partition) return partition_graph(current);
   Assignment diffused = current;
   diffuse_load(diffused, wait_share);
-  if (method_ == BalancingMethod::diffusion || window_count_ < next_partition_window_) return diffused;
-  // Partitioning stalls 800 nodes for 0.1 s, and helps nodes that mostly wait only if it removes peers.
-  if (wait_share > 0.5 && get_mean_peer_count(current) <= max_planar_peer_count) return diffused;
+  if (method_ == BalancingMethod::diffusion) return diffused;
+  // Partitioning stalls 800 nodes for 0.1 s. Nodes that mostly wait have few tiles, so that diffusion does not reach a
+  // distant idle region. After one partition, another helps them only if it removes peers.
+  const bool is_waiting = wait_share > 0.4;
+  if (is_waiting && !is_initial_map && get_mean_peer_count(current) <= max_planar_peer_count) return diffused;
+  const bool is_first_large_plan = is_waiting && is_initial_map && is_large_plan(current, diffused);
+  if (window_count_ < next_partition_window_ && !is_first_large_plan) return diffused;
   Assignment partitioned = partition_graph(current);
   diffuse_load(partitioned, wait_share);
+  if (is_first_large_plan && partitioned.get_run_seconds() < (1 + min_partition_gain) * diffused.get_run_seconds())
+    return partitioned;
   if (diffused.get_run_seconds() - partitioned.get_run_seconds() >
-      (min_partition_gain + wait_share / 5) * diffused.get_run_seconds() + model_.get_noise_seconds()) {
+      std::lerp(min_partition_gain, large_plan_gain, wait_share) * diffused.get_run_seconds() +
+          get_noise_seconds(wait_share)) {
     return partitioned;
   }
   next_partition_window_ = window_count_ + partition_interval_;

@@ -25,12 +25,17 @@ class Balancer {
  private:
   /// Adds `window` to merged_window_, and returns whether that has enough tasks for each tile.
   bool merge_window(const LoadWindow& window);
-  Assignment plan_assignment(const Assignment& current, double wait_share);
+  /// Returns false for the windows of the set-up, whose tasks say nothing about the loop. They count as one.
+  bool has_set_up_ended(const LoadWindow& window);
+  [[nodiscard]] double get_noise_seconds(double wait_share) const;
+  Assignment plan_assignment(const Assignment& current, double wait_share, bool is_initial_map);
 
   BalancingMethod method_;
   LoadModel model_;
   LoadWindow merged_window_;
   std::uint64_t window_count_ = 0;
+  int set_up_window_count_ = 0;
+  double set_up_task_seconds_ = 0;
   std::uint64_t next_partition_window_ = 0;
   std::uint64_t partition_interval_ = 16;
   FilteredValue utilization_;

@@ -25,6 +25,7 @@ constexpr std::uint64_t initial_window_count = 2;
 constexpr double slowness_decay_seconds = 120;
 /// The same for a node that has no timed tile, so that an emptied node is tried again.
 constexpr double untimed_decay_seconds = 4;
+constexpr double emptied_node_slowness = 3;
 /// A node that shares its core is preempted mostly while it is idle, so it seems fast once it has been relieved. A
 /// large slowness therefore falls with this time constant at most.
 constexpr double recovery_seconds = 3;
@@ -52,6 +53,8 @@ constexpr double penalty_memory_seconds = 8;
 constexpr double max_slowness_jump = 2;
 /// Slow machines also vary more within a window, which this exponent of their slowness stands for.
 constexpr double risk_aversion = 1.5;
+/// A machine that loses a third of its time to the hypervisor has stalls that count like twice its slowness.
+constexpr double steal_weight = 9;
 
 using WeightedValues = std::vector<std::pair<double, double>>;
 
@@ -220,6 +223,8 @@ void LoadModel::initialize_speeds() {
     list_durations(node, durations);
     const double duration = get_weighted_median(durations);
     node.latest_slowness = duration > typical_duration ? std::sqrt(duration / typical_duration) : 1;
+    // The map that a recovery restores has emptied this node for being slow.
+    if (node.vertices.empty() && tiles_.size() >= 2 * nodes_.size()) node.latest_slowness = emptied_node_slowness;
     node.slowness.reset(node.latest_slowness);
   }
 }
@@ -411,7 +416,9 @@ double LoadModel::estimate_slowness(Node& node, std::size_t tile_count, double w
   const double retention = is_held ? std::exp(-node.totals.elapsed_seconds / recovery_seconds) : 0;
   node.peak_slowness = std::max(slowness, retention * node.peak_slowness);
   if (!is_held) node.peak_tile_count = tile_count;
-  return std::lerp(node.peak_slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent), wait_share);
+  const double stall_factor = 1 + steal_weight * std::pow(node.totals.stolen_share, 2);
+  return std::lerp(node.peak_slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent) * stall_factor,
+                   wait_share);
 }
 
 void LoadModel::build_edges() {

@@ -18,6 +18,8 @@ namespace reprise {
 namespace {
 
 constexpr std::uint32_t no_node = ~std::uint32_t{0};
+/// This share of a node's messages grows with its tile count. Without it, one node would get all tiles with no work.
+constexpr double vertex_communication_share = 0.25;
 
 /// Positive integers in the proportions of `values`, whose sum fits in 32 bits.
 std::vector<SCOTCH_Num> convert_to_weights(const std::vector<double>& values) {
@@ -37,12 +39,15 @@ void destroy_context(SCOTCH_Context& context) {
 }
 
 /// Returns no parts if Scotch fails.
-std::vector<SCOTCH_Num> compute_parts(const CostModel& model) {
+std::vector<SCOTCH_Num> compute_parts(const Assignment& current) {
+  const CostModel& model = current.get_model();
   // The builds with 32-bit and 64-bit integers have one SONAME, and the program's own solver may need the other.
   if (SCOTCH_numSizeof() != sizeof(SCOTCH_Num)) return {};
   std::vector<double> work;
   work.reserve(model.work.size());
-  for (const PhaseTimes& times : model.work) work.push_back(sum_phases(times));
+  const double message_seconds =
+      vertex_communication_share * current.get_communication_seconds() / static_cast<double>(model.work.size());
+  for (const PhaseTimes& times : model.work) work.push_back(sum_phases(times) + message_seconds);
   std::vector<double> edge_seconds;
   std::vector<SCOTCH_Num> neighbors;
   for (const CostModel::Edge& edge : model.edges) {
@@ -86,7 +91,7 @@ std::vector<SCOTCH_Num> compute_parts(const CostModel& model) {
 
 Assignment partition_graph(const Assignment& current) {
   const CostModel& model = current.get_model();
-  const std::vector<SCOTCH_Num> parts = compute_parts(model);
+  const std::vector<SCOTCH_Num> parts = compute_parts(current);
   if (parts.empty()) return current;
   using PartAndNode = std::pair<std::uint32_t, std::uint32_t>;
   std::map<PartAndNode, int> common_counts;

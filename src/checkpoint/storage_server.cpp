@@ -52,8 +52,8 @@ class Server final : public StorageServer {
     const Duration previous_time = std::exchange(total_cpu_time_, thread_->get_cpu_time() + relay_jobs_.get_cpu_time());
     const auto output_bytes = static_cast<double>(served_output_bytes_.exchange(0));
     const auto other_bytes = static_cast<double>(served_other_bytes_.exchange(0) + 1);
-    return checkpoint_cpu_time_ += std::chrono::duration_cast<Duration>((total_cpu_time_ - previous_time) * other_bytes /
-                                                                        (other_bytes + output_bytes));
+    return checkpoint_cpu_time_ += std::chrono::duration_cast<Duration>((total_cpu_time_ - previous_time) *
+                                                                        other_bytes / (other_bytes + output_bytes));
   }
 
   void collect_garbage(const CommitRecord& record) override {

@@ -110,6 +110,39 @@ TEST(Balancer, RelievesOnlyTheSlowNodeWhileAllMostlyWait) {
   EXPECT_LE(cluster.moved_tile_count - moved_tile_count, 8);
 }
 
+TEST(Balancer, IgnoresASetUpThatLastsSeveralWindows) {
+  SyntheticCluster cluster(16, 16);
+  for (const double scale : {3e-2, 1e-2, 1e-3}) {
+    cluster.get_task_seconds = [scale](double, double y) { return scale * (y < 0.3 ? 4 : 1); };
+    cluster.run_windows(1);
+  }
+  cluster.get_task_seconds = [](double, double) { return 1e-4; };
+  cluster.run_windows(30);
+  EXPECT_EQ(cluster.moved_tile_count, 0);
+}
+
+TEST(Balancer, GivesWorkToADistantIdleRegionWhileAllMostlyWait) {
+  SyntheticCluster cluster(200, 32);
+  cluster.latency_seconds = 8e-3;
+  cluster.peer_seconds = 1e-4;
+  cluster.get_task_seconds = [](double, double y) { return y < 0.5 ? 1e-4 : 1e-6; };
+  cluster.run_windows(1);
+  const double initial_efficiency = cluster.get_efficiency();
+  cluster.run_windows(10);
+  EXPECT_GT(cluster.get_efficiency(), 1.2 * initial_efficiency) << "the busiest node must have 3 busy tiles, not 6";
+}
+
+TEST(Balancer, RelievesAMachineWithStolenTimeWhileAllMostlyWait) {
+  SyntheticCluster cluster(64, 16);
+  cluster.latency_seconds = 8e-3;
+  cluster.peer_seconds = 1e-4;
+  cluster.run_windows(30);
+  ASSERT_GE(cluster.count_tiles(27), 3);
+  cluster.stolen_shares[27] = 0.5;
+  cluster.run_windows(6);
+  EXPECT_LE(cluster.count_tiles(27), 1);
+}
+
 TEST(Balancer, BalancesLongTasksAndThenStopsMoving) {
   SyntheticCluster cluster(24, 20);
   cluster.get_task_seconds = [](double, double y) { return y < 0.3 ? 5e-4 : 5e-5; };
