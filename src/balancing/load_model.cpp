@@ -53,8 +53,6 @@ constexpr double penalty_memory_seconds = 8;
 constexpr double max_slowness_jump = 2;
 /// Slow machines also vary more within a window, which this exponent of their slowness stands for.
 constexpr double risk_aversion = 1.5;
-/// A machine that loses a third of its time to the hypervisor has stalls that count like twice its slowness.
-constexpr double steal_weight = 9;
 
 using WeightedValues = std::vector<std::pair<double, double>>;
 
@@ -416,9 +414,7 @@ double LoadModel::estimate_slowness(Node& node, std::size_t tile_count, double w
   const double retention = is_held ? std::exp(-node.totals.elapsed_seconds / recovery_seconds) : 0;
   node.peak_slowness = std::max(slowness, retention * node.peak_slowness);
   if (!is_held) node.peak_tile_count = tile_count;
-  const double stall_factor = 1 + steal_weight * std::pow(node.totals.stolen_share, 2);
-  return std::lerp(node.peak_slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent) * stall_factor,
-                   wait_share);
+  return std::lerp(node.peak_slowness, std::pow(node.mean_penalty, risk_aversion / min_penalty_exponent), wait_share);
 }
 
 void LoadModel::build_edges() {

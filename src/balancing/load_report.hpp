@@ -40,7 +40,6 @@ struct NodeTotals {
   float overhead_seconds = 0;  ///< Neither idle nor in a task, summed over the workers.
   float message_seconds = 0;   ///< The part of that which is spent on messages.
   float busy_seconds = 0;      ///< Not idle, summed over the workers.
-  float stolen_share = 0;      ///< See StealMeter.
 };
 
 struct NodeLoad : NodeTotals {

@@ -119,10 +119,10 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
     overhead -= sample.duration;
     task_count += sample.task_count;
   }
-  NodeLoad load{{stream_.layout.node_index, worker_count, convert_to_seconds(elapsed), convert_to_seconds(overhead),
-                 convert_to_seconds(overhead - issue_time - task_count * scheduling_duration),
-                 convert_to_seconds(busy_time), steal_meter_.measure_stolen_share()},
-                take_tile_loads(request, old_sample_count)};
+  NodeLoad load{
+      {stream_.layout.node_index, worker_count, convert_to_seconds(elapsed), convert_to_seconds(overhead),
+       convert_to_seconds(overhead - issue_time - task_count * scheduling_duration), convert_to_seconds(busy_time)},
+      take_tile_loads(request, old_sample_count)};
   for (const auto& [tiles, accesses] : traffic) {
     const auto count = static_cast<float>(accesses.count);
     load.traffic.push_back(

@@ -1,10 +1,6 @@
 #include "platform/clock.hpp"
 
-#include <unistd.h>
-
 #include <ctime>
-#include <fstream>
-#include <string>
 #include <thread>
 
 namespace reprise {
@@ -17,15 +13,6 @@ class SystemClock final : public Clock {
     timespec time{};
     clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
     return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
-  }
-  MachineTimes read_machine_times() override {
-    std::ifstream file("/proc/stat");
-    file.imbue(std::locale::classic());
-    std::string label;
-    std::int64_t user = 0, nice = 0, system = 0, idle = 0, iowait = 0, irq = 0, softirq = 0, steal = 0;
-    file >> label >> user >> nice >> system >> idle >> iowait >> irq >> softirq >> steal;
-    const Duration tick = Duration(std::chrono::seconds(1)) / sysconf(_SC_CLK_TCK);
-    return {(user + nice + system + irq + softirq) * tick, steal * tick};
   }
   void sleep_for(Duration duration) override { std::this_thread::sleep_for(duration); }
 };

@@ -9,12 +9,6 @@ using Duration = std::chrono::nanoseconds;
 /// A timeout that never expires in practice, and that can be added to a time without overflow.
 inline constexpr Duration no_timeout = std::chrono::hours(24 * 365 * 100);
 
-/// Totals over all cores of a machine.
-struct MachineTimes {
-  Duration running{};
-  Duration stolen{};  ///< The cores were runnable, but the hypervisor ran something else.
-};
-
 /// Thread-safe.
 class Clock {
  public:
@@ -23,7 +17,6 @@ class Clock {
   virtual Duration get_time() = 0;
   /// As get_time(), but several times cheaper, with a resolution of up to 10 ms.
   virtual Duration get_coarse_time() { return get_time(); }
-  virtual MachineTimes read_machine_times() { return {}; }
   virtual void sleep_for(Duration duration) = 0;
 };
 

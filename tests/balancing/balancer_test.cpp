@@ -132,17 +132,6 @@ TEST(Balancer, GivesWorkToADistantIdleRegionWhileAllMostlyWait) {
   EXPECT_GT(cluster.get_efficiency(), 1.2 * initial_efficiency) << "the busiest node must have 3 busy tiles, not 6";
 }
 
-TEST(Balancer, RelievesAMachineWithStolenTimeWhileAllMostlyWait) {
-  SyntheticCluster cluster(64, 16);
-  cluster.latency_seconds = 8e-3;
-  cluster.peer_seconds = 1e-4;
-  cluster.run_windows(30);
-  ASSERT_GE(cluster.count_tiles(27), 3);
-  cluster.stolen_shares[27] = 0.5;
-  cluster.run_windows(6);
-  EXPECT_LE(cluster.count_tiles(27), 1);
-}
-
 TEST(Balancer, BalancesLongTasksAndThenStopsMoving) {
   SyntheticCluster cluster(24, 20);
   cluster.get_task_seconds = [](double, double y) { return y < 0.3 ? 5e-4 : 5e-5; };

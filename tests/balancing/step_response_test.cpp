@@ -2,37 +2,12 @@
 #include <gtest/gtest.h>
 
 #include "balancing/migration_trigger.hpp"
-#include "engine/steal_meter.hpp"
 #include "execution/issue_limit.hpp"
 
 namespace reprise::testing {
 namespace {
 
 using namespace std::chrono_literals;
-
-TEST(StealMeter, FollowsAStepWithinHalfAMinute) {
-  struct ScriptedClock final : Clock {
-    Duration get_time() override { return time; }
-    MachineTimes read_machine_times() override { return times; }
-    void sleep_for(Duration duration) override { time += duration; }
-    Duration time = 1h;
-    MachineTimes times{10s, 50s};
-  } clock;
-  StealMeter meter(clock);
-  const auto run_seconds = [&](int second_count, int stolen_percent) {
-    float share = 0;
-    for (int tick = 0; tick < 10 * second_count; ++tick) {
-      clock.sleep_for(100ms);
-      clock.times = {clock.times.running + (100 - stolen_percent) * 1ms, clock.times.stolen + stolen_percent * 1ms};
-      share = meter.measure_stolen_share();
-    }
-    return share;
-  };
-  EXPECT_EQ(run_seconds(30, 0), 0) << "the time before the run does not count";
-  EXPECT_NEAR(run_seconds(6, 40), 0.2, 0.03);
-  EXPECT_NEAR(run_seconds(24, 40), 0.4, 0.02);
-  EXPECT_NEAR(run_seconds(30, 0), 0, 0.02);
-}
 
 TEST(IssueLimit, RisesWithinASecondAndHalvesInEachSecond) {
   Duration now{};

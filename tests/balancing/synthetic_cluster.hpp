@@ -26,7 +26,6 @@ class SyntheticCluster {
   std::function<double(double x, double y)> get_task_seconds = [](double, double) { return 1e-4; };
   std::uint32_t phase_count = 1;
   std::vector<double> slowness;
-  std::vector<float> stolen_shares = std::vector<float>(slowness.size());
   double peer_seconds = 1e-6;
   double latency_seconds = 0;  ///< All nodes wait this long in each step.
   double noise = 0.01;         ///< The standard deviation of each node's speed in a window.
@@ -85,7 +84,6 @@ class SyntheticCluster {
     for (std::uint32_t index = 0; index < slowness.size(); ++index) {
       NodeLoad& node = window.nodes[index];
       node.node = index;
-      node.stolen_share = stolen_shares[index];
       node.overhead_seconds = node.message_seconds =
           static_cast<float>(step_count * peer_seconds * peers[index].size());
       std::ranges::stable_sort(node.tiles, {}, &TileLoad::tile);
