@@ -119,10 +119,12 @@ NodeLoad LoadMonitor::measure_load(const Request& request) {
     overhead -= sample.duration;
     task_count += sample.task_count;
   }
-  NodeLoad load{
-      {stream_.layout.node_index, worker_count, convert_to_seconds(elapsed), convert_to_seconds(overhead),
-       convert_to_seconds(overhead - issue_time - task_count * scheduling_duration), convert_to_seconds(busy_time)},
-      take_tile_loads(request, old_sample_count)};
+  // A node sends the messages of reductions wherever the tiles are.
+  const auto message_time = std::chrono::duration_cast<Duration>(
+      (overhead - issue_time - task_count * scheduling_duration) * engine_.get_messenger().take_transfer_share());
+  NodeLoad load{{stream_.layout.node_index, worker_count, convert_to_seconds(elapsed), convert_to_seconds(overhead),
+                 convert_to_seconds(message_time), convert_to_seconds(busy_time)},
+                take_tile_loads(request, old_sample_count)};
   for (const auto& [tiles, accesses] : traffic) {
     const auto count = static_cast<float>(accesses.count);
     load.traffic.push_back(

@@ -38,6 +38,7 @@ class Messenger {
   bool send_transfer(const Transfer& transfer, const Gather& gather) {
     const auto [key, size] = transfer.header;
     Peer& peer = get_peer(transfer.destination);
+    ++recent_transfer_count_;
     peer.transfer_count += transfer.operation != no_operation ? 1 : 0;
     if (size >= min_large_payload_bytes || !peer.credit.take_credit(key.position, size)) [[unlikely]] {
       return send_separate_transfer(transfer, gather);
@@ -76,6 +77,8 @@ class Messenger {
 
   /// The number of send operations for each node since the last call.
   std::vector<std::uint64_t> take_transfer_counts();
+  /// The share of transfers among those and the messages of the AllReducer, since the last call.
+  double take_transfer_share();
 
   BufferPool& get_buffer_pool() { return pool_; }
   Outbox& get_outbox() { return outbox_; }
@@ -158,6 +161,8 @@ class Messenger {
   std::uint64_t first_requested_position_ = no_position;
   std::size_t deferred_bytes_ = 0;
   std::uint64_t frame_count_ = 0;
+  std::uint64_t recent_transfer_count_ = 0;
+  std::uint64_t recent_reduction_count_ = 0;
   bool needs_socket_polls_ = true;
 };
 
