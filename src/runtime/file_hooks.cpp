@@ -1,5 +1,6 @@
 #include "runtime/file_hooks.hpp"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include "files/server_link.hpp"
@@ -54,9 +55,15 @@ constexpr files::RuntimeHooks hooks{describe_caller, wait_for_outputs, is_in_tas
 }  // namespace
 
 bool install_file_hooks() {
-  if (!files::set_runtime_hooks(hooks)) return false;
   runtime_pid = getpid();
-  return true;
+  if (files::set_runtime_hooks(hooks)) return true;
+  if (const char* paths = std::getenv(files::direct_paths_variable); paths != nullptr && std::strcmp(paths, "/") == 0)
+    return false;
+  fmt::print(stderr,
+             "reprise: {} is not active, so every node and every recovery would repeat the file operations of code "
+             "outside tasks. Start reprise inside the program's container, or set {}=/ if a repeat is harmless\n",
+             files::preload_library_name, files::direct_paths_variable);
+  std::_Exit(1);
 }
 
 void set_hooked_frontend(detail::Frontend* frontend) { hooked_frontend = frontend; }

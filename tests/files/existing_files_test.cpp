@@ -37,6 +37,20 @@ TEST_F(FilesTest, ACaseThatWasClonedByHardLinksEndsAsWithoutTheRuntime) {
   EXPECT_TRUE(last_write_time(directory / "unwritten") == time);
 }
 
+TEST_F(FilesTest, AWriteThatCannotReachTheOtherHardLinksFailsTheRun) {
+  const std::string memory_directory = "/dev/shm" / directory.get_path().filename();
+  run_shell("echo 1 > a; ln a b; cp -a . " + memory_directory);
+  expect_refusal({"sh:echo 2 >> " + memory_directory + "/a"}, {}, "/a, which has 2 hard links");
+  EXPECT_EQ(run_shell("cat " + memory_directory + "/?; rm -r " + memory_directory), "1\n1\n");
+
+  const auto command = run_to_gate({"sh:echo 2 >> a", "checkpoint:", gate}, {"--overwrite"});
+  run_shell("for link in " + run_directory.string() + "/file-versions/*/inodes/*; do rm $link; mkdir $link; done");
+  open_gate();
+  const CommandResult result = command->wait();
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_THAT(result.standard_error, HasSubstr("cannot update the other hard links of a"));
+}
+
 TEST_F(FilesTest, TheHardLinksOfTheProgramSurviveARecovery) {
   run_directory = "/dev/shm" / directory.get_path().filename();
   write_file(directory / "a", "1\n");
@@ -49,7 +63,7 @@ TEST_F(FilesTest, TheHardLinksOfTheProgramSurviveARecovery) {
 
 TEST_F(FilesTest, MappingsAndOtherProcessesSeeAWrite) {
   write_file(directory / "check.py", R"(
-import mmap, os
+import ctypes, mmap, os
 def map_file(path):
     with open(path) as file:
         return mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
@@ -68,12 +82,23 @@ if os.fork() == 0:
 open("c", "r+b", 0).write(b"4")
 os.write(pipe_output, b" ")
 assert os.wait()[1] == 0
+
+libc, line = ctypes.CDLL(None), ctypes.create_string_buffer(2)
+libc.fdopen.restype = ctypes.c_void_p
+streams = [ctypes.c_void_p(libc.fdopen(descriptor, b"r")) for descriptor in (pipe_input, os.open("f", 0))]
+if os.fork() == 0:
+    for stream in streams:
+        libc.fgets(line, 2, stream)
+    os._exit(line.value != b"7")
+open("f", "r+b", 0).write(b"7")
+os.write(pipe_output, b" ")
+assert os.wait()[1] == 0
 )");
-  run_shell("echo 1 | tee a b c d > e");
+  run_shell("echo 1 | tee a b c d e > f");
   EXPECT_EQ(get_output({"sh:python3 check.py", "sh:exec 7< d; (echo 2 >> d); test $(wc -l <&7) = 2",
                         "sh:exec 7<> e; /bin/echo 5 >&7; /bin/echo 6 >&7", "checkpoint:", crash}),
             "");
-  EXPECT_EQ(run_shell("cat ?"), "2\n3\n4\n1\n2\n5\n6\n");
+  EXPECT_EQ(run_shell("cat ?"), "2\n3\n4\n1\n2\n5\n6\n7\n");
 }
 
 TEST_F(FilesTest, AnExistingLogKeepsItsInode) {

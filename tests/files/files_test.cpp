@@ -415,6 +415,10 @@ TEST_F(FilesTest, CallsThatCannotBeInterceptedAreRefused) {
   expect_refusal({"sh:./walk data"}, {"--overwrite"}, "passes data to fts_open");
   EXPECT_EQ(get_output({"sh:./walk /usr/share; find data", "task:./append && ./walk data && cat log"}, {"--overwrite"}),
             "data\n1");
+  wrapper = {"env", "REPRISE_FILE_SERVER=0-0"};  // As in another mount namespace.
+  expect_refusal({"checkpoint:"}, {"--overwrite"}, "libreprise-files.so is not active");
+  wrapper.emplace_back("REPRISE_DIRECT_PATHS=/");
+  get_output({"checkpoint:"}, {"--overwrite"});
 }
 
 TEST_F(FilesTest, ResumeNoticesAChangedStore) {

@@ -9,6 +9,7 @@
 #include <array>
 #include <atomic>
 #include <condition_variable>
+#include <future>
 #include <list>
 #include <mutex>
 #include <thread>
@@ -180,6 +181,19 @@ class SystemHost final : public Host {
   std::list<Event> events_;  ///< The first one is being delivered.
 };
 
+/// Calls finish_program_files(), which may copy large files. An error replaces `outcome`.
+void wait_for_program_files(const AgentConfig& agent, SystemHost& host, Outcome& outcome) try {
+  if (outcome.epoch == 0) return;
+  auto messages = std::async(std::launch::async, finish_program_files, agent, outcome);
+  // The launcher kills the agents soon after their last event.
+  while (messages.wait_for(std::chrono::milliseconds(500)) == std::future_status::timeout) host.emit_event(outcome);
+  for (const std::string& message : messages.get()) host.emit_event(LogMessage{message});
+} catch (const std::exception& error) {
+  outcome.exit_status = 1;
+  outcome.message = error.what();
+  host.emit_event(outcome);
+}
+
 }  // namespace
 
 void raise_descriptor_limit() {
@@ -202,7 +216,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
     agent.has_fma = !is_math_portable();
     outcome = run_agent(get_system_platform(), agent, host);
     if (outcome.epoch != 0) remove_pinned_code(agent);
-    for (const std::string& message : finish_program_files(agent, outcome)) host.emit_event(LogMessage{message});
+    wait_for_program_files(agent, host, outcome);
   } catch (const std::exception& error) {
     outcome.exit_status = 1;
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + ": " + error.what()});

@@ -45,6 +45,14 @@ std::FILE* check_stream(std::FILE* stream) {
   return stream;
 }
 
+template <class Function, class... Arguments>
+auto read_stream(Function function, Arguments... arguments) {
+  follow_replacements();
+  const auto result = function(arguments...);
+  follow_replacements();
+  return result;
+}
+
 constexpr std::int32_t internal_unit_flag = 1 << 14;
 
 struct FortranLibrary {
@@ -155,6 +163,18 @@ int dprintf(int descriptor, const char* format, ...) {
 
 size_t(fwrite_unlocked)(const void* items, size_t item_size, size_t item_count, FILE* stream) {
   return REPRISE_NEXT(fwrite_unlocked)(items, item_size, item_count, check_stream(stream));
+}
+
+// A stream reads through calls that cannot be interposed, and its process may wait for another on a pipe's stream.
+char* fgets(char* line, int size, FILE* stream) { return read_stream(REPRISE_NEXT(fgets), line, size, stream); }
+char* __fgets_chk(char* line, size_t buffer_size, int size, FILE* stream) {
+  return read_stream(REPRISE_NEXT(__fgets_chk), line, buffer_size, size, stream);
+}
+size_t fread(void* items, size_t item_size, size_t item_count, FILE* stream) {
+  return read_stream(REPRISE_NEXT(fread), items, item_size, item_count, stream);
+}
+size_t __fread_chk(void* items, size_t buffer_size, size_t item_size, size_t item_count, FILE* stream) {
+  return read_stream(REPRISE_NEXT(__fread_chk), items, buffer_size, item_size, item_count, stream);
 }
 
 size_t fwrite(const void* items, size_t item_size, size_t item_count, FILE* stream) {

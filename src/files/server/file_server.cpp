@@ -84,12 +84,13 @@ void FileServer::stop_serving() {
   if (editor_.get_detached_copies().empty()) editor_.get_private_files().remove_files();
 }
 
-void FileServer::finish_run(std::uint64_t final_epoch) {
+void FileServer::finish_run(std::uint64_t final_epoch) try {
   if (view_.role.is_writer() && view_.role.epoch == final_epoch) {
     copies_.restore_inodes();
   } else if (view_.journal.is_created()) {
     back_up_abandoned_files(view_, final_epoch);
   }
+} catch (const RetryRequest&) {  // A later invocation writes the files.
 }
 
 std::vector<std::string> FileServer::get_variables(const Path& library_directory) {

@@ -189,13 +189,13 @@ void InputRecords::record_output(std::uint64_t key, const FileAttributes& attrib
   if (std::exchange(entry->second, attributes) != attributes || is_new) ++record_count_;
 }
 
-std::string InputRecords::encode_known_records(WriterRecords::Prefixes prefixes) const {
+std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& prefixes) const {
   nlohmann::json document = encode_records(known_records_);
   nlohmann::json outputs = nlohmann::json::array();
   for (const auto& [key, file] : writer_records_.outputs)
     outputs.push_back({key, file.kind, file.mode, file.size, file.modification_time});
   if (!prefixes.empty() || !outputs.empty())
-    document[writer_records_key] = nlohmann::json::array({std::move(prefixes), std::move(outputs)});
+    document[writer_records_key] = nlohmann::json::array({prefixes, std::move(outputs)});
   return encode_document(document);
 }
 

@@ -59,7 +59,7 @@ class InputRecords {
   std::string take_new_records();
   /// Adds the result of another node's take_new_records().
   void merge_records(std::string_view bytes);
-  [[nodiscard]] std::string encode_known_records(WriterRecords::Prefixes prefixes) const;
+  [[nodiscard]] std::string encode_known_records(const WriterRecords::Prefixes& prefixes) const;
   /// Those of the checkpoint, and the outputs that this process has recorded.
   [[nodiscard]] const WriterRecords& get_writer_records() const { return writer_records_; }
   void record_output(std::uint64_t key, const FileAttributes& attributes);
