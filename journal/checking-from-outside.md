@@ -45,3 +45,26 @@ generator, so the record alone defines the expected values.
 | Slow consumer: `window_bytes` of 1 MiB, with the same bound | Too weak: it no longer tested the defaults. Removed; the producer stops at about 245,000 of 1 million tiles |
 | New patterns: half the steps, an eighth of the cache | Accepted. With a cache that never evicts, it fails with 13 MB against 4 MiB |
 | Slow analysis: `window_bytes` of 4,096 | Accepted. The bound is unchanged, and the test already set the other limits |
+
+## Demotions and unwritten tiles
+
+- The recorder's tiles had 48 bytes, and a checkpoint skips only tiles of 512 or more. `--large-field` adds such tiles.
+- **A false alarm of `check_task_times`.** It assumed that a process of an obsolete epoch never receives a later acknowledgement.
+  A demoted program does: it ran two tasks 2.1 s late after a pause, and its next task was 6,000 positions later. The check now
+  accepts a late task only if the observer then sees the process without a rank, before its tasks reach the acknowledged position.
+  Judging by the gap in its tasks alone would have accepted a wrong resume of fewer than 10 steps.
+- **A former coordinator refused the run (fixed).** The tests of files outside tasks lost coordinators for good. When one returned
+  with its own disk, it compared every later listing with the last one in its journal. 20 network namespaces found that in their first run.
+- **A follower failed at its promotion (fixed).** A new epoch interrupts relayed reads, and a follower took one failed read for a
+  deleted checkpoint. With a wait log of 2 MiB in every third step, that happened in 8 of 291 recoveries.
+- The simulator does not notice a send that joins the send of an earlier version of its tile, in 500 seeds. `RandomProgram` does,
+  so that mutation is not among the simulator's.
+
+| Changed test | Verdict |
+| --- | --- |
+| A session directory for each `mpirun` | As strict: only Open MPI's own files are separated, and the assertions are unchanged |
+| The expected times of `CheckpointSchedule` | As strict: they follow from the documented formula, with equal tolerances |
+| The weir's reference with friction | A tighter limit, but only for a one-dimensional flow. The two-dimensional case is back, with 0.1 mm instead of 30 mm |
+| `RepeatedSetupTest`, replaced by `FilesTest` | Weaker: it had lost the follower, the removal before a recovery, and the second file system. They are back, and pass |
+| The refusal of a changed input no longer names the task | Accepted: it must name the file and the cause |
+| Standbys are recognized by process id instead of a count of starts | Stricter |
