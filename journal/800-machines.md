@@ -67,7 +67,7 @@ tasks, and on 64 about 2 ms for messages, most of it outside the process. With s
 - On 64 machines, the two slowest held 47 to 66% of the critical path, and messages in flight 16 to 22%.
 - [The new balancer](balancer.md) raised 800 machines from 64.5 to 90.8 steps/s, with a plateau near 110.
 - Below that plateau are stalls of 0.2 to 0.3 s every few seconds. The guess was TCP's retransmission timeout, but a minimum of 20 ms changed
-  nothing (76.5 against 77.7 on 200), and nearly all retransmissions were spurious. Their cause is unknown.
+  nothing (76.5 against 77.7 on 200), and nearly all retransmissions were spurious. [Later analysis](first-partition.md) found migrations and steal time.
 - Huge pages for the heap did not lower the tasks' CPU time.
 
 ### The series of 8ad35ea
