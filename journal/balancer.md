@@ -166,3 +166,18 @@ first 600 on 800, 70.8 against 72.8. The balancer needs those seconds to see whi
 | P5b, `--refine 4` | 71 (64-81) steps/s; 0.71 (0.69-0.79) of the undisturbed rate | 41 steps/s; 0.75 of a lower undisturbed rate | 0.75: missed |
 | P6, the storm's slowest step over its mean | 1.4 to 1.6 | 2.1 to 3.0 | 2 |
 | P6, an even load over static placement | 1.00, with no migration | | 0.99 |
+
+`measure.py placement --cores 8 --baseline-build`, against e575dee, medians of 3 runs. Machine A was slower and noisier than B.
+
+| | Result | e575dee |
+| --- | --- | --- |
+| P1 on B | 0.92, 0.92, 0.90 | 0.87, 0.85, 0.82 |
+| P3 on B: `hot-tiles`, `wetting`, the storm | 0.955, 0.97, 0.956 | 0.97, 0.925, 0.88 |
+| P4 on A | 0.976 | 0.995 (0.969-0.995) |
+| P5 from step 8, on A and B | 0.88, 0.955 | 0.68, 0.66 |
+| P5 at the end | 0.895, 0.98 | 0.945, 0.96 |
+| P5b on A and B | 0.75, 0.57 | 0.60, 0.50 |
+| Migrations of an even load on A, and of empty tasks | 0 (0-2), 0 | 0, 1 (1-5) |
+
+P5 and P5b on B include the last two corrections above, and the other rows do not. On B a step of `coastal` takes 1.5 ms, which is probably less than a time slice
+of the competing loops; that cause was not isolated. With empty tasks on B, 99.9999% are replayed, and the memory at step 20,000 is 1.04 times that at step 2,000.
