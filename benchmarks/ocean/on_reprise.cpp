@@ -77,8 +77,7 @@ class Simulation {
   }
 
   void run_model() {
-    // The first automatic checkpoint would start after 1 s whatever its cost. Later ones follow at the default
-    // interval.
+    // The first checkpoint also saves the constant fields. Later ones follow at the default interval.
     runtime_.wait(runtime_.request_checkpoint());
     for (Index step = 0; step < options_.warmup_steps; ++step) launch_step();
     runtime_.mark_time();

@@ -101,6 +101,7 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   agent.should_wait_for_debugger = options.should_wait_for_debugger;
   runtime.worker_count =
       options.worker_count.value_or(std::max<std::size_t>(1, core_count / colocated_count / agent.task_thread_count));
+  runtime.window_size = choose_window_size(runtime.worker_count);
   // On a single core, spinning would hold off the kernel's network processing and the agent.
   runtime.may_spin = core_count > 1 && runtime.worker_count * agent.task_thread_count * colocated_count <= core_count;
   for (const auto& assignment : options.runtime_options) apply_runtime_option(assignment, id, runtime);

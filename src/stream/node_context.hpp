@@ -1,6 +1,8 @@
 // Everything that a Runtime takes from its surroundings.
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -49,6 +51,12 @@ struct RuntimeOptions {
   Duration analysis_delay{0};              ///< Added for each task that this node analyzes and runs. May differ.
   std::uint64_t initial_position = 0;      ///< First value of the stream position and the operation counter.
 };
+
+/// The default for RuntimeOptions::window_size. With fewer than 1,024 operations for each worker, the next tasks of a
+/// tile are not issued while its data is in the cache.
+inline std::uint32_t choose_window_size(std::uint32_t worker_count) {
+  return 1024 * std::bit_floor(std::clamp(worker_count, 8U, 32U));
+}
 
 /// This node's counters. Task counts follow the definition of `--report`, and leave out fast-forwarded launches. After
 /// a recovery, those of node 0 include the totals of all nodes at the checkpoint.
