@@ -57,6 +57,8 @@ generator, so the record alone defines the expected values.
   with its own disk, it compared every later listing with the last one in its journal. 20 network namespaces found that in their first run.
 - **A follower failed at its promotion (fixed).** A new epoch interrupts relayed reads, and a follower took one failed read for a
   deleted checkpoint. With a wait log of 2 MiB in every third step, that happened in 8 of 291 recoveries.
+- **Rank 0 was demoted although its set-up had written a file (fixed).** It could not follow, but kept a new follower from starting.
+  The second failure then cost another epoch and the whole restart time, in 3 of 4 runs.
 - The simulator does not notice a send that joins the send of an earlier version of its tile, in 500 seeds. `RandomProgram` does,
   so that mutation is not among the simulator's.
 

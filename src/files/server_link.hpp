@@ -44,6 +44,8 @@ class LoopWriteDetector {
   LoopWriteDetector();
   /// Cheap unless the program has opened a file for writing since the last call.
   bool has_written();
+  /// Whether the program had changed a file before the construction.
+  [[nodiscard]] bool has_earlier_changes() const { return initial_change_count_ != 0; }
 
  private:
   std::uint64_t write_access_count_ = 0;

@@ -305,6 +305,8 @@ std::string Resumer::log_measurement(const std::function<std::string()>& measure
 // Waits return the same values in every epoch, but measurements do not. With loop state, the log may have been
 // discarded.
 bool Resumer::can_follow_later_epoch() {
+  // Rank 0 has no private copies of the files that its set-up has written.
+  if (stream_.layout.node_index == 0 && write_detector_.has_earlier_changes()) return false;
   return !loop_ && last_measurement_position_ <= stream_.context.checkpoints->get_acknowledged_position() &&
          !write_detector_.has_written();
 }

@@ -1,7 +1,7 @@
 // standby_program DIRECTORY STEP_COUNT [MODE]: a program for recoveries from standbys. Each step reads its argument
 // from the open file DIRECTORY/input, and uses a temporary subset and field. The arguments of a process change when it
 // receives SIGUSR1. MODE is "loop-state", "slow-set-up", "slow-steps", "slow-steps-after-loop", "thread",
-// "shared-mapping", "log-file" or "temporary-file".
+// "shared-mapping", "log-file", "slow-set-up-with-log" or "temporary-file".
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -39,7 +39,8 @@ int main(int argument_count, char** arguments) {
   if (mode == "shared-mapping" && mmap(nullptr, 1, PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0) == MAP_FAILED)
     return 1;
   if (mode == "temporary-file" && std::tmpfile() == nullptr) return 1;
-  if (mode == "slow-set-up") std::this_thread::sleep_for(std::chrono::milliseconds(5100));
+  if (mode == "slow-set-up-with-log") std::ofstream(directory / "log") << "set-up\n";
+  if (mode.starts_with("slow-set-up")) std::this_thread::sleep_for(std::chrono::milliseconds(5100));
   if (mode == "thread") std::thread([] { pause(); }).detach();
 
   reprise::Runtime runtime;

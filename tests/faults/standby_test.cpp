@@ -180,6 +180,13 @@ TEST(AutomaticFollower, IsStartedAndReplacedAfterASlowSetUp) {
   EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
 }
 
+// A process that has changed real files cannot follow, even if it did so before it created its Runtime.
+TEST(AutomaticFollower, OfRankZeroIsANewProcessIfTheSetUpHasWrittenAFile) {
+  StandbyRun run("slow-set-up-with-log", frequent_checkpoints);
+  for (const int node : {1, 2}) run.expect_promotion(node);
+  EXPECT_THAT(run.stop(), HasRecoveryCount(2U));
+}
+
 TEST(AutomaticFollower, IsStartedOnceTheFastForwardIsSlow) {
   StandbyRun run("slow-steps", frequent_checkpoints);
   run.expect_promotion(1);
