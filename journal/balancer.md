@@ -181,3 +181,6 @@ first 600 on 800, 70.8 against 72.8. The balancer needs those seconds to see whi
 
 P5 and P5b on B include the last two corrections above, and the other rows do not. On B a step of `coastal` takes 1.5 ms, which is probably less than a time slice
 of the competing loops; that cause was not isolated. With empty tasks on B, 99.9999% are replayed, and the memory at step 20,000 is 1.04 times that at step 2,000.
+
+A second series had both corrections. On B, P1 was 0.93, 0.925 and 0.895, P4 0.996, and no even load moved. On A, P5 was 0.89 from step 8 and 0.91 at the
+end (e575dee: 0.81 and 0.92), and P5b 0.75 (0.72). The shorter lead of issuing costs a stencil of 10 us tasks 1%, and the ocean nothing.
