@@ -179,6 +179,7 @@ void EventLoop::service_from_issue() {
 
 void EventLoop::handle_tick(Duration idle_duration) {
   next_tick_time_ = now_ + tick_interval;
+  if (scheduler_.is_ordered_by_tile()) issue_limit_.allow_full_duration();
   issue_limit_.update(now_, get_retired_part_count());
   on_tick_(now_, idle_duration);
 }

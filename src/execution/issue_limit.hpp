@@ -21,6 +21,9 @@ class IssueLimit {
 
   [[nodiscard]] std::uint64_t get_limit() const { return std::max(limit_ / 32, std::min(limit_, full_limit_)); }
 
+  /// Lifts the shorter bound. The tasks of one tile can run consecutively only if most of a step has been issued.
+  void allow_full_duration() { full_limit_ = ~std::uint64_t{0}; }
+
   /// `retired_count` is the number of operations that have finished so far.
   void update(Duration now, std::uint64_t retired_count) {
     const std::uint64_t count = retired_count - start_count_;

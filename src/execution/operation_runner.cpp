@@ -11,10 +11,6 @@ constexpr std::size_t staging_alignment = 16;
 /// Otherwise every worker would keep a buffer of the largest view that it has ever staged.
 constexpr std::size_t max_retained_staging_bytes = std::size_t{16} << 20;
 
-std::size_t get_view_bytes(const OperationPlan& plan, std::size_t access) {
-  return (plan.views[access].size & ~OperationPlan::staged_flag) * plan.access_types[access].element.size;
-}
-
 /// A gather starts with a cache miss for the plan. The next tasks of a loop have the same accesses, and usually run
 /// next on the same worker. Their plans must not be dereferenced, because the issuing thread may be changing them.
 [[gnu::always_inline]] inline void prefetch_following_plans(const OperationPlan& plan, std::size_t access) {

@@ -26,6 +26,10 @@ struct ExecutionOptions {
   std::size_t strip_bytes = 0;
 };
 
+inline std::size_t get_view_bytes(const OperationPlan& plan, std::size_t access) {
+  return (plan.views[access].size & ~OperationPlan::staged_flag) * plan.access_types[access].element.size;
+}
+
 /// What one instance of an operation adds to its plan.
 struct OperationInput {
   const OperationPlan* plan = nullptr;

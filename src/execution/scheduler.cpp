@@ -14,6 +14,18 @@ constexpr auto max_spin_duration = std::chrono::microseconds(200);
 /// About 1 us. Workers that stole at once would all contend for each operation that its own worker is about to take.
 constexpr int polls_before_stealing = 32;
 
+/// A task with a few such views evicts the data of the previous one from the core's cache.
+constexpr std::size_t min_large_view_bytes = std::size_t{256} << 10;
+/// Keeps the search for a task of the same tile much shorter than the task.
+constexpr std::size_t max_searched_entry_count = 512;
+
+bool has_large_grid_view(const OperationPlan& plan) {
+  for (std::size_t access = 0; access < plan.access_count; ++access) {
+    if (plan.access_types[access].shape != nullptr && get_view_bytes(plan, access) >= min_large_view_bytes) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Scheduler::Scheduler(const ExecutionOptions& options, OperationRunner& runner, Messenger& messenger,
@@ -128,11 +140,33 @@ void Scheduler::push_ready(Operation& operation, bool is_continuation) {
   if constexpr (IsConcurrent) wake_for_work(worker_index);
 }
 
+void Scheduler::prefer_cached_tile(std::span<ReadyEntry> ready) {
+  ReadyEntry* oldest = nullptr;
+  bool has_other_tile = false;
+  for (ReadyEntry& entry : ready.first(cached_tile_ ? std::min(ready.size(), max_searched_entry_count) : 0)) {
+    const Operation& task = ring_[entry.slot];
+    if (detail::encode_placement(task.plan->placement) != cached_tile_) {
+      has_other_tile = true;
+    } else if (oldest == nullptr || task.index < ring_[oldest->slot].index) {
+      oldest = &entry;
+    }
+  }
+  if (oldest != nullptr && has_other_tile) {
+    is_ordered_by_tile_ = true;
+    oldest->order = ReadyEntry::fold_order;
+    std::push_heap(ready.data(), oldest + 1);
+  }
+  const OperationPlan& plan = *ring_[ready.front().slot].plan;
+  if (const std::uint64_t tile = detail::encode_placement(plan.placement); plan.is_chained || tile != cached_tile_)
+    cached_tile_ = !plan.is_chained && has_large_grid_view(plan) ? std::optional(tile) : std::nullopt;
+}
+
 template <bool IsConcurrent>
 inline Operation* Scheduler::take_ready(Worker& worker, bool may_take_task) {
   if (worker.ready_count.load(std::memory_order_relaxed) == 0) return nullptr;
   const SpinGuard<IsConcurrent> guard(worker.is_locked);
   if (worker.ready.empty() || (!may_take_task && worker.ready.front().is_task())) return nullptr;
+  if (!IsConcurrent && worker.ready.front().is_task()) prefer_cached_tile(worker.ready);
   std::pop_heap(worker.ready.begin(), worker.ready.end());
   const std::uint32_t slot = worker.ready.back().slot;
   worker.ready.pop_back();

@@ -105,6 +105,8 @@ class Scheduler {
     if (is_enabled != is_depth_first()) is_depth_first_.store(is_enabled, std::memory_order_relaxed);
   }
   [[nodiscard]] bool is_depth_first() const { return is_depth_first_.load(std::memory_order_relaxed); }
+  /// Whether the node has several large tiles, and runs the ready tasks of one of them at a time.
+  [[nodiscard]] bool is_ordered_by_tile() const { return is_ordered_by_tile_; }
   /// Orders the ready tasks by their current rounds.
   void reorder_tasks();
   /// Whether an activated operation of `round` or an earlier one can run.
@@ -192,6 +194,9 @@ class Scheduler {
   bool check_predecessors(Operation& operation);
   template <bool IsConcurrent>
   void push_ready(Operation& operation, bool is_continuation = false);
+  /// Moves the oldest task of `cached_tile_` to the front of the heap `ready`, whatever its round. The caller must take
+  /// the front. With several workers this order is slower.
+  void prefer_cached_tile(std::span<ReadyEntry> ready);
   template <bool IsConcurrent>
   Operation* take_ready(Worker& worker, bool may_take_task);
   template <bool IsConcurrent>
@@ -249,6 +254,8 @@ class Scheduler {
 
   alignas(64) std::uint64_t issued_count_;
   std::uint64_t first_pending_;
+  std::optional<std::uint64_t> cached_tile_;  ///< The encoded placement of the last task, if its tile is large.
+  bool is_ordered_by_tile_ = false;
   std::vector<std::uint64_t> transfer_batch_;  ///< Empty outside of run_ready_transfers().
 
   alignas(64) std::atomic<std::uint32_t> sleeping_worker_count_ = 0;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <set>
+#include <thread>
 
 #include "runtime/modes.hpp"
 
@@ -99,6 +100,26 @@ TEST(Wavefront, InterleavesTasksAndStoresADeadValueInAFewRows) {
     EXPECT_THAT(call_order, HasSubstr("ssdsdsdsd"));
   });
   EXPECT_EQ(result.nodes[0].error, "");
+}
+
+void record_tile(WriteGrid<Row> rows) {
+  call_order += rows.get_begin(0) == 0 ? '0' : '1';
+  std::this_thread::sleep_for(std::chrono::microseconds(200));
+}
+
+TEST(TileOrder, RunsIndependentTasksOfALargeTileConsecutively) {
+  const ClusterResult result = run_cluster(create_config(1), [](Node& node) {
+    Runtime& runtime = node.runtime;
+    const Partition grid = runtime.create_grid({{128, 2, 1}});
+    std::array<Field<Row>, 3> fields;
+    for (Field<Row>& field : fields) field = runtime.create_field<Row>("rows", grid);
+    for (int step = 0; step < 20; ++step) {
+      for (const Field<Row> field : fields) runtime.launch_index<record_tile>(2, field[grid.get_interiors()]);
+      node.observe_checksum();
+    }
+  });
+  EXPECT_EQ(result.nodes[0].error, "");
+  EXPECT_THAT(call_order, HasSubstr("000111"));
 }
 
 void skip_last_element(WriteDiscard<double> values) { std::ranges::fill(values.first(values.size() - 1), 1); }
