@@ -60,11 +60,27 @@ block would be replicated too.
 
 A restore now reads the node's own copy directly too, instead of through its agent.
 
+## Write versions
+
+Hashing the constant tiles took 0.2 ms in the profile above, and each had a snapshot operation. Now only a tile that may have been
+written gets one. The gain was not timed by itself.
+
+| Option | Assessment |
+| --- | --- |
+| Each task sets a version in its tiles | A store for each access of each replayed task |
+| Derive the writes from a recording's links | They omit a write that is further than the window from both ends of its fragment |
+| A recording lists its written tiles, and marks them at its first release after a checkpoint | Chosen: one comparison for each fragment |
+
+The list follows privileges, so a false predicate counts as a write. A migration or a restore creates `Tile` objects that count
+as unsaved. The storage refuses to reuse a tile whose pack it has lost or is compacting, and the tile then gets a snapshot after all.
+
+A checkpoint keeps a trace's links, and no longer cancels their construction. The rest of the current occurrence is still released
+fragment by fragment: snapshots shift the distances of all links across them, and later writers must find them in the histories.
+
 ## Not built
 
 | Option | Why |
 | --- | --- |
-| A write version for each tile | All block hashing is 2% of the profile above, and that of the constant tiles under 1%, or 0.2 ms. A missed write would be a silently wrong checkpoint |
 | One checksum for a pack and its blocks | It needs a new format, and saves 0.1 ms. The pack's checksum is computed while the block is in the cache, and is the one that holders verify |
 | `O_DIRECT` or recycled files for the copies | About 4 ms of 23. The first needs aligned offsets and a fallback, the second a pool beside garbage collection |
 | Chunks without replies | It saves 6 small messages, but puts whole packs into the queues ahead of the halos |

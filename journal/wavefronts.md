@@ -71,7 +71,7 @@ Speedup over MPI in runs of 8 to 35 s with default options. One of the three rou
 | G3, 16 nodes of one tile | | 1.03, 1.28 | |
 
 In runs of 6 steps without checkpoints, the last four rows were 1.51, 1.62, 3.38 and 2.36. Checkpoints of 5 GB with three replicas on one
-disk are the likely cause of the difference, but that was not isolated. Write-discard gains nothing without splitting: values share
+disk seemed the likely cause of the difference. They were not: see [large-tiles.md](large-tiles.md). Write-discard gains nothing without splitting: values share
 memory only inside a wavefront.
 
 Time over Open MPI's on 8 cores, as medians of 3 runs of about 10 s. Four such runs shared the machine, and those of 0.3.0 had other
