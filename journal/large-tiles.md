@@ -44,7 +44,7 @@ We had expected most from the buffers, which gained 30% in the prototype of the 
 But six of them take 4 MB, and a core has 1 MB of L2. Tiles of 32 x 16, whose buffers nearly fit, took 192. Switching the buffers on and off
 every 2.8 s within one run gave a gain of 11% with the short issue limit, and a loss of 1% with the long one.
 
-Binding was faster in 11 of 17 pairs, by about 6%. That is within the noise, and a task's threads would inherit the binding.
+Binding was faster in 12 of 17 pairs, by about 6%. That is within the noise, and a task's threads would inherit the binding.
 
 ## Results
 
@@ -60,6 +60,12 @@ Speedup over MPI on 16 cores with default options: three alternating runs of 9 t
 Nodes still spend a quarter of their time outside kernels, mostly waiting. For equal work their kernels took 70 to 105 ms of a step of 120.
 
 ## Other shapes and languages
+
+The ocean model in the axis order (x, y, z), which is not splittable, with 90 x 150 columns for each of 8 cores: MPI took 90, nodes of one
+tile 81, nodes of six tiles 75, and one node with those tiles 56.
+
+At the small size, 8 nodes of one tile took 3.9 (3.1-4.7) with up to 11 migrations in 5 s, 3.4 (2.7-4.3) with `--placement static`, and 3.0
+(2.3-3.9) on MPI. Tile order does not apply there, and the time was 4.0 without it.
 
 A 2-D model with three tracers, nine kernels and four work arrays, on 4 nodes of a loaded machine. Medians of 3 runs without
 declarations, and with both:
