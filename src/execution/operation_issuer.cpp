@@ -70,12 +70,14 @@ bool OperationIssuer::release(const Release& release, std::uint64_t position) {
       const detail::LaunchRecord* record = arena_.get_record(plan.record_index);
       Operation& operation = scheduler_.add_operation({&plan, record, position + plan.position_offset}, distances,
                                                       schedule.get_default_round());
-      if (is_distributed) loop_.count_parts(operation);
-      if (has_stored_rounds) [[unlikely]] {
-        schedule.add_stored_operation(operation, release.schedule->entries[release.link_offset + begin]);
-      } else if (derives_rounds) [[unlikely]] {
-        apply_writes(writes, position, plan.position_offset);
-        schedule.add_operation(operation);
+      if (is_distributed) [[unlikely]] {
+        loop_.count_parts(operation);
+        if (has_stored_rounds) {
+          schedule.add_stored_operation(operation, release.schedule->entries[release.link_offset + begin]);
+        } else if (derives_rounds) {
+          apply_writes(writes, position, plan.position_offset);
+          schedule.add_operation(operation);
+        }
       }
       if (options_.profiler != nullptr) [[unlikely]] {
         options_.profiler->record_issue(operation.index, plan, record, operation.position, distances);
