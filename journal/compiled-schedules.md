@@ -5,7 +5,7 @@
 At e575dee the small ocean step ran at 0.91 of MPI's rate (G1), and M1, M3 and small halos over TCP were slower than in 0.3.0. The
 guess was that interpretation was to blame: a replay derived its rounds again, and 176 of a node's 220 operations were transfers.
 
-That guess was mostly wrong. Deriving rounds took 1.3% of the samples. The largest loss was that waiting nodes went to sleep.
+That guess was mostly wrong. Deriving rounds took 1.3% of the samples. On 8 cores, the largest loss was that waiting nodes went to sleep.
 
 Unless stated otherwise, a figure is the median of 2 to 4 alternating runs of 2 to 5 s, with 8 nodes on a virtual machine of 8 cores.
 Its host was busy: MPI's own ocean step varied from 2.3 to 3.6 ms. Gains below 10% therefore rest on shares of `perf` samples.
@@ -64,8 +64,8 @@ The frames of one of 8 nodes over TCP, with derived rounds and separate transfer
 | `dunmere --tiles 64 --steps 300` | 5,016 | 4,982 | 75% |
 | The spread pattern | 106,807 | 106,444 | 46% |
 
-A schedule is first used in about the sixth occurrence of its trace, which explains the shares in these short runs only in part:
-we did not find out why `coastal`'s is so low. Frames were not counted on separate machines.
+A schedule is first used in about the sixth occurrence of its trace, and these runs were short. We did not check whether that alone
+explains `coastal`'s low share. Frames were not counted on separate machines.
 
 ## Which transfers to join
 
@@ -84,4 +84,37 @@ The issue limit counts each joined message. Otherwise `coastal` would issue twic
 held its part for a send that needed one of node 0's later tasks. Only the probe after 2 s ended that. A gather now counts as used at
 the next position. The test for it hung before that change.
 
-RESULTS
+## Results
+
+Time over Open MPI's on the 8 cores, from 2 or 3 alternating runs, all shorter than 10 s. MPI's `dunmere` ran once.
+
+| | 0.3.0 | Now | Target |
+| --- | --- | --- | --- |
+| M1 | 2.24 | 1.41 | 1.0 |
+| M3 | 1.26 | 1.10 | 1.03 |
+| M4 | 0.68 | 0.65 | 1.2 |
+| M5: 256 bytes, 100 us, 1 MiB | 1.03, 1.37, 1.31 | 0.88, 1.15, 1.31 | 1.1 |
+| M7, explicit and implicit | 1.05, 1.07 | 1.03, 1.02 | 1.0 |
+| M8, the stencil with 128 and 4,096 cells a side | | 1.37, 1.15 | 1.25, 1.0 |
+
+On an idle machine of 32 cores, before transfers were joined, M1 was 1.17 and M3 1.06, against 1.29 and 1.08 at e575dee. METG was not
+searched again. What remains of M3 matches the background work, each piece of which stalls the ring. In milliseconds of CPU a second:
+etcd 25 to 35, the agents 30 to 35, and the programs' other threads 12.
+
+**G1 is missed, and no gain is shown on 16 cores.** `compare_ocean.py` gave 0.82 (0.79-0.84) at deaa979, and 0.73 (0.72-0.80) without
+declarations. Shorter runs an hour earlier gave 0.87 (0.72-0.93) for e575dee, and 0.91 (0.75-1.00) with stored rounds. On 8 cores the
+version without declarations came close to MPI in one series, 2.77 against 2.73 ms, and took up to 4.4 ms in the next. We have no profile
+of 16 cores. On 8, before transfers were joined, in milliseconds a step:
+
+| | Kernels | Copies | Other work | Background | Waiting |
+| --- | --- | --- | --- | --- | --- |
+| MPI | 1.97 | 0.24 | 0.29 | 0 | 0.86 |
+| Without declarations | 2.08 | 0.28 | 0.45 | 0.09 | 0.67 |
+| The same, static and without checkpoints | 1.96 | 0.27 | 0.41 | 0.02 | 0.88 |
+| With wavefronts, the default | 2.37 | 0.44 | 0.64 | 0.12 | 0.83 |
+
+At this size, strips slow the kernels, and write-discard zeroes the ghost cells of work arrays in every call.
+
+A replayed empty task takes 64.8 ns against 0.3.0's 61.9 on the idle machine, in 9 runs each, and was slower in most series on the busy one.
+One branch instead of three for a single node, added afterwards, gave 77.5 against 73.7 ns there. An analyzed task takes 433 against 432 ns,
+another node's launch 8.1 against 7.6 ns, and a subset that is used once 1.42 against 1.33 us. The last two differ by less than their ranges.

@@ -45,6 +45,8 @@ ms against 0.94, and 0.69 for 0.3.0). That was not kept, because it sends partia
 
 Reductions are still collectives outside the trace, and the fitted tree, the radix trials and the poll pacing remain.
 
+[compiled-schedules.md](compiled-schedules.md) continues this: it stores the rounds, removes the poll pacing and repairs the TCP figure.
+
 ## The lead of a node without tiles
 
 `SkewLimiter` is now always on, and grows only from completed rounds. Making its rounds fences was written and withdrawn before
