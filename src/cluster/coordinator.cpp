@@ -39,7 +39,9 @@ Coordinator::Coordinator(Node& node, EpochMember& member) : node_(node), member_
 }
 
 void Coordinator::handle_relay(const Relay& relay) {
-  if (const auto* diagnostics = std::get_if<Diagnostics>(&relay.content)) node_.host.emit_event(*diagnostics);
+  if (const auto* documents = std::get_if<std::vector<Diagnostics>>(&relay.content)) {
+    for (const Diagnostics& document : *documents) node_.host.emit_event(document);
+  }
   const auto* error = std::get_if<Outcome>(&relay.content);
   if (error != nullptr && !relayed_error_) relayed_error_ = {*error, node_.get_time()};
 }

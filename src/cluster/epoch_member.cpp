@@ -9,6 +9,7 @@
 namespace reprise::cluster {
 namespace {
 
+constexpr std::size_t diagnostics_batch_bytes = max_frame_bytes / 16;
 constexpr std::size_t max_pending_event_count = 256;
 /// The spares and this many ranks save the number of printed lines, so that it survives the loss of two disks.
 constexpr std::uint32_t line_count_copy_count = 3;
@@ -202,7 +203,22 @@ void EpochMember::add_process_ids(const ProcessIds& ids) {
 }
 
 void EpochMember::handle_relay(const Relay& relay) {
-  parent_ ? node_.peers.send(*parent_, relay) : root_observer_->handle_relay(relay);
+  if (!parent_) return root_observer_->handle_relay(relay);
+  const auto* documents = std::get_if<std::vector<Diagnostics>>(&relay.content);
+  if (documents == nullptr) {
+    flush_diagnostics();
+    return node_.peers.send(*parent_, relay);
+  }
+  for (const Diagnostics& document : *documents) {
+    unsent_diagnostics_bytes_ += unsent_diagnostics_.emplace_back(document).content.size();
+    if (unsent_diagnostics_bytes_ >= diagnostics_batch_bytes) flush_diagnostics();
+  }
+}
+
+void EpochMember::flush_diagnostics() {
+  if (unsent_diagnostics_.empty()) return;
+  node_.peers.send(*parent_, Relay{state_.epoch, std::exchange(unsent_diagnostics_, {})});
+  unsent_diagnostics_bytes_ = 0;
 }
 
 void EpochMember::send_start(NodeId spare) {
@@ -331,6 +347,7 @@ SubtreeState EpochMember::aggregate_subtree() const {
 
 void EpochMember::report_to_parent(bool is_forced) {
   SubtreeState subtree = aggregate_subtree();
+  if (is_forced || is_end_relayed_ || subtree.progress.is_all_exited) flush_diagnostics();
   if (std::exchange(reported_progress_, subtree.progress) != subtree.progress || is_forced) {
     node_.peers.send(*parent_, subtree);
   }
@@ -349,7 +366,7 @@ void EpochMember::process_events() {
     if (!parent_) root_observer_->handle_program_event(*event);
     if (!std::holds_alternative<ProgramExit>(*event) || !parent_ || node_.config.has_launcher) continue;
     for (const auto& [name, diagnostics] : program_->get_diagnostics()) {
-      if (diagnostics.content.size() < max_frame_bytes / 2) handle_relay({state_.epoch, diagnostics});
+      if (diagnostics.content.size() < max_frame_bytes / 2) handle_relay({state_.epoch, std::vector{diagnostics}});
     }
   }
   if (program_ && program_->get_failure() && !failure_) failure_ = program_->get_failure();

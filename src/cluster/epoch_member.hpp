@@ -84,6 +84,7 @@ class EpochMember {
   void send_heartbeat(bool is_periodic, bool is_reply_requested);
   void handle_heartbeat(const Heartbeat& heartbeat);
   void handle_relay(const Relay& relay);
+  void flush_diagnostics();
   void handle_lost_child(NodeId child, const std::string& cause, Duration detection_time);
   void add_process_ids(const ProcessIds& ids);
   void end_silence(Silence& silence);
@@ -109,6 +110,9 @@ class EpochMember {
   Duration run_heartbeat_delay_{0};
   Duration parent_heartbeat_time_{0};
   std::optional<SubtreeProgress> reported_progress_;
+  /// Those of a subtree share a message, since the exit waits for the coordinator to receive all of them.
+  std::vector<Diagnostics> unsent_diagnostics_;
+  std::size_t unsent_diagnostics_bytes_ = 0;
   ProcessIds process_ids_;
   std::size_t awaited_process_id_count_ = 1;  ///< One list from this node and one from each child.
   std::uint64_t saved_sequence_ = 0;

@@ -296,7 +296,7 @@ struct ProcessIds {
 /// Forwarded up the tree. An Outcome asks the coordinator to end the run.
 struct Relay {
   std::uint64_t epoch = 0;
-  std::variant<ProcessIds, Outcome, Diagnostics> content;
+  std::variant<ProcessIds, Outcome, std::vector<Diagnostics>> content;
 };
 
 // After an Outcome
