@@ -43,8 +43,33 @@ version froze R there. But marks stop if the loop ends, is entered again or writ
 unseen. A checkpoint now records the program time since its mark, and from 2 s on a follower jumps and follows. If marks
 resume and the log that it needs is discarded, it fails and is replaced.
 
+## The program becomes the next follower
+
+At first a promoted follower was replaced by a new process, which took R from every one-core node. After 0.7 billion launches of
+`dunmere` with empty tasks on 5 machines, the rate was halved for 50 s, and a pause lost about 35 s. After 5.8 billion, R was 50 to 130 s.
+
+The old program is beyond the checkpoint, but every wait returns the same value in the next epoch. So it can drop its engine wherever it
+is blocked, and follow from the first later checkpoint. A spare has no old program, so it keeps two followers.
+
+The first version interrupted only four kinds of call, and the agent blocked for up to 250 ms. After 5.4 billion launches on 32
+machines, a machine was really lost, and the report gave 5.2 s. But 7 of 31 programs missed that limit and were killed. The rate
+stayed 28% lower, and the next failure waited over a minute for their replacements. Now every call but the measurements and the waits
+for output files is interruptible, and the promoted follower waits up to 2 s for the port instead of the agent.
+
+| `dunmere --tiles 6400` with empty tasks on 9 machines, one run | Launches | Reported loss |
+| --- | ---: | ---: |
+| Pause | 0.47 billion | 3.9 s |
+| Another pause a minute later | 0.62 billion | 5.4 s |
+| Pause | 3.50 billion | 3.4 s |
+| Crash a minute later | 3.66 billion | 3.5 s |
+
+No active node started a process in these recoveries. After the last one the rate was 20% lower, for an unknown reason.
+
+The promise checker rejected the demotion of a paused node's program, which had run tasks of an obsolete epoch and later received
+acknowledgements. Such a program is now killed. Its node becomes a spare, and has time for a new follower.
+
 ## Open
 
-- The replacement of a promoted follower needs all of R. After 6 billion launches without loop state, it competes with the worker
-  for 100 s or more, and a second failure within that time waits for it. A fork had no such gap.
+- A program that has changed a file outside tasks is still replaced, and so is one that has measured times since the checkpoint.
+- A second failure before the first checkpoint beyond the demoted programs needs new processes.
 - Nothing holds a worker back for its follower. A program that only issues launches keeps its follower's initial lag.

@@ -1,0 +1,42 @@
+# The rate of delivery to node 0
+
+**Problem.** Without a shared file system, node 0 received 50 to 70 MB/s during the loop of the main job. Plain TCP brings it 186 MB/s.
+
+The guess was copies and hashes. A profile of the receiving one-core machine at 60 MB/s showed 2% in the C library, 3% in
+decompression, and **29% in the kernel's allocation of pages for the page cache**. On these virtual machines, a page that was not used
+recently is presumably provided by the host on its first access.
+
+| Writing 419 MB in files of 256 KiB, with 8 threads | MB/s | CPU ms for each MB |
+| --- | ---: | ---: |
+| Through the page cache | 330 | 2.91 |
+| Waiting for each file's write-back, and then `POSIX_FADV_DONTNEED` (chosen) | 1,320 | 0.76 |
+| `RWF_DONTCACHE`, which older kernels and some file systems refuse | 1,597 | 0.64 |
+| `O_DIRECT`, which needs aligned buffers and sizes | 2,923 | 0.33 |
+
+The packs of checkpoints and of output files are written through the page cache too. Evicting those was not tried.
+
+## Each change
+
+`coastal --refine 4 --tiles 164 --steps 1500` with a snapshot every 50 steps, 3 GB in all, on 26 machines. Single runs:
+
+| | Wall time | Sampled MB/s in the loop |
+| --- | ---: | --- |
+| e575dee | 42.4 | 38 to 40 |
+| With eviction | 35.0 | 68 to 124 |
+| And 12 threads instead of 4 | 33.4 | 122, with almost no backlog |
+| The same, uncompressed on the wire (rejected) | 37.6 | 82 to 114 |
+
+Wall times on 22 machines, alternating. The second job is `--refine 5 --tiles 328 --steps 264` with a snapshot every 33 steps.
+
+| | 1,000 steps of the first job | The second job |
+| --- | --- | --- |
+| e575dee | 29.1, 29.8, 39.1 | |
+| Eviction and 12 threads, with the other changes up to then | 24.0, 23.4, 24.3 | 32.5, 34.7, 34.8 |
+| And their CPU time counted as node 0's load (chosen) | 23.4, 26.2, 24.5 | 33.9, 29.3, 30.4 |
+| The threads at normal priority instead | 26.6, 27.5, 28.7 | |
+
+Counting the load gains only in the second job, which has a backlog. While it had one, samples reached 175 to 234 MB/s. So few
+machines cannot produce that rate for long, so the mean over a whole run was only 100 to 120 MB/s. Nothing was measured on 800.
+
+Normal priority was committed first, because it needs only one kind of thread. But node 0 is also the root of the collectives, so the loop
+slowed down during each delivery, and the core idled between them.

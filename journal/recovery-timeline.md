@@ -1,0 +1,54 @@
+# Where a failure loses time
+
+**Problem.** A pause cost the main job 5 to 9 s. The suspects were detection, the start of the programs, new connections, re-analysis and
+the balancer's relearning.
+
+Each process logged its events. The runs are single ones of `coastal --refine 4 --tiles 164` on 28 or 32 one-core machines with 3
+spares, with the checkpoint schedule of e575dee. Times are in seconds.
+
+| Paused | Detection | New epoch | Start | Repeated work | Total |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| A leaf | 1.25 | 0.02 | 0.39 | 10.2 | 11.8 |
+| The coordinator | 1.25 | 0.05 | 0.46 | 3.3 | 5.1 |
+| Two leaves | 1.25 | 1.06 | 0.27 | 10.1 | 12.6 |
+| A parent and its child | 1.25 | 2.57 | 0.27 | 4.3 | 8.4 |
+| One node of 800, in an earlier run | 1.75 | 0.14 | 0.68 | 6.9 | 9.4 |
+
+**Most suspects were wrong.** A survivor runs tasks 0.1 s after the epoch's start, and the spare needs 0.3 s more for its tiles. The
+first second has about 75% of the usual rate, and the next is at the plateau. Ranks and the tile map already survived.
+The loss is the age of the last acknowledged checkpoint, so only the interval can bring it under 10 s for certain.
+
+Wall times of `coastal --refine 3 --tiles 100 --steps 9000` on 20 machines and 3 spares, all with one checksum:
+
+| Fault | Wall time | Reported loss |
+| --- | ---: | ---: |
+| None | 59.4, 62.4, 62.4 | |
+| Crash | 56.2 | 1.0 |
+| Crash of the coordinator | 67.2 | 3.9 |
+| Pause | 73.8 | 5.7 |
+| Two pauses | 73.1 | 4.9 |
+
+The last two runs were 6 to 10 s behind before their faults. The machines' speeds vary more than a failure costs.
+
+## Changes
+
+| Change | Own gain |
+| --- | --- |
+| A succession gives a silent node no further heartbeat interval | The new epoch after two pauses takes 0.55 s instead of 1.06 |
+| The tile map survives a change of the node count by up to a quarter | Not timed. It needs a failure without a spare |
+| A subtree's diagnostics share a message at the exit | With 805 nodes on 23 machines, and node 0 alone on its own, that machine spends 0.70 s of CPU time after the program's end instead of 0.90. One run each; the other machines were overloaded, so the wall time did not fall |
+
+## Not built
+
+| Option | Why |
+| --- | --- |
+| Heartbeats every 0.25 s | It saves 0.13 s at the same tolerance for stalls, and costs an inner node an estimated 0.6% of the run |
+| A shorter minimum timeout | Machines stall for up to 1 s, and a false failure costs as much as a true one |
+| Starting followers when a node is suspected | At most 0.3 s, since the spare's restore remains. On an overloaded machine it would lengthen the stall |
+| Keeping a spare's network paths warm | The new epoch and the start took 0.8 s together on 800 machines, cold paths included |
+| Saving the machines' speeds in the checkpoint | They change within seconds, and the rate is at its plateau without them |
+
+## Start and exit
+
+On 32 machines, the programs run 0.2 s after the launch. `coastal` requests a checkpoint after its last step, which takes 0.9 to
+1.5 s with the last snapshot. The final checkpoint adds 0.2 s, and the exit 0.3 s. Node 0 still receives 13 MB of diagnostics from 800 nodes.
