@@ -184,3 +184,6 @@ of the competing loops; that cause was not isolated. With empty tasks on B, 99.9
 
 A second series had both corrections. On B, P1 was 0.93, 0.925 and 0.895, P4 0.996, and no even load moved. On A, P5 was 0.89 from step 8 and 0.91 at the
 end (e575dee: 0.81 and 0.92), and P5b 0.75 (0.72). The shorter lead of issuing costs a stencil of 10 us tasks 1%, and the ocean nothing.
+
+In later series on A, empty tasks still migrated once in 3 of 27 runs, by 117 to 142 tiles. That is about one node's share, so a stalled core is the
+likely cause; it was not isolated.
