@@ -42,3 +42,6 @@ checkpoint older. The loss is about 5 times the CPU time that the nodes measure,
 Two faults of the estimate appeared in runs with output. The copies of output files counted as a checkpoint's CPU time, and a longer interval then held
 more of them: it grew to 19 s. And the first checkpoint came during the set-up, before any node had reported its fields, and just before the first
 migration moved half of the tiles. A cost of at least 0.2 ms for each node now defers it to 5.8 s on 800.
+
+On 200 machines the interval was then 8 to 10 s, and a pause cost up to 12 s. The targets for the cost and for the loss conflict there, and the sum of both is flat
+between 6 and 10 s. So the interval stays at 6.4 s until that would cost 5%.

@@ -9,7 +9,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int interval_per_cost = 36;  ///< Unless failures are frequent, the estimated cost stays under 3%.
+constexpr int interval_per_cost = 36;  ///< The estimated cost is then under 3%.
+/// With this interval a failure costs under 10 s. That is worth a cost of up to 5%.
+constexpr Duration preferred_max_interval = 6400ms;
+constexpr int min_interval_per_cost = 20;
 /// The prior for the time between failures of one node. The run's own history soon outweighs it.
 constexpr Duration node_failure_interval = 24h;
 /// The slowest node delays all others, and the network's processing is not measured. So a run loses this multiple of
@@ -51,9 +54,10 @@ bool CheckpointSchedule::take_request(Duration time, Duration cpu_time) {
       std::max(failure_interval_.value_or(node_failure_interval / node_count_), time - start_time_);
   // Young's interval minimizes the sum of the cost and the repeated work. In a long run without failures it would make
   // one failure cost minutes, to save a small share.
-  const Duration interval = std::min(interval_per_cost * cost,
-                                     Duration(std::llround(std::sqrt(2 * static_cast<double>(failure_interval.count()) *
-                                                                     static_cast<double>(cost.count())))));
+  const Duration interval =
+      std::min(std::clamp(preferred_max_interval, min_interval_per_cost * cost, interval_per_cost * cost),
+               Duration(std::llround(
+                   std::sqrt(2 * static_cast<double>(failure_interval.count()) * static_cast<double>(cost.count())))));
   if (request_time_ || snapshot_end_time_ || time < earliest_time_ ||
       time - period_start_time_ < std::max(min_interval, interval))
     return false;

@@ -48,8 +48,8 @@ TEST(FailureTimeout, StaysLongOnAnOversubscribedMachineAndWhenTheUserSetsIt) {
 TEST(CheckpointSchedule, KeepsTheCostWithinItsBound) {
   CheckpointSchedule schedule(0s);
   EXPECT_FALSE(schedule.take_request(500ms, 1ms));
-  EXPECT_FALSE(schedule.take_request(14300ms, 80ms));
-  EXPECT_TRUE(schedule.take_request(14400ms, 80ms));
+  EXPECT_FALSE(schedule.take_request(14300ms, 144ms));
+  EXPECT_TRUE(schedule.take_request(14400ms, 144ms));
   schedule.handle_acknowledgement();  // Of the resumed checkpoint.
   EXPECT_FALSE(schedule.take_request(20s, 1ms));
   schedule.handle_snapshot_end(20s);
@@ -82,7 +82,8 @@ TEST(CheckpointSchedule, FollowsAStepInTheCost) {
   CheckpointSchedule schedule(0s);
   Duration time = 2s;
   ASSERT_TRUE(schedule.take_request(time, 10ms));
-  for (const auto& [cpu_time, expected_interval] : {std::pair{10ms, 1800ms}, {40ms, 7200ms}, {10ms, 1800ms}}) {
+  for (const auto& [cpu_time, expected_interval] :
+       {std::pair{10ms, 1800ms}, {40ms, 6400ms}, {100ms, 10000ms}, {10ms, 1800ms}}) {
     schedule.handle_snapshot_end(time);
     schedule.handle_commit_request(time + 500ms);
     schedule.handle_acknowledgement();
