@@ -125,6 +125,24 @@ Links and modes in the random program, with one early kill in each of about 450 
 | A removed temporary file can be forgotten | An output may take its name, and the repeat gets `EEXIST` |
 | A new rank 0 has not waited for outputs yet | Any child of its fast-forward had, so it did not wait for their restoration |
 
+## Between checkpoints on separate disks
+
+Two wrong results had status 0. A log that only rank 0's machine had lost its earlier rows if that machine failed before a
+checkpoint recorded the append. And `stat` gave other ranks the size 0 for an output, which a global variable carried into a task.
+
+| Option | Verdict |
+| --- | --- |
+| Stop at every unrecorded append after rank 0 has moved | Also stops the usual run, whose log is new |
+| Stop at every `stat` of an output | Also stops `if exists(old): remove(old)` |
+| Store what rank 0 has seen in etcd | A file call would wait for its quorum, and a newly founded cluster has no data |
+| Send it through the runtime | A child, or code before the `Runtime`, cannot |
+| **The agents pass it down their tree** | One message type serves both faults. Other ranks wait for an output's attributes as they wait for a shared journal |
+
+Rank 0 does not wait for an acknowledgement. A failure during the delivery ends like one just before the `open`, which no message
+can cover. Fortran overwrites a file without `O_TRUNC`, so rank 0 withdraws the note of an overwritten original within a second.
+The members of a store are not sent, since every checkpoint would need them too: a look-up of one stops the run, and a listing,
+which `rm -r` and `mv` need, stays empty.
+
 ## Tasks that write to the program's streams
 
 Their lines went to the private copies of other ranks than 0, with status 0. The sequential result would need every write to

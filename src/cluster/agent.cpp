@@ -53,12 +53,20 @@ class Agent {
     if (auto* shutdown = std::get_if<Shutdown>(&state_)) return shutdown->handle_message(peer, message);
     if (const auto* outcome = std::get_if<Outcome>(&message)) return handle_outcome(peer, *outcome);
     if (const auto* start = std::get_if<EpochStart>(&message)) return handle_start(peer, *start);
+    if (const auto* notes = std::get_if<FileNotes>(&message)) return handle_file_notes(peer, *notes);
     if (std::holds_alternative<RunInProgress>(message)) node_.is_restart = true;
     if (std::holds_alternative<Redirect>(message)) node_.former_neighbours.erase(peer);
     if (node_.is_run_in_progress() && is_from_new_agent(peer, message)) node_.peers.send(peer, RunInProgress{});
     // A message that ends the membership is then handled by the search too.
     if (Membership* membership = find_membership()) handle_member_message(*membership, peer, message);
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_message(peer, message);
+  }
+
+  void handle_file_notes(NodeId peer, const FileNotes& message) {
+    node_.host.merge_file_notes(message.notes);
+    const Membership* membership = find_membership();
+    if (membership != nullptr && membership->member.get_parent() == peer)
+      node_.peers.send(membership->member.get_child_ids(), message);
   }
 
   [[nodiscard]] bool is_from_new_agent(NodeId peer, const Message& message) const {
@@ -204,6 +212,8 @@ class Agent {
   void process_member_events(Membership& membership) {
     membership.process_events();
     EpochMember& member = membership.member;
+    if (std::string notes = node_.host.take_file_notes(); !notes.empty())
+      node_.peers.send(member.get_child_ids(), FileNotes{std::move(notes)});
     if (membership.coordinator && membership.coordinator->get_outcome()) {
       std::vector<NodeId> members = get_node_ids(member.get_active_nodes());
       for (const Member& spare : member.get_state().spares) members.push_back(spare.node);

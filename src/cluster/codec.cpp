@@ -56,6 +56,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeState, epoch, heartbeat_time, progress
                                    checkpoint_cost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessIds, pids_by_rank)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Relay, epoch, content)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileNotes, notes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeAck, nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeRelease, epoch)
 

@@ -114,6 +114,10 @@ class Host {
   virtual std::size_t get_pending_event_count() = 0;
   /// Whether the agent has received SIGTERM.
   virtual bool is_termination_requested() = 0;
+  /// The encoded files::WriterNotes that this agent's program has published since the last call, or an empty string.
+  virtual std::string take_file_notes() { return ""; }
+  /// Adds a result of the coordinator's take_file_notes().
+  virtual void merge_file_notes(std::string_view /*notes*/) {}
 };
 
 }  // namespace reprise::cluster

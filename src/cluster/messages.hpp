@@ -298,6 +298,10 @@ struct Relay {
   std::uint64_t epoch = 0;
   std::variant<ProcessIds, Outcome, std::vector<Diagnostics>> content;
 };
+/// Forwarded down the tree. See Host::take_file_notes().
+struct FileNotes {
+  std::string notes;
+};
 
 // After an Outcome
 
@@ -311,6 +315,6 @@ struct OutcomeRelease {
 
 using Message = std::variant<Join, Redirect, Probe, ProbeResponse, Prepare, Promise, EpochStart, EpochState, Heartbeat,
                              SubtreeState, Relay, Failure, Outcome, OutcomeAck, RunInProgress, SuccessionRequest,
-                             SubtreePromise, OutcomeRelease>;
+                             SubtreePromise, OutcomeRelease, FileNotes>;
 
 }  // namespace reprise::cluster

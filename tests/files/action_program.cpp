@@ -7,7 +7,8 @@
 //   save:PATH        adds 1 to the state, and saves it. load:PATH loads and prints it
 //   open:PATH        opens the file for appending, and leaves it open. Prints whether its inode is the previous one's
 //   append:PATH      appends the iteration to the file, and closes it
-//   call:NAME        calls a function of ./plugin.so. task-call:NAME calls it in a task of each node
+//   size:PATH        stores the file's size, or -1, in a global variable. Prints what a task of the last node reads
+//   there call:NAME        calls a function of ./plugin.so. task-call:NAME calls it in a task of each node
 //   checkpoint:NAME  waits for a checkpoint
 //   crash:PATH       kills the first process that gets here and can create the directory PATH
 //   gate:PATH        creates the directory PATH-reached, and waits until PATH exists
@@ -26,6 +27,9 @@
 
 namespace {
 
+std::int64_t global_file_size = 0;
+
+std::int64_t get_global_file_size(reprise::ReadWrite<double> /*tile*/) { return global_file_size; }
 void increment_tile(reprise::ReadWrite<double> tile) { tile[0] += 1; }
 bool return_false() { return false; }
 
@@ -101,6 +105,10 @@ class ActionProgram {
       std::cout << (std::exchange(inode_, status.st_ino) == status.st_ino ? "same\n" : "new\n");
     } else if (name == "append") {
       std::ofstream(argument, std::ios::app) << step_ << '\n';
+    } else if (name == "size") {
+      struct stat status {};
+      global_file_size = stat(argument.c_str(), &status) == 0 ? status.st_size : -1;
+      std::cout << runtime_.wait(runtime_.launch<get_global_file_size>(state_[tiles_[1]])) << '\n';
     } else if (name == "call") {
       call_plugin(argument);
     } else if (name == "task-call") {

@@ -20,7 +20,7 @@ class SeparateDisksTest : public FilesTest {
                             "--index=" + std::to_string(index),
                             "--secret-file=../secret",
                             "--run-directory=run",
-                            "--output-location=coordinator",
+                            "--output-location=" + output_location,
                             "--workers=1",
                             "--checkpoint-interval=1000"};
     machines[index] = std::make_unique<BackgroundCommand>(
@@ -61,6 +61,7 @@ class SeparateDisksTest : public FilesTest {
     EXPECT_THAT(result.standard_error, HasSubstr(message));
   }
 
+  std::string output_location = "coordinator";
   std::vector<Descriptor> reservations;
   std::uint16_t port = cli::reserve_ports(reservations);
   std::map<int, std::unique_ptr<BackgroundCommand>> machines;
@@ -88,6 +89,50 @@ TEST_F(SeparateDisksTest, AFileIsRegeneratedIfItsEarlierContentIsEqualOrOverwrit
       run_and_lose_coordinator({"sh:echo longer | dd of=log conv=notrunc; echo 1 >> rows", "checkpoint:", gate});
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_EQ(run_shell("cat [12]/log $(ls -S [12]/rows)"), "longer\nold\n1\nold\n");
+}
+
+TEST_F(SeparateDisksTest, AnAppendBeforeTheFirstCheckpointIsNotRegeneratedWithoutTheEarlierContent) {
+  run_shell("echo old > 0/log");
+  expect_failure(run_and_lose_coordinator({"append:log", "task:true", gate}),
+                 "the run has appended to log, which had 4 bytes");
+  EXPECT_EQ(run_shell("cat ?/log"), "old\n0\n");
+}
+
+TEST_F(SeparateDisksTest, AnAppendAfterTheLastCheckpointDoesNotContinueTheFileOfAnotherJob) {
+  run_shell("echo other | tee 1/log > 2/log");
+  expect_failure(run_and_lose_coordinator({"checkpoint:", "append:log", "task:true", gate}),
+                 "the run has appended to log, which had 0 bytes");
+}
+
+TEST_F(SeparateDisksTest, ANewEqualOrOverwrittenFileIsRegeneratedWithoutACheckpoint) {
+  run_shell("echo old | tee 0/log 0/rows 1/rows > 2/rows");
+  // Rank 0 looks for overwritten files once a second.
+  const CommandResult result = run_and_lose_coordinator(
+      {"sh:echo longer | dd of=log conv=notrunc", "append:rows", "append:new", "sh:sleep 3", "task:true", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/log [12]/new $(ls -S [12]/rows)"), "longer\n0\nold\n0\nold\n");
+}
+
+TEST_F(SeparateDisksTest, EveryNodeSeesTheSizeOfAnOutput) {
+  start_machines({"output:a", "skipped:b", "size:a", "size:b", "sh:mv a c; ls | grep -qx b", "size:c"});
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, "2\n-1\nstatus 1\n2\n");
+}
+
+TEST_F(SeparateDisksTest, TheSizeOfAnOutputReachesATaskAfterARecovery) {
+  const CommandResult result =
+      run_and_lose_coordinator({"output:a", "checkpoint:", "output:b", "sh:test -e b", gate, "size:a", "size:b"});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, "2\n2\n");
+}
+
+TEST_F(SeparateDisksTest, ALookupOfAnOutputThatOnlyAnotherMachineCanSeeFailsTheRun) {
+  start_machines({"save:state", "size:state/.zgroup"});
+  expect_failure(wait_for_machines(), "code outside tasks looks up state/.zgroup");
+  output_location = "local";
+  start_machines({"output:a", "size:a"}, {"--overwrite"});
+  expect_failure(wait_for_machines(), "code outside tasks looks up a");
 }
 
 TEST_F(SeparateDisksTest, ARepeatSeesTheSizeOfAnOutput) {
@@ -149,7 +194,7 @@ TEST_F(SeparateDisksTest, ANewCoordinatorDoesNotTakeAChangedFileInASharedDirecto
 }
 
 TEST_F(SeparateDisksTest, ADivergenceNamesTheFileThatANodeCannotSeeAsRankZeroDoes) {
-  start_machines({"output:a", "sh:test -s a"});
+  start_machines({"save:a", "sh:ls a | grep -q state"});
   expect_failure(wait_for_machines(), "may have seen a differently");
   start_machines({"sh:[ ${PWD##*/} = 0 ] || until [ -e ../.reprise-done ]; do sleep 0.01; done",
                   "sh:mkdir ../shared/work && touch ../.reprise-done"},

@@ -21,6 +21,7 @@
 #include "cluster/system/etcd.hpp"
 #include "cluster/system/program_command.hpp"
 #include "cluster/system/system_program.hpp"
+#include "files/server/writer_notes.hpp"
 #include "identity/math_fingerprint.hpp"
 #include "output/temporary_directories.hpp"
 
@@ -67,7 +68,8 @@ class SystemHost final : public Host {
     auto options = prepare_program_command(config_.agent, config_.command, pinned_config,
                                            [this](std::string text) { emit_event(LogMessage{std::move(text)}); });
     return start_system_program(std::move(options), pinned_config, Path(config_.agent.directory) / "program.log",
-                                std::make_unique<ProgramFiles>(config_.agent, config), [this] { wake_agent(); });
+                                std::make_unique<ProgramFiles>(config_.agent, config, writer_notes_),
+                                [this] { wake_agent(); });
   }
 
   std::unique_ptr<MetadataStoreProcess> start_metadata_store_member(
@@ -109,6 +111,9 @@ class SystemHost final : public Host {
   }
 
   bool is_termination_requested() override { return is_termination_requested_; }
+
+  std::string take_file_notes() override { return writer_notes_.take_unsent_notes(); }
+  void merge_file_notes(std::string_view notes) override { writer_notes_.merge_notes(notes); }
 
   void flush_events() {
     std::unique_lock lock(mutex_);
@@ -174,6 +179,7 @@ class SystemHost final : public Host {
   std::atomic<bool> is_termination_requested_ = false;
   std::mutex wake_mutex_;
   std::function<void()> wake_;
+  files::WriterNotes writer_notes_{[this] { wake_agent(); }};
   std::mutex tls_mutex_;
   TlsFiles tls_files_;
   std::mutex mutex_;

@@ -44,7 +44,8 @@ std::vector<std::string> list_direct_paths() {
   return paths;
 }
 
-files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramConfig& config) {
+files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramConfig& config,
+                                       files::WriterNotes& writer_notes) {
   static std::atomic<std::uint64_t> program_count = 0;
   return {fs::current_path(),
           get_node_directory(agent).parent_path(),
@@ -52,13 +53,15 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
           get_private_parent_directory(agent) / std::to_string(++program_count),
           get_backup_directory(agent),
           config.history_id,
-          list_direct_paths()};
+          list_direct_paths(),
+          agent.is_local ? nullptr : &writer_notes,
+          !agent.is_local && agent.output_location == OutputLocation::local};
 }
 
 }  // namespace
 
-ProgramFiles::ProgramFiles(const AgentConfig& agent, const ProgramConfig& config)
-    : server_(std::make_shared<files::FileServer>(create_view_options(agent, config))) {
+ProgramFiles::ProgramFiles(const AgentConfig& agent, const ProgramConfig& config, files::WriterNotes& writer_notes)
+    : server_(std::make_shared<files::FileServer>(create_view_options(agent, config, writer_notes))) {
   observe_config(config);
 }
 

@@ -10,7 +10,8 @@
 
 namespace reprise::files {
 class FileServer;
-}
+class WriterNotes;
+}  // namespace reprise::files
 
 namespace reprise::cluster {
 
@@ -19,7 +20,7 @@ struct Outcome;
 /// Connects the FileServer of one program with the messages between the program and its agent. Thread-safe.
 class ProgramFiles {
  public:
-  ProgramFiles(const AgentConfig& agent, const ProgramConfig& config);
+  ProgramFiles(const AgentConfig& agent, const ProgramConfig& config, files::WriterNotes& writer_notes);
   ~ProgramFiles();
 
   /// NAME=VALUE, for the environment of the program.

@@ -4,12 +4,14 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "files/server/writer_notes.hpp"
 #include "identity/file_hash.hpp"
 
 namespace reprise::files {
 namespace {
 
 constexpr std::uint64_t hashed_prefix_bytes = 4096;
+constexpr const char* prefix_note_kind = "prefix";
 constexpr std::size_t max_mapping_count = PATH_MAX / sizeof(Mapping) - 1;
 
 /// Returns nothing if the file is unreadable or shorter than `size`.
@@ -23,6 +25,13 @@ std::optional<std::uint64_t> hash_prefix(const std::string& location, std::uint6
 bool is_owned(const std::string& path) {
   struct stat status {};
   return stat(path.c_str(), &status) != 0 || status.st_uid == geteuid();
+}
+
+[[noreturn]] void refuse_prefix(const std::string& name, std::uint64_t size) {
+  throw Error(
+      fmt::format("the run has appended to {}, which had {} bytes on the machine of rank 0 and differs on this one. "
+                  "Resume on that machine, or give this one the same bytes and pass --resume",
+                  name, size));
 }
 
 }  // namespace
@@ -153,10 +162,33 @@ std::optional<CopiedFiles::Replacement> CopiedFiles::find_replacement(pid_t pid,
   return std::nullopt;
 }
 
+void CopiedFiles::add_continued_file(const FileState& file) {
+  if (view_.options.writer_notes == nullptr || !view_.role.is_writer() || file.source != FileSource::original) return;
+  const std::string name = view_.format_path(file.first_path);
+  const WriterRecords::Prefix prefix{file.size, file.size == 0 ? 0 : hash_prefix(file.location, file.size).value_or(0)};
+  verify_published_prefix(name, prefix);
+  publish_prefix(name, prefix);
+}
+
+void CopiedFiles::publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix) {
+  view_.options.writer_notes->publish_note(view_.get_note_name(prefix_note_kind, name), view_.role.epoch,
+                                           {view_.journal.get_token(), prefix.size, prefix.hash, prefix.is_retained});
+}
+
+void CopiedFiles::verify_published_prefix(const std::string& name, const WriterRecords::Prefix& prefix) {
+  const auto note = view_.options.writer_notes->find_note(view_.get_note_name(prefix_note_kind, name));
+  if (!note || note->at(0) == view_.journal.get_token()) return;
+  const WriterRecords::Prefix expected{note->at(1), note->at(2), note->at(3)};
+  if (expected.is_retained && (prefix.size != expected.size || prefix.hash != expected.hash))
+    refuse_prefix(name, expected.size);
+}
+
 const WriterRecords::Prefixes& CopiedFiles::update_prefixes() {
   counters_.record_count += std::erase_if(keys_with_prefix_, [this](std::uint64_t key) {
-    WriterRecords::Prefix& prefix = prefixes_.at(view_.format_path(copies_.at(key).original.first_path));
+    const std::string name = view_.format_path(copies_.at(key).original.first_path);
+    WriterRecords::Prefix& prefix = prefixes_.at(name);
     prefix.is_retained = hash_prefix(find_copy(key).location, prefix.size) == prefix.hash;
+    if (!prefix.is_retained && has_published_prefixes()) publish_prefix(name, prefix);
     return !prefix.is_retained;
   });
   return prefixes_;
@@ -164,12 +196,6 @@ const WriterRecords::Prefixes& CopiedFiles::update_prefixes() {
 
 void CopiedFiles::verify_prefixes() {
   if (view_.role.is_changed_input_accepted) return;
-  const auto refuse_prefix = [](const std::string& name, std::uint64_t size) {
-    throw Error(
-        fmt::format("the run has appended to {}, which had {} bytes on the machine of rank 0 and differs on this one. "
-                    "Resume on that machine, or give this one the same bytes and pass --resume",
-                    name, size));
-  };
   const WriterRecords::Prefixes& expected_prefixes = view_.records.get_writer_records().prefixes;
   for (const auto& [name, prefix] : update_prefixes()) {
     if (prefix.is_retained && prefix.size != 0 && !expected_prefixes.contains(name) &&

@@ -33,6 +33,13 @@ class CopiedFiles {
   /// See Operation::find_replacement.
   std::optional<Replacement> find_replacement(pid_t pid, std::uint64_t first_index);
 
+  /// The program is about to write to `file` without truncating it, or to create it. On the writer, this throws Error
+  /// if the writer of an earlier epoch has continued another content, and otherwise tells the other agents this one.
+  void add_continued_file(const FileState& file);
+  /// Whether the other agents need the result of update_prefixes() between checkpoints.
+  [[nodiscard]] bool has_published_prefixes() const {
+    return view_.options.writer_notes != nullptr && view_.role.is_writer() && !keys_with_prefix_.empty();
+  }
   /// Finds out which copies still start with the content of their originals.
   const WriterRecords::Prefixes& update_prefixes();
   /// Throws Error if a copy continues another original than the checkpoint's rank 0 did.
@@ -55,6 +62,9 @@ class CopiedFiles {
   [[nodiscard]] std::vector<std::string> list_paths(std::uint64_t key) const;
   /// The result has no path if the program has removed it, and does not exist if no other link can lead to it either.
   FileState find_copy(std::uint64_t key, const Access& access = internal_access);
+  void publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
+  /// Throws Error if a writer on another machine has published a retained prefix of `name` other than `prefix`.
+  void verify_published_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
   void restore_inode(std::uint64_t key, const std::string& inode_path);
 
   FileView& view_;

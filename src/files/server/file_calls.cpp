@@ -32,6 +32,13 @@ void resolve_tree(FileView& view, const FileState& file, const Access& access) {
     resolve_tree(view, view.resolve_entry(file, name, access), access);
 }
 
+/// The program learns the attributes of `file`. If it is an output, a repeat on another machine needs them too.
+void record_output_attributes(FileView& view, const FileState& file, const Access& access) {
+  if (file.source == FileSource::output && view.role.is_writer() && !is_task(access) &&
+      view.changes.contains(file.path))
+    view.records.record_output(view.get_content_key(file), file);
+}
+
 bool are_hard_links(const FileView& view, const FileState& file, const FileState& other) {
   if (!file.exists() || file.is_directory() || file.kind != other.kind || file.source != other.source) return false;
   if (file.is_versioned()) return view.get_content_key(file) == view.get_content_key(other);
@@ -144,6 +151,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if (may_only_read && (file.is_versioned() || (is_task(access) && file.source == FileSource::program))) {
     // A library may open a file that it then replaces without reading it, as HDF5 does.
     Descriptor descriptor = open_unread_file(file, flags & ~(O_ACCMODE | O_CREAT), access);
+    record_output_attributes(view_, file, access);
     deferred_files_[read_file_id(get_descriptor_path(descriptor))] = file;
     if (!is_task(access)) ++counters_.write_access_count;
     return reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
@@ -168,6 +176,7 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     return {.descriptor = std::move(descriptor), .text = is_append ? file.location : "", .value = counters_.generation};
   }
   const bool is_truncated = (flags & O_TRUNC) != 0;
+  if ((flags & (O_TRUNC | O_EXCL)) == 0) copies_.add_continued_file(file);
   if (file.exists()) {
     // The programs of the other nodes have made the same calls, and may still be reading what this one has read.
     const bool is_unread = !view_.usages[file.first_path].is_read && !copies_.has_reader(file);
@@ -265,9 +274,7 @@ bool FileCalls::is_open_for_writing(const OpenFile& file) const {
 FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_changing, const Access& access) {
   const FileState file = resolve_path(path, should_follow(flags), access);
   view_.record_lookup(file, access);
-  if (file.source == FileSource::output && view_.role.is_writer() && !is_task(access) &&
-      view_.changes.contains(file.path))
-    view_.records.record_output(view_.get_content_key(file), file);
+  record_output_attributes(view_, file, access);
   if (!file.exists() && !is_direct(file)) throw_errno(ENOENT);
   if (is_direct(file) || (is_changing && is_task(access))) return reply_directly(file);
   if (file.is_directory()) return {.descriptor = open_path(locate_directory(file), O_PATH)};

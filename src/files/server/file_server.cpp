@@ -14,7 +14,7 @@
 namespace reprise::files {
 namespace {
 
-constexpr int space_check_milliseconds = 1000;
+constexpr int maintenance_interval_milliseconds = 1000;
 constexpr const char* former_writer_message = "the process has changed real files, so it can continue only as rank 0";
 
 std::string generate_address() {
@@ -148,7 +148,8 @@ void FileServer::serve_requests() {
     if (eventfd_t count = 0; sources[0].revents != 0) eventfd_read(notifier_.get(), &count);
     if (connections.empty()) perform_maintenance();
     // Only a fast-forward installs its copies.
-    timeout = !view_.role.is_executing && editor_.get_private_files().has_copies() ? space_check_milliseconds : -1;
+    const bool needs_space = !view_.role.is_executing && editor_.get_private_files().has_copies();
+    timeout = needs_space || copies_.has_published_prefixes() ? maintenance_interval_milliseconds : -1;
   }
 }
 
@@ -158,9 +159,11 @@ void FileServer::perform_maintenance() {
   const std::vector<std::uint64_t> kept_positions = std::exchange(kept_positions_, {});
   lock.unlock();
   try {
-    if (kept_positions.empty()) return;
+    const auto now = std::chrono::steady_clock::now();
+    if (kept_positions.empty() && (!copies_.has_published_prefixes() || now < next_prefix_update_time_)) return;
+    next_prefix_update_time_ = now + std::chrono::milliseconds(maintenance_interval_milliseconds);
     copies_.update_prefixes();
-    view_.journal.release_contents(kept_positions);
+    if (!kept_positions.empty()) view_.journal.release_contents(kept_positions);
   } catch (const std::exception&) {  // The contents only take up space.
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -79,6 +80,7 @@ class FileServer {
   bool has_real_files_ = false;           ///< It was the writer of an earlier epoch.
   bool is_installing_ = false;            ///< It stays set if the installation fails.
   bool has_awaited_outputs_ = false;      ///< At the start of its execution in this epoch.
+  std::chrono::steady_clock::time_point next_prefix_update_time_;
   std::jthread thread_;
 };
 

@@ -6,6 +6,7 @@
 
 #include "files/server/file_backups.hpp"
 #include "files/server/system_files.hpp"
+#include "files/server/writer_notes.hpp"
 
 namespace reprise::files {
 namespace {
@@ -21,6 +22,8 @@ constexpr std::uint64_t claim_timeout_milliseconds = 30'000;
 
 /// Python lists the directories of its search path, and must find a module that the user has added.
 bool is_python_entry(const std::string& name) { return name.ends_with(".py") || name.ends_with(".dist-info"); }
+
+std::string get_output_note_name(std::uint64_t key) { return fmt::format("output-{:016x}", key); }
 
 }  // namespace
 
@@ -137,6 +140,12 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
   if (file.source == FileSource::task) file.location = file.path;
   if (file.is_versioned()) {
     resolve_version(file, change == changes.end() && directory.is_complete, access);
+    if (file.source == FileSource::output && access.caller.scope == Scope::program) {
+      const bool is_store_member = change == changes.end();
+      if (role.is_writer() && !is_store_member) publish_output_attributes(file);
+      file.may_exist_elsewhere =
+          !file.exists() && (is_store_member ? !directory.is_kept && !role.is_writer() : options.are_outputs_local);
+    }
   } else if (!file.location.empty()) {
     static_cast<FileAttributes&>(file) = read_attributes(file.location);
   }
@@ -227,10 +236,8 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
 void FileView::resolve_output_for_program(FileState& file, const Access& access) {
   if (!role.is_writer()) {
     wait_for_writer(file, access);
-    // This node cannot read the content. Past the checkpoint, it sees an empty file or directory.
-    const auto& outputs = records.get_writer_records().outputs;
-    if (const auto output = outputs.find(get_content_key(file)); output != outputs.end())
-      static_cast<FileAttributes&>(file) = output->second;
+    // This node cannot read the content, and lists a store as empty.
+    if (const auto attributes = find_output_attributes(file, access)) static_cast<FileAttributes&>(file) = *attributes;
     uncertain_path = file.path;
     file.is_complete = true;
     return;
@@ -245,6 +252,28 @@ void FileView::resolve_output_for_program(FileState& file, const Access& access)
   file.is_complete = file.is_directory();
 }
 
+std::optional<FileAttributes> FileView::find_output_attributes(const FileState& file, const Access& access) const {
+  const std::uint64_t key = get_content_key(file);
+  const bool expects_note = options.writer_notes != nullptr && role.is_executing && changes.contains(file.path);
+  // This epoch writes the outputs after its checkpoint again.
+  const bool is_rewritten = expects_note && file.version > role.start_position;
+  const auto& outputs = records.get_writer_records().outputs;
+  if (const auto output = outputs.find(key); output != outputs.end() && !is_rewritten) return output->second;
+  if (!expects_note) return std::nullopt;
+  const auto note = options.writer_notes->find_note(get_output_note_name(key), is_rewritten ? role.epoch : 0);
+  if (!note) retry_until_timeout(file, access);
+  return FileAttributes{note->at(0), note->at(1), note->at(2), note->at(3)};
+}
+
+void FileView::publish_output_attributes(const FileState& file) {
+  const std::uint64_t key = get_content_key(file);
+  // A repeat assumes that an output without a record exists.
+  if (!file.exists()) records.record_output(key, file);
+  if (options.writer_notes == nullptr) return;
+  options.writer_notes->publish_note(get_output_note_name(key), role.epoch,
+                                     {file.kind, file.mode, file.size, file.modification_time});
+}
+
 void FileView::wait_for_writer(const FileState& file, const Access& access) {
   if (!role.is_executing || role.has_rank_zero) return;
   // The writer claims the journal at the launch, and so before the output is confirmed.
@@ -256,6 +285,10 @@ void FileView::wait_for_writer(const FileState& file, const Access& access) {
     has_claim_timed_out_ = true;
     return;
   }
+  retry_until_timeout(file, access);
+}
+
+void FileView::retry_until_timeout(const FileState& file, const Access& access) const {
   if (access.waited_milliseconds < writer_timeout_milliseconds) throw RetryRequest{};
   throw Error(fmt::format("code outside tasks uses the output file {} on this node, but not on rank 0",
                           format_path(file.path)));
@@ -335,6 +368,12 @@ bool FileView::is_input(const FileState& file) const {
 
 void FileView::record_lookup(const FileState& file, const Access& access) {
   if (!file.is_versioned() || access.caller.scope == Scope::runtime) return;
+  if (file.may_exist_elsewhere) {
+    throw Error(
+        fmt::format("code outside tasks looks up {}, which may be an output that only another machine has. "
+                    "Start the run in a directory that all nodes share, or use load_fields or a task's result",
+                    format_path(file.path)));
+  }
   usages[file.first_path].is_observed = true;
   check_original(file, role.is_writer());
   if (access.caller.scope == Scope::program && is_input(file)) records.record_lookup(file, access.caller.position);

@@ -9,6 +9,8 @@
 
 namespace reprise::files {
 
+class WriterNotes;
+
 struct ViewOptions {
   std::string working_directory;
   std::string run_directory;
@@ -17,6 +19,8 @@ struct ViewOptions {
   std::string backup_directory;   ///< See back_up_file().
   std::string history_id;
   std::vector<std::string> direct_paths{};
+  WriterNotes* writer_notes = nullptr;  ///< Null if all nodes are on one machine.
+  bool are_outputs_local = false;  ///< An output stays on the machine of its task, which may not be that of rank 0.
 };
 
 /// The request that is being served.
@@ -129,6 +133,13 @@ class FileView {
   /// Returns false if the journal has got an entry for the file meanwhile.
   bool resolve_real_file(FileState& file, const Access& access);
   void resolve_output_for_program(FileState& file, const Access& access);
+  /// For a process without the writer's journal. Throws RetryRequest if the writer has yet to look at the output
+  /// `file`.
+  [[nodiscard]] std::optional<FileAttributes> find_output_attributes(const FileState& file, const Access& access) const;
+  /// For the writer, whose program has looked at the output `file`.
+  void publish_output_attributes(const FileState& file);
+  /// Throws RetryRequest, or Error once `access` has waited too long for the writer to use `file`.
+  [[noreturn]] void retry_until_timeout(const FileState& file, const Access& access) const;
   /// Throws RetryRequest if the writer shares the journal, and may still add `file` to it.
   void wait_for_writer(const FileState& file, const Access& access);
   void repeat_listing(const FileState& directory, const std::set<std::string>& original_names,
