@@ -7,8 +7,9 @@
 //   save:PATH        adds 1 to the state, and saves it. load:PATH loads and prints it
 //   open:PATH        opens the file for appending, and leaves it open. Prints whether its inode is the previous one's
 //   append:PATH      appends the iteration to the file, and closes it
-//   size:PATH        stores the file's size, or -1, in a global variable. Prints what a task of the last node reads
-//   there call:NAME        calls a function of ./plugin.so. task-call:NAME calls it in a task of each node
+//   size:PATH        appends the file's size, or -1, to ./sizes, and prints it through a global that a task reads
+//   open-size:PATH   does the same with a descriptor that is open for reading and writing
+//   call:NAME        calls a function of ./plugin.so. task-call:NAME calls it in a task of each node
 //   checkpoint:NAME  waits for a checkpoint
 //   crash:PATH       kills the first process that gets here and can create the directory PATH
 //   gate:PATH        creates the directory PATH-reached, and waits until PATH exists
@@ -105,10 +106,13 @@ class ActionProgram {
       std::cout << (std::exchange(inode_, status.st_ino) == status.st_ino ? "same\n" : "new\n");
     } else if (name == "append") {
       std::ofstream(argument, std::ios::app) << step_ << '\n';
-    } else if (name == "size") {
+    } else if (name == "size" || name == "open-size") {
       struct stat status {};
-      global_file_size = stat(argument.c_str(), &status) == 0 ? status.st_size : -1;
+      const int result =
+          name == "size" ? stat(argument.c_str(), &status) : fstat(open(argument.c_str(), O_RDWR), &status);
+      global_file_size = result == 0 ? status.st_size : -1;
       std::cout << runtime_.wait(runtime_.launch<get_global_file_size>(state_[tiles_[1]])) << '\n';
+      std::ofstream("sizes", std::ios::app) << global_file_size << '\n';
     } else if (name == "call") {
       call_plugin(argument);
     } else if (name == "task-call") {

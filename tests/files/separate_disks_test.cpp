@@ -142,6 +142,25 @@ TEST_F(SeparateDisksTest, ARepeatSeesTheSizeOfAnOutput) {
   EXPECT_EQ(run_shell("cat [12]/sizes"), "2\n");
 }
 
+TEST_F(SeparateDisksTest, ARepeatSeesTheSizeOfAnOpenOutput) {
+  const CommandResult result = run_and_lose_coordinator({"output:a", "open-size:a", "checkpoint:", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/sizes"), "2\n");
+}
+
+TEST_F(SeparateDisksTest, ANewCoordinatorWaitsForARestoredOutputAlthoughItsFastForwardHadAChild) {
+  const CommandResult result = run_and_lose_coordinator({"output:a", "sh:true", "checkpoint:", gate, "size:a"});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/sizes"), "2\n");
+}
+
+TEST_F(SeparateDisksTest, ARepeatDoesNotListAFileThatTheRunHasNotFound) {
+  run_shell("mkdir 0/data 1/data 2/data; touch 0/data/a 1/data/a 2/data/a 1/data/b 2/data/b");
+  const CommandResult result = run_and_lose_coordinator({"sh:test -e data/b; ls data > names", "checkpoint:", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/names"), "a\n");
+}
+
 TEST_F(SeparateDisksTest, ARenamedOutputDoesNotGetTheContentOfALaterOne) {
   expect_failure(run_and_lose_coordinator({"output:new", "sh:mv new a", "output:new", "checkpoint:", gate}),
                  "the program renames new to a");

@@ -333,6 +333,7 @@ FileReply FileServer::start_execution(const Request& request) try {
     copies_.keep_inodes();
   }
   view_.role.is_executing = true;
+  view_.published_position = 0;  // The waits of a fast-forward do not cover the outputs that this epoch restores.
   if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};
   outputs_.add_declared_outputs();
   is_installing_ = true;

@@ -312,7 +312,8 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     const std::string path = directory.path + '/' + name;
     if (name.starts_with(hidden_name_prefix) || path == options.run_directory) {
       kind = FileKind::absent;
-    } else if (may_be_stale || kind == FileKind::absent || kind == FileKind::directory) {
+    } else if (may_be_stale || kind == FileKind::absent || kind == FileKind::directory ||
+               (!role.is_executing && records.was_absent(path, access.caller.position))) {
       const auto change = changes.find(path);  // Scope::runtime would not wait for an unpublished output.
       const bool is_assumed = access.caller.scope == Scope::runtime && change != changes.end() &&
                               change->second.source == FileSource::output;
