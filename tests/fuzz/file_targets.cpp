@@ -6,6 +6,7 @@
 #include "encoding/document.hpp"
 #include "files/server/input_records.hpp"
 #include "files/server/system_files.hpp"
+#include "files/server/writer_notes.hpp"
 #include "fuzz/input_file.hpp"
 #include "fuzz/targets.hpp"
 
@@ -41,6 +42,13 @@ void parse_input_records(std::string_view input) {
     require_property(try_parse([&] { convert_records(canonical); }), "the next checkpoint's records are readable");
 }
 
+void parse_writer_notes(std::string_view input) {
+  files::WriterNotes notes([] {});
+  try_parse([&] { notes.merge_notes(input); });
+  notes.find_note("output-1");
+  require_property(notes.take_unsent_notes().empty(), "received notes are not published again");
+}
+
 void parse_executable(std::string_view input) { files::is_statically_linked(write_input_file("executable", input)); }
 
 std::string create_executable() {
@@ -61,6 +69,7 @@ std::string encode_seed(const char* text) { return encode_message_pack(nlohmann:
 std::vector<Target> list_file_targets() {
   return {
       {"executable", parse_executable, {create_executable()}},
+      {"writer_notes", parse_writer_notes, {R"({"output-1":[2,[1,420,9,1]],"prefix-2":[1,[7,4,5,true]]})"}},
       {"version_journal",
        parse_version_journal,
        {encode_seed(R"([0,1,"",5])"), encode_seed(R"([2,1,"log.txt"])"), encode_seed(R"([3,1,"output",1,["a","b"]])"),
