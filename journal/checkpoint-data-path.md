@@ -4,7 +4,7 @@
 
 Checkpoints cost 13 to 18% on one-core VMs. A node of the main job has 7 to 9 MB of fields, of which 3.3 to 4.0 MB change. A
 changed byte was written four times, read back twice and uploaded in paced chunks of 240 KiB, to the node's own agent too.
-Nothing below was measured on separate machines.
+Unless stated, nothing below was measured on separate machines.
 
 ## Roofline
 
@@ -45,6 +45,9 @@ The second change is for large runs. For a synthetic manifest of 800 nodes:
 | Bytes that every node fetches, and that inner nodes send 8 times | 158,000 | 12,000 |
 | Every node's decoding for garbage collection | 10 ms, at most every 10 s | 0.02 ms |
 | Node 0's decoding of the reports; its list of hashes | 8.0 ms; none | 0.7 ms; 0.8 ms |
+
+Later, holders began to evict each chunk's pages once it is on disk. On 32 machines with twice the main job's state each, three alternating pairs
+lost 329, 371 and 330 ms to a checkpoint, against 443, 390 and 382.
 
 ## Reusing blocks
 

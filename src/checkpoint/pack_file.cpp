@@ -58,10 +58,8 @@ bool PackUpload::append_chunk(std::uint64_t offset, std::string_view bytes) {
   file_->write(pack_header_bytes + offset, bytes);
   checksum_builder_.append_bytes(bytes);
   received_bytes_ += bytes.size();
-  if (received_bytes_ < pack_.size) {
-    file_->start_sync();
-    return false;
-  }
+  file_->evict_pages();  // A copy is rarely read, and the next chunk reuses its pages while they are in the cache.
+  if (received_bytes_ < pack_.size) return false;
 
   if (checksum_builder_.get_checksum() != pack_.checksum) throw std::runtime_error("checksum mismatch in upload");
   file_->sync();
