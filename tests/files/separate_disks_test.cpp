@@ -184,6 +184,26 @@ TEST_F(SeparateDisksTest, AFormerCoordinatorRepeatsAListingThatItsJournalLacks) 
   EXPECT_EQ(result.exit_status, 0) << result;
 }
 
+TEST_F(SeparateDisksTest, AFormerCoordinatorKeepsAnInputThatItsJournalHasUnderAnotherLink) {
+  run_shell("for index in 0 1 2; do echo old > $index/a; ln $index/a $index/b; done");
+  const Arguments actions{"sh:cat b > copy; echo 1 >> a", "checkpoint:", gate,
+                          "sh:echo new > c; mv c b",      "checkpoint:", gate + "-2"};
+  start_machines(actions);
+  wait_for_gate();
+  machines.erase(0);
+  open_gate();
+  ASSERT_TRUE(wait_until([&] { return exists(other_directory / "gate-2-reached"); }));
+  start_machine(0, actions);
+  ASSERT_TRUE(wait_until([&] { return !run_shell("grep -rx new 0/run/node-0/private-files").empty(); }));
+  machines.erase(exists(directory / "1/copy") ? 1 : 2);
+  write_file(other_directory / "gate-2", "");
+  EXPECT_EQ(wait_for_machines().exit_status, 0);
+  start_machines(actions, {"--resume"});
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cd $(dirname ?/copy) && cat copy a b"), "old\nold\n1\nnew\n");
+}
+
 TEST_F(SeparateDisksTest, AFormerCoordinatorKeepsNoIncompleteFile) {
   const Arguments actions{"sh:echo 1 >> log", "checkpoint:", gate, "sh:echo 2 >> log", "checkpoint:", gate + "-2"};
   start_machines(actions);

@@ -224,6 +224,9 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
   // An earlier invocation may have changed the file through another link.
   if (const KeptVersion* kept = journal.find_linked_original(attributes.inode);
       kept != nullptr && read_file_id(journal.get_inode_path(kept->inode)) == read_file_id(path)) {
+    // An installation that replaces this link must add it to the journal.
+    if (attributes == *kept && file.source == FileSource::original && !usage.original_attributes)
+      usage.original_attributes = attributes;
     apply_kept_version(file, *kept, access);
     return true;
   }
