@@ -143,13 +143,14 @@ can cover. Fortran overwrites a file without `O_TRUNC`, so rank 0 withdraws the 
 The members of a store are not sent, since every checkpoint would need them too: a look-up of one stops the run, and a listing,
 which `rm -r` and `mv` need, stays empty.
 
-Seed 4 of the random program then found three more faults.
+About 40 runs of the random program then found four more faults.
 
 | Wrong guess | Symptom |
 | --- | --- |
 | Only the installation must ignore a fast-forward's waits for outputs | A new rank 0 did not find an output that was still being restored |
 | A listed regular file needs no look-up | A fast-forward listed a restored output that the checkpoint records as absent, and `remove_all` failed |
 | An original that the journal has under one hard link needs no entry for another | A former coordinator installed a file over the other link, and the next resume refused it as a changed input |
+| An output need not create a directory that the machine has | The fast-forward hid that directory, which the checkpoint records as absent, and the output with it |
 
 ## Tasks that write to the program's streams
 

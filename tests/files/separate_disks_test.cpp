@@ -161,6 +161,14 @@ TEST_F(SeparateDisksTest, ARepeatDoesNotListAFileThatTheRunHasNotFound) {
   EXPECT_EQ(run_shell("cat [12]/names"), "a\n");
 }
 
+TEST_F(SeparateDisksTest, ARepeatFindsAnOutputInADirectoryThatTheRunHadNotFound) {
+  run_shell("mkdir 1/out 2/out");
+  const CommandResult result =
+      run_and_lose_coordinator({"sh:test -e out; true", "output:out/a", "size:out/a", "checkpoint:", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/sizes"), "2\n");
+}
+
 TEST_F(SeparateDisksTest, ARenamedOutputDoesNotGetTheContentOfALaterOne) {
   expect_failure(run_and_lose_coordinator({"output:new", "sh:mv new a", "output:new", "checkpoint:", gate}),
                  "the program renames new to a");

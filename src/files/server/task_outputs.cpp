@@ -126,7 +126,11 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     view_.changes.erase(members.begin(), members.end());
     for (std::string directory = get_parent_path(file.path); !directory.empty();
          directory = get_parent_path(directory)) {
-      if (view_.resolve_path(directory, false, internal_access).exists()) break;
+      const FileState parent = view_.resolve_path(directory, false, internal_access);
+      // A fast-forward hides an original that the checkpoint records as absent.
+      const bool is_hidden = !view_.role.is_executing && parent.source == FileSource::original &&
+                             view_.records.was_absent(directory, output.position);
+      if (parent.exists() && !is_hidden) break;
       view_.changes[directory] = {.kind = FileKind::directory, .end_position = view_.changes[directory].end_position};
     }
     editor_.detach_copy(file.path);
