@@ -118,3 +118,7 @@ At this size, strips slow the kernels, and write-discard zeroes the ghost cells 
 A replayed empty task takes 64.8 ns against 0.3.0's 61.9 on the idle machine, in 9 runs each, and was slower in most series on the busy one.
 One branch instead of three for a single node, added afterwards, gave 77.5 against 73.7 ns there. An analyzed task takes 433 against 432 ns,
 another node's launch 8.1 against 7.6 ns, and a subset that is used once 1.42 against 1.33 us. The last two differ by less than their ranges.
+
+Callgrind, with the clock slowed 100 times to keep batches long, then counted 911 instructions a task against 0.3.0's 880 (`stencil`, 800 tiles,
+100 steps, warm-up included), and 7,678 against 7,409 for a subset used once. An issue loop without rounds, an early return in
+`History::find_conflicts` and fewer reloads gave 889 and 7,602. Branch hints in the scheduler and hoisted loads in retirement gained nothing.

@@ -100,6 +100,10 @@ class History {
   template <class Callback>
   bool find_conflicts(const Region* elements, bool is_write, std::uint64_t first_pending,
                       const Callback& depend_on) const {
+    if (partial_writers_.is_empty() && (!is_write || readers_.is_empty())) [[likely]] {
+      if (whole_write_end_ > first_pending) depend_on(whole_write_end_ - 1);
+      return whole_write_end_ != 0;
+    }
     // A write that covers the access already follows every earlier use that overlaps it.
     const auto [covering_end, follows_writer] = partial_writers_.is_empty()
                                                     ? PartialWriters{whole_write_end_}

@@ -37,8 +37,8 @@ class EventLoop final : public ExecutionState {
     if (has_room(0)) return;
     // Long tasks evict the code and the data of issuing from the cache, so it resumes for many fragments at once.
     run_until([&] {
-      const std::uint64_t limit = std::min<std::uint64_t>(options_.window_size, issue_limit_.get_limit());
-      return has_room(has_long_tasks() && scheduler_.has_event() ? limit / 16 : 0);
+      if (!has_long_tasks() || !scheduler_.has_event()) return has_room(0);
+      return has_room(std::min<std::uint64_t>(options_.window_size, issue_limit_.get_limit()) / 16);
     });
   }
   /// With several nodes, call it for each issued operation. The IssueLimit counts each message as an operation, so
@@ -95,6 +95,7 @@ class EventLoop final : public ExecutionState {
 
   [[nodiscard]] std::uint64_t get_retired_part_count() const {
     const std::uint64_t index = scheduler_.get_first_pending();
+    if (joined_part_count_ == 0) return index;
     return index + (scheduler_.is_drained() ? joined_part_count_
                                             : earlier_joined_part_counts_[index & (options_.window_size - 1)]);
   }

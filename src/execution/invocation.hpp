@@ -42,13 +42,14 @@ inline void invoke_task(const TaskType& task, TaskContext& context, bool is_inde
     return;
   if (may_discard) zero_discarded_ghost_cells(context);
   context.user_data = task.user_data;
+  const detail::LaunchRecord& record = *context.record;  // Each atomic store would force a reload of the pointer.
   store_atomically(active_task.start_count, active_task.start_count + 1);
-  store_atomically(active_task.site.file, context.record->file);
-  store_atomically(active_task.site.line, context.record->line);
+  store_atomically(active_task.site.file, record.file);
+  store_atomically(active_task.site.line, record.line);
   store_atomically(active_task.point, is_index ? context.point : RunningTask::no_point);
   store_atomically(active_task.type, &task);
   active_task.caller_frame = __builtin_dwarf_cfa();
-  apply_float_environment(context.record->float_environment);
+  apply_float_environment(record.float_environment);
   try {
     if (task.has_result) context.result->clear();
     active_task.is_checked = is_checked;

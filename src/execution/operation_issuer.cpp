@@ -61,34 +61,45 @@ bool OperationIssuer::release(const Release& release, std::uint64_t position) {
     if (is_large) loop_.wait_for_memory();
     const std::size_t count = end - begin;
     loop_.wait_for_window(count);
-    for (; begin < end; ++begin) {
-      const OperationPlan& plan = plans[begin];
-      std::span<const std::uint32_t> distances = release.links->get_distances(release.link_offset + begin);
-      if (release.links->has_entry_use(release.link_offset + begin)) {
-        distances = link_entry_uses(distances, *release.links, release.link_offset + begin);
-      }
-      const detail::LaunchRecord* record = arena_.get_record(plan.record_index);
-      Operation& operation = scheduler_.add_operation({&plan, record, position + plan.position_offset}, distances,
-                                                      schedule.get_default_round());
-      if (is_distributed) [[unlikely]] {
-        loop_.count_parts(operation);
-        if (has_stored_rounds) {
-          schedule.add_stored_operation(operation, release.schedule->entries[release.link_offset + begin]);
-        } else if (derives_rounds) {
-          apply_writes(writes, position, plan.position_offset);
-          schedule.add_operation(operation);
+    // Each call gets its own loop, so the state of rounds and profiling takes no register in the loop without them.
+    const auto issue_operations = [&](const auto& register_operation) {
+      Scheduler& scheduler = scheduler_;
+      const DependenceGraph& links = *release.links;
+      std::size_t link_index = release.link_offset + begin;
+      for (const OperationPlan& plan : plans.subspan(begin, count)) {
+        std::span<const std::uint32_t> distances = links.get_distances(link_index);
+        if (links.has_entry_use(link_index)) [[unlikely]]
+          distances = link_entry_uses(distances, links, link_index);
+        const detail::LaunchRecord* record = arena_.get_record(plan.record_index);
+        Operation& operation = scheduler.add_operation({&plan, record, position + plan.position_offset}, distances,
+                                                       schedule.get_default_round());
+        register_operation(operation, link_index++);
+        if (plan.kind == OperationKind::task && record->future_count == 0 && record->result == nullptr &&
+            !is_depth_first && !plan.is_chained) [[likely]] {
+          scheduler.enqueue(operation, plan.worker);
+        } else {
+          gate_operation(operation);
         }
       }
-      if (options_.profiler != nullptr) [[unlikely]] {
-        options_.profiler->record_issue(operation.index, plan, record, operation.position, distances);
-      }
-      if (plan.kind == OperationKind::task && record->future_count == 0 && record->result == nullptr &&
-          !is_depth_first && !plan.is_chained) [[likely]] {
-        scheduler_.enqueue(operation, plan.worker);
-      } else {
-        gate_operation(operation);
-      }
+    };
+    if (!is_distributed && options_.profiler == nullptr) {
+      issue_operations([](Operation& /*operation*/, std::size_t /*link_index*/) {});
+    } else {
+      issue_operations([&](Operation& operation, std::size_t link_index) {
+        if (is_distributed) loop_.count_parts(operation);
+        if (has_stored_rounds) {
+          schedule.add_stored_operation(operation, release.schedule->entries[link_index]);
+        } else if (derives_rounds) {
+          apply_writes(writes, position, operation.plan->position_offset);
+          schedule.add_operation(operation);
+        }
+        if (options_.profiler != nullptr) [[unlikely]] {
+          options_.profiler->record_issue(operation.index, *operation.plan, operation.record, operation.position,
+                                          operation.get_distances());
+        }
+      });
     }
+    begin = end;
     scheduler_.publish();
     if (derives_rounds && release.schedule != nullptr) {
       // Later operations can change a round until its operation has finished.

@@ -70,7 +70,8 @@ class Scheduler {
 
   /// Adds an operation; there must be a free slot. Follow with enqueue() or activate().
   Operation& add_operation(const OperationInput& input, std::span<const std::uint32_t> distances, Round round) {
-    Operation& operation = get_operation(issued_count_);
+    const std::uint64_t index = issued_count_++;
+    Operation& operation = get_operation(index);
     static_cast<OperationInput&>(operation) = input;
     operation.distances = distances.data();
     operation.distance_count = static_cast<std::uint32_t>(distances.size());
@@ -78,7 +79,7 @@ class Scheduler {
     operation.gate_count = 0;
     operation.state.store(0, std::memory_order_relaxed);
     operation.round.store(round, std::memory_order_relaxed);
-    operation.index = issued_count_++;
+    operation.index = index;
     return operation;
   }
   /// The worker looks at the operation in program order, after the next publish().
