@@ -17,7 +17,7 @@ constexpr std::string_view replaced_directory_name = ".reprise-replaced";
 constexpr std::string_view removed_name = ".reprise-removed";
 
 /// Whether `path` is what remains of a store whose removal a failure has interrupted: it has only metadata and chunks.
-/// Chunks are named by numbers alone, so some metadata or the extension .zarr must show that they belong to a store.
+/// A user's directory of arrays looks the same, so a group's metadata or the extension .zarr must show a store.
 bool is_partial_store(Disk& disk, const Path& path) {
   const auto is_metadata = [](std::string_view name) {
     return name == ".zarray" || name == ".zattrs" || name == ".zmetadata";
@@ -33,7 +33,6 @@ bool is_partial_store(Disk& disk, const Path& path) {
     for (const std::string& member : disk.list_directory(path / name)) {
       const bool is_chunk = member.find_first_not_of("0123456789.") == std::string::npos;
       if ((!is_chunk && !is_metadata(member)) || disk.get_status(path / name / member).is_directory) return false;
-      is_store |= !is_chunk;
     }
   }
   return is_store;

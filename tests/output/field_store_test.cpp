@@ -335,6 +335,8 @@ TEST_F(FieldStoreTest, APartlyRemovedStoreIsReplaced) {
   fs::rename(target + "/depth", target + "/depth.zarr");
   EXPECT_THAT(save_store(target), HasSubstr("exists and is not a Zarr store"));
   fs::rename(target + "/depth.zarr", target + "/depth");
+  EXPECT_THAT(save_store(target), HasSubstr("exists and is not a Zarr store")) << "it may hold the user's own arrays";
+  write_file(target + "/.zmetadata", "{}");
   EXPECT_EQ(save_store(target), "");
   EXPECT_TRUE(fs::exists(target + "/.zgroup"));
   EXPECT_FALSE(fs::exists(target + "/depth"));
