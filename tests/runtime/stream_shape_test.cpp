@@ -7,8 +7,9 @@ namespace reprise::testing {
 namespace {
 
 /// The replayed share of the second half of `step_count` calls of `issue_step(node, ring, step)`.
-double measure_replayed_fraction(const ClusterConfig& config, std::size_t tile_count, std::size_t step_count,
+double measure_replayed_fraction(ClusterConfig config, std::size_t tile_count, std::size_t step_count,
                                  void (*issue_step)(Node&, const Ring&, std::size_t)) {
+  config.options.is_placement_static = true;  // On a loaded machine tiles move, and their tasks are analyzed again.
   double fraction = 0;
   check_against_sequential(config, [&](Node& node) {
     const Ring ring(node, tile_count, 1);
