@@ -140,8 +140,6 @@ checkpoint recorded the append. And `stat` gave other ranks the size 0 for an ou
 
 Rank 0 does not wait for an acknowledgement. A failure during the delivery ends like one just before the `open`, which no message
 can cover. Fortran overwrites a file without `O_TRUNC`, so rank 0 withdraws the note of an overwritten original within a second.
-The members of a store are not sent, since every checkpoint would need them too: a look-up of one stops the run, and a listing,
-which `rm -r` and `mv` need, stays empty.
 
 About 40 runs of the random program then found four more faults.
 
@@ -151,6 +149,22 @@ About 40 runs of the random program then found four more faults.
 | A listed regular file needs no look-up | A fast-forward listed a restored output that the checkpoint records as absent, and `remove_all` failed |
 | An original that the journal has under one hard link needs no entry for another | A former coordinator installed a file over the other link, and the next resume refused it as a changed input |
 | An output need not create a directory that the machine has | The fast-forward hid that directory, which the checkpoint records as absent, and the output with it |
+
+## Stores on separate disks
+
+Other ranks and repeats listed a saved store as empty, with status 0.
+
+| Option | Verdict |
+| --- | --- |
+| Stop at the listing | Also stops `rm -r` and `mv` |
+| Stop at the next checkpoint unless the store is gone | The result of `remove_all`, or a count before the removal, stays wrong |
+| Record every member with its attributes | Each checkpoint would grow by all chunks of every removed store |
+| **Send the members of each used directory as notes, and record each distinct list of names once** | Successive stores share their lists. Only a `stat` adds a member's attributes to the checkpoint |
+
+Rank 0 drops the note of an output once a checkpoint after its last use is acknowledged, since every rank has then made that
+call. A child or another thread may be later, so its notes stay for 10 more minutes. The removal passes down the tree in order
+with the notes: if each agent decided alone, rank 0 could skip a note as a repeat that another agent has dropped. The notes
+of appended files stay, since a new rank 0 reads them.
 
 ## Tasks that write to the program's streams
 

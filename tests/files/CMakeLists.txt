@@ -4,3 +4,4 @@ set_target_properties(action_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJE
 reprise_add_test(files_test SOURCES existing_files_test.cpp files_test.cpp repeated_setup_test.cpp separate_disks_test.cpp
                  ${PROJECT_SOURCE_DIR}/src/cli/port_reservation.cpp
                  DEPENDS reprise_cli action_program LABEL sanitize PROCESSORS 2)
+target_link_libraries(files_test PRIVATE reprise_file_server)

@@ -5,10 +5,12 @@
 //   launch:COMMAND   starts that task, and does not wait for it
 //   output:PATH      a task of the last node writes the number of the action. skipped:PATH has a false predicate
 //   save:PATH        adds 1 to the state, and saves it. load:PATH loads and prints it
+//   save-many:COUNT  saves the state under COUNT long names in the store ./many
 //   open:PATH        opens the file for appending, and leaves it open. Prints whether its inode is the previous one's
 //   append:PATH      appends the iteration to the file, and closes it
 //   size:PATH        appends the file's size, or -1, to ./sizes, and prints it through a global that a task reads
 //   open-size:PATH   does the same with a descriptor that is open for reading and writing
+//   remove:PATH      calls remove_all, and prints the count through that global
 //   call:NAME        calls a function of ./plugin.so. task-call:NAME calls it in a task of each node
 //   checkpoint:NAME  waits for a checkpoint
 //   crash:PATH       kills the first process that gets here and can create the directory PATH
@@ -21,6 +23,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 #include <fstream>
 #include <iostream>
 #include <regex>
@@ -97,6 +100,11 @@ class ActionProgram {
     } else if (name == "save") {
       runtime_.launch_index<increment_tile>(2, state_[tiles_]);
       runtime_.save_fields(argument, {{"state", state_}});
+    } else if (name == "save-many") {
+      std::vector<reprise::NamedField> fields;
+      for (int index = std::stoi(argument); index > 0; --index)
+        fields.push_back({std::string(200, 'a') + std::to_string(index), state_});
+      runtime_.save_fields("many", fields);
     } else if (name == "load") {
       runtime_.load_fields(argument, {{"state", state_}});
       std::cout << "loaded " << runtime_.read(state_[tiles_[1]])[0] << '\n';
@@ -113,6 +121,9 @@ class ActionProgram {
       global_file_size = result == 0 ? status.st_size : -1;
       std::cout << runtime_.wait(runtime_.launch<get_global_file_size>(state_[tiles_[1]])) << '\n';
       std::ofstream("sizes", std::ios::app) << global_file_size << '\n';
+    } else if (name == "remove") {
+      global_file_size = std::filesystem::remove_all(argument);
+      std::cout << runtime_.wait(runtime_.launch<get_global_file_size>(state_[tiles_[1]])) << '\n';
     } else if (name == "call") {
       call_plugin(argument);
     } else if (name == "task-call") {

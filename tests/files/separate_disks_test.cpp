@@ -1,5 +1,6 @@
 // Code outside tasks on machines that have their own working directories.
 #include "cli/port_reservation.hpp"
+#include "files/server/writer_notes.hpp"
 #include "files_fixture.hpp"
 
 namespace reprise::testing {
@@ -128,11 +129,101 @@ TEST_F(SeparateDisksTest, TheSizeOfAnOutputReachesATaskAfterARecovery) {
 }
 
 TEST_F(SeparateDisksTest, ALookupOfAnOutputThatOnlyAnotherMachineCanSeeFailsTheRun) {
-  start_machines({"save:state", "size:state/.zgroup"});
-  expect_failure(wait_for_machines(), "code outside tasks looks up state/.zgroup");
+  start_machines({"save:state", "sh:cat state/.zgroup"});
+  expect_failure(wait_for_machines(), "code outside tasks reads the output file state/.zgroup");
   output_location = "local";
   start_machines({"output:a", "size:a"}, {"--overwrite"});
   expect_failure(wait_for_machines(), "code outside tasks looks up a");
+}
+
+TEST_F(SeparateDisksTest, EveryNodeListsMovesAndRemovesAStore) {
+  const Arguments actions{"save:a",
+                          "sh:find a -type f -printf '%p %s %m' > names",
+                          "size:names",
+                          "size:a/.zgroup",
+                          "size:a/absent",
+                          "sh:mv a b; find b > names",
+                          "size:names",
+                          "size:b/.zgroup",
+                          "remove:b",
+                          "save:a",
+                          "sh:rm -rv a > names",
+                          "size:names",
+                          "save:a",
+                          "sh:rm a/.zgroup; touch a/extra a/state/extra",
+                          "remove:a",
+                          "save:a",
+                          "sh:python3 -c 'import shutil; shutil.rmtree(\"a\")'",
+                          "size:a"};
+  start_machines(actions);
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, get_output(actions));
+  EXPECT_THAT(result.standard_output, Not(HasSubstr("status")));
+  EXPECT_EQ(run_shell("ls -d ?/[ab]"), "");
+}
+
+TEST_F(SeparateDisksTest, EveryNodeListsAStoreThatNeedsSeveralNotes) {
+  start_machines({"save-many:1100", "sh:ls many | cut -c1 > names", "size:names"});
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, "2200\n");
+}
+
+TEST_F(SeparateDisksTest, ARepeatListsMovesAndRemovesAStore) {
+  const Arguments actions{"save:a",         "sh:find a -type f -printf '%p %s %m' > names; rm -rv a >> names",
+                          "save:b",         "sh:mv b c",
+                          "save:d",         "sh:ls -R d >> names",
+                          "checkpoint:",    gate,
+                          "size:d/.zgroup", "sh:find c d >> names",
+                          "size:names",     "load:c"};
+  const CommandResult result = run_and_lose_coordinator(actions);
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, get_output(actions));
+  EXPECT_EQ(run_shell("cat [12]/names"), read_file(directory / "names"));
+  EXPECT_THAT(read_file(directory / "names"), HasSubstr("c/state/.zarray"));
+}
+
+TEST_F(SeparateDisksTest, EveryNodeSeesAnOutputAgainAfterItsNoteHasExpired) {
+  start_machines({"output:a", "loop:3", "size:a", "checkpoint:", "task:sleep 0.2"});
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, "2\n2\n2\n");
+}
+
+TEST(WriterNotesTest, ManyNotesAreSentInSeveralMessages) {
+  bool is_agent_woken = false;
+  files::WriterNotes writer([&] { is_agent_woken = true; });
+  files::WriterNotes reader([] {});
+  for (int index = 0; index < 50; ++index) writer.publish_note(std::to_string(index), 1, std::string(100'000, 'a'));
+  while (std::exchange(is_agent_woken, false)) {
+    const std::string message = writer.take_unsent_notes();
+    EXPECT_LT(message.size(), 1'000'000);
+    reader.merge_notes(message);
+  }
+  for (int index = 0; index < 50; ++index) EXPECT_TRUE(reader.find_note(std::to_string(index)).has_value()) << index;
+}
+
+TEST(WriterNotesTest, EveryAgentDropsOnlyTheExpiredOutputNotes) {
+  files::WriterNotes writer([] {});
+  files::WriterNotes reader([] {});
+  writer.publish_note("prefix-log", 1, 7);
+  writer.publish_note("output-expired", 1, 7, {9, {}});
+  writer.publish_note("output-renewed", 1, 7, {9, {}});
+  writer.publish_note("output-of-child", 1, 7, {9, std::chrono::steady_clock::time_point::max()});
+  EXPECT_TRUE(writer.renew_note("output-renewed", 1, {10, {}}));
+  reader.merge_notes(writer.take_unsent_notes());
+  writer.drop_expired_notes(1, 10);
+  reader.merge_notes(writer.take_unsent_notes());
+  for (files::WriterNotes* notes : {&writer, &reader}) {
+    EXPECT_FALSE(notes->find_note("output-expired").has_value());
+    for (const char* name : {"prefix-log", "output-renewed", "output-of-child"})
+      EXPECT_TRUE(notes->find_note(name).has_value()) << name;
+  }
+  EXPECT_FALSE(writer.renew_note("output-expired", 1, {11, {}}));
+  writer.publish_note("output-expired", 1, 7, {11, {}});
+  reader.merge_notes(writer.take_unsent_notes());
+  EXPECT_TRUE(reader.find_note("output-expired").has_value());
 }
 
 TEST_F(SeparateDisksTest, ARepeatSeesTheSizeOfAnOutput) {
@@ -241,11 +332,8 @@ TEST_F(SeparateDisksTest, ANewCoordinatorDoesNotTakeAChangedFileInASharedDirecto
 }
 
 TEST_F(SeparateDisksTest, ADivergenceNamesTheFileThatANodeCannotSeeAsRankZeroDoes) {
-  start_machines({"save:a", "sh:ls a | grep -q state"});
-  expect_failure(wait_for_machines(), "may have seen a differently");
   start_machines({"sh:[ ${PWD##*/} = 0 ] || until [ -e ../.reprise-done ]; do sleep 0.01; done",
-                  "sh:mkdir ../shared/work && touch ../.reprise-done"},
-                 {"--overwrite"});
+                  "sh:mkdir ../shared/work && touch ../.reprise-done"});
   expect_failure(wait_for_machines(), "shared/work differently");
 }
 

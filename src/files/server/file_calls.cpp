@@ -28,14 +28,14 @@ void apply_umask(const std::string& location, mode_t mode, pid_t pid) try {
 /// Throws RetryRequest for an unpublished output below `file`, which must not happen in the middle of a move.
 void resolve_tree(FileView& view, const FileState& file, const Access& access) {
   if (!file.is_directory()) return;
+  if (file.is_remote) view.find_store_members(file, access);
   for (const auto& [name, kind] : view.list_directory(file, internal_access))
     resolve_tree(view, view.resolve_entry(file, name, access), access);
 }
 
 /// The program learns the attributes of `file`. If it is an output, a repeat on another machine needs them too.
 void record_output_attributes(FileView& view, const FileState& file, const Access& access) {
-  if (file.source == FileSource::output && view.role.is_writer() && !is_task(access) &&
-      view.changes.contains(file.path))
+  if (file.source == FileSource::output && view.role.is_writer() && !is_task(access))
     view.records.record_output(view.get_content_key(file), file);
 }
 

@@ -10,6 +10,7 @@
 #include <random>
 
 #include "files/server/file_backups.hpp"
+#include "files/server/writer_notes.hpp"
 
 namespace reprise::files {
 namespace {
@@ -158,6 +159,8 @@ void FileServer::perform_maintenance() {
   std::unique_lock lock(command_mutex_);
   const std::vector<std::uint64_t> kept_positions = std::exchange(kept_positions_, {});
   lock.unlock();
+  if (!kept_positions.empty() && view_.role.is_writer() && view_.options.writer_notes != nullptr)
+    view_.options.writer_notes->drop_expired_notes(view_.role.epoch, kept_positions.front());
   try {
     const auto now = std::chrono::steady_clock::now();
     if (kept_positions.empty() && (!copies_.has_published_prefixes() || now < next_prefix_update_time_)) return;

@@ -47,10 +47,11 @@ struct FileState : FileAttributes {
   std::string location{};  ///< Where its content is. Empty if this node does not have it.
 
   // Of an original or an output.
-  std::string first_path{};          ///< Its path before the program renamed it.
-  std::uint64_t version = 0;         ///< The stream position after the launch of an output, or 0.
-  bool is_complete = false;          ///< The directory has no entries but those in the journal.
-  bool is_kept = false;              ///< The attributes come from the journal.
+  std::string first_path{};   ///< Its path before the program renamed it.
+  std::uint64_t version = 0;  ///< The stream position after the launch of an output, or 0.
+  bool is_complete = false;   ///< The directory has no entries but those in the journal.
+  bool is_kept = false;       ///< The attributes come from the journal.
+  bool is_remote = false;     ///< An output that this process knows only from the notes and records of the writer.
   bool may_exist_elsewhere = false;  ///< It seems absent, but may be an output that only another machine has.
 
   [[nodiscard]] bool is_versioned() const { return source == FileSource::original || source == FileSource::output; }

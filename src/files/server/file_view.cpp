@@ -1,5 +1,6 @@
 #include "files/server/file_view.hpp"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <xxhash.h>
@@ -19,11 +20,31 @@ constexpr std::uint64_t publication_timeout_milliseconds = 30'000;
 constexpr std::uint64_t writer_timeout_milliseconds = 600'000;
 /// After this time, a journal that only an earlier epoch has claimed is assumed not to be shared with the writer.
 constexpr std::uint64_t claim_timeout_milliseconds = 30'000;
+/// The members of a directory are sent in pages, each of which fits in a message. The last page is not full.
+constexpr std::size_t members_per_page = 1000;
 
 /// Python lists the directories of its search path, and must find a module that the user has added.
 bool is_python_entry(const std::string& name) { return name.ends_with(".py") || name.ends_with(".dist-info"); }
 
-std::string get_output_note_name(std::uint64_t key) { return fmt::format("output-{:016x}", key); }
+std::uint32_t get_default_mode(FileKind kind) { return kind == FileKind::directory ? 0755 : 0644; }
+
+std::string get_output_note_name(std::uint64_t key) { return fmt::format("{}{:016x}", output_note_prefix, key); }
+std::string get_page_note_name(std::uint64_t key, std::size_t page_index) {
+  return fmt::format("{}-{}", get_output_note_name(key), page_index);
+}
+
+nlohmann::json encode_attributes(const FileAttributes& file) {
+  return {file.kind, file.mode, file.size, file.modification_time};
+}
+FileAttributes decode_attributes(const nlohmann::json& note) {
+  return {note.at(0), note.at(1), note.at(2), note.at(3)};
+}
+
+/// A checkpoint does not imply that the other nodes' child processes and other threads have made the same call.
+WriterNotes::Expiry compute_note_expiry(const Access& access) {
+  const std::chrono::milliseconds delay(access.caller.can_wait ? 0 : writer_timeout_milliseconds);
+  return {access.caller.position, std::chrono::steady_clock::now() + delay};
+}
 
 }  // namespace
 
@@ -125,7 +146,7 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
   const auto change = changes.find(file.path);
   if (change != changes.end()) {
     const Change& entry = change->second;
-    file = {{entry.kind, entry.kind == FileKind::directory ? 0755U : 0644U},
+    file = {{entry.kind, get_default_mode(entry.kind)},
             file.path,
             entry.source,
             entry.location,
@@ -140,11 +161,12 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
   if (file.source == FileSource::task) file.location = file.path;
   if (file.is_versioned()) {
     resolve_version(file, change == changes.end() && directory.is_complete, access);
-    if (file.source == FileSource::output && access.caller.scope == Scope::program) {
-      const bool is_store_member = change == changes.end();
-      if (role.is_writer() && !is_store_member) publish_output_attributes(file);
-      file.may_exist_elsewhere =
-          !file.exists() && (is_store_member ? !directory.is_kept && !role.is_writer() : options.are_outputs_local);
+    if (change == changes.end()) {
+      publish_store_members(directory, access);
+      if (directory.is_remote && !file.is_kept) resolve_store_member(directory, file, access);
+    } else if (file.source == FileSource::output && access.caller.scope == Scope::program) {
+      if (role.is_writer()) publish_output_attributes(file, access);
+      file.may_exist_elsewhere = !file.exists() && options.are_outputs_local;
     }
   } else if (!file.location.empty()) {
     static_cast<FileAttributes&>(file) = read_attributes(file.location);
@@ -239,10 +261,10 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
 void FileView::resolve_output_for_program(FileState& file, const Access& access) {
   if (!role.is_writer()) {
     wait_for_writer(file, access);
-    // This node cannot read the content, and lists a store as empty.
+    // This node cannot read the content.
     if (const auto attributes = find_output_attributes(file, access)) static_cast<FileAttributes&>(file) = *attributes;
     uncertain_path = file.path;
-    file.is_complete = true;
+    file.is_complete = file.is_remote = true;
     return;
   }
   if (file.version > published_position &&
@@ -265,16 +287,76 @@ std::optional<FileAttributes> FileView::find_output_attributes(const FileState& 
   if (!expects_note) return std::nullopt;
   const auto note = options.writer_notes->find_note(get_output_note_name(key), is_rewritten ? role.epoch : 0);
   if (!note) retry_until_timeout(file, access);
-  return FileAttributes{note->at(0), note->at(1), note->at(2), note->at(3)};
+  return decode_attributes(*note);
 }
 
-void FileView::publish_output_attributes(const FileState& file) {
+void FileView::publish_output_attributes(const FileState& file, const Access& access) {
   const std::uint64_t key = get_content_key(file);
   // A repeat assumes that an output without a record exists.
   if (!file.exists()) records.record_output(key, file);
   if (options.writer_notes == nullptr) return;
-  options.writer_notes->publish_note(get_output_note_name(key), role.epoch,
-                                     {file.kind, file.mode, file.size, file.modification_time});
+  options.writer_notes->publish_note(get_output_note_name(key), role.epoch, encode_attributes(file),
+                                     compute_note_expiry(access));
+}
+
+void FileView::publish_store_members(const FileState& directory, const Access& access) {
+  if (directory.source != FileSource::output || access.caller.scope != Scope::program || !role.is_writer()) return;
+  const std::uint64_t key = get_content_key(directory);
+  const WriterNotes::Expiry expiry = compute_note_expiry(access);
+  WriterNotes* notes = options.writer_notes;
+  std::size_t page_count = 0;
+  while (notes != nullptr && notes->renew_note(get_page_note_name(key, page_count), role.epoch, expiry)) ++page_count;
+  const bool needs_notes = notes != nullptr && page_count == 0;
+  if (!needs_notes && records.find_listing(key) != nullptr) return;
+  WriterRecords::Listing listing = list_directory(directory, internal_access);
+  std::erase_if(listing, [&](const auto& entry) { return changes.contains(directory.path + '/' + entry.first); });
+  if (needs_notes) {
+    std::vector<nlohmann::json::array_t> pages(listing.size() / members_per_page + 1);
+    for (std::size_t index = 0; const auto& [name, kind] : listing) {
+      // JSON needs UTF-8, and a file name may have any bytes.
+      pages[index++ / members_per_page].push_back(nlohmann::json::array(
+          {absl::CEscape(name), encode_attributes(resolve_entry(directory, name, internal_access))}));
+    }
+    for (auto& page : pages)
+      notes->publish_note(get_page_note_name(key, page_count++), role.epoch, std::move(page), expiry);
+  }
+  records.record_listing(key, directory.version, std::move(listing));
+}
+
+const FileView::StoreMembers* FileView::find_store_members(const FileState& directory, const Access& access) {
+  const std::uint64_t key = get_content_key(directory);
+  const std::tuple cache_key{key, role.epoch, role.is_executing};
+  CachedMembers& cached = store_members_[directory.path];
+  if (cached.cache_key == cache_key) return &cached.members;
+  StoreMembers members;
+  if (options.writer_notes != nullptr && role.is_executing) {
+    for (std::size_t page_index = 0; members.size() == page_index * members_per_page; ++page_index) {
+      const auto page = options.writer_notes->find_note(get_page_note_name(key, page_index), role.epoch);
+      if (!page) retry_until_timeout(directory, access);
+      for (const nlohmann::json& member : *page) {
+        std::string name;
+        absl::CUnescape(member.at(0).get<std::string>(), &name);
+        members[name] = decode_attributes(member.at(1));
+      }
+    }
+  } else if (const WriterRecords::Listing* listing = records.find_listing(key)) {
+    for (const auto& [name, kind] : *listing) members[name] = {kind, get_default_mode(kind)};
+  } else {
+    return nullptr;
+  }
+  cached = {cache_key, std::move(members)};
+  return &cached.members;
+}
+
+void FileView::resolve_store_member(const FileState& directory, FileState& file, const Access& access) {
+  const StoreMembers* members = find_store_members(directory, access);
+  file.may_exist_elsewhere = members == nullptr;
+  const std::string name = get_file_name(file.path);
+  if (members == nullptr || !members->contains(name)) return;
+  // A recorded listing has no attributes. A member whose attributes the program has seen has its own record.
+  const auto recorded_attributes = role.is_executing ? std::nullopt : find_output_attributes(file, access);
+  static_cast<FileAttributes&>(file) = recorded_attributes.value_or(members->at(name));
+  file.is_complete = file.is_remote = true;
 }
 
 void FileView::wait_for_writer(const FileState& file, const Access& access) {
@@ -299,7 +381,11 @@ void FileView::retry_until_timeout(const FileState& file, const Access& access) 
 
 std::map<std::string, FileKind> FileView::list_directory(const FileState& directory, const Access& access) {
   std::map<std::string, FileKind> entries;
+  publish_store_members(directory, access);
   if (!directory.is_complete) entries = read_directory(directory.path);
+  if (const StoreMembers* members = directory.is_remote ? find_store_members(directory, access) : nullptr) {
+    for (const auto& [name, attributes] : *members) entries[name] = attributes.kind;
+  }
   // The writer may have removed a temporary file meanwhile, and its entry in the journal with it.
   const bool may_be_stale = journal.read_new_entries(directory.path);
   const auto add_names = [&](const auto& entries_by_path) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "files/server/input_records.hpp"
@@ -51,6 +52,9 @@ class FileView {
     bool has_other_links = false;  ///< That original has hard links that the view may not know.
   };
 
+  /// The entries of a directory in a store that the run has saved, by name.
+  using StoreMembers = std::map<std::string, FileAttributes>;
+
   /// What this process has learned about the original or the output at a path.
   struct Usage {
     std::optional<FileAttributes> original_attributes;
@@ -84,6 +88,9 @@ class FileView {
   FileState find_original(const std::string& path);
   /// Sorted by name.
   std::map<std::string, FileKind> list_directory(const FileState& directory, const Access& access);
+  /// The members of the remote `directory`, or null in a fast-forward to a checkpoint that does not record them. Throws
+  /// RetryRequest if the writer has yet to use them.
+  const StoreMembers* find_store_members(const FileState& directory, const Access& access);
   [[nodiscard]] bool is_listed(const std::string& directory) const;
   FileState resolve_entry(const FileState& directory, const std::string& name, const Access& access);
 
@@ -137,7 +144,11 @@ class FileView {
   /// `file`.
   [[nodiscard]] std::optional<FileAttributes> find_output_attributes(const FileState& file, const Access& access) const;
   /// For the writer, whose program has looked at the output `file`.
-  void publish_output_attributes(const FileState& file);
+  void publish_output_attributes(const FileState& file, const Access& access);
+  /// If this is the writer and `directory` belongs to a saved store, passes its members to the other nodes and repeats.
+  void publish_store_members(const FileState& directory, const Access& access);
+  /// Sets the attributes of `file`, which is in the remote `directory`.
+  void resolve_store_member(const FileState& directory, FileState& file, const Access& access);
   /// Throws RetryRequest, or Error once `access` has waited too long for the writer to use `file`.
   [[noreturn]] void retry_until_timeout(const FileState& file, const Access& access) const;
   /// Throws RetryRequest if the writer shares the journal, and may still add `file` to it.
@@ -145,6 +156,12 @@ class FileView {
   void repeat_listing(const FileState& directory, const std::set<std::string>& original_names,
                       std::map<std::string, FileKind>& entries);
 
+  struct CachedMembers {
+    std::tuple<std::uint64_t, std::uint64_t, bool> cache_key;  ///< The content key, the epoch and `is_executing`.
+    StoreMembers members;
+  };
+
+  std::map<std::string, CachedMembers> store_members_;  ///< By the path of the directory.
   std::set<std::string> announced_directories_;
   bool has_claim_timed_out_ = false;
 };

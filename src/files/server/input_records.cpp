@@ -132,6 +132,13 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
     records->at(0).get_to(writer_records_.prefixes);
     for (const nlohmann::json& output : records->at(1))
       writer_records_.outputs[output.at(0)] = {output.at(1), output.at(2), output.at(3), output.at(4)};
+    if (records->size() > 2) {
+      records->at(2).get_to(writer_records_.listings);
+      records->at(3).get_to(writer_records_.store_directories);
+      // A changed program may save other members after the checkpoint.
+      std::erase_if(writer_records_.store_directories,
+                    [&](const auto& entry) { return entry.second.first > position; });
+    }
   }
   is_resume_ = is_resume;
   ++record_count_;
@@ -189,13 +196,31 @@ void InputRecords::record_output(std::uint64_t key, const FileAttributes& attrib
   if (std::exchange(entry->second, attributes) != attributes || is_new) ++record_count_;
 }
 
+void InputRecords::record_listing(std::uint64_t key, std::uint64_t version, WriterRecords::Listing listing) {
+  auto& listings = writer_records_.listings;
+  const std::size_t index = std::ranges::find(listings, listing) - listings.begin();
+  if (!writer_records_.store_directories.try_emplace(key, version, index).second) return;
+  if (index == listings.size()) listings.push_back(std::move(listing));
+  ++record_count_;
+}
+
+const WriterRecords::Listing* InputRecords::find_listing(std::uint64_t key) const {
+  const auto entry = writer_records_.store_directories.find(key);
+  return entry == writer_records_.store_directories.end() ? nullptr
+                                                          : &writer_records_.listings.at(entry->second.second);
+}
+
 std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& prefixes) const {
   nlohmann::json document = encode_records(known_records_);
   nlohmann::json outputs = nlohmann::json::array();
   for (const auto& [key, file] : writer_records_.outputs)
     outputs.push_back({key, file.kind, file.mode, file.size, file.modification_time});
-  if (!prefixes.empty() || !outputs.empty())
+  if (!prefixes.empty() || !outputs.empty() || !writer_records_.listings.empty())
     document[writer_records_key] = nlohmann::json::array({prefixes, std::move(outputs)});
+  if (!writer_records_.listings.empty()) {
+    document[writer_records_key].push_back(writer_records_.listings);
+    document[writer_records_key].push_back(writer_records_.store_directories);
+  }
   return encode_document(document);
 }
 

@@ -31,9 +31,14 @@ struct WriterRecords {
     bool is_retained = true;  ///< The program's file still starts with it.
   };
   using Prefixes = std::map<std::string, Prefix>;  ///< By shortened path.
+  using Listing = std::map<std::string, FileKind>;
 
   Prefixes prefixes;
   std::map<std::uint64_t, FileAttributes> outputs;  ///< Those that the program has looked up, by content key.
+  /// The distinct listings of the store directories that the program has used. Successive stores have equal ones.
+  std::vector<Listing> listings;
+  /// The store's version and the index in `listings`, by the content key of the directory.
+  std::map<std::uint64_t, std::pair<std::uint64_t, std::size_t>> store_directories;
 };
 
 /// Records the inputs of one process, and compares them with those of the checkpoint and of the other nodes. A
@@ -63,6 +68,9 @@ class InputRecords {
   /// Those of the checkpoint, and the outputs that this process has recorded.
   [[nodiscard]] const WriterRecords& get_writer_records() const { return writer_records_; }
   void record_output(std::uint64_t key, const FileAttributes& attributes);
+  /// Has no effect if `key` has a listing.
+  void record_listing(std::uint64_t key, std::uint64_t version, WriterRecords::Listing listing);
+  [[nodiscard]] const WriterRecords::Listing* find_listing(std::uint64_t key) const;
   void wait_for_hashing() { hashes_.wait_for_hashing(); }
   /// Whether an earlier invocation has saved the expected records.
   [[nodiscard]] bool is_resume() const { return is_resume_; }
