@@ -166,6 +166,11 @@ call. A child or another thread may be later, so its notes stay for 10 more minu
 with the notes: if each agent decided alone, rank 0 could skip a note as a repeat that another agent has dropped. The notes
 of appended files stay, since a new rank 0 reads them.
 
+One wrong result with status 0 remains. After a jump by loop state, the outputs of the skipped iterations count as originals,
+so a rank on another disk finds them absent: `remove_all` of a directory in such a store returned 0 there. The file server does
+not know their paths. Forbidding the jump, or comparing all look-ups between machines, would affect programs that never look at
+an output. The checkpoint's catalog of outputs has the paths, and the runtime could pass them to the server at the jump.
+
 ## Tasks that write to the program's streams
 
 Their lines went to the private copies of other ranks than 0, with status 0. The sequential result would need every write to
