@@ -45,7 +45,7 @@ struct Change {
 class ChangedCall : public ::testing::TestWithParam<Change> {};
 
 TEST_P(ChangedCall, IsReportedWithItsSiteDifferenceAndCost) {
-  const ExplainedRun run(create_config(3), [](Node& node) { Model{node.runtime}.run_steps(GetParam().launch); });
+  const ExplainedRun run(create_static_config(3), [](Node& node) { Model{node.runtime}.run_steps(GetParam().launch); });
   const auto mismatch =
       std::ranges::find(run.summary.mismatches, change_line, [](const auto& entry) { return entry.site.line; });
   ASSERT_NE(mismatch, run.summary.mismatches.end());
@@ -55,7 +55,7 @@ TEST_P(ChangedCall, IsReportedWithItsSiteDifferenceAndCost) {
   EXPECT_LE(mismatch->record.first_position, 20 * tile_count + 77);
   EXPECT_GT(mismatch->record.first_position, 19 * tile_count);
 
-  const ClusterResult unchanged = run_cluster(create_config(3), [](Node& node) {
+  const ClusterResult unchanged = run_cluster(create_static_config(3), [](Node& node) {
     Model{node.runtime}.run_steps(
         [](Model& model) { launch_at(model.runtime, sweep_line, model.sweep, model.get_access(77)); });
   });
@@ -92,7 +92,7 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& test) { return test.param.name; });
 
 TEST(Stream, FragmentGroupsGiveThePeriodAndTheOccurrences) {
-  const ExplainedRun run(create_config(1), [](Node& node) {
+  const ExplainedRun run(create_static_config(1), [](Node& node) {
     Model{node.runtime}.run_steps(
         [](Model& model) { launch_changed(model, model.salinity, model.tiles[0], Privilege::read); });
   });
@@ -127,7 +127,7 @@ void run_irregular_program(Node& node) {
 
 TEST(Stream, SiteCountsAddUpToEachNodesReportAlsoAfterEvictions) {
   for (const std::size_t cache_bytes : {std::size_t{96} << 20, std::size_t{40} << 10}) {
-    ClusterConfig config = create_config(3);
+    ClusterConfig config = create_static_config(3);
     config.options.trace_cache_bytes = cache_bytes;
     const ExplainedRun run(config, run_irregular_program);
     expect_replay_and_fallback(run.result);
@@ -146,7 +146,7 @@ TEST(Stream, SiteCountsAddUpToEachNodesReportAlsoAfterEvictions) {
 }
 
 TEST(Stream, PredictionOfAFreedSubsetIsDescribed) {
-  const ExplainedRun run(create_config(1), [](Node& node) {
+  const ExplainedRun run(create_static_config(1), [](Node& node) {
     Runtime& runtime = node.runtime;
     Model model{runtime};
     const Subset temporary = runtime.create_range(1, 2);
@@ -165,7 +165,7 @@ TEST(Stream, PredictionOfAFreedSubsetIsDescribed) {
 }
 
 TEST(Stream, WaitsAreCountedByCallSite) {
-  const ExplainedRun run(create_config(2), [](Node& node) {
+  const ExplainedRun run(create_static_config(2), [](Node& node) {
     Model model{node.runtime};
     for (int step = 0; step < 7; ++step) node.runtime.read(model.depth[model.tiles[150]], {"io/io.cpp", change_line});
   });
@@ -177,7 +177,7 @@ TEST(Stream, WaitsAreCountedByCallSite) {
 }
 
 TEST(Stream, DocumentsStayBoundedWithManySitesAndMismatches) {
-  const ExplainedRun run(create_config(1), [](Node& node) {
+  const ExplainedRun run(create_static_config(1), [](Node& node) {
     Model model{node.runtime};
     std::mt19937 random(1);
     for (std::uint32_t index = 0; index < 200'000; ++index) {

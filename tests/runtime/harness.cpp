@@ -95,6 +95,12 @@ ClusterConfig create_config(std::uint32_t node_count, std::uint32_t worker_count
   return config;
 }
 
+ClusterConfig create_static_config(std::uint32_t node_count, std::uint32_t worker_count) {
+  ClusterConfig config = create_config(node_count, worker_count);
+  config.options.is_placement_static = true;
+  return config;
+}
+
 ClusterConfig create_sequential_config() {
   ClusterConfig config;
   config.options.is_sequential = true;

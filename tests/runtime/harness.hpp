@@ -40,6 +40,8 @@ struct ClusterConfig {
 };
 
 ClusterConfig create_config(std::uint32_t node_count, std::uint32_t worker_count = 1);
+/// For tests that count frames or replayed tasks. On a loaded machine tiles move, which changes both.
+ClusterConfig create_static_config(std::uint32_t node_count, std::uint32_t worker_count = 1);
 ClusterConfig create_sequential_config();
 
 struct NodeResult {

@@ -7,9 +7,8 @@ namespace reprise::testing {
 namespace {
 
 /// The replayed share of the second half of `step_count` calls of `issue_step(node, ring, step)`.
-double measure_replayed_fraction(ClusterConfig config, std::size_t tile_count, std::size_t step_count,
+double measure_replayed_fraction(const ClusterConfig& config, std::size_t tile_count, std::size_t step_count,
                                  void (*issue_step)(Node&, const Ring&, std::size_t)) {
-  config.options.is_placement_static = true;  // On a loaded machine tiles move, and their tasks are analyzed again.
   double fraction = 0;
   check_against_sequential(config, [&](Node& node) {
     const Ring ring(node, tile_count, 1);
@@ -27,7 +26,7 @@ double measure_replayed_fraction(ClusterConfig config, std::size_t tile_count, s
 }
 
 ClusterConfig create_small_cache_config() {
-  ClusterConfig config = create_config(1);
+  ClusterConfig config = create_static_config(1);
   config.options.trace_cache_bytes = 128 << 10;  // About 2,500 launches of the ring.
   return config;
 }
@@ -55,7 +54,7 @@ TEST(StreamShape, ShortLoopsOfVaryingLengthAreReplayed) {
         ring.issue_launches(4 * loop, 5 * loop + 1);
     }
   };
-  EXPECT_GT(measure_replayed_fraction(create_config(1), 8, 1000, issue_step), 0.97);
+  EXPECT_GT(measure_replayed_fraction(create_static_config(1), 8, 1000, issue_step), 0.97);
 }
 
 TEST(StreamShape, NestedLoopsOfVaryingLengthAreReplayed) {
@@ -66,7 +65,7 @@ TEST(StreamShape, NestedLoopsOfVaryingLengthAreReplayed) {
       for (Word inner = 1 + mix_words(step, outer << 20) % 10; inner > 0; --inner) ring.issue_launches(7, 9);
     }
   };
-  EXPECT_GT(measure_replayed_fraction(create_config(2), 8, 1000, issue_step), 0.97);
+  EXPECT_GT(measure_replayed_fraction(create_static_config(2), 8, 1000, issue_step), 0.97);
 }
 
 TEST(StreamShape, FragmentIsReplayedInManyStatesOfItsCopies) {
@@ -80,7 +79,7 @@ TEST(StreamShape, FragmentIsReplayedInManyStatesOfItsCopies) {
     node.runtime.destroy(inputs);
     node.runtime.mark_time();
   };
-  EXPECT_EQ(measure_replayed_fraction(create_config(2), 10, 256, issue_step), 1);
+  EXPECT_EQ(measure_replayed_fraction(create_static_config(2), 10, 256, issue_step), 1);
 }
 
 TEST(StreamShape, RecyclingOfKeysLeavesOtherFragmentsReplayed) {
@@ -90,7 +89,7 @@ TEST(StreamShape, RecyclingOfKeysLeavesOtherFragmentsReplayed) {
     for (std::size_t index = 0; index < 300'000 && step == 6; ++index)
       node.runtime.destroy(node.runtime.create_range(index, index + 2));
   };
-  EXPECT_EQ(measure_replayed_fraction(create_config(1), 100, 10, issue_step), 1);
+  EXPECT_EQ(measure_replayed_fraction(create_static_config(1), 100, 10, issue_step), 1);
 }
 
 TEST(StreamShape, NewRemoteCopyLeavesTheRecordingsOfOtherFieldsReplayed) {
@@ -103,7 +102,7 @@ TEST(StreamShape, NewRemoteCopyLeavesTheRecordingsOfOtherFieldsReplayed) {
     node.runtime.destroy(temporary);
     node.runtime.mark_time();
   };
-  EXPECT_DOUBLE_EQ(measure_replayed_fraction(create_config(3), 200, 20, issue_step), 400.0 / 401);
+  EXPECT_DOUBLE_EQ(measure_replayed_fraction(create_static_config(3), 200, 20, issue_step), 400.0 / 401);
 }
 
 TEST(StreamShape, RecordingThatIsScannedAgainCountsAsAnalyzed) {
@@ -114,7 +113,7 @@ TEST(StreamShape, RecordingThatIsScannedAgainCountsAsAnalyzed) {
       node.runtime.launch<copy_tile>(ring.fields[0][ring.tiles[0]], ring.fields[1][ring.tiles[1]], node.create_id());
     node.runtime.mark_time();
   };
-  EXPECT_DOUBLE_EQ(measure_replayed_fraction(create_config(2), 2, 10, issue_step), 4.0 / 6);
+  EXPECT_DOUBLE_EQ(measure_replayed_fraction(create_static_config(2), 2, 10, issue_step), 4.0 / 6);
 }
 
 }  // namespace
