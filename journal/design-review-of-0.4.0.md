@@ -7,15 +7,15 @@ also rests on a search of the rest of `src/`, so it may miss one that is older t
 **The execution path has fewer mechanisms than in 0.3.0, but the product does not.** `src/` grew from 44,200 to 56,200 lines, of
 which `files/` has 7,100. No file exceeds 600 lines.
 
-## Feedback loops: 21, against 22
+## Feedback loops: 22, as in 0.3.0
 
-Eight are gone, and seven are new.
+Eight are gone, and eight are new.
 
 | Area | 0.3.0 | Now | Gone |
 | --- | --- | --- | --- |
 | Execution | 7 | 6 | Poll pacing, which is a constant of 16 µs; priority pacing |
 | Messages | 5 | 2 | Flush pacing and timed holds, which rounds replace; radix trials |
-| Placement | 6 | 8 | Slow-node replacement |
+| Placement | 6 | 9 | Slow-node replacement |
 | Recovery | 4 | 5 | Upload rate; fork interval |
 
 | Area | Loop | File |
@@ -35,6 +35,7 @@ Eight are gone, and seven are new.
 | | Partition backoff | `balancing/balancer.cpp` |
 | | **New:** the wait share changes the objective, the noise and the use of Scotch | `balancing/balancer.cpp` |
 | | **New:** a relieved node's peak slowness decays over 3 s | `balancing/load_model.cpp` |
+| | **New:** a node that was slow at times in the last 8 s gets fewer tiles | `balancing/load_model.cpp` |
 | | **New:** the allowance for noise returns over 32 windows | `balancing/migration_trigger.cpp` |
 | Recovery | Checkpoint interval | `cluster/checkpoint_schedule.cpp` |
 | | Failure timeout | `cluster/failure_timeout.cpp` |
