@@ -296,7 +296,7 @@ void sleep_on_last_point(PointIndex point) {
 
 TEST(TimeMarks, IncludeTheSlowestNodeWhateverTheOriginsOfTheClocks) {
   std::array clocks{ShiftedClock(std::chrono::hours(1)), ShiftedClock(std::chrono::hours(2)), ShiftedClock({})};
-  ClusterConfig config = create_static_config(3);
+  ClusterConfig config = create_config(3);
   config.configure_node = [&](NodeContext& context) { context.clock = &clocks[context.options.node_index]; };
   run_cluster(config, [](Node& node) {
     node.runtime.collect_times();
