@@ -93,3 +93,33 @@ machines, and a smaller loss from each checkpoint.
 
 A run of 200,000 steps on 64 machines at 99c2432 kept 124 to 132 steps/s in each sixth. The programs' memory stayed level, and the agents'
 grew from 22 to 85 MB, or to 163 on the coordinator. 19f54ce removed that growth locally; the run was not repeated.
+
+### The series of b2b7ce6
+
+Another 805 machines, with the same command and pause. All six runs had the checksum e3e18f72c17b7032. 0.3.0 was slower on this set, so the ratio rose
+from 1.23 to 1.41 while the rate hardly changed. 8ad35ea was not run here, so that is no direct measure of the changes in between.
+
+| | Seconds | Steps/s | Lost to the pause | p99 |
+| --- | --- | --- | --- | --- |
+| b2b7ce6 | 121.3, 124.9, 122.8 | 82.4, 80.1, 81.4 | 8.5, 9.2, 9.1 s | 57, 60, 67 ms |
+| 0.3.0 | 178.6, 173.3, 164.5 | 56.0, 57.7, 60.8 | 7.3, 6.4, 3.5 s | 277, 312, 145 ms |
+| b2b7ce6 with `--tiles 7200`, which has no reference checksum | 113.3 | 88.3 | 4.5 s | 55 ms |
+
+H1 is missed. Of 123 s, the loop takes 97 at its rate without checkpoints (103.4 steps/s), checkpoints 8 (95.1; one pair), the pause 9, start-up and exit 4,
+and output and the rest 5. [The loop's bound](first-partition.md#what-bounds-the-step) is 115 to 120. Without output, the slowest step was 30 times the mean.
+
+H6 is missed too. Node 0 received about 55 MB/s during the loop and 90 after it, against 175 or more in samples on 32 machines. The run reached its limit of
+240 s with under 1 GB of 16 left. It was not profiled at this size.
+
+| 64 machines, steps/s | 0.3.0 | b871f01 |
+| --- | --- | --- |
+| The small job (H2); e575dee ran 128.2, 128.7, 127.7 | 94.6, 110.8, 88.6 | 133.5, 130.0, 119.5 |
+| `coastal` of 0.2.0 (H3) | 70.9, 71.6, 69.1 | 98.2, 96.0, 93.2 |
+| 8,000 steps with and without checkpoints (R8) | | 144.5, 113.8, 117.7 and 120.9, 127.9, 123.5 |
+| The storm (P2); cyclic and hand-tuned ran 8.0, 8.4, 7.9 | 7.9, 7.4, 7.6 | 7.7, 7.6, 7.9 |
+| `dunmere`, one tile each (M7); hand-tuned ran 49.4, 41.4, 42.6 | 43.9, 33.7, 34.5 | 46.4, 39.9, 40.8 |
+| The same, implicit; hand-tuned ran 13.0, 10.0, 10.3 | 11.0, 7.1, 8.0 | 12.5, 8.8, 9.3 |
+
+200,000 steps at b871f01 ran at 130 steps/s through four pauses and two machines that were really lost. Those cost 4.6 to 10.1 s, before the interval had its
+limit of 6.4 s. On the six sampled machines the agents stayed at 18 to 29 MB, and the programs showed no trend. Their run directories grew from about 110 to 280 MB, as
+expected from the copies of 40 snapshots, which stay until the run succeeds. The checksum, 9ae87ef0022098f0, has no reference.
