@@ -67,3 +67,6 @@ No miss was profiled.
 
 M6; the time and memory after 200,000 steps without failures; the replayed share of long periods while tiles move; and 1,000 local
 nodes. Both series ran out of time during the six start-up runs, after 37 and 50 s.
+
+A later series at a827fbd measured 1,000 local nodes after all, alternating with 0.3.0, with one step of `dunmere`: 6.7 s (6.6-7.0) and 28 MB, against
+8.5 s (7.1-9.1) and 27 MB.
