@@ -64,7 +64,7 @@ The loops still feed each other:
 
 | File | Item |
 | --- | --- |
-| `messaging/outbox.hpp` | `get_pending_frame_count` has no caller |
+| `messaging/outbox.hpp` | `get_pending_frame_count` had no caller, and is now deleted |
 | `stream/node_context.hpp` | Only tests read `tasks_with_stored_rounds`. `Executor::release` and `OperationIssuer::release` return a value for it alone |
 | `balancing/balancer.hpp` | Nothing selects `BalancingMethod::diffusion`, and only tests select `partition` |
 | `stream/node_context.hpp`, `engine/migrator.cpp` | Only tests set `choose_tile_map`, as in 0.3.0 |
@@ -83,3 +83,5 @@ No six lines are identical anywhere. 18 pairs have the same shape; the 14 larges
 
 `cluster/system/program_files.cpp` recognizes a divergence by searching the error for the text of `messaging/messenger.cpp`, and
 keeps the last file server in a global variable.
+
+The four conversions to seconds in double precision have since become one `to_seconds` in `platform/clock.hpp`.

@@ -21,8 +21,6 @@ using Json = nlohmann::ordered_json;
 
 constexpr std::chrono::seconds progress_interval(10);
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 std::string format_json(const Json& document) {
   return document.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }

@@ -7,8 +7,6 @@
 namespace reprise::cluster {
 namespace {
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 Duration get_downtime(const Recovery& recovery) {
   return recovery.detection_time + recovery.election_time + recovery.fast_forward_time + recovery.restore_time;
 }

@@ -14,8 +14,6 @@ constexpr int planning_factor = 20;
 /// The network stack and the write-back cost as much as the threads that deliver output files.
 constexpr double delivery_cost_factor = 2;
 
-double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 double count_field_bytes(const Registry& registry) {
   std::size_t bytes = 0;
   for (const Handle handle : registry.list_live_fields()) {
@@ -57,7 +55,7 @@ void PlacementController::end_window(Duration now) {
   const std::uint64_t begin_position = window_position_;
   const Duration elapsed = now - window_start_time_;
   begin_window(now);
-  requested_window_ = {window_position_ - begin_position, convert_to_seconds(elapsed)};
+  requested_window_ = {window_position_ - begin_position, to_seconds(elapsed)};
   monitor_.request_window({begin_position, window_position_, balancer_.needs_traffic() ? 1U : 0U});
 }
 
@@ -67,8 +65,8 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
   window.elapsed_seconds = std::exchange(requested_window_, std::nullopt).value().elapsed_seconds;
   if (const auto& outputs = stream_.context.outputs)
     window.nodes[0].overhead_seconds +=
-        static_cast<float>(delivery_cost_factor * convert_to_seconds(outputs->take_delivery_cpu_time()));
-  history_.add_window(convert_to_seconds(now - start_time_), window);
+        static_cast<float>(delivery_cost_factor * to_seconds(outputs->take_delivery_cpu_time()));
+  history_.add_window(to_seconds(now - start_time_), window);
   const std::vector<TileMove> moves =
       balancer_.add_window(window, stream_.tile_map, count_field_bytes(stream_.registry));
   if (!moves.empty()) {
@@ -82,9 +80,9 @@ void PlacementController::handle_window(LoadWindow& window, Duration now) {
 void PlacementController::record_migration(const MigrationRecord& record) {
   const FloatExceptionMask mask;
   const Duration now = stream_.context.clock->get_time();
-  balancer_.record_migration(convert_to_seconds(record.duration));
-  history_.add_migration({convert_to_seconds(now - start_time_), record.task_position, record.tile_count, record.bytes,
-                          convert_to_seconds(record.duration)});
+  balancer_.record_migration(to_seconds(record.duration));
+  history_.add_migration({to_seconds(now - start_time_), record.task_position, record.tile_count, record.bytes,
+                          to_seconds(record.duration)});
 }
 
 void PlacementController::close() {

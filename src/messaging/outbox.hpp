@@ -50,7 +50,6 @@ class Outbox {
   void set_mark(StreamMark mark) { mark_ = mark; }
   [[nodiscard]] StreamMark get_mark() const { return mark_; }
 
-  [[nodiscard]] std::size_t get_pending_frame_count() const { return pending_channels_.size(); }
   /// Sends each pending frame for which `should_send(const PendingFrame&)` returns true. Returns whether there was one.
   template <class Predicate>
   bool flush_if(const Predicate& should_send) {

@@ -9,6 +9,8 @@ using Duration = std::chrono::nanoseconds;
 /// A timeout that never expires in practice, and that can be added to a time without overflow.
 inline constexpr Duration no_timeout = std::chrono::hours(24 * 365 * 100);
 
+inline double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
 /// Thread-safe.
 class Clock {
  public:

@@ -13,8 +13,6 @@ namespace {
 /// higher.
 constexpr std::uint64_t statistics_key_prefix = 0xfffffffe;
 
-double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 }  // namespace
 
 std::string create_statistics_entry(std::uint32_t node_index, const Statistics& statistics) {

@@ -83,6 +83,18 @@ class ClientTest : public ::testing::Test {
     }
   }
 
+  /// Replaces `client` by one that resumes in epoch 2.
+  std::map<TileKey, std::string> restore_tiles(std::shared_ptr<StorageClient>& client, std::span<const TileKey> keys) {
+    options.epoch = 2;
+    options.resume_record = observer->get_record();
+    client = create_client(0);
+    std::map<TileKey, std::string> tiles;
+    client->load_tiles(keys, [&](TileKey key, std::size_t size) {
+      return std::as_writable_bytes(std::span(tiles[key].assign(size, '\0')));
+    });
+    return tiles;
+  }
+
   Platform& platform = get_system_platform();
   TemporaryDirectory directory;
   Workload workload{.constant_tile_bytes = 700'000,
@@ -150,13 +162,7 @@ TEST_F(ClientTest, WorkersSaveTilesConcurrently) {
     ASSERT_TRUE(wait_until([&] { return observer->get_record().value_or(CommitRecord{}).id.position == position; }));
   }
 
-  options.epoch = 2;
-  options.resume_record = observer->get_record();
-  client = create_client(0);
-  std::map<TileKey, std::string> tiles;
-  client->load_tiles(keys, [&](TileKey key, std::size_t size) {
-    return std::as_writable_bytes(std::span(tiles[key].assign(size, '\0')));
-  });
+  const auto tiles = restore_tiles(client, keys);
   for (const TileKey key : keys) EXPECT_TRUE(tiles.at(key) == create_tile(key, 2)) << "tile " << key.tile;
 }
 
@@ -188,13 +194,7 @@ TEST_F(ClientTest, ReusesOnlyTilesOfThePreviousCheckpointWhoseOwnCopyExists) {
   EXPECT_EQ(count_reused_tiles(keys), 0);
   EXPECT_EQ(count_reused_tiles(keys), 2);
 
-  options.epoch = 2;
-  options.resume_record = observer->get_record();
-  client = create_client(0);
-  std::map<TileKey, std::string> tiles;
-  client->load_tiles(keys, [&](TileKey key, std::size_t size) {
-    return std::as_writable_bytes(std::span(tiles[key].assign(size, '\0')));
-  });
+  const auto tiles = restore_tiles(client, keys);
   EXPECT_TRUE(tiles == expected_tiles);
 }
 

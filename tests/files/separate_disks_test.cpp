@@ -62,6 +62,16 @@ class SeparateDisksTest : public FilesTest {
     EXPECT_THAT(result.standard_error, HasSubstr(message));
   }
 
+  /// Machine 0 is lost at the first gate, and returns once the new coordinator has reached the second.
+  void restart_coordinator_between_gates(const Arguments& actions) {
+    start_machines(actions);
+    wait_for_gate();
+    machines.erase(0);
+    open_gate();
+    ASSERT_TRUE(wait_until([&] { return exists(other_directory / "gate-2-reached"); }));
+    start_machine(0, actions);
+  }
+
   std::string output_location = "coordinator";
   std::vector<Descriptor> reservations;
   std::uint16_t port = cli::reserve_ports(reservations);
@@ -287,12 +297,7 @@ TEST_F(SeparateDisksTest, AFormerCoordinatorKeepsAnInputThatItsJournalHasUnderAn
   run_shell("for index in 0 1 2; do echo old > $index/a; ln $index/a $index/b; done");
   const Arguments actions{"sh:cat b > copy; echo 1 >> a", "checkpoint:", gate,
                           "sh:echo new > c; mv c b",      "checkpoint:", gate + "-2"};
-  start_machines(actions);
-  wait_for_gate();
-  machines.erase(0);
-  open_gate();
-  ASSERT_TRUE(wait_until([&] { return exists(other_directory / "gate-2-reached"); }));
-  start_machine(0, actions);
+  ASSERT_NO_FATAL_FAILURE(restart_coordinator_between_gates(actions));
   ASSERT_TRUE(wait_until([&] { return !run_shell("grep -rx new 0/run/node-0/private-files").empty(); }));
   machines.erase(exists(directory / "1/copy") ? 1 : 2);
   write_file(other_directory / "gate-2", "");
@@ -305,12 +310,7 @@ TEST_F(SeparateDisksTest, AFormerCoordinatorKeepsAnInputThatItsJournalHasUnderAn
 
 TEST_F(SeparateDisksTest, AFormerCoordinatorKeepsNoIncompleteFile) {
   const Arguments actions{"sh:echo 1 >> log", "checkpoint:", gate, "sh:echo 2 >> log", "checkpoint:", gate + "-2"};
-  start_machines(actions);
-  wait_for_gate();
-  machines.erase(0);
-  open_gate();
-  ASSERT_TRUE(wait_until([&] { return exists(other_directory / "gate-2-reached"); }));
-  start_machine(0, actions);
+  ASSERT_NO_FATAL_FAILURE(restart_coordinator_between_gates(actions));
   ASSERT_TRUE(wait_until([&] { return !run_shell("ls 0/run/node-0/private-files/*").empty(); }));
   write_file(other_directory / "gate-2", "");
   const CommandResult result = wait_for_machines();
