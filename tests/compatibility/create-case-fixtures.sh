@@ -1,0 +1,62 @@
+#!/usr/bin/env bash
+# Usage: create-case-fixtures.sh PREFIX DIRECTORY
+# Saves whole case directories of the release that is installed in PREFIX, in cases.tar.xz. Never replace an existing one.
+set -euo pipefail
+sources=$(realpath "$(dirname "$0")")
+target=$(realpath "$2")
+export PATH=$1/bin:$PATH PKG_CONFIG_PATH=$1/lib/pkgconfig LD_LIBRARY_PATH=$1/lib
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+read -ra flags <<<"$(pkg-config --cflags --libs reprise)"
+g++ -std=c++20 -O2 "$sources/case_program.cpp" -o program "${flags[@]}"
+options=(--workers 1 --checkpoint-interval 0.05 --keep-checkpoints 3 --run-directory run)
+
+enter_case() {
+  mkdir "$work/$1"
+  cd "$work/$1"
+  echo 100 >friction.txt
+  echo 7 >incoming.txt
+}
+
+# Usage: stop_run SIGNAL LINE OPTION... Sends SIGNAL once standard output has that line.
+stop_run() {
+  : >stdout.txt
+  env --default-signal=INT reprise run --nodes 3 "${options[@]}" "${@:3}" -- ../program 160 >>stdout.txt &
+  until grep -qs "^$2 " stdout.txt; do sleep 0.002; done
+  kill "-$1" $!
+  wait $! || (($? > 128))
+}
+
+# Usage: run_nodes STEP_COUNT OPTION...
+run_nodes() {
+  local pids=()
+  for index in 0 1 2; do
+    reprise node --hosts 127.0.21.1,127.0.21.2,127.0.21.3 --port 21100 --index $index --secret-file ../secret \
+      "${options[@]}" "${@:2}" -- ../program "$1" >>stdout.txt &
+    pids+=($!)
+  done
+  for pid in "${pids[@]}"; do wait "$pid"; done
+}
+
+enter_case expected
+../program 160 >stdout.txt
+enter_case stopped
+stop_run TERM 70
+enter_case interrupted
+stop_run INT 70
+enter_case shared
+stop_run TERM 70 --checkpoint-directory saved
+enter_case finished
+reprise run --nodes 3 "${options[@]}" -- ../program 80 >stdout.txt
+enter_case shrunk
+reprise run --nodes 5 "${options[@]}" -- ../program 40 >stdout.txt
+reprise run --nodes 2 "${options[@]}" --resume -- ../program 80 >>stdout.txt
+enter_case nodes
+(umask 077 && head -c 32 /dev/urandom | base64 >../secret)
+run_nodes 40
+run_nodes 80 --resume
+
+cd "$work"
+tar cJf "$target/cases.tar.xz" --owner=0 --group=0 --exclude={diagnostics,tls,pinned-code} \
+  expected stopped interrupted shared finished shrunk nodes

@@ -1,0 +1,100 @@
+// Whole case directories that version 0.4.0 left: the run directory, the output files and the files that the program
+// wrote outside tasks. create-case-fixtures.sh made them.
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "cluster/run_observer.hpp"
+
+namespace reprise::testing {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::EndsWith;
+using ::testing::HasSubstr;
+
+/// The content of the program's files, by their paths within `case_directory`.
+std::map<std::string, std::string> read_program_files(const fs::path& case_directory) {
+  std::map<std::string, std::string> contents;
+  for (const auto& entry : fs::recursive_directory_iterator(case_directory)) {
+    const fs::path path = entry.path().lexically_relative(case_directory);
+    if (entry.is_regular_file() && *path.begin() != "run" && *path.begin() != "saved" && path != "stdout.txt")
+      contents[path] = read_file(entry.path());
+  }
+  return contents;
+}
+
+/// The parameter is the name of the case.
+class ReleasedCase : public ::testing::TestWithParam<std::string> {
+ protected:
+  void SetUp() override {
+    const std::string archive = REPRISE_SOURCE_DIRECTORY "/tests/compatibility/0.4.0/cases.tar.xz";
+    ASSERT_EQ(run_command({"tar", "xf", archive, "-C", directory.get_path()}).exit_status, 0);
+    expected_output = read_file(directory / "expected/stdout.txt");
+  }
+
+  [[nodiscard]] CommandResult run_subcommand(const Arguments& arguments) const {
+    CommandResult result =
+        run_command(concatenate({get_program_path("reprise")}, arguments), default_timeout, case_directory);
+    EXPECT_EQ(result.exit_status, 0) << result;
+    return result;
+  }
+
+  [[nodiscard]] CommandResult resume_run(Arguments options, const std::string& step_count = "160") const {
+    if (GetParam() == "shared") options = concatenate(options, {"--checkpoint-directory", "saved"});
+    return run_subcommand(
+        concatenate(concatenate({"run", "--run-directory=run", "--accept-changed-program", "--workers=1"}, options),
+                    {"--", REPRISE_BINARY_DIRECTORY "/test-bin/case_program_cpp", step_count}));
+  }
+
+  void expect_complete_files() const {
+    EXPECT_EQ(read_program_files(case_directory), read_program_files(directory / "expected"));
+  }
+
+  TemporaryDirectory directory;
+  const fs::path case_directory = directory / GetParam();
+  const std::string checkpoint_directory = GetParam() == "shared" ? "saved" : "run";
+  std::string expected_output;
+};
+
+INSTANTIATE_TEST_SUITE_P(Version04, ReleasedCase,
+                         ::testing::Values("stopped", "interrupted", "shared", "finished", "shrunk", "nodes"),
+                         [](const auto& info) { return info.param; });
+
+TEST_P(ReleasedCase, ResumeCompletesTheOutputAndTheFiles) {
+  const CommandResult result = resume_run({"--resume", "--nodes=3"});
+  EXPECT_EQ(read_file(case_directory / "stdout.txt") + result.standard_output, expected_output);
+  expect_complete_files();
+}
+
+TEST_P(ReleasedCase, ResumesTwiceOnOtherNodeCounts) {
+  EXPECT_THAT(resume_run({"--resume", "--nodes=2"}, "100").standard_output, HasSubstr("\n100 "));
+  const CommandResult result = resume_run({"--resume", "--nodes=4"});
+  EXPECT_EQ(result.standard_output, expected_output.substr(expected_output.find("\n101 ") + 1));
+  expect_complete_files();
+}
+
+TEST_P(ReleasedCase, ResumesFromAKeptCheckpoint) {
+  const CommandResult result = resume_run({"--resume-from=step-20", "--nodes=2"});
+  EXPECT_THAT(result.standard_output, HasSubstr("\n22 "));
+  EXPECT_THAT(expected_output, EndsWith(result.standard_output));
+  expect_complete_files();
+}
+
+TEST_P(ReleasedCase, KeptCheckpointsAreEqualAfterAResume) {
+  const auto export_checkpoints = [&](const std::string& name) {
+    for (const std::string checkpoint : {"step-20", "step-40", "step-60"}) {
+      EXPECT_THAT(run_subcommand({"export", "--run-directory", checkpoint_directory, "--checkpoint", checkpoint,
+                                  directory / name / checkpoint})
+                      .standard_output,
+                  HasSubstr("wrote 1 fields"));
+    }
+    return read_program_files(directory / name);
+  };
+  const auto stores = export_checkpoints("before");
+  EXPECT_THAT(resume_run({"--resume", "--nodes=3"}).standard_output, HasSubstr("\n160 "));
+  EXPECT_EQ(export_checkpoints("after"), stores);
+}
+
+}  // namespace
+}  // namespace reprise::testing
