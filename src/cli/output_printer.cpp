@@ -9,27 +9,24 @@
 #include <climits>
 #include <csignal>
 #include <cstring>
-#include <fstream>
-#include <iterator>
+#include <tuple>
 
 #include "cluster/system/log_file.hpp"
 #include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
 
-// "printed-lines" holds the line count. After a failed run, the members of a LineHashes follow.
-OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, bool is_rewound)
-    : copy_path_(directory / "stdout") {
+OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, std::uint64_t command_hash)
+    : copy_path_(directory / "stdout"), command_hash_(command_hash) {
   if (!is_launcher) return;
   const Path path = directory / "printed-lines";
-  std::uint64_t line_count = 0;
-  cluster::LineHashes failed_run_lines;
-  std::ifstream file(path);
-  file >> line_count >> failed_run_lines.first_index;
-  failed_run_lines.hashes.assign(std::istream_iterator<std::uint64_t>(file), {});
-  if (!is_rewound) printed_lines_ = {line_count, std::move(failed_run_lines)};
+  const PrintRecord record = read_print_record(path);
+  printed_lines_ = {record.line_count, record.last_lines, command_hash};
+  branch_ = record.branch;
   state_file_ = get_system_disk().open_file(path, OpenMode::update);
-  save_state(line_count);
+  save_record(record);
+  std::error_code error;
+  if (const Path link = "/proc/self/fd/1"; is_regular_file(link, error)) output_path_ = read_symlink(link, error);
 
   sigset_t signals;
   sigemptyset(&signals);
@@ -37,14 +34,13 @@ OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, bool is_re
   interrupt_signal_ = Descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
 }
 
-void OutputPrinter::save_state(std::uint64_t line_count, std::string_view last_lines, bool should_close) {
-  saved_line_count_ = line_count;
+void OutputPrinter::save_record(const PrintRecord& record, bool should_close) {
   try {
-    state_file_->write(0, fmt::format("{:20}\n{}", line_count, last_lines));
+    state_file_->write(0, format_print_record(record));
     if (should_close) state_file_->close();
   } catch (const std::system_error& error) {
     if (!std::exchange(has_state_error_, true))
-      write_all(STDERR_FILENO, fmt::format("reprise: {}; a resume may repeat or omit printed lines\n", error.what()));
+      print_error(fmt::format("reprise: {}; a resume may repeat or omit printed lines\n", error.what()));
   }
 }
 
@@ -58,12 +54,24 @@ bool OutputPrinter::try_append_to_copy(const std::string& text) const {
   }
 }
 
+bool OutputPrinter::write_interruptibly(int descriptor, std::string_view text) const {
+  while (!text.empty()) {
+    std::array<pollfd, 2> sources{pollfd{descriptor, POLLOUT, 0}, pollfd{interrupt_signal_.get(), POLLIN, 0}};
+    TEMP_FAILURE_RETRY(poll(sources.data(), sources.size(), is_interrupted_ ? 0 : -1));
+    errno = EINTR;
+    // A writable pipe accepts PIPE_BUF bytes without blocking.
+    const std::size_t size = descriptor == STDOUT_FILENO && !output_path_.empty() ? text.size() : PIPE_BUF;
+    if (sources[0].revents == 0 || !write_all(descriptor, text.substr(0, size))) return false;
+    text.remove_prefix(std::min(size, text.size()));
+  }
+  return true;
+}
+
+void OutputPrinter::print_error(std::string_view text) const { std::ignore = write_interruptibly(STDERR_FILENO, text); }
+
 bool OutputPrinter::write_text(const std::string& text) {
-  if (text.empty()) return true;
-  std::array<pollfd, 2> sources{pollfd{STDOUT_FILENO, POLLOUT, 0}, pollfd{interrupt_signal_.get(), POLLIN, 0}};
-  TEMP_FAILURE_RETRY(poll(sources.data(), sources.size(), -1));
-  if (sources[0].revents == 0) return false;
-  const bool is_written = write_all(STDOUT_FILENO, text);
+  const bool is_written = write_interruptibly(STDOUT_FILENO, text);
+  if (text.empty() || (!is_written && errno == EINTR)) return is_written;
   const int error_number = errno;
   // A run on separate machines outlives its terminal.
   const bool is_copied = (!state_file_ || (!is_written && has_terminal_)) && try_append_to_copy(text);
@@ -74,6 +82,7 @@ bool OutputPrinter::write_text(const std::string& text) {
 bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
   if (!error_.empty()) return false;
   if (!state_file_) return write_text(fmt::to_string(fmt::join(output.lines, "")));
+  if (std::exchange(branch_, output.branch) != output.branch) printed_lines_ = {0, {}, command_hash_};
   // A pipe accepts PIPE_BUF bytes entirely or not at all, so the count is exact whenever the launcher ends.
   const auto& lines = output.lines;
   for (std::size_t begin = 0, end = 0; begin < lines.size();) {
@@ -81,22 +90,27 @@ bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
     for (; end < lines.size() && (text.empty() || text.size() + lines[end].size() <= PIPE_BUF); ++end) {
       if (!printed_lines_.is_repeat(output.first_index + end, lines[end])) text += lines[end];
     }
+    if (!text.empty() && !output_path_.empty()) {
+      const std::uint64_t line_count = printed_lines_.get_line_count();
+      save_record({line_count,
+                   branch_,
+                   {},
+                   describe_write(STDOUT_FILENO, output_path_, text, std::max(line_count, output.first_index + end))});
+    }
     if (!write_text(text)) return false;
     for (; begin < end; ++begin) printed_lines_.add_line(output.first_index + begin, lines[begin]);
-    save_state(printed_lines_.get_line_count());
+    if (!text.empty()) save_record({printed_lines_.get_line_count(), branch_});
   }
   return true;
 }
 
 void OutputPrinter::finish(const cluster::Outcome& outcome) {
   if (!state_file_) return;
-  if (outcome.is_stopped) return save_state(saved_line_count_, {}, true);
   // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
-  const bool is_completed = outcome.exit_status == 0 && error_.empty();
-  const cluster::LineHashes last_lines = is_completed ? cluster::LineHashes{} : printed_lines_.get_last_lines();
-  // "end" hides the remainder of a longer list.
-  save_state(is_completed ? 0 : printed_lines_.get_line_count(),
-             fmt::format("{} {} end\n", last_lines.first_index, fmt::join(last_lines.hashes, " ")), true);
+  if (outcome.exit_status == 0 && error_.empty()) return save_record({0, branch_}, true);
+  // A command that has printed nothing, such as a refused one, leaves the record as it is.
+  if (printed_lines_.has_new_lines())
+    save_record({printed_lines_.get_line_count(), branch_, printed_lines_.get_last_lines(!outcome.is_stopped)}, true);
 }
 
 }  // namespace reprise::cli

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "cli/print_record.hpp"
 #include "cluster/events.hpp"
 #include "cluster/printed_lines.hpp"
 #include "platform/descriptor.hpp"
@@ -13,29 +14,38 @@ namespace reprise::cli {
 /// file "printed-lines" which lines standard output has accepted.
 class OutputPrinter {
  public:
-  /// `is_rewound`: the run continues from a checkpoint that the user has chosen, so its lines are new.
-  OutputPrinter(const Path& directory, bool is_launcher, bool is_rewound);
+  /// `command_hash` is from cluster::hash_command().
+  OutputPrinter(const Path& directory, bool is_launcher, std::uint64_t command_hash);
 
   /// Blocks while the reader of standard output is behind. Returns false if a line is left unprinted, because of an
   /// error or because SIGINT is pending.
   bool print_lines(const cluster::OutputLines& output);
+  /// Writes to standard error. Blocks while its reader is behind, unless SIGINT is pending.
+  void print_error(std::string_view text) const;
+  /// SIGINT has been received, so no later call waits for a reader.
+  void interrupt() { is_interrupted_ = true; }
   /// Prepares "printed-lines" for a resume.
   void finish(const cluster::Outcome& outcome);
   /// Why standard output has failed, or an empty string.
   [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
+  /// Returns false after an error, with its cause in errno, which is EINTR for SIGINT.
+  [[nodiscard]] bool write_interruptibly(int descriptor, std::string_view text) const;
   bool write_text(const std::string& text);
   [[nodiscard]] bool try_append_to_copy(const std::string& text) const;
   /// A full disk must not end the run, so an error is only reported, once.
-  void save_state(std::uint64_t line_count, std::string_view last_lines = {}, bool should_close = false);
+  void save_record(const PrintRecord& record, bool should_close = false);
 
   Path copy_path_;
   std::unique_ptr<File> state_file_;  ///< Open in a launcher only.
   Descriptor interrupt_signal_;       ///< Readable while SIGINT is blocked and pending. Open in a launcher only.
   cluster::PrintedLines printed_lines_;
   bool has_terminal_ = isatty(STDOUT_FILENO) != 0;
-  std::uint64_t saved_line_count_ = 0;
+  std::uint64_t command_hash_;
+  std::uint64_t branch_ = 0;  ///< Of `printed_lines_`.
+  std::string output_path_;   ///< Of standard output, if that is a regular file.
+  bool is_interrupted_ = false;
   bool has_state_error_ = false;
   std::string error_;
 };

@@ -4,6 +4,7 @@
 #include <fmt/chrono.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstring>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -31,7 +32,8 @@ RunRecorder::RunRecorder(RunOptions options, std::vector<Address> nodes, Path st
     : options_(std::move(options)),
       nodes_(std::move(nodes)),
       status_directory_(std::move(status_directory)),
-      printer_(status_directory_, is_launcher, !options_.resume_name.empty()) {
+      printer_(status_directory_, is_launcher,
+               cluster::hash_command(options_.command, options_.is_changed_program_accepted)) {
   std::ifstream previous_file(status_directory_ / "status.json");
   const Json previous = Json::parse(previous_file, nullptr, false);
   if (previous.is_object()) {
@@ -58,10 +60,10 @@ bool RunRecorder::record(const cluster::Event& event) {
   }
 }
 
-void RunRecorder::handle(const cluster::ErrorText& error) { write_all(STDERR_FILENO, error.text); }
+void RunRecorder::handle(const cluster::ErrorText& error) { printer_.print_error(error.text); }
 
 void RunRecorder::handle(const cluster::LogMessage& message) {
-  write_all(STDERR_FILENO, "reprise: " + message.text + '\n');
+  printer_.print_error("reprise: " + message.text + '\n');
   cluster::append_log(status_directory_ / "reprise.log", fmt::format("{:%F %T} {}\n", get_local_time(), message.text));
 }
 
@@ -82,7 +84,7 @@ void RunRecorder::handle(const cluster::Progress& progress) {
   }
   if (!status_.message.empty()) text += ", " + status_.message;
   if (progress_position_ == 0) text += ", run directory " + options_.run_directory;
-  write_all(STDERR_FILENO, text + '\n');
+  printer_.print_error(text + '\n');
   progress_time_ = now;
   progress_position_ = progress.task_position;
 }
@@ -102,6 +104,9 @@ void RunRecorder::handle(const Diagnostics& diagnostics) {
 }
 
 void RunRecorder::handle(const cluster::Outcome& outcome) {
+  // The agents ignore the outcome of a deposed coordinator too.
+  if (outcome.epoch != 0 && outcome.epoch < status_.epoch && !outcome_) return;
+  if (outcome.exit_status == 128 + SIGINT && outcome.is_stopped) printer_.interrupt();
   // An agent that finds a lost output file turns the announced outcome into an error.
   const bool is_late_error = outcome_ && outcome_->exit_status != 1 && outcome.exit_status == 1 && outcome.epoch != 0 &&
                              outcome.epoch == outcome_->epoch;

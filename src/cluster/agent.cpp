@@ -157,8 +157,9 @@ class Agent {
     const bool is_spare = std::ranges::count(start.state.spares, Member{config_.id, node_.incarnation}) != 0;
     if (epoch < node_.state.promised_epoch || !(rank || is_spare)) return;
     termination_tick_count_ = 0;
-    if (!std::exchange(node_.is_current, true))
-      node_.printed_lines = {start.printed_line_count, node_.state.failed_run_lines};
+    const bool is_new_branch = start.state.history.output_branch != node_.state.history.output_branch;
+    if (!std::exchange(node_.is_current, true) || is_new_branch)
+      node_.printed_lines = {start.printed_line_count, start.last_lines, config_.command_hash};
     node_.printed_lines.raise_line_count(start.printed_line_count);
     state_.emplace<Membership>(node_, start, rank);
   }

@@ -10,7 +10,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointChoice, index, is_before_call)
 
 namespace reprise::cluster {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputPosition, line_count, partial_line)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputPosition, line_count, partial_line, branch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_position, redone_task_count, cause,
                                                 detection_time, election_time, fast_forward_time, restore_time,
@@ -20,8 +20,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, pe
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
                                                 kill_count, link_failure_count, excluded_nodes, first_epoch,
                                                 is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch,
-                                                end_exit_status, peak_rss_bytes, has_followers)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LineHashes, first_index, hashes)
+                                                end_exit_status, peak_rss_bytes, has_followers, output_branch,
+                                                parent_branch_line_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreMember, node, incarnation, name, is_founder, is_voter)
@@ -40,12 +41,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
                                    removed_nodes, shared_options)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_count, printed_line_count, task_position,
-                                   metadata_store, failure)
+                                   metadata_store, failure, last_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, metadata_store,
                                    spares, is_stopping, join_count, lagging_spares, follower_sequence)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
                                    task_position, heartbeat_delay, run_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreeProgress, saved_sequence, join_count, is_all_running, is_all_exited,
@@ -60,7 +61,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileNotes, notes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeAck, nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutcomeRelease, epoch)
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputLines, first_index, lines)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputLines, first_index, lines, branch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ErrorText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogMessage, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, report)

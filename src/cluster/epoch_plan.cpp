@@ -209,6 +209,30 @@ std::optional<std::string> find_option_conflict(const ProbeResponses& promises) 
   return std::nullopt;
 }
 
+/// Whether `state` counts the printed lines of another command or branch than `history`, or of a completed run. Its
+/// node has then missed the reset of that count.
+bool has_stale_line_count(const NodeState& state, const RunHistory& history, const ProbeResponses& promises) {
+  const auto has_seen_completion = [&](const ProbeResponse& other) {
+    const RunHistory& other_history = other.state.history;
+    return other_history.run_id == state.history.run_id && other_history.end_exit_status == 0 &&
+           other_history.end_epoch >= state.last_epoch && other.state.printed_line_count == 0;
+  };
+  return state.history.first_epoch != history.first_epoch || state.history.output_branch != history.output_branch ||
+         (state.printed_line_count != 0 && state.history.end_epoch < state.last_epoch &&
+          has_any(promises, has_seen_completion));
+}
+
+/// Selects the branch of standard output that `start` continues. `is_rewound`: the run goes back to an earlier
+/// checkpoint, so lines that were printed after it are no repeats.
+void choose_output_branch(const RunHistory& previous_history, bool is_rewound, EpochStart& start) {
+  RunHistory& history = start.state.history;
+  const std::uint64_t head_branch = start.state.checkpoint ? start.state.checkpoint->output.branch : 0;
+  if (previous_history.output_branch != head_branch)
+    start.printed_line_count = previous_history.parent_branch_line_count;
+  history.output_branch = is_rewound ? history.first_epoch : head_branch;
+  history.parent_branch_line_count = is_rewound ? std::exchange(start.printed_line_count, 0) : 0;
+}
+
 QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& promises) {
   const NodeState& last_state = find_latest_state(config, promises).state;
   const auto certain_run_id = find_certain_run_id(config, promises);
@@ -219,6 +243,10 @@ QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& 
     if (promise.state.last_epoch != quorum.last_epoch) {
       summary.task_position = 0;
       summary.failure.reset();
+    }
+    if (has_stale_line_count(promise.state, quorum.history, promises)) {
+      summary.printed_line_count = 0;
+      summary.last_lines = {};
     }
     merge_summaries(quorum.summary, summary);
   }
@@ -270,15 +298,20 @@ const ProbeResponse& find_latest_state(const AgentConfig& config, const ProbeRes
 
 StateSummary summarize_response(const ProbeResponse& response) {
   const NodeState& state = response.state;
-  return {state.checkpoint,         state.history.acknowledged_task_count,
-          state.printed_line_count, state.task_position,
-          response.metadata_store,  response.failure};
+  return {state.checkpoint,
+          state.history.acknowledged_task_count,
+          state.printed_line_count,
+          state.task_position,
+          response.metadata_store,
+          response.failure,
+          response.is_current ? LineHashes{} : state.failed_run_lines};
 }
 
 void merge_summaries(StateSummary& total, const StateSummary& part) {
   keep_newer(total.checkpoint, part.checkpoint);
   total.acknowledged_task_count = std::max(total.acknowledged_task_count, part.acknowledged_task_count);
   total.printed_line_count = std::max(total.printed_line_count, part.printed_line_count);
+  if (part.last_lines.get_end_index() > total.last_lines.get_end_index()) total.last_lines = part.last_lines;
   total.task_position = std::max(total.task_position, part.task_position);
   if (is_newer_metadata_store(part.metadata_store, total.metadata_store)) total.metadata_store = part.metadata_store;
   if (part.failure && (!total.failure || part.failure->kind > total.failure->kind)) total.failure = part.failure;
@@ -288,6 +321,7 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
   EpochStart start;
   start.claim_token = proposal.claim_token;
   start.printed_line_count = quorum.summary.printed_line_count;
+  start.last_lines = quorum.summary.last_lines;
   EpochState& state = start.state;
   state.epoch = proposal.epoch;
   state.metadata_store = proposal.metadata_store;
@@ -308,12 +342,14 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
                                   "use another directory");
   }
   if (!is_in_progress) history = create_first_history(config, state);
-  if (!is_in_progress && (!is_resume || !config.resume_name.empty())) start.printed_line_count = 0;
   const std::optional<Failure>& failure = quorum.summary.failure;
   if (const auto message = is_in_progress ? std::nullopt : choose_first_checkpoint(config, state))
     return create_failure_outcome(0, *message);
   if (failure && failure->mismatch && !choose_next_checkpoint(config, *failure->mismatch, state))
     return create_failure_outcome(proposal.epoch, failure->mismatch->message, history.recoveries);
+  if (const bool is_fallback = failure && failure->mismatch; is_fallback || !is_in_progress)
+    choose_output_branch(quorum.history, is_fallback || !config.resume_name.empty(), start);
+  if (!is_in_progress && !is_resume) start.printed_line_count = 0;
 
   const bool is_handover = failure && failure->kind == Failure::Kind::handover;
   if (!is_handover && (is_resume || (is_in_progress && quorum.last_epoch != 0))) {

@@ -24,6 +24,7 @@ namespace reprise::cluster {
 struct OutputPosition {
   std::uint64_t line_count = 0;
   std::string partial_line;
+  std::uint64_t branch = 0;  ///< See RunHistory::output_branch.
 };
 
 struct Checkpoint {
@@ -74,6 +75,10 @@ struct RunHistory {
   int end_exit_status = 0;
   std::uint64_t peak_rss_bytes = 0;  ///< Of the programs since `first_epoch`, up to the last checkpoint.
   bool has_followers = false;        ///< The FollowerSchedule has started followers on the active nodes.
+  /// The `first_epoch` of the command that went back to an earlier checkpoint, or 0. Printed lines are counted for each
+  /// branch, because equal indices then have different lines.
+  std::uint64_t output_branch = 0;
+  std::uint64_t parent_branch_line_count = 0;  ///< Applies again if `output_branch` never commits a checkpoint.
 };
 
 /// An agent's durable state.
@@ -85,7 +90,7 @@ struct NodeState {
   RunHistory history;
   std::uint64_t printed_line_count = 0;
   std::uint64_t task_position = 0;
-  LineHashes failed_run_lines{};
+  LineHashes failed_run_lines{};  ///< The last lines that this agent has printed, if the run did not complete.
 };
 
 /// One etcd process. It never restarts: a replacement has a new name and an empty directory.
@@ -215,6 +220,7 @@ struct StateSummary {
   std::uint64_t task_position = 0;
   MetadataStoreConfig metadata_store;
   std::optional<Failure> failure;  ///< The most specific account.
+  LineHashes last_lines{};
 };
 struct SubtreePromise {
   std::uint64_t epoch = 0;
@@ -247,6 +253,7 @@ struct EpochStart {
   std::vector<Member> active_nodes;  ///< By rank.
   std::uint64_t printed_line_count = 0;
   EpochState state;
+  LineHashes last_lines{};  ///< Those of the user's previous command.
 };
 struct Heartbeat {
   std::uint64_t epoch = 0;

@@ -34,7 +34,8 @@ void OutputForwarder::save_line_count() {
 }
 
 void OutputForwarder::emit_lines(OutputLines output) {
-  OutputLines batch;
+  const OutputLines empty_batch{0, {}, member_.get_state().history.output_branch};
+  OutputLines batch = empty_batch;
   std::uint64_t index = output.first_index;
   for (std::string& line : output.lines) {
     const bool is_repeat = !node_.config.has_launcher && node_.printed_lines.is_repeat(index, line);
@@ -42,7 +43,7 @@ void OutputForwarder::emit_lines(OutputLines output) {
     if (batch.lines.empty()) batch.first_index = index;
     if (!is_repeat) batch.lines.push_back(std::move(line));
     const bool is_last = ++index == output.first_index + output.lines.size();
-    if ((is_repeat || is_last) && !batch.lines.empty()) node_.host.emit_event(std::exchange(batch, {}));
+    if ((is_repeat || is_last) && !batch.lines.empty()) node_.host.emit_event(std::exchange(batch, empty_batch));
   }
 }
 
@@ -83,6 +84,7 @@ std::optional<OutputPosition> OutputForwarder::print_until(std::optional<std::ui
   if (!is_draining) print_lines(was_blocked || commit_position);
   if (mark && !is_printed(mark->line_count)) mark.reset();
   if (is_draining ? mark.has_value() : was_blocked && !is_blocked()) node_.peers.wake();
+  if (mark) mark->branch = member_.get_state().history.output_branch;
   return mark;
 }
 

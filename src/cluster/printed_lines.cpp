@@ -7,17 +7,31 @@
 namespace reprise::cluster {
 namespace {
 
-constexpr std::size_t max_hash_count = 256;
+constexpr std::size_t max_hash_count = 1024;
 
 std::uint64_t hash_line(std::string_view line) { return XXH3_64bits(line.data(), line.size()); }
 
 }  // namespace
 
-PrintedLines::PrintedLines(std::uint64_t line_count, LineHashes failed_run_lines) {
+std::uint64_t hash_command(const std::vector<std::string>& command, bool is_changed_program_accepted) {
+  std::uint64_t hash = 0;
+  for (const std::string& argument : command) hash = XXH3_64bits_withSeed(argument.data(), argument.size(), hash);
+  return is_changed_program_accepted ? 0 : hash;
+}
+
+PrintedLines::PrintedLines(std::uint64_t line_count, LineHashes last_lines, std::uint64_t command_hash)
+    : command_hash_(command_hash) {
   raise_line_count(line_count);
-  if (failed_run_lines.first_index + failed_run_lines.hashes.size() != line_count) return;
-  last_lines_ = std::move(failed_run_lines);
-  next_index_ = last_lines_.first_index;
+  if (last_lines.get_end_index() != line_count) return;
+  last_lines_ = std::move(last_lines);
+  if (command_hash == 0 || command_hash != last_lines_.command_hash) next_index_ = last_lines_.first_index;
+}
+
+LineHashes PrintedLines::get_last_lines(bool has_failed) const {
+  LineHashes lines = last_lines_;
+  // Lines from `next_index_` on are still those of the earlier command.
+  lines.command_hash = has_failed || next_index_ < line_count_ ? 0 : command_hash_;
+  return lines;
 }
 
 bool PrintedLines::is_repeat(std::uint64_t index, std::string_view line) const {
@@ -27,6 +41,7 @@ bool PrintedLines::is_repeat(std::uint64_t index, std::string_view line) const {
 
 void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
   if (index < next_index_) return;
+  has_new_lines_ |= !is_repeat(index, line);
   raise_line_count(index);
   next_index_ = index + 1;
   if (index < line_count_) {

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <deque>
+#include <string>
 #include <string_view>
+#include <vector>
 
 namespace reprise::cluster {
 
@@ -10,16 +12,22 @@ namespace reprise::cluster {
 struct LineHashes {
   std::uint64_t first_index = 0;
   std::deque<std::uint64_t> hashes;
+  std::uint64_t command_hash = 0;  ///< Of the command that has printed them, or 0 if they may be an error message.
+
+  [[nodiscard]] std::uint64_t get_end_index() const { return first_index + hashes.size(); }
 };
+
+/// Equal for two commands that print the same lines. Returns 0 if that is unknown, as for a changed program.
+std::uint64_t hash_command(const std::vector<std::string>& command, bool is_changed_program_accepted);
 
 /// Decides which numbered lines of standard output are repeats.
 ///
-/// A line is a repeat if its index has been printed. The exception are the last lines of a failed run, which may be its
-/// error message: a line of the resumed run repeats one of those only if the text is equal too.
+/// A line is a repeat if its index has been printed. The exception are the last lines of an earlier command that has
+/// failed or had other arguments: a line of the resumed run repeats one of those only if the text is equal too.
 class PrintedLines {
  public:
   PrintedLines() = default;
-  PrintedLines(std::uint64_t line_count, LineHashes failed_run_lines);
+  PrintedLines(std::uint64_t line_count, LineHashes last_lines, std::uint64_t command_hash);
 
   [[nodiscard]] bool is_repeat(std::uint64_t index, std::string_view line) const;
   /// Call for every line in order, once it is printed or found to be a repeat.
@@ -28,13 +36,17 @@ class PrintedLines {
   void raise_line_count(std::uint64_t line_count);
 
   [[nodiscard]] std::uint64_t get_line_count() const { return line_count_; }
-  /// The `failed_run_lines` for a resume, if this run fails.
-  [[nodiscard]] const LineHashes& get_last_lines() const { return last_lines_; }
+  /// Whether add_line() has received a line that was no repeat.
+  [[nodiscard]] bool has_new_lines() const { return has_new_lines_; }
+  /// The `last_lines` for a resume.
+  [[nodiscard]] LineHashes get_last_lines(bool has_failed) const;
 
  private:
   std::uint64_t line_count_ = 0;
   std::uint64_t next_index_ = 0;  ///< Lower indices are repeats whatever their text.
   LineHashes last_lines_;         ///< They end at `line_count_`.
+  std::uint64_t command_hash_ = 0;
+  bool has_new_lines_ = false;
 };
 
 }  // namespace reprise::cluster

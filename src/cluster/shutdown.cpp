@@ -29,8 +29,11 @@ void Shutdown::record_outcome() {
   if (node_.config.has_launcher || !node_.is_current) return;
   // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
   if (outcome_.exit_status == 0) node_.state.printed_line_count = 0;
-  const bool has_failed = outcome_.exit_status != 0 && !outcome_.is_stopped;
-  node_.state.failed_run_lines = has_failed ? node_.printed_lines.get_last_lines() : LineHashes{};
+  if (outcome_.exit_status == 0) {
+    node_.state.failed_run_lines = {};
+  } else if (node_.printed_lines.has_new_lines()) {
+    node_.state.failed_run_lines = node_.printed_lines.get_last_lines(!outcome_.is_stopped);
+  }
   node_.save_state();
 }
 

@@ -35,14 +35,14 @@ TEST(PrintedLines, RepeatWhateverTheirText) {
 
 TEST(PrintedLines, AtTheEndOfAFailedRunRepeatOnlyWithEqualText) {
   PrintedLines failed;
-  for (int index = 0; index < 1000; ++index) failed.add_line(index, std::to_string(index));
-  EXPECT_LT(failed.get_last_lines().hashes.size(), 500);
-  PrintedLines resumed(failed.get_line_count(), failed.get_last_lines());
+  for (int index = 0; index < 10000; ++index) failed.add_line(index, std::to_string(index));
+  EXPECT_LT(failed.get_last_lines(true).hashes.size(), 5000);
+  PrintedLines resumed(failed.get_line_count(), failed.get_last_lines(true), 1);
   EXPECT_TRUE(resumed.is_repeat(3, "other"));
-  EXPECT_TRUE(resumed.is_repeat(998, "998"));
-  EXPECT_FALSE(resumed.is_repeat(999, "other"));
-  resumed.add_line(999, "other");
-  EXPECT_TRUE(resumed.is_repeat(999, "a third text"));
+  EXPECT_TRUE(resumed.is_repeat(9998, "9998"));
+  EXPECT_FALSE(resumed.is_repeat(9999, "other"));
+  resumed.add_line(9999, "other");
+  EXPECT_TRUE(resumed.is_repeat(9999, "a third text"));
 }
 
 TEST(OutputTracker, HoldsLinesThatArrivedLater) {

@@ -32,6 +32,18 @@ class StandardOutput : public ::testing::TestWithParam<std::string> {
     return command;
   }
 
+  /// Interrupts a run after it has printed 300 lines. Its checkpoints follow the lines 0 and 200.
+  void interrupt_after_checkpoints() {
+    write_file(directory / "fail", "");
+    BackgroundCommand run(
+        create_command({"--keep-checkpoints", "5", "--checkpoint-interval", "0"}, {"400", "200", "pause"}));
+    ASSERT_TRUE(wait_until([&] { return std::ranges::count(run.read_standard_output(), '\n') == 300; }));
+    std::this_thread::sleep_for(std::chrono::seconds(1));  // `reprise node` saves the count at its next tick.
+    kill(run.get_pid(), SIGINT);
+    ASSERT_EQ(run.wait().exit_status, 128 + SIGINT);
+    remove(directory / "fail");
+  }
+
   TemporaryDirectory directory;
 };
 
@@ -77,6 +89,21 @@ TEST_P(StandardOutput, HasEachLineOnceAfterAFailedRunIsResumed) {
     output += run_command(create_command({"--resume"}, arguments)).standard_output;
     EXPECT_TRUE(output == run_command(concatenate({counter_program}, arguments)).standard_output) << failure;
   }
+}
+
+TEST_P(StandardOutput, IsRewoundByAFallbackToAnEarlierCheckpoint) {
+  ASSERT_NO_FATAL_FAILURE(interrupt_after_checkpoints());
+  const CommandResult result = run_command(create_command({"--resume"}, {"150", "200", "pause"}));
+  EXPECT_EQ(result.exit_status, 0) << result.standard_error;
+  EXPECT_EQ(std::ranges::count(result.standard_output, '\n'), 149);
+}
+
+TEST_P(StandardOutput, IsNotRewoundByARefusedCommand) {
+  ASSERT_NO_FATAL_FAILURE(interrupt_after_checkpoints());
+  EXPECT_EQ(run_command(create_command({"--resume-from", "task-1"}, {"400", "200", "other"})).exit_status, 1);
+  EXPECT_EQ(run_command(create_command({"--resume"}, {"400", "200", "other"})).exit_status, 1);
+  const CommandResult result = run_command(create_command({"--resume"}, {"400", "200", "pause"}));
+  EXPECT_THAT(result.standard_output.substr(0, 4), "300 ") << result.standard_error;
 }
 
 TEST_P(StandardOutput, OfAFailingTaskIsShownAndLogged) {

@@ -219,6 +219,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
   Outcome outcome;
   try {
     AgentConfig agent = config.agent;
+    agent.command_hash = hash_command(config.command, agent.is_changed_program_accepted);
     agent.has_fma = !is_math_portable();
     outcome = run_agent(get_system_platform(), agent, host);
     if (outcome.epoch != 0) remove_pinned_code(agent);

@@ -1,0 +1,63 @@
+#include "cli/print_record.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <fstream>
+#include <iomanip>
+#include <iterator>
+#include <sstream>
+
+namespace reprise::cli {
+namespace {
+
+bool is_written(const PendingWrite& write) {
+  std::error_code error;
+  const std::uint64_t file_size = std::filesystem::file_size(write.path, error);
+  if (error || write.size > file_size) return false;
+  std::string bytes(write.size, '\0');
+  std::ifstream file(write.path);
+  file.seekg(static_cast<std::streamoff>(write.offset)).read(bytes.data(), std::ssize(bytes));
+  return file && XXH3_64bits(bytes.data(), bytes.size()) == write.hash;
+}
+
+}  // namespace
+
+PendingWrite describe_write(int descriptor, const std::string& path, std::string_view text, std::uint64_t line_count) {
+  const bool is_appending = (fcntl(descriptor, F_GETFL) & O_APPEND) != 0;
+  const auto offset = static_cast<std::uint64_t>(lseek(descriptor, 0, is_appending ? SEEK_END : SEEK_CUR));
+  return {path, offset, text.size(), XXH3_64bits(text.data(), text.size()), line_count};
+}
+
+// Each "end" hides the remainder of a longer record. Reprise 0.4 wrote nothing after the first.
+std::string format_print_record(const PrintRecord& record) {
+  std::ostringstream text;
+  text << fmt::format("{:20}\n{} {} end\nbranch {} {}\n", record.line_count, record.last_lines.first_index,
+                      fmt::join(record.last_lines.hashes, " "), record.branch, record.last_lines.command_hash);
+  if (const auto& write = record.pending_write) {
+    text << fmt::format("write {} {} {} {} ", write->offset, write->size, write->hash, write->line_count)
+         << std::quoted(write->path) << '\n';
+  }
+  text << "end\n";
+  return text.str();
+}
+
+PrintRecord read_print_record(const Path& path) {
+  PrintRecord record;
+  std::ifstream file(path);
+  file >> record.line_count >> record.last_lines.first_index;
+  record.last_lines.hashes.assign(std::istream_iterator<std::uint64_t>(file), {});
+  file.clear();
+  std::string keyword;
+  if (!(file >> keyword >> keyword) || keyword != "branch") return record;
+  file >> record.branch >> record.last_lines.command_hash >> keyword;
+  PendingWrite write;
+  file >> write.offset >> write.size >> write.hash >> write.line_count >> std::quoted(write.path);
+  if (file && keyword == "write" && is_written(write)) record.line_count = write.line_count;
+  return record;
+}
+
+}  // namespace reprise::cli
