@@ -11,6 +11,7 @@ CXX_FILES = $(call list_files,'*.cpp' '*.hpp' '*.c' '*.h')
 SHELL_FILES = $(call list_files,'*.sh' '*.sbatch' .ci/run 'cmake/debian/*')
 PYTHON_FILES = $(call list_files,'*.py')
 PYTHON_SOURCE_FILES = $(filter-out tests/%,$(PYTHON_FILES))
+BUG_HARNESS_FILES = $(call list_files,tests/bugs/check.py 'tests/bugs/harness/*.py')
 
 .PHONY: build demo demo-programs test test-release test-asan test-tsan test-toolchain
 .PHONY: lint lint-includes lint-format lint-scripts lint-tidy lint-packages format clean
@@ -62,6 +63,7 @@ lint-scripts: lint-packages
 	shellcheck $(SHELL_FILES)
 	flake8 --max-line-length 120 $(PYTHON_FILES)
 	mypy --strict --ignore-missing-imports $(PYTHON_SOURCE_FILES)
+	mypy --strict $(BUG_HARNESS_FILES)
 
 lint-tidy: lint-packages
 	$(CONFIGURE) -B build -DCMAKE_BUILD_TYPE=Release -DREPRISE_BUILD_TESTS=ON

@@ -1,0 +1,30 @@
+"""Bug: Known bug 1.2: a log that only the lost machine had starts anew.
+
+Trigger: separate disks. Only node 0 has `jobs.log`, to which `main` appends at its end. Node 0 is lost before that.
+In the control, every machine has the log.
+"""
+
+
+from harness.processes import wait_until
+from harness.runs import Cluster, format_outcome
+from harness.scenario import Scenario, run_scenario
+from harness.trees import write_tree
+from harness.verdict import Verdict, select_outcome
+
+
+def check_scenario(scenario: Scenario) -> Verdict:
+    old_files = {"jobs.log": "job 1 is done\n"}
+    cluster = Cluster(scenario, 4, old_files if scenario.is_control else None)
+    write_tree(cluster.get_working_directory(0), old_files)
+    cluster.start_nodes(["--checkpoint-interval", "1"], [scenario.build_program("program.cpp")])
+    wait_until(lambda: cluster.get_checkpoint_position() > 0, "the first checkpoint")
+    cluster.kill_node(0)
+    status = cluster.wait_for_exit()
+    content = cluster.read_files(cluster.find_coordinator()).get("jobs.log")
+    expected = b"job 1 is done\njob 2 is done\n"
+    is_refused = not scenario.is_control and status == 1 and "jobs.log" in cluster.read_error()
+    outcome = select_outcome(status == 0 and content == expected, is_refused)
+    return outcome, expected, format_outcome(cluster, status, content)
+
+
+run_scenario(check_scenario)

@@ -1,0 +1,5 @@
+#!/bin/bash
+set -e
+"$@"
+cp series.txt archive.txt
+touch FINISHED
