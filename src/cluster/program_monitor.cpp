@@ -134,6 +134,8 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     if (ready->epoch == epoch_) standby_position_ = ready->position;
   } else if (const auto* change = std::get_if<CodeChange>(&message)) {
     overwritten_path_ = change->path;
+  } else if (const auto* line = std::get_if<LogText>(&message)) {
+    node_.log(line->text);
   } else if (std::holds_alternative<ProgramStop>(message)) {
     is_stopped_ = true;
   }

@@ -117,9 +117,13 @@ struct StandbyReady {
   std::uint64_t epoch = 0;       ///< In which this process has executed up to `position`, or 0.
   bool is_at_checkpoint = true;  ///< False if the checkpoint of a follower was already deleted.
 };
+/// A line for the run's log.
+struct LogText {
+  std::string text;
+};
 using ProgramMessage =
     std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
-                 RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost, CodeChange>;
+                 RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost, CodeChange, LogText>;
 
 class AgentLink {
  public:
