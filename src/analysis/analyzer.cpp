@@ -70,7 +70,8 @@ bool Analyzer::list_relevant_points(LaunchView launch) {
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
     const AccessWord access = launch.get_access(index);
     if (!registry_.get_subset(access.get_subset_key()).is_list) {
-      if (find_relevant_plan(access, 0, false) != nullptr) return false;
+      if (find_relevant_plan(access, 0, false) != nullptr || find_ghost_sources(access, 0, false) != nullptr)
+        return false;
       continue;
     }
     const LocalField& field = local_data_.get_field(access.get_field_key());
@@ -223,19 +224,22 @@ inline AccessPlan* Analyzer::find_relevant_plan(AccessWord access, std::uint64_t
   return &local_data_.get_plan(field, key);
 }
 
+AccessPlan* Analyzer::find_ghost_sources(AccessWord access, std::uint64_t point, bool is_local_task) {
+  const SubsetEntry& subset = registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point));
+  const TileView& view = subset.view;
+  const bool is_read = access.is_read_only() || access.get_privilege() == Privilege::read_write;
+  if (view.kind != TileView::Kind::padded || !is_read || view.layout->keeps_ghost_cells()) return nullptr;
+  LocalField& field = local_data_.get_field(access.get_field_key());
+  if (!is_local_task && !view.layout->get_neighborhood(view.tile).intersects_any(field.local_elements)) return nullptr;
+  return &local_data_.get_plan(field, subset.members[0]);
+}
+
 bool Analyzer::find_ghost_plans(LaunchView launch, std::uint64_t point, bool is_local_task) {
   ghost_plans_.assign(launch.get_access_count(), {});
   bool is_in_share = false;
   for (std::size_t index = 0; index < launch.get_access_count(); ++index) {
-    const AccessWord access = launch.get_access(index);
-    const SubsetEntry& subset = registry_.get_subset(registry_.resolve_point(access.get_subset_key(), point));
-    const TileView& view = subset.view;
-    const bool is_read = access.is_read_only() || access.get_privilege() == Privilege::read_write;
-    if (view.kind != TileView::Kind::padded || !is_read || view.layout->keeps_ghost_cells()) continue;
-    LocalField& field = local_data_.get_field(access.get_field_key());
-    if (!is_local_task && !view.layout->get_neighborhood(view.tile).intersects_any(field.local_elements)) continue;
-    ghost_plans_[index].sources = &local_data_.get_plan(field, subset.members[0]);
-    is_in_share = true;
+    ghost_plans_[index].sources = find_ghost_sources(launch.get_access(index), point, is_local_task);
+    is_in_share |= ghost_plans_[index].sources != nullptr;
   }
   return is_in_share;
 }

@@ -66,6 +66,8 @@ class Analyzer {
   void analyze_point(LaunchView launch, std::uint64_t point_index, std::uint32_t record_index);
   /// Returns null if the access is outside this node's share.
   AccessPlan* find_relevant_plan(AccessWord access, std::uint64_t point, bool is_local_task);
+  /// The plan of the elements that fill the ghost cells of the access. Null if none of them is in this node's share.
+  AccessPlan* find_ghost_sources(AccessWord access, std::uint64_t point, bool is_local_task);
   /// Fills `ghost_plans_`, and returns whether one of them is in this node's share.
   bool find_ghost_plans(LaunchView launch, std::uint64_t point, bool is_local_task);
   /// The messages are numbered from `first_slice_index`.
