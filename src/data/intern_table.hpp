@@ -104,6 +104,17 @@ class InternTable {
     }
   }
 
+  /// Calls `update(entry)` for each entry, which may change its weight. All must be pinned.
+  template <class Callback>
+  void update_weights(const Callback& update) {
+    pinned_weight_ = 0;
+    for (const auto& node : nodes_) {
+      if (!node) continue;
+      update(node->entry);
+      pinned_weight_ += node->entry.get_weight();
+    }
+  }
+
   /// Frees the retired entries, and returns their keys.
   std::vector<std::uint32_t> quarantine_retired_keys() {
     for (const std::uint32_t key : retired_keys_) nodes_[key].reset();

@@ -85,9 +85,19 @@ Handle Registry::create_field(std::string_view name, ElementType type, std::vect
   return handle;
 }
 
+std::size_t Registry::get_copy_weight(const IndexSet& indices) const {
+  return indices.get_size() * max_element_size_ / copy_bytes_per_weight;
+}
+
+std::size_t Registry::sum_weights(std::span<const std::uint32_t> subset_keys) const {
+  std::size_t weight = 0;
+  for (const std::uint32_t key : subset_keys) weight += subsets_[key].get_weight();
+  return weight;
+}
+
 Handle Registry::create_subset(IndexSet indices) {
   const std::uint64_t hash = detail::hash_bytes(std::as_bytes(indices.get_runs()));
-  const std::size_t weight = indices.get_size() * max_element_size_ / copy_bytes_per_weight;
+  const std::size_t weight = get_copy_weight(indices);
   const auto [key, is_new] = subsets_.intern({.indices = std::move(indices), .dependent_weight = weight, .hash = hash});
   if (is_new && subsets_.get_pinned_weight() - subsets_[key].get_weight() > max_unpacked_bytes)
     subsets_[key].indices.pack();
@@ -97,11 +107,8 @@ Handle Registry::create_subset(IndexSet indices) {
 
 Handle Registry::create_list(std::vector<std::uint32_t> member_keys) {
   std::uint64_t hash = member_keys.size();
-  std::size_t weight = 0;
-  for (const std::uint32_t member : member_keys) {
-    hash = detail::mix_hash(hash, subsets_[member].hash);
-    weight += subsets_[member].get_weight();
-  }
+  for (const std::uint32_t member : member_keys) hash = detail::mix_hash(hash, subsets_[member].hash);
+  const std::size_t weight = sum_weights(member_keys);
   const auto [key, is_new] =
       subsets_.intern({.is_list = true, .members = std::move(member_keys), .dependent_weight = weight, .hash = hash});
   if (is_new) {
@@ -201,6 +208,13 @@ void Registry::forget_destroyed_entries() {
   max_element_size_ = sizeof(double);
   for (const Handle handle : list_live_fields())
     max_element_size_ = std::max<std::size_t>(max_element_size_, fields_[find_field_key(handle)].type.size);
+  // The weights decide when keys are collected, which ends a fragment. They date from the creation of the entries.
+  subsets_.update_weights([this](SubsetEntry& entry) {
+    if (!entry.is_list && !entry.view.layout) entry.dependent_weight = get_copy_weight(entry.indices);
+  });
+  subsets_.update_weights([this](SubsetEntry& entry) {
+    if (entry.is_list) entry.dependent_weight = sum_weights(entry.members);
+  });
 }
 
 RetiredKeys Registry::collect_retired_keys() {

@@ -36,8 +36,9 @@ struct FieldEntry {
     return (offsets[tile + 1] - offsets[tile]) * type.size;
   }
   [[nodiscard]] std::size_t get_tile_count() const { return offsets.size() - 1; }
+  /// Approximates the bytes of the elements, and of the state and the plans of the tiles.
   [[nodiscard]] std::size_t get_weight() const {
-    return (std::size_t{64} << 10) + get_storage_offsets().back() * type.size;
+    return (std::size_t{64} << 10) + 1024 * get_tile_count() + get_storage_offsets().back() * type.size;
   }
   bool operator==(const FieldEntry& other) const {
     return slot == other.slot && type == other.type && offsets == other.offsets && ghost_layout == other.ghost_layout;
@@ -163,11 +164,13 @@ class Registry {
   }
   /// Frees the entries of retired keys. No unreleased launch may hold one.
   RetiredKeys collect_retired_keys();
-  /// Frees all destroyed entries, so that which later keys are equal depends only on the live ones. No launch may be
-  /// recorded or unreleased.
+  /// Frees all destroyed entries, so that which later keys are equal, and when they are collected, depends only on the
+  /// live ones. No launch may be recorded or unreleased.
   void forget_destroyed_entries();
 
  private:
+  [[nodiscard]] std::size_t get_copy_weight(const IndexSet& indices) const;
+  [[nodiscard]] std::size_t sum_weights(std::span<const std::uint32_t> subset_keys) const;
   /// Pins and returns the key.
   std::uint32_t intern_tile_view(const TileView& view, std::vector<std::uint32_t> members);
   void trim_subsets(std::size_t weight_limit);
