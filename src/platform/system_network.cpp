@@ -10,7 +10,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <limits>
+#include <utility>
 
 #include "platform/descriptor.hpp"
 #include "platform/network.hpp"
@@ -64,6 +66,22 @@ ResolvedAddress resolve_address(const Address& address) {
   return {{list, ::freeaddrinfo}, {}};
 }
 
+/// The kernel's `struct tcp_info` of Linux 4.6, of which older versions of glibc declare only the first 104 bytes.
+struct TcpStatus {
+  static constexpr std::size_t segs_in_index = 35, data_segs_in_index = 38;
+  std::array<std::uint32_t, 40> words;
+
+  [[nodiscard]] tcp_info get_info() const {
+    tcp_info info{};
+    std::memcpy(&info, words.data(), std::min(sizeof info, sizeof words));
+    return info;
+  }
+  /// The received segments without data.
+  [[nodiscard]] std::uint32_t count_pure_acknowledgements() const {
+    return words[segs_in_index] - words[data_segs_in_index];
+  }
+};
+
 class SystemSocket final : public Socket {
  public:
   explicit SystemSocket(Descriptor descriptor, std::error_code connect_error = {})
@@ -95,12 +113,19 @@ class SystemSocket final : public Socket {
   }
 
   bool is_unresponsive() override {
-    tcp_info info{};
-    socklen_t size = sizeof info;
-    check_system_call(::getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &size), "cannot get TCP_INFO");
+    TcpStatus status{};
+    socklen_t size = sizeof status;
+    check_system_call(::getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &status, &size), "cannot get TCP_INFO");
+    const auto info = status.get_info();
+    // The peer's data says nothing about the other direction: a link may drop only large packets.
+    const std::uint32_t answer_count = status.count_pure_acknowledgements();
+    const bool is_retransmitted =
+        std::exchange(retransmission_count_, info.tcpi_total_retrans) != info.tcpi_total_retrans;
+    const bool is_answered = std::exchange(answer_count_, answer_count) != answer_count;
+    is_answer_missing_ = (is_answer_missing_ || is_retransmitted) && !is_answered && info.tcpi_retransmits > 0;
     // Both times are ages. A receiver that is out of buffer space drops retransmissions but answers them.
-    return info.tcpi_retransmits > 0 &&
-           (info.tcpi_state == TCP_SYN_SENT || info.tcpi_last_ack_recv > info.tcpi_last_data_sent);
+    return is_answer_missing_ || (info.tcpi_retransmits > 0 && (info.tcpi_state == TCP_SYN_SENT ||
+                                                                info.tcpi_last_ack_recv > info.tcpi_last_data_sent));
   }
 
  private:
@@ -115,6 +140,10 @@ class SystemSocket final : public Socket {
 
   Descriptor descriptor_;
   std::error_code connect_error_;
+  // As of the previous call of is_unresponsive().
+  std::uint32_t retransmission_count_ = 0;
+  std::uint32_t answer_count_ = 0;
+  bool is_answer_missing_ = false;
 };
 
 class SystemListener final : public Listener {
