@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <poll.h>
 #include <sys/file.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -68,6 +69,13 @@ std::pair<int, int> query_version(Duration timeout) {
   return version;
 }
 
+/// etcd maps its whole quota at the start, and 10 GiB if it has none, although it then allows only 2 GiB.
+std::uint64_t choose_quota_bytes() {
+  rlimit limit{};
+  check_system_call(getrlimit(RLIMIT_AS, &limit), "cannot get the limit of the address space");
+  return std::min<std::uint64_t>(std::uint64_t{2} << 30, limit.rlim_cur / 8);
+}
+
 /// Settings that not every version of etcd has. It ignores an unknown variable, but refuses an unknown flag.
 std::vector<std::string> create_variables(const AgentConfig& config) {
   static std::pair<int, int> version;
@@ -87,7 +95,8 @@ std::vector<std::string> create_variables(const AgentConfig& config) {
       // A peer's source address need not be the one that its name resolves to. Its certificate is still verified.
       // etcd 3.6 has both names of this setting, and refuses them together.
       fmt::format("ETCD_{}PEER_SKIP_CLIENT_SAN_VERIFICATION=true", version < std::pair(3, 6) ? "EXPERIMENTAL_" : ""),
-      "ETCD_AUTO_COMPACTION_MODE=revision", "ETCD_AUTO_COMPACTION_RETENTION=100", "ETCD_SNAPSHOT_COUNT=1000"};
+      fmt::format("ETCD_QUOTA_BACKEND_BYTES={}", choose_quota_bytes()), "ETCD_AUTO_COMPACTION_MODE=revision",
+      "ETCD_AUTO_COMPACTION_RETENTION=100", "ETCD_SNAPSHOT_COUNT=1000"};
 }
 
 /// The first error of a log, or a later one that etcd marks as fatal.
