@@ -1,6 +1,11 @@
 #include "checkpoint/pack_content.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
+#include <atomic>
+#include <utility>
+#include <vector>
 
 #include "checkpoint/pack_file.hpp"
 #include "checkpoint/temporary_files.hpp"
@@ -12,9 +17,18 @@ namespace {
 constexpr std::size_t max_buffered_bytes = std::size_t{128} << 10;
 constexpr std::size_t min_unbuffered_bytes = max_buffered_bytes / 2;
 
+/// Of all checkpoints and output files of the process. Each has two descriptors.
+std::atomic<std::uint64_t> open_suspended_file_count = 0;
+
+bool can_keep_file_open() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && open_suspended_file_count < limit.rlim_cur / 8;
+}
+
 }  // namespace
 
 PackContent::~PackContent() {
+  if (is_counted_) --open_suspended_file_count;
   writer_.reset();  // NFS cannot remove an open file.
   reader_.reset();
   if (!path_.empty()) try_remove(platform_.get_disk(), path_);
@@ -27,6 +41,28 @@ void PackContent::append_bytes(std::string_view bytes) {
     if (bytes.size() >= min_unbuffered_bytes && spool_bytes(bytes)) return;
   }
   tail_ += bytes;
+}
+
+void PackContent::suspend_file() {
+  if (!reader_) return;
+  is_counted_ = can_keep_file_open();
+  if (is_counted_) {
+    ++open_suspended_file_count;
+    return;
+  }
+  was_closed_ = true;
+  writer_.reset();
+  reader_.reset();
+}
+
+void PackContent::resume_file() {
+  if (!was_closed_) return;
+  try {
+    reader_ = platform_.get_disk().open_file(path_, OpenMode::read);
+    writer_ = platform_.get_disk().open_file(path_, OpenMode::update);
+  } catch (const std::system_error& error) {
+    if (!reader_) throw Error(fmt::format("cannot save data: {}", error.what()));
+  }
 }
 
 bool PackContent::spool_bytes(std::string_view bytes) {
@@ -79,6 +115,11 @@ std::optional<Path> PackContent::sync_file() {
   try {
     file->sync();
     file->close();
+    if (was_closed_) {
+      // The kernel need not report a write-back that failed while the file had no descriptor.
+      std::vector<char> buffer(max_buffered_bytes);
+      verify_content(buffer);
+    }
     return path_;
   } catch (const std::system_error&) {
     return std::nullopt;

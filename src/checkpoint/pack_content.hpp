@@ -23,6 +23,11 @@ class PackContent {
   ~PackContent();
 
   void append_bytes(std::string_view bytes);
+  /// Call it once the content is complete, if its replication may be far off. Closes the spool file if such files hold
+  /// a quarter of the descriptors that the process may have.
+  void suspend_file();
+  /// Must precede the calls below. Throws Error if the file that suspend_file() has closed is lost.
+  void resume_file();
   [[nodiscard]] std::uint64_t get_size() const { return spooled_bytes_ + tail_.size(); }
   [[nodiscard]] Checksum get_checksum() const { return checksum_builder_.get_checksum(); }
 
@@ -47,6 +52,8 @@ class PackContent {
   Path path_;                     ///< Set by the first attempt to create the file.
   std::unique_ptr<File> writer_;  ///< Null after a failure, and once the file is synced.
   std::unique_ptr<File> reader_;
+  bool is_counted_ = false;  ///< Among the suspended files that are open.
+  bool was_closed_ = false;
   std::uint64_t spooled_bytes_ = 0;
   std::string tail_;  ///< The content after the spooled bytes.
   ChecksumBuilder checksum_builder_;

@@ -55,8 +55,10 @@ void PackReplicator::retry_while_waiting(const std::function<Reply()>& attempt,
 }
 
 Block PackWriter::append_block(std::string_view bytes, const Checksum& checksum) {
-  if (pending_packs_.empty() || pending_packs_.back().content->get_size() + bytes.size() > max_pack_bytes)
+  if (pending_packs_.empty() || pending_packs_.back().content->get_size() + bytes.size() > max_pack_bytes) {
+    if (!pending_packs_.empty()) pending_packs_.back().content->suspend_file();
     pending_packs_.push_back(replicator_.create_pack());
+  }
   const auto& [id, content] = pending_packs_.back();
   const Block block{id, static_cast<std::uint32_t>(content->get_size()), static_cast<std::uint32_t>(bytes.size()),
                     checksum};
@@ -81,6 +83,7 @@ std::vector<Pack> PackWriter::finish_packs(const ProgressHandler& on_progress) {
 void PackWriter::replicate_packs(std::size_t kept_count, const ProgressHandler& on_progress) {
   for (; pending_packs_.size() > kept_count; pending_packs_.pop_front()) {
     const auto& [id, content] = pending_packs_.front();
+    content->resume_file();
     Pack pack{id, position_, content->get_size(), content->get_checksum(), {}};
     replicator_.replicate_pack(pack, *content, minimum_copy_count_);
     if (on_progress) on_progress(pack.size);
