@@ -41,6 +41,7 @@ class ProcessLifecycle {
   }
   /// Ends a call or a fragment at which an automatic checkpoint may be taken, or tiles may move.
   void pass_candidate() {
+    tracer_.record_candidate();
     bool is_handover = false;
     call_interruptibly([&](EpochRuntime& epoch) { is_handover = epoch.pass_candidate(); });
     if (is_handover) [[unlikely]] {

@@ -156,7 +156,7 @@ void Tracer::update_owners(Fragment& fragment) const {
 Action Tracer::append_launch(LaunchView launch, bool is_last) {
   abandon_prediction();
   std::uint64_t action = draft_.position_count << detail::position_offset_shift | encode_owner(launch);
-  if (add_to_draft(launch) || launch.has_output() || is_last) action |= detail::action_is_last;
+  if (add_to_draft(launch) || launch.has_output() || is_last || is_candidate_due()) action |= detail::action_is_last;
   for (const std::uint64_t word : launch.get_words()) draft_.words.push_back(word);
   draft_.words.push_back(action);
   return {action};
@@ -198,6 +198,7 @@ Tracer::Occurrence Tracer::end_fragment() {
   if (is_predicted) fragments_.record_hit(*predicted_);
   Fragment& fragment = is_predicted ? *predicted_ : store_draft();
   is_call_anticipated_ = fragment.anticipates_call;
+  ++fragments_since_candidate_;
   Occurrence occurrence{.fragment = &fragment, .is_mispredicted = std::exchange(is_mispredicted_, false)};
   predicted_ = nullptr;
   cursor_ = &no_prediction;
@@ -294,6 +295,7 @@ void Tracer::predict(std::uint64_t position_limit) {
   if (const Fragment* previous = previous_.get(); next == nullptr && previous != nullptr)
     next = previous->successor.get();
   if (next == nullptr || next->position_count >= position_limit) return;
+  if (is_candidate_due() && !LaunchView(next->words.data()).get_action().is_last()) return;
   if (next->owner_version != owner_version_) [[unlikely]] {
     update_owners(*next);
   }

@@ -50,6 +50,9 @@ class Tracer {
   Occurrence end_fragment();
   /// A wait or a reduction follows the last fragment. Call predict() before the next launch.
   void record_call();
+  /// A checkpoint can be taken here. That is not so where a call such as flush_launches ends a fragment, so the launch
+  /// after two such fragments ends its own.
+  void record_candidate() { fragments_since_candidate_ = 0; }
   /// Predicts the next fragment, unless that has more than `position_limit` positions.
   void predict(std::uint64_t position_limit);
   /// Forgets all fragments and traces. Allowed between end_fragment() and predict().
@@ -78,6 +81,7 @@ class Tracer {
   }
 
  private:
+  [[nodiscard]] bool is_candidate_due() const { return fragments_since_candidate_ >= 2; }
   void abandon_prediction();
   bool may_draft_recur();
   /// The owner and the local bit of an action.
@@ -112,6 +116,7 @@ class Tracer {
   std::size_t draft_buffer_bytes_ = 0;
   EntryReference<Fragment> previous_;
   bool is_call_anticipated_ = false;
+  std::uint64_t fragments_since_candidate_ = 0;
 
   Dictionary<Trace> traces_;
   Chunker trace_chunker_;
