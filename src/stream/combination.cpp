@@ -57,10 +57,11 @@ std::string combine_entries(std::optional<Reduction> reduction, ElementType type
   std::vector<const char*> values;
   std::size_t size = 0;
   for (const ValueEntry& entry : parse_entries(entries)) {
+    if (entry.value.empty()) continue;
     if (size != 0 && entry.value.size() != size)
       throw Error(fmt::format("a reduction received values of {} and {} bytes", size, entry.value.size()));
     size = entry.value.size();
-    if (size != 0) values.push_back(entry.value.data());
+    values.push_back(entry.value.data());
   }
   return values.empty() ? std::string() : fold_sequence(*reduction, type.scalar, size, values);
 }
