@@ -26,12 +26,17 @@ enum class CheckpointKind : std::uint8_t {
   requested,
   final,
   before_request,  ///< A requested one, resumed by a program that does not make the request.
-  before_finish    ///< A final one, resumed by a program that may continue.
+  before_finish,   ///< A final one, resumed by a program that may continue.
+  /// A final one whose stream position another checkpoint has. Its id includes the position of Call::finish.
+  after_finish
 };
 
 constexpr bool is_final(CheckpointKind kind) {
-  return kind == CheckpointKind::final || kind == CheckpointKind::before_finish;
+  return kind == CheckpointKind::final || kind == CheckpointKind::before_finish || kind == CheckpointKind::after_finish;
 }
+
+/// A final checkpoint that is resumed at the end of the program.
+constexpr bool is_at_end(CheckpointKind kind) { return is_final(kind) && kind != CheckpointKind::before_finish; }
 
 struct CheckpointId {
   std::uint64_t position = 0;    ///< Stream position. It increases strictly from one checkpoint to the next.
@@ -59,6 +64,9 @@ class CheckpointService : public ResumeReader {
  public:
   enum class Request { none, checkpoint, checkpoint_and_stop, checkpoint_and_stand_by };
 
+  /// Unless is_log_full(), append_log() takes this many bytes without blocking.
+  static constexpr std::size_t max_nonblocking_log_bytes = std::size_t{64} << 10;
+
   /// Returns the `size` bytes of memory that receive tile `key`.
   using TileDestination = std::function<std::span<std::byte>(TileKey key, std::size_t size)>;
 
@@ -85,6 +93,8 @@ class CheckpointService : public ResumeReader {
   /// Node 0 only. Appends to the log of wait results. A checkpoint covers all that was appended before its
   /// begin_checkpoint(), including the log of the checkpoint that the run resumed from.
   virtual void append_log(std::string_view bytes) = 0;
+  /// Whether append_log() may block. The service calls Transport::wake when this changes.
+  virtual bool is_log_full() { return false; }
   /// Node 0 only. No later checkpoint needs the bytes [begin, end) of the log. `begin` is the same in every call.
   virtual void discard_log(std::uint64_t /*begin*/, std::uint64_t /*end*/) {}
   /// The program has finished. From now on, a checkpoint that lacks disk space is abandoned instead of waiting for it.

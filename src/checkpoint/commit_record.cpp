@@ -52,6 +52,7 @@ CommitRecord select_checkpoint(CommitRecord record, CheckpointChoice choice) {
   record.retained.erase(record.retained.begin() + choice.index);
   record.selected_index = choice.index;
   if (choice.is_before_call && is_final(record.id.kind)) {
+    if (record.id.kind == CheckpointKind::after_finish) --record.id.position;
     record.id.kind = CheckpointKind::before_finish;
   } else if (choice.is_before_call) {
     record.id.kind = CheckpointKind::before_request;

@@ -384,7 +384,9 @@ Reply ReplicatedStore::check_epoch_with_quorum() {
 std::string ReplicatedStore::retry_until_success(std::string_view activity, const std::function<Reply()>& attempt) {
   const Duration start_time = clock_.get_time();
   bool is_reported = false;
+  std::map<NodeId, Duration> unreachable_times;
   for (Duration pause = first_retry_pause;; pause = std::min(2 * pause, max_retry_pause)) {
+    channel_.take_unreachable_servers();
     Reply reply = attempt();
     if (reply.is_success) {
       if (is_reported) options_.observer->report_storage_status("");
@@ -395,8 +397,22 @@ std::string ReplicatedStore::retry_until_success(std::string_view activity, cons
       is_reported = true;
       options_.observer->report_storage_status(fmt::format("{} is waiting: {}", activity, reply.data));
     }
+    report_unreachable_members(unreachable_times);
     channel_.sleep_for(pause);
     are_peers_current_ = false;
+  }
+}
+
+// Neither the agents nor the programs need to use the link to a member, so nothing else may notice its loss.
+void ReplicatedStore::report_unreachable_members(std::map<NodeId, Duration>& start_times) {
+  const std::map<NodeId, std::string> causes = channel_.take_unreachable_servers();
+  std::erase_if(start_times, [&](const auto& entry) { return !causes.contains(entry.first); });
+  const Duration now = clock_.get_time();
+  for (const auto& [id, cause] : causes) {
+    const auto member = std::ranges::find(options_.members, id, &StoragePeer::id);
+    if (member == options_.members.end() || id == get_self().id) continue;
+    if (now - start_times.try_emplace(id, now).first->second >= options_.unreachable_timeout)
+      return options_.observer->report_unreachable_node(member - options_.members.begin(), cause);
   }
 }
 

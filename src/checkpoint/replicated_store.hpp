@@ -62,12 +62,14 @@ class ReplicatedStore {
   void check_epoch();
 
   /// Calls `attempt` with increasing pauses until it succeeds, and returns its data. Tells the observer that
-  /// `activity` is waiting if that takes long.
+  /// `activity` is waiting if that takes long, and which member it cannot reach.
   std::string retry_until_success(std::string_view activity, const std::function<Reply()>& attempt);
   void cancel() { channel_.cancel(); }
 
  private:
   Reply check_epoch_with_quorum();
+  /// Call it after a failed attempt. `start_times` holds since when each member has been unreachable in all attempts.
+  void report_unreachable_members(std::map<NodeId, Duration>& start_times);
   [[nodiscard]] const StoragePeer& get_self() const { return options_.members[options_.node_index]; }
   /// Members in order of preference, then the other live agents.
   const std::vector<StoragePeer>& get_peers();

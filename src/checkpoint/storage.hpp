@@ -73,6 +73,8 @@ class StorageObserver {
   virtual void commit_checkpoint(const CommitRecord& record) = 0;
   /// A message for the user about what storage is waiting for: a missing copy or a full disk. Empty when it is over.
   virtual void report_storage_status(const std::string& message) = 0;
+  /// A request cannot succeed, and the member `node_index` has been unreachable for `unreachable_timeout`.
+  virtual void report_unreachable_node(std::uint32_t /*node_index*/, const std::string& /*cause*/) {}
   /// The bytes that `activity` has left and its rate, for the user. Empty when it is over.
   virtual void report_storage_progress(const std::string& /*activity*/, const std::string& /*text*/) {}
 };
@@ -93,6 +95,7 @@ struct StorageClientOptions {
   Duration checkpoint_interval = std::chrono::seconds(60);  ///< Zero disables automatic checkpoints.
   Duration request_timeout = std::chrono::seconds(30);      ///< After this long, another server is tried.
   Duration transfer_timeout = no_timeout;                   ///< See FailoverOptions.
+  Duration unreachable_timeout = no_timeout;                ///< See StorageObserver::report_unreachable_node.
   /// The observer learns of a wait after this time. Shorter waits are normal while a failed node is being removed.
   Duration status_delay = std::chrono::seconds(1);
   std::shared_ptr<StorageObserver> observer;

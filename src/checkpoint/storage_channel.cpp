@@ -21,6 +21,13 @@ struct PendingRequest {
   std::size_t unresponsive_check_count = 0;
 };
 
+/// These errors come from a cut link or a firewall, and not from a lack of local resources.
+bool is_network_error(std::error_code error) {
+  return error == std::errc::host_unreachable || error == std::errc::network_unreachable ||
+         error == std::errc::connection_refused || error == std::errc::connection_reset ||
+         error == std::errc::timed_out;
+}
+
 }  // namespace
 
 StorageChannel::StorageChannel(Platform& platform, const Credentials& credentials, Duration request_timeout,
@@ -69,7 +76,7 @@ std::vector<Reply> StorageChannel::call_directly(std::span<const StoragePeer> se
     const NodeId id = servers[entry.server_index].id;
     entry.unresponsive_check_count = endpoint_.is_unresponsive(connection) ? entry.unresponsive_check_count + 1 : 0;
     if (entry.unresponsive_check_count >= max_unresponsive_checks) {
-      replies[entry.server_index].data = "its machine does not answer";
+      unreachable_servers_[id] = replies[entry.server_index].data = "its machine does not answer";
     } else if (failover_.is_live && !failover_.is_live(id)) {
       replies[entry.server_index].data = "not running";
     } else if (clock_.get_time() < entry.deadline) {
@@ -87,9 +94,11 @@ std::vector<Reply> StorageChannel::call_directly(std::span<const StoragePeer> se
       for (auto entry = pending.begin(); entry != pending.end();)
         entry = fail_if_overdue(entry->first, entry->second) ? pending.erase(entry) : std::next(entry);
     } else if (const auto entry = pending.extract(event->connection)) {
-      replies[entry.mapped().server_index] = event->kind == ConnectionEvent::Kind::frame
-                                                 ? decode_reply(event->data)
-                                                 : Reply{false, std::string(event->data)};
+      const std::size_t index = entry.mapped().server_index;
+      replies[index] = event->kind == ConnectionEvent::Kind::frame ? decode_reply(event->data)
+                                                                   : Reply{false, std::string(event->data)};
+      unreachable_servers_.erase(servers[index].id);
+      if (is_network_error(event->error)) unreachable_servers_[servers[index].id] = event->data;
     }
   }
   for (const auto& [connection, entry] : pending) close_connection(connection);

@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "checkpoint/protocol.hpp"
@@ -44,6 +45,9 @@ class StorageChannel {
   /// Whether the server was recently slow or unreachable. Use it only if no other one will do.
   [[nodiscard]] bool is_avoided(NodeId id) const;
 
+  /// The servers whose machines did not answer or refused their latest request since the previous call, and the causes.
+  std::map<NodeId, std::string> take_unreachable_servers() { return std::exchange(unreachable_servers_, {}); }
+
   void sleep_for(Duration duration);
   void cancel();
   /// While set, the current call and later ones time out at once.
@@ -66,6 +70,7 @@ class StorageChannel {
   FailoverOptions failover_;
   Endpoint endpoint_;
   std::map<NodeId, Duration> avoidance_end_times_;
+  std::map<NodeId, std::string> unreachable_servers_;
   std::map<NodeId, StoragePeer> forwarders_;
   std::map<std::pair<NodeId, Address>, ConnectionId> connections_;
   std::optional<NodeId> last_source_;  ///< The node at which search_copies() last succeeded.

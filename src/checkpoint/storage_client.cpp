@@ -123,6 +123,12 @@ class Client final : public StorageClient {
     }
   }
 
+  bool is_log_full() override {
+    static_assert(max_nonblocking_log_bytes <= log_block_bytes);
+    throw_if_failed();
+    return bounded_job_count_ >= max_bounded_job_count;
+  }
+
   void discard_log(std::uint64_t begin, std::uint64_t end) override {
     if (std::exchange(discarded_block_end_, end / log_block_bytes) != end / log_block_bytes)
       submit_job([this, begin, end] { writer_.discard_log(begin, end); });
@@ -188,7 +194,9 @@ class Client final : public StorageClient {
     update_state([this] { ++bounded_job_count_; });
     submit_job([this, job = std::move(job)] {
       job();
-      update_state([this] { --bounded_job_count_; });
+      bool was_full = false;
+      update_state([&] { was_full = bounded_job_count_-- == max_bounded_job_count; });
+      if (was_full) wake_runtime();
     });
   }
 
@@ -246,7 +254,7 @@ class Client final : public StorageClient {
 
   // Guarded by monitor_.
   std::unique_ptr<Monitor> monitor_;
-  std::size_t bounded_job_count_ = 0;
+  std::atomic<std::size_t> bounded_job_count_ = 0;  ///< Also read without the lock.
   Duration cpu_time_{0};
 
   CheckpointWriter writer_;

@@ -54,8 +54,8 @@ bool choose_next_checkpoint(const AgentConfig& config, const CheckpointMismatch&
   for (std::uint32_t index = choice.index; index < end; ++index) {
     const CheckpointId& id = ids.at(index);
     // A longer run does not finish there, nor repeat a request that follows the last step.
-    const bool is_before_call = id.kind == CheckpointKind::final ||
-                                (id.kind == CheckpointKind::requested && id.position > mismatch.last_request_position);
+    const bool is_before_call =
+        is_at_end(id.kind) || (id.kind == CheckpointKind::requested && id.position > mismatch.last_request_position);
     const bool is_tried = index == choice.index && (choice.is_before_call || !is_before_call);
     if (is_tried || id.position - (is_before_call && !is_final(id.kind) ? 1 : 0) > mismatch.position) continue;
     choice = {index, is_before_call};
@@ -69,7 +69,7 @@ bool record_program_end(const Outcome& outcome, NodeState& state) {
   const CommitRecord record = state.checkpoint->get_record();
   // A failure between the final checkpoint and the exit moves the end to a later epoch.
   const bool is_delayed_end = outcome.exit_status == 0 && record.epoch != state.history.end_epoch;
-  if ((record.epoch != outcome.epoch && !is_delayed_end) || record.id.kind != CheckpointKind::final) return false;
+  if ((record.epoch != outcome.epoch && !is_delayed_end) || !is_at_end(record.id.kind)) return false;
   state.history.end_epoch = record.epoch;
   state.history.end_exit_status = outcome.exit_status;
   return true;

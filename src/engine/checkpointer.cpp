@@ -70,7 +70,7 @@ void Checkpointer::finish_run(CheckpointMetadata metadata) {
   const std::uint64_t position = metadata.stream.position;
   std::string entries = identity_exchange_.take_new_entries();
   const bool is_due = stream_.layout.node_index == 0 && is_enabled && std::uncaught_exceptions() == 0 &&
-                      service_->get_acknowledged_position() < position;
+                      position != stream_.final_checkpoint_position;
   if (is_due && service_->get_acknowledged_position() >= unacknowledged_position_.value_or(0))
     append_entry(entries, position, {});
   bool should_save = false;
@@ -81,19 +81,20 @@ void Checkpointer::finish_run(CheckpointMetadata metadata) {
        .on_result = [&](const std::string& result) { should_save = !result.empty(); }});
   wait_until_idle();
   if (should_save) {
-    start_checkpoint(std::move(metadata), CheckpointKind::final);
+    const bool is_position_used = unacknowledged_position_.value_or(service_->get_acknowledged_position()) >= position;
+    start_checkpoint(std::move(metadata), is_position_used ? CheckpointKind::after_finish : CheckpointKind::final);
     wait_until_idle();
     // Node 0 would take the exit of another node for a failure while it waits for the acknowledgement.
     engine_.start_collective({.purpose = Collectives::Purpose::output});
     wait_until_idle();
   }
-  if (is_due && service_->get_acknowledged_position() < position)
+  if (is_due && service_->get_acknowledged_position() < unacknowledged_position_.value_or(0))
     std::fputs("reprise: the run has no final checkpoint, because too few disks could store it\n", stderr);
 }
 
 void Checkpointer::start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name) {
   engine_.get_executor().run_until([this] { return identity_exchange_.is_verified(); });
-  const std::uint64_t position = initial_metadata.stream.position;
+  const std::uint64_t position = initial_metadata.stream.position + (kind == CheckpointKind::after_finish ? 1 : 0);
   unacknowledged_position_ = position;
   if (Profiler* profiler = stream_.diagnostics.get_profiler()) profiler->record_checkpoint_start(position);
   service_->begin_checkpoint({position, stream_.report.task_position, kind, std::string(name)});

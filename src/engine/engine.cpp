@@ -63,9 +63,14 @@ Engine::Engine(Stream& stream, Tracer& tracer, Executor::TickHandler on_tick)
                            collectives_) {
   tracer_.invalidate_owners();
   stream_.diagnostics.get_recorder().record_share_change();
+  stream_.block_until = [this](const std::function<bool()>& is_done) {
+    executor_.run_until(is_done);
+    executor_.flush_before_return();
+  };
 }
 
 Engine::~Engine() {
+  stream_.block_until = nullptr;
   executor_.stop();
   replayer_.discard_all_recordings(tracer_);
   stream_.state.arena_cursor = stream_.state.arena_end = nullptr;

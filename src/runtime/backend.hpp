@@ -21,6 +21,8 @@ class Backend {
   virtual void hold_futures(const detail::LaunchRecord& record) = 0;
   virtual void end_fragment() = 0;
 
+  /// Ends a fast-forward whose checkpoint is here. Call it after a call that changes the digest and takes no position.
+  virtual void restore_if_reached() = 0;
   /// Frees the storage of retired fields and subsets soon.
   virtual void collect_retired_keys() = 0;
   virtual void replicate_future(FutureState& future) = 0;

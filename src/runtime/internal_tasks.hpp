@@ -12,9 +12,16 @@ constexpr TaskType define_internal_task(std::string_view name, void (*function)(
           true};
 }
 
-/// Creation and destruction determine which keys are equal, so their order is part of the digest.
+/// Call it once the registry has created or destroyed an entry. Those calls determine which keys are equal, so their
+/// order is part of the digest.
+inline void record_registry_change(detail::Frontend& frontend, std::uint64_t hash) {
+  frontend.add_to_digest(hash);
+  if (frontend.is_following() && !frontend.is_closed())
+    frontend.call_backend([](Backend& backend) { backend.restore_if_reached(); });
+}
+
 inline Handle finish_subset_creation(detail::Frontend& frontend, Handle handle) {
-  frontend.add_to_digest(frontend.registry.get_subset(frontend.registry.find_subset_key(handle)).hash);
+  record_registry_change(frontend, frontend.registry.get_subset(frontend.registry.find_subset_key(handle)).hash);
   if (frontend.registry.should_collect())
     frontend.call_backend([](Backend& backend) { backend.collect_retired_keys(); });
   return handle;

@@ -58,6 +58,10 @@ class ParallelBackend final : public Backend {
     lifecycle_.pass_candidate();
   }
 
+  void restore_if_reached() override {
+    if (resumer_.get_remaining_positions() == 0 && !tracer_.has_unreleased_launches()) lifecycle_.pass_boundary();
+  }
+
   void collect_retired_keys() override {
     release_launches();
     free_retired_keys();

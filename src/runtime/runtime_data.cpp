@@ -69,8 +69,9 @@ constexpr TaskType hash_task = define_internal_task("compute_checksum", hash_ele
 void destroy_subset(detail::Frontend& frontend, Handle handle, CallSite site) {
   const std::uint32_t key = frontend.registry.find_subset_key(handle);
   if (key == 0) refuse_handle("destroy", site, "subset", handle);
-  frontend.add_to_digest(~frontend.registry.get_subset(key).hash);
+  const std::uint64_t hash = frontend.registry.get_subset(key).hash;
   frontend.registry.destroy_subset(handle);
+  record_registry_change(frontend, ~hash);
 }
 
 std::array<std::uint64_t, 2> encode_launch(const detail::Frontend& frontend, const TaskType& task,
@@ -181,6 +182,10 @@ Handle Runtime::create_dynamic_field(std::string_view name, ElementType type, co
   if (frontend_->registry.find_subset_key(tiles.list_.handle) == 0) {
     refuse_handle("create_field", site, fmt::format("partition of field \"{}\"", name), tiles.list_.handle);
   }
+  if (tiles.has_ghost_cells() && frontend_->registry.find_subset_key(tiles.padded_list_.handle) == 0) {
+    refuse_handle("create_field", site, fmt::format("list of padded tiles of field \"{}\"", name),
+                  tiles.padded_list_.handle);
+  }
   if (type.size == 0 || type.size > (1U << 20)) {
     refuse("create_field", site, "the element size {} of field \"{}\" is not between 1 byte and 1 MiB", type.size,
            name);
@@ -203,8 +208,8 @@ ElementType Runtime::get_element_type(Handle field, CallSite site) {
 
 void Runtime::destroy_dynamic_field(Handle field, CallSite site) {
   if (frontend_->registry.find_field_key(field) == 0) refuse_handle("destroy", site, "field", field);
-  frontend_->add_to_digest(field.slot);
   frontend_->registry.destroy_field(field);
+  record_registry_change(*frontend_, field.slot);
 }
 
 std::size_t Runtime::get_read_size(Handle field, Handle subset, CallSite site) {

@@ -96,6 +96,8 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
     arguments.arrays.push_back({array});
     arguments.point_count = std::max(arguments.point_count, array.get_chunk_count());
   }
+  // The flag below is false in a process that has jumped over load_fields, so it must not decide where a fragment ends.
+  flush_launches();
   // A recovery must not repeat a load_fields once its store may have been replaced.
   if (std::exchange(frontend_->has_loaded_store, false)) {
     frontend_->call_backend([](Backend& backend) { backend.wait_for_checkpoint(); });

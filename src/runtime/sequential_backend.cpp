@@ -92,6 +92,10 @@ class SequentialBackend final : public Backend {
     return has_jumped;
   }
 
+  void restore_if_reached() override {
+    if (is_fast_forwarding() && resumer_.is_target_reached()) resumer_.restore_checkpoint();
+  }
+
   void collect_retired_keys() override {
     for (const std::uint32_t key : stream_.registry.collect_retired_keys().fields) {
       if (key < fields_.size()) fields_[key] = std::vector<std::byte>();
@@ -175,8 +179,9 @@ class SequentialBackend final : public Backend {
     wait_for_checkpoint();
     CheckpointService* service = stream_.context.checkpoints.get();
     if (service != nullptr && service->prepare_final_checkpoint() && std::uncaught_exceptions() == 0 &&
-        stream_.position > service->get_acknowledged_position()) {
-      save_checkpoint(CheckpointKind::final);
+        stream_.position != stream_.final_checkpoint_position) {
+      const bool is_position_used = service->get_acknowledged_position() >= stream_.position;
+      save_checkpoint(is_position_used ? CheckpointKind::after_finish : CheckpointKind::final);
       while (service->is_checkpoint_pending()) stream_.context.clock->sleep_for(poll_interval);
     }
     stream_.add_call(Call::finish, 0);
@@ -185,10 +190,6 @@ class SequentialBackend final : public Backend {
 
  private:
   [[nodiscard]] bool is_fast_forwarding() const { return stream_.is_following(); }
-
-  void restore_if_reached() {
-    if (is_fast_forwarding() && resumer_.is_target_reached()) resumer_.restore_checkpoint();
-  }
 
   void reset_arena() {
     stream_.state.arena_cursor = arena_.data();
@@ -230,18 +231,19 @@ class SequentialBackend final : public Backend {
     wait_for_checkpoint();
     stream_.pause_program_timer();
     CheckpointService& service = *stream_.context.checkpoints;
-    service.begin_checkpoint({stream_.position, stream_.report.task_position, kind, std::string(name)});
+    const std::uint64_t position = stream_.position + (kind == CheckpointKind::after_finish ? 1 : 0);
+    service.begin_checkpoint({position, stream_.report.task_position, kind, std::string(name)});
     resumer_.for_each_local_tile(
         [&](TileKey key, std::span<std::byte> memory) { service.save_tile(key, view_elements(memory)); });
     CheckpointMetadata metadata = resumer_.create_metadata();
     for (const FutureState& future : stream_.live_futures)
       future.append_entries(metadata.future_values, future.position);
-    stream_.confirm_outputs(stream_.position);
+    stream_.confirm_outputs(position);
     files::merge_input_records(files::take_new_input_records());
     metadata.input_records = files::get_input_records();
     service.finish_checkpoint(encode_metadata(metadata));
-    checkpoint_position_ = stream_.position;
-    if (kind != CheckpointKind::final) stream_.resume_program_timer();
+    checkpoint_position_ = position;
+    if (!is_final(kind)) stream_.resume_program_timer();
   }
 
   /// Blocks if `future` is the acknowledgement of the checkpoint in progress.

@@ -153,6 +153,10 @@ bool Resumer::is_target_reached() const {
   if (is_final(target_kind_) && stream_.position == target_->stream.position &&
       (target_kind_ != CheckpointKind::before_finish || !can_continue_here()))
     return false;
+  // Creating or destroying a subset or a field takes no position, so such calls may still make the digests equal.
+  if (target_kind_ == CheckpointKind::before_request && stream_.position == target_->stream.position &&
+      stream_.token_digest == target_->stream.token_digest && get_stream_state() != target_->stream)
+    return false;
   if (get_stream_state() != target_->stream) refuse_changed_program(digest_evidence);
   if (target_kind_ == CheckpointKind::before_request && !can_continue_here())
     refuse_changed_program("it holds a future that the checkpoint lacks");
@@ -165,6 +169,7 @@ void Resumer::restore_checkpoint() {
   restore_fields();
   if (is_recovery_) restore_measurements();
   stream_.released_futures.clear();
+  if (is_final(target_kind_)) stream_.final_checkpoint_position = stream_.position;
   target_.reset();
   has_jumped_ = false;
   stream_.set_mode(StreamMode::execute);
@@ -250,8 +255,8 @@ void Resumer::restore_fields() {
 void Resumer::append_wait_result(std::string_view value) {
   log_size_ += sizeof(LogHeader) + value.size();
   if (stream_.layout.node_index != 0 || !stream_.context.checkpoints) return;
-  stream_.context.checkpoints->append_log(view_bytes(LogHeader{stream_.get_logical_digest(), value.size()}));
-  stream_.context.checkpoints->append_log(value);
+  stream_.append_log(view_bytes(LogHeader{stream_.get_logical_digest(), value.size()}));
+  stream_.append_log(value);
 }
 
 std::string Resumer::read_wait_result(CallSite site) {

@@ -26,6 +26,16 @@ std::vector<DynamicFuture> Stream::hold_released_futures() {
   return handles;
 }
 
+void Stream::append_log(std::string_view bytes) const {
+  CheckpointService& service = *context.checkpoints;
+  while (!bytes.empty()) {
+    if (block_until && service.is_log_full()) block_until([&service] { return !service.is_log_full(); });
+    const std::string_view piece = bytes.substr(0, CheckpointService::max_nonblocking_log_bytes);
+    service.append_log(piece);
+    bytes.remove_prefix(piece.size());
+  }
+}
+
 void Stream::replace_context() {
   pause_program_timer();
   context.followed_checkpoint.reset();

@@ -56,6 +56,10 @@ struct Stream {
   std::uint64_t token_digest = 0;
   /// Reprise 0.3 or earlier ran the stream up to this position, so the digest has the calls as that version made them.
   std::uint64_t legacy_end_position = 0;
+  /// The position of the final checkpoint that the process has restored. A stream that ends at 0 needs none either.
+  std::uint64_t final_checkpoint_position = 0;
+  /// Set while there is an engine. Runs operations and moves messages until the predicate is true.
+  std::function<void(const std::function<bool()>&)> block_until;
   NodeReport report;
   DiagnosticsCollector diagnostics;
   TimeMarks time_marks{*context.clock, context.run_time_origin};
@@ -104,6 +108,10 @@ struct Stream {
     future.is_replicated = true;
     return DynamicFuture(&future);
   }
+
+  /// See CheckpointService::append_log. The checkpoint that keeps the log full may need this node's messages, so they
+  /// move meanwhile.
+  void append_log(std::string_view bytes) const;
 
   // See ProgramTimer.
   [[nodiscard]] Duration get_program_time() const {

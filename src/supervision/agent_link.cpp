@@ -72,6 +72,9 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
     link_->send_message(CommitRequest{encode_commit_record(record)});
   }
   void report_storage_status(const std::string& message) override { link_->send_message(StorageStatus{message}); }
+  void report_unreachable_node(std::uint32_t node_index, const std::string& cause) override {
+    link_->send_message(UnreachablePeer{node_index, true, cause});
+  }
   void report_storage_progress(const std::string& activity, const std::string& text) override {
     link_->send_message(StorageStatus{text, activity});
   }
@@ -112,6 +115,7 @@ class OutputMarkingService final : public CheckpointService {
   bool reuse_tile(TileKey key) override { return service_->reuse_tile(key); }
   std::uint64_t get_acknowledged_position() override { return service_->get_acknowledged_position(); }
   void append_log(std::string_view bytes) override { service_->append_log(bytes); }
+  bool is_log_full() override { return service_->is_log_full(); }
   void discard_log(std::uint64_t begin, std::uint64_t end) override { service_->discard_log(begin, end); }
   bool prepare_final_checkpoint() override { return service_->prepare_final_checkpoint(); }
   bool is_checkpoint_pending() override { return service_->is_checkpoint_pending(); }
@@ -165,7 +169,7 @@ NodeContext create_worker_context(Platform& platform, const ProgramConfig& confi
   // `reprise collect` finds local output files through the checkpoint.
   options.has_final_checkpoint =
       config.checkpoint_interval > Duration::zero() || config.output_location == OutputLocation::local;
-  options.transfer_timeout = config.peer_timeout;
+  options.transfer_timeout = options.unreachable_timeout = config.peer_timeout;
   options.observer = supervisor;
   options.wake_runtime = [transport] { transport->wake(); };
   const std::uint64_t resume_position = options.resume_record ? options.resume_record->id.position : 0;
