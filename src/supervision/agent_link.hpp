@@ -121,9 +121,9 @@ struct StandbyReady {
 struct LogText {
   std::string text;
 };
-using ProgramMessage =
-    std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
-                 RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost, CodeChange, LogText>;
+using ProgramMessage = std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop,
+                                    UnreachablePeer, RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch,
+                                    StandbyReady, CheckpointCost, CodeChange, LogText>;
 
 class AgentLink {
  public:
