@@ -37,7 +37,23 @@ if(CMAKE_Fortran_COMPILER_ID STREQUAL GNU)
   set(reprise_fortran_options ${reprise_fortran_options} PARENT_SCOPE)
 endif()
 
+# Each template yields an include file with one copy of its text for each intrinsic type.
+set(fortran_types "real(c_float)" "real(c_double)" "complex(c_float)" "complex(c_double)" "integer(c_int8_t)"
+    "integer(c_int16_t)" "integer(c_int32_t)" "integer(c_int64_t)" "integer(16)" "logical(1)" "logical(2)" "logical(4)"
+    "logical(8)" "character(*, 1)" "character(*, 4)")
+foreach(name typed_calls.inc typed_generics.inc)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS fortran/${name}.in)
+  file(READ fortran/${name}.in template)
+  set(text "")
+  foreach(type IN LISTS fortran_types)
+    string(REGEX REPLACE "[^a-z0-9]|c_" "" suffix "${type}")
+    string(CONFIGURE "${text}${template}" text @ONLY)
+  endforeach()
+  file(CONFIGURE OUTPUT fortran/${name} CONTENT "${text}" @ONLY)
+endforeach()
+target_include_directories(reprise PRIVATE $<$<COMPILE_LANGUAGE:Fortran>:${CMAKE_CURRENT_BINARY_DIR}/fortran>)
+
 # With Ninja, a changed include file does not recompile the module.
-file(GLOB fortran_include_files CONFIGURE_DEPENDS fortran/*.inc)
+file(GLOB fortran_include_files CONFIGURE_DEPENDS fortran/*.inc fortran/*.inc.in)
 set_source_files_properties(fortran/reprise.f90 TARGET_DIRECTORY reprise
                             PROPERTIES OBJECT_DEPENDS "${fortran_include_files}")

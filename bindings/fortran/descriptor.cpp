@@ -53,6 +53,7 @@ std::size_t check_minimum(std::string_view name, std::int64_t value, std::int64_
 
 std::span<std::byte> ArrayPacker::pack_bytes(const CFI_cdesc_t& array) {
   auto* first = static_cast<std::byte*>(array.base_addr);
+  if (first == nullptr) return {};  // An array that is not allocated has no valid extents.
   std::size_t byte_count = array.elem_len;
   bool is_contiguous = true;
   for (const CFI_dim_t& dimension : std::span(&array.dim[0], array.rank)) {
@@ -77,6 +78,14 @@ reprise_value ArrayPacker::pack_value(const CFI_cdesc_t& array, bool allows_hand
     return {bytes.data(), bytes.size() / sizeof(reprise_future), REPRISE_FUTURE};
   const reprise_type type = get_value_type(array, allows_handles);
   return {bytes.data(), bytes.size() / get_scalar_size(type), type};
+}
+
+std::vector<reprise_value> ArrayPacker::pack_arguments(std::span<const Descriptor> arguments) {
+  while (!arguments.empty() && arguments.back() == nullptr) arguments = arguments.first(arguments.size() - 1);
+  std::vector<reprise_value> values;
+  for (Descriptor argument : arguments)
+    values.push_back(argument != nullptr ? pack_value(*argument) : reprise_value{nullptr, 0, REPRISE_BYTE});
+  return values;
 }
 
 void ArrayPacker::copy_back() const {

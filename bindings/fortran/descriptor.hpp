@@ -26,7 +26,7 @@ inline bool holds_future(const CFI_cdesc_t& array) {
 
 /// The type of a descriptor of one number or one future. REPRISE_BYTE for any other descriptor.
 [[gnu::always_inline]] inline reprise_type get_scalar_type(const CFI_cdesc_t& scalar) {
-  if (scalar.rank != 0) return REPRISE_BYTE;
+  if (scalar.rank != 0 || scalar.base_addr == nullptr) return REPRISE_BYTE;
   if (scalar.type == CFI_type_double) [[likely]]
     return REPRISE_DOUBLE;
   if (scalar.type == CFI_type_int32_t) return REPRISE_INT32;
@@ -42,6 +42,8 @@ class ArrayPacker {
   std::span<std::byte> pack_bytes(const CFI_cdesc_t& array);
   /// Throws if the type is not allowed. Derived types are futures or, if `allows_handles`, fields and subsets.
   reprise_value pack_value(const CFI_cdesc_t& array, bool allows_handles = false);
+  /// Packs `arguments` up to the last present one. An absent one has no values, so the others keep their indices.
+  std::vector<reprise_value> pack_arguments(std::span<const Descriptor> arguments);
   /// Stores the copies, which may have changed, in their Fortran arrays.
   void copy_back() const;
 

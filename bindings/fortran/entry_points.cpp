@@ -120,9 +120,7 @@ const void* reprise_fortran_get_cached(int tile, reprise_cache_builder build, vo
                                        Descriptor input6) {
   return report_errors("reprise_get_cached", [&] {
     ArrayPacker packer;
-    std::vector<reprise_value> inputs;
-    for (Descriptor input : {input1, input2, input3, input4, input5, input6})
-      if (input != nullptr) inputs.push_back(packer.pack_value(*input));
+    const auto inputs = packer.pack_arguments(std::array{input1, input2, input3, input4, input5, input6});
     return reprise_get_cached(tile, build, destroy, inputs.data(), inputs.size());
   });
 }

@@ -23,32 +23,28 @@ interface
     type(reprise_field), value :: field
   end subroutine
 
-  ! Blocks, and stores the current values on every node.
-  subroutine reprise_read_field(field, subset, values) bind(c, name='reprise_fortran_read_field')
+  subroutine c_read_field(field, subset, values) bind(c, name='reprise_fortran_read_field')
     import
     type(reprise_field), value :: field
     type(reprise_subset), value :: subset
     type(*), intent(inout) :: values(..)
   end subroutine
 
-  ! Assigns values that the program holds. Blocks only for 8 MiB or more in one tile.
-  subroutine reprise_write_field(field, subset, values) bind(c, name='reprise_fortran_write_field')
+  subroutine c_write_field(field, subset, values) bind(c, name='reprise_fortran_write_field')
     import
     type(reprise_field), value :: field
     type(reprise_subset), value :: subset
     type(*), intent(in) :: values(..)
   end subroutine
 
-  ! Writes an array of reprise_named_field and one of reprise_attribute as a Zarr store. Does not block.
-  subroutine reprise_save_fields(path, fields, attributes) bind(c, name='reprise_fortran_save_fields')
+  subroutine c_save_fields(path, fields, attributes) bind(c, name='reprise_fortran_save_fields')
     import
     character(*, c_char), intent(in) :: path
     type(*), intent(in) :: fields(..)
     type(*), intent(in), optional :: attributes(..)
   end subroutine
 
-  ! Blocks, and reads an array of reprise_named_field from a Zarr store under any partition.
-  subroutine reprise_load_fields(path, fields) bind(c, name='reprise_fortran_load_fields')
+  subroutine c_load_fields(path, fields) bind(c, name='reprise_fortran_load_fields')
     import
     character(*, c_char), intent(in) :: path
     type(*), intent(in) :: fields(..)
@@ -76,22 +72,25 @@ interface
   ! `point_count` makes this an index launch. In its `output_path`, {} stands for the point, counted from 0.
   ! The tasks are skipped if the first value of `predicate` is false, or at most `threshold` (default 0) in magnitude.
   ! A skipped task changes no element, writes no file and returns `default_result`, or zero if that is absent.
+  ! An absent argument before a present one has no values.
+  ! Only a bind(c) interface receives the length of a character expression in a type(*) argument. CONTIGUOUS keeps
+  ! gfortran from shifting the caller's array for a component such as cells%level; see check_packed() in launch.cpp.
   subroutine reprise_launch(task_type, accesses, argument1, argument2, argument3, argument4, argument5, argument6, &
                             argument7, argument8, result, point_count, placement, output_path, &
                             predicate, threshold, default_result) &
     bind(c, name='reprise_fortran_launch')
     import
     type(reprise_task_type), intent(in) :: task_type
-    type(reprise_access), intent(in), optional :: accesses(:)
-    type(*), dimension(..), intent(in), optional :: argument1, argument2, argument3, argument4
-    type(*), dimension(..), intent(in), optional :: argument5, argument6, argument7, argument8
+    type(reprise_access), intent(in), optional, contiguous :: accesses(:)
+    type(*), dimension(..), intent(in), optional, contiguous :: argument1, argument2, argument3, argument4
+    type(*), dimension(..), intent(in), optional, contiguous :: argument5, argument6, argument7, argument8
     type(reprise_future), intent(inout), optional :: result
     integer(c_int), intent(in), optional :: point_count
     type(reprise_placement), intent(in), optional :: placement
     character(*, c_char), intent(in), optional :: output_path
     type(reprise_future), intent(in), optional :: predicate
     real(c_double), intent(in), optional :: threshold
-    type(*), dimension(..), intent(in), optional :: default_result
+    type(*), dimension(..), intent(in), optional, contiguous :: default_result
   end subroutine
 
   integer(c_int) function reprise_get_view_count(task) bind(c, name='reprise_fortran_get_view_count')
@@ -99,24 +98,20 @@ interface
     type(reprise_task), intent(in) :: task
   end function
 
-  ! The first and the last cell that a padded tile or an interior owns, as one integer of 32 or 64 bits for each axis.
-  subroutine reprise_get_bounds(task, index, first, last) bind(c, name='reprise_fortran_get_bounds')
+  subroutine c_get_bounds(task, index, first, last) bind(c, name='reprise_fortran_get_bounds')
     import
     type(reprise_task), intent(in) :: task
     integer(c_int), value :: index
     type(*), intent(inout) :: first(..), last(..)
   end subroutine
 
-  ! The first and the last row, ghost rows included, that this call may assign, as integers of 32 or 64 bits. For a
-  ! call on a whole tile, they lie beyond every row.
-  subroutine reprise_get_strip(task, first, last) bind(c, name='reprise_fortran_get_strip')
+  subroutine c_get_strip(task, first, last) bind(c, name='reprise_fortran_get_strip')
     import
     type(reprise_task), intent(in) :: task
     type(*), intent(inout) :: first(..), last(..)
   end subroutine
 
-  ! Copies argument `index` to `variable`, which must have the argument's type and size.
-  subroutine reprise_get_argument(task, index, variable) bind(c, name='reprise_fortran_get_argument')
+  subroutine c_get_argument(task, index, variable) bind(c, name='reprise_fortran_get_argument')
     import
     type(reprise_task), intent(in) :: task
     integer(c_int), value :: index
@@ -136,14 +131,13 @@ interface
     type(reprise_task), intent(in) :: task
   end function
 
-  subroutine reprise_set_result(task, values) bind(c, name='reprise_fortran_set_result')
+  subroutine c_set_result(task, values) bind(c, name='reprise_fortran_set_result')
     import
     type(reprise_task), intent(in) :: task
     type(*), intent(in) :: values(..)
   end subroutine
 
-  ! Blocks, and stores the value on every node.
-  subroutine reprise_wait(future, variable) bind(c, name='reprise_fortran_wait')
+  subroutine c_wait(future, variable) bind(c, name='reprise_fortran_wait')
     import
     type(reprise_future), intent(in) :: future
     type(*), intent(inout) :: variable(..)
@@ -173,11 +167,8 @@ interface
     type(reprise_future), intent(inout), optional :: result
   end subroutine
 
-  ! Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the loop
-  ! counter and then every other variable that the loop changes: values, fields, subsets, futures, or arrays of them. On
-  ! resume, the first call overwrites them.
-  subroutine reprise_register_loop_state(variable1, variable2, variable3, variable4, variable5, variable6, variable7, &
-                                         variable8) bind(c, name='reprise_fortran_register_loop_state')
+  subroutine c_register_loop_state(variable1, variable2, variable3, variable4, variable5, variable6, variable7, &
+                                   variable8) bind(c, name='reprise_fortran_register_loop_state')
     type(*), dimension(..), intent(inout), optional :: variable1, variable2, variable3, variable4
     type(*), dimension(..), intent(inout), optional :: variable5, variable6, variable7, variable8
   end subroutine

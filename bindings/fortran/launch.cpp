@@ -20,20 +20,30 @@ struct GeneralOptions {
   bool operator==(const GeneralOptions&) const = default;
 };
 
+/// gfortran does not copy a component of a whole array for a CONTIGUOUS argument. It passes the stride of the
+/// structures and the address of their first component, from which the actual component cannot be found.
+void check_packed(std::string_view name, Descriptor array) {
+  if (array == nullptr || array->base_addr == nullptr || array->rank == 0 || array->dim[0].extent == 0) return;
+  if (array->dim[0].sm == static_cast<CFI_index_t>(array->elem_len)) return;
+  throw UsageError(std::string(name) +
+                   " is a part of each element of an array, which gfortran passes incorrectly: pass a copy, such as "
+                   "[cells%level] in place of cells%level");
+}
+
 [[gnu::noinline]] void convert_general_launch(BindingState& state, const reprise_task_type* task_type,
                                               Descriptor accesses, std::span<const Descriptor> descriptors,
                                               reprise_future* result, const GeneralOptions& general, CallSite site) {
   const auto [point_count, placement, output_path, predicate, threshold, default_result] = general;
+  check_packed("accesses", accesses);
+  check_packed("default_result", default_result);
+  for (Descriptor descriptor : descriptors) check_packed("an argument", descriptor);
   ArrayPacker packer;
-  std::array<reprise_value, ScalarArguments::capacity> arguments{};
+  const std::vector<reprise_value> arguments = packer.pack_arguments(descriptors);
   reprise_launch_options options{};
   options.task_type = task_type;
   options.arguments = arguments.data();
+  options.argument_count = arguments.size();
   options.result = result;
-  for (Descriptor descriptor : descriptors) {
-    if (descriptor == nullptr) break;
-    arguments[options.argument_count++] = packer.pack_value(*descriptor);
-  }
   if (accesses != nullptr) {
     const std::span<const std::byte> bytes = packer.pack_bytes(*accesses);
     options.accesses = reinterpret_cast<const reprise_access*>(bytes.data());
@@ -63,17 +73,18 @@ struct GeneralOptions {
 }
 
 REPRISE_INLINE bool is_single_launch(Descriptor accesses, const GeneralOptions& general) {
-  return general == GeneralOptions{} && accesses != nullptr && accesses->dim[0].sm == sizeof(reprise_access);
+  return general == GeneralOptions{} && accesses != nullptr && accesses->base_addr != nullptr &&
+         accesses->dim[0].sm == sizeof(reprise_access);
 }
 
 REPRISE_INLINE std::span<const reprise_access> get_accesses(Descriptor accesses) {
   return {static_cast<const reprise_access*>(accesses->base_addr), static_cast<std::size_t>(accesses->dim[0].extent)};
 }
 
-/// Calls `add(type, data)` for each argument before the first absent one, and returns false as soon as that does.
+/// Calls `add(type, data)` for each argument. Returns false as soon as that does, or if an argument follows an absent one.
 template <class Add, class... Rest>
 REPRISE_INLINE bool add_scalars(const Add& add, Descriptor first, const Rest&... rest) {
-  if (first == nullptr) return true;
+  if (first == nullptr) return ((rest == nullptr) && ...);
   if (!add(get_scalar_type(*first), first->base_addr)) return false;
   if constexpr (sizeof...(Rest) > 0) return add_scalars(add, rest...);
   return true;
@@ -89,12 +100,12 @@ using ArgumentList = std::array<Descriptor, ScalarArguments::capacity>;
     const CallSite site = state.call_sites.get_call_site(return_address);
     ScalarArguments::Storage storage;
     ScalarArguments arguments(storage);
-    bool is_scalar =
-        is_single_launch(accesses, general) && is_scalar_launch_valid(task_type, accesses->dim[0].extent, result);
-    for (Descriptor argument : descriptors) {
-      if (argument == nullptr || !is_scalar) break;
-      is_scalar = arguments.add_scalar(state.futures, get_scalar_type(*argument), argument->base_addr);
-    }
+    const auto add = [&](reprise_type type, const void* data) {
+      return arguments.add_scalar(state.futures, type, data);
+    };
+    const bool is_scalar = is_single_launch(accesses, general) &&
+                           is_scalar_launch_valid(task_type, accesses->dim[0].extent, result) &&
+                           std::apply([&](const auto&... list) { return add_scalars(add, list...); }, descriptors);
     if (is_scalar) [[likely]]
       return issue_scalar_launch(state, task_type, get_accesses(accesses), arguments, result, site);
     convert_general_launch(state, task_type, accesses, descriptors, result, general, site);

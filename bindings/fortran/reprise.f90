@@ -4,8 +4,8 @@
 ! Compile with -g to get source lines in errors and reports. Every node must make the same calls with the same
 ! arguments, from one thread.
 !
-! A type(*) argument is a scalar or an array of any rank and stride, of an intrinsic type. Its type and size are checked
-! at run time.
+! An argument with the shape (..) is a scalar or an array of any rank and stride, of an intrinsic type. Its type and size
+! are checked at run time.
 module reprise
   use, intrinsic :: iso_c_binding
   implicit none
@@ -203,6 +203,7 @@ module reprise
     module procedure get_byte_grid4, get_real32_grid4, get_real64_grid4, get_int32_grid4, get_int64_grid4
   end interface
 
+  include 'typed_generics.inc'
   include 'interfaces.inc'
 
 contains
@@ -502,6 +503,8 @@ contains
     get_real64_maximum = c_maximum(left, right)
   end function
 
+  include 'array_calls.inc'
+  include 'typed_calls.inc'
   include 'task_resources.inc'
   include 'grid_views.inc'
 

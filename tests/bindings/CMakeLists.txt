@@ -5,7 +5,7 @@ foreach(program fortran_program c_program)
   set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
 endforeach()
 # Its module re-exports the module reprise, and CMake does not track that dependency through libreprise.
-file(GLOB fortran_module_sources ${PROJECT_SOURCE_DIR}/bindings/fortran/*.f90 ${PROJECT_SOURCE_DIR}/bindings/fortran/*.inc)
+file(GLOB fortran_module_sources ${PROJECT_SOURCE_DIR}/bindings/fortran/*.f90 ${PROJECT_SOURCE_DIR}/bindings/fortran/*.inc*)
 set_source_files_properties(fortran_tasks.f90 PROPERTIES OBJECT_DEPENDS "${fortran_module_sources}")
 target_compile_options(fortran_program PRIVATE -g -std=f2018)
 target_compile_options(c_program PRIVATE -std=c11 -Wpedantic)
@@ -29,3 +29,9 @@ foreach(source grid_program.c grid_program.f90 strip_program.c strip_program.f90
 endforeach()
 reprise_add_test(bindings_grid_test SOURCES grid_test.cpp
                  DEPENDS reprise_cli grid_program_c grid_program_f90 strip_program_c strip_program_f90)
+
+add_executable(array_program array_program.f90)
+target_link_libraries(array_program PRIVATE reprise::reprise)
+set_target_properties(array_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+set_source_files_properties(array_program.f90 PROPERTIES OBJECT_DEPENDS "${fortran_module_sources}")
+reprise_add_test(bindings_array_test SOURCES array_test.cpp DEPENDS reprise_cli array_program)

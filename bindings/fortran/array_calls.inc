@@ -1,0 +1,43 @@
+! Procedures of the module reprise that pass arrays on to C++. They are not bind(c) interfaces themselves: for a
+! component such as cells%level, gfortran 12 would shift the caller's own array, or compute a wrong stride.
+
+! Writes an array of reprise_named_field and one of reprise_attribute as a Zarr store. Does not block.
+subroutine reprise_save_fields(path, fields, attributes)
+  character(*, c_char), intent(in) :: path
+  type(*), intent(in) :: fields(..)
+  type(*), intent(in), optional :: attributes(..)
+  call c_save_fields(path, fields, attributes)
+end subroutine
+
+! Blocks, and reads an array of reprise_named_field from a Zarr store under any partition.
+subroutine reprise_load_fields(path, fields)
+  character(*, c_char), intent(in) :: path
+  type(*), intent(in) :: fields(..)
+  call c_load_fields(path, fields)
+end subroutine
+
+! The first and the last cell that a padded tile or an interior owns, as one integer of 32 or 64 bits for each axis.
+subroutine reprise_get_bounds(task, index, first, last)
+  type(reprise_task), intent(in) :: task
+  integer(c_int), value :: index
+  type(*), intent(inout) :: first(..), last(..)
+  call c_get_bounds(task, index, first, last)
+end subroutine
+
+! The first and the last row, ghost rows included, that this call may assign, as integers of 32 or 64 bits. For a
+! call on a whole tile, they lie beyond every row.
+subroutine reprise_get_strip(task, first, last)
+  type(reprise_task), intent(in) :: task
+  type(*), intent(inout) :: first(..), last(..)
+  call c_get_strip(task, first, last)
+end subroutine
+
+! Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the loop
+! counter and then every other variable that the loop changes: values, fields, subsets, futures, or arrays of them. On
+! resume, the first call overwrites them.
+subroutine reprise_register_loop_state(variable1, variable2, variable3, variable4, variable5, variable6, variable7, &
+                                       variable8)
+  type(*), dimension(..), intent(inout), optional :: variable1, variable2, variable3, variable4
+  type(*), dimension(..), intent(inout), optional :: variable5, variable6, variable7, variable8
+  call c_register_loop_state(variable1, variable2, variable3, variable4, variable5, variable6, variable7, variable8)
+end subroutine
