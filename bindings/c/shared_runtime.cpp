@@ -7,6 +7,8 @@
 #include <cstdlib>
 
 #include "c/api_call.hpp"
+#include "c/process_exit.hpp"
+#include "runtime/forked_child.hpp"
 
 namespace reprise {
 namespace bindings {
@@ -55,6 +57,7 @@ void check_exiting_thread() {
 }
 
 void refuse_unfinished_exit() {
+  if (is_forked_child()) return;
   check_exiting_thread();
   if (binding_state != nullptr) fail_during_exit("a thread other than the one that issues tasks called STOP or exit()");
 }
@@ -64,17 +67,7 @@ struct ExitFinisher {
   ExitFinisher() = default;
   ExitFinisher(const ExitFinisher&) = delete;
   ExitFinisher& operator=(const ExitFinisher&) = delete;
-  ~ExitFinisher() {
-    check_exiting_thread();
-    if (binding_state == nullptr) return;
-    try {
-      if (!binding_state->frontend.is_closed()) binding_state->runtime.finish();
-    } catch (const std::exception& error) {
-      fail_during_exit(error.what());
-    }
-    delete std::exchange(binding_state, nullptr);
-    delete std::exchange(owned_runtime, nullptr);
-  }
+  ~ExitFinisher() { reprise_finish_at_exit(); }
 };
 
 }  // namespace
@@ -131,7 +124,21 @@ void reprise_initialize() {
   });
 }
 
+void reprise_finish_at_exit() {
+  if (reprise::is_forked_child()) return;
+  check_exiting_thread();
+  if (binding_state == nullptr) return;
+  try {
+    if (!binding_state->frontend.is_closed()) binding_state->runtime.finish();
+  } catch (const std::exception& error) {
+    fail_during_exit(error.what());
+  }
+  delete std::exchange(binding_state, nullptr);
+  delete std::exchange(owned_runtime, nullptr);
+}
+
 void reprise_finish() {
+  if (binding_state != nullptr && reprise::is_forked_child()) return;
   call_runtime(__func__, [](BindingState& state, reprise::CallSite) {
     state.runtime.finish();
     delete std::exchange(binding_state, nullptr);

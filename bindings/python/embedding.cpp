@@ -1,16 +1,50 @@
 // libreprise_python: starts an interpreter inside a compiled program, and calls a Python library's functions.
 #include <dlfcn.h>
 #include <pybind11/pybind11.h>
+#include <unistd.h>
 
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 
+#include "../c/process_exit.hpp"
 #include "reprise/python.h"
 
 namespace {
 
 namespace py = pybind11;
+
+/// Ends the interpreter as the end of a script does: it joins threads, calls atexit handlers and closes files.
+class InterpreterFinalizer {
+ public:
+  InterpreterFinalizer() = default;
+  InterpreterFinalizer(const InterpreterFinalizer&) = delete;
+  InterpreterFinalizer& operator=(const InterpreterFinalizer&) = delete;
+  ~InterpreterFinalizer() {
+    if (getpid() != owner_pid_ || Py_IsInitialized() == 0) return;  // A forked child would repeat buffered output.
+    std::fflush(stdout);
+    PyGILState_Ensure();
+    Py_FinalizeEx();
+  }
+
+ private:
+  pid_t owner_pid_ = getpid();
+};
+
+void schedule_finalization() {
+  // At the end, this module waits for the thread that has imported it, which therefore must not be a worker.
+  py::module_::import("threading");
+  // The handler that is registered first runs last, so the others can still launch tasks.
+  py::module_::import("atexit").attr("register")(
+      py::cpp_function(&reprise_finish_at_exit, py::call_guard<py::gil_scoped_release>()));
+  // exit() destroys thread-local objects before it calls the handlers of libraries such as HDF5. The end of another
+  // thread than the main one is not the end of the program.
+  if (gettid() == getpid()) {
+    thread_local const InterpreterFinalizer finalizer;
+  } else {
+    static const InterpreterFinalizer finalizer;
+  }
+}
 
 void start_interpreter() {
   PyConfig config;
@@ -30,6 +64,7 @@ void start_interpreter() {
   dladdr(reinterpret_cast<void*>(&start_interpreter), &library);
   const auto site_directory = std::filesystem::path(library.dli_fname).parent_path() / REPRISE_LIBRARY_TO_SITE;
   py::module_::import("sys").attr("path").attr("append")(site_directory.string());
+  schedule_finalization();
   PyEval_SaveThread();
 }
 

@@ -1,6 +1,7 @@
 #include "session.hpp"
 
 #include <frameobject.h>
+#include <unistd.h>
 
 #include <memory>
 #include <set>
@@ -13,6 +14,7 @@ namespace {
 
 // The GIL guards these. They outlive the interpreter and the runtime's threads.
 SharedRuntime* owned_runtime = nullptr;
+pid_t owner_pid = 0;
 std::thread::id issuing_thread;
 bool is_in_call = false;
 auto& released_futures = *new std::vector<DynamicFuture>;
@@ -58,11 +60,13 @@ bool start_runtime() {
   if (SharedRuntime::has_instance()) return false;
   const py::gil_scoped_release release;
   owned_runtime = new SharedRuntime;
+  owner_pid = getpid();
   return true;
 }
 
 void finish_runtime() {
-  if (owned_runtime == nullptr) return;
+  // In a compiled program, exit() may have finished the runtime already.
+  if (owned_runtime == nullptr || getpid() != owner_pid || !SharedRuntime::has_instance()) return;
   call_runtime([](Runtime& runtime, CallSite) {
     const std::unique_ptr<SharedRuntime> owner(std::exchange(owned_runtime, nullptr));
     runtime.finish();

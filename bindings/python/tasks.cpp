@@ -295,12 +295,22 @@ struct Condition {
   std::vector<std::byte> default_result;
 };
 
+/// The runtime tests a value of an unknown type for nonzero bytes, which is right only for a single integer.
+void check_predicate_type(const Task& task, const ValueType& type) {
+  if (type.element.stored_scalar != ScalarType::none) return;
+  if (std::string_view("iu").find(type.dtype.attr("kind").cast<char>()) != std::string_view::npos) return;
+  throw py::type_error("the predicate of " + task.name + " has the dtype " +
+                       std::string(py::str(static_cast<py::handle>(type.dtype))) +
+                       ", but must be a truth value or numbers in native byte order");
+}
+
 Condition parse_condition(const Task& task, const py::kwargs& options) {
   Condition condition;
   for (const auto& [key, value] : options) {
     const auto name = key.cast<std::string>();
     if (name == "predicate" && py::isinstance<PythonFuture>(value)) {
       condition.future = value.cast<const PythonFuture*>();
+      check_predicate_type(task, *condition.future->type);
     } else if (name == "threshold" && options.contains("predicate")) {
       condition.threshold = py::float_(py::reinterpret_borrow<py::object>(value));
     } else if (name == "default" && options.contains("predicate") && task.result_type != nullptr) {

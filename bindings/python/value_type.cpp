@@ -68,7 +68,11 @@ py::object ValueType::create_value(std::span<const std::byte> bytes, bool is_lis
     return py::float_(detail::load_value<double>(bytes.data()));
   py::object values = create_view(bytes.data(), bytes.size() / element.size, true).attr("copy")();
   if (is_list) return values;
-  return shape.empty() && base_dtype.attr("names").is_none() ? values.attr("item")() : py::object(values[py::int_(0)]);
+  if (!shape.empty() || !base_dtype.attr("names").is_none()) return values[py::int_(0)];
+  py::object item = values.attr("item")();
+  // item() gives a bare count for a date or duration that the module datetime cannot represent.
+  const char kind = base_dtype.attr("kind").cast<char>();
+  return (kind == 'M' || kind == 'm') && py::isinstance<py::int_>(item) ? py::object(values[py::int_(0)]) : item;
 }
 
 py::array ValueType::convert_values(py::handle values) const {

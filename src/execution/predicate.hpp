@@ -7,7 +7,7 @@ namespace reprise {
 
 /// Whether a future of `type` can be a predicate: numbers, or a bool or Fortran logical of any kind.
 inline bool is_predicate_type(ElementType type) {
-  return type.size != 0 && (type.scalar != ScalarType::none || type.size <= sizeof(std::uint64_t));
+  return type.size != 0 && (type.stored_scalar != ScalarType::none || type.size <= sizeof(std::uint64_t));
 }
 
 /// As skip_task, for a launch that has a predicate.

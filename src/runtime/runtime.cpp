@@ -11,6 +11,7 @@
 
 #include "data/names.hpp"
 #include "platform/base_directory.hpp"
+#include "runtime/forked_child.hpp"
 #include "runtime/frontend.hpp"
 
 namespace reprise {
@@ -35,6 +36,9 @@ void check_predicate(const TaskType& task, const DynamicLaunch& launch, CallSite
   } else if (!is_predicate_type(get_state(future).type)) {
     cause = fmt::format("the predicate is a future of {}, but must be a truth value or a fixed number of numbers",
                         format_element_type(get_state(future).type));
+  } else if (get_state(future).type.stored_scalar == ScalarType::none && launch.predicate->threshold > 0) {
+    cause = fmt::format("the predicate has the threshold {}, but is a future of {}, which is not a number",
+                        launch.predicate->threshold, format_element_type(get_state(future).type));
   } else if (!launch.default_result.empty() && (!task.has_result || task.result_type.size != 0) &&
              launch.default_result.size() != task.result_type.size) {
     cause = fmt::format("default_result has {} bytes, but the task returns {}", launch.default_result.size(),
@@ -67,9 +71,15 @@ std::string_view detail::IssueState::rebase_output_path(std::string_view path) {
 
 Runtime::Runtime() : Runtime((pin_base_directory(), create_process_context())) {}
 
-Runtime::Runtime(NodeContext context) : frontend_(std::make_unique<detail::Frontend>(state_, std::move(context))) {}
+Runtime::Runtime(NodeContext context) : frontend_(std::make_unique<detail::Frontend>(state_, std::move(context))) {
+  runtime_owner_pid = getpid();
+}
 
 Runtime::~Runtime() {
+  if (is_forked_child()) {
+    std::ignore = frontend_.release();
+    return;
+  }
   if (frontend_->is_closed()) return;
   try {
     finish();
@@ -83,7 +93,9 @@ Runtime::~Runtime() {
   }
 }
 
-void Runtime::finish() { frontend_->finish(); }
+void Runtime::finish() {
+  if (!is_forked_child()) frontend_->finish();
+}
 
 bool Runtime::is_replaying_legacy_call() {
   if (frontend_->position < frontend_->legacy_end_position)

@@ -10,6 +10,7 @@
 
 #include "execution/invocation.hpp"
 #include "runtime/crash_report.hpp"
+#include "runtime/forked_child.hpp"
 #include "supervision/agent_link.hpp"
 #include "supervision/line_stream.hpp"
 
@@ -73,6 +74,7 @@ void report_crash(int signal_number, siginfo_t* information, void* context) {
 }
 
 void report_exit_in_task() {
+  if (is_forked_child()) return;
   if (const RunningTask task = get_running_task(); task.type != nullptr) {
     write_all(STDERR_FILENO, "reprise: " + describe_running_task(task) + " ended the process with exit()\n");
   }

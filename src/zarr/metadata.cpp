@@ -8,6 +8,7 @@
 #include <set>
 
 #include "reprise/error.hpp"
+#include "zarr/chunk_keys.hpp"
 #include "zarr/scalars.hpp"
 #include "zarr/zarr_format.hpp"
 
@@ -18,6 +19,8 @@ using nlohmann::json;
 
 constexpr const char* dimensions_attribute = "_ARRAY_DIMENSIONS";
 constexpr const char* fill_value_attribute = "_FillValue";
+/// After an array's name, the entry of MetadataFiles with the result of find_undeclared_chunk_key().
+constexpr const char* undeclared_key_suffix = "/undeclared-chunk-key";
 constexpr std::size_t max_name_length = 255;
 constexpr std::size_t max_metadata_bytes = std::size_t{16} << 20;
 constexpr int max_nesting_depth = 64;
@@ -175,6 +178,10 @@ Array parse_array(const MetadataFiles& files, const std::string& name) {
     array.unsupported_feature = "filters";
   } else if (chunk_scalar_count > max_chunk_bytes / array.get_scalar_size()) {
     array.unsupported_feature = "chunks of more than 2 GiB";
+  } else if (const auto key = files.find(name + undeclared_key_suffix); key != files.end()) {
+    array.unsupported_feature = fmt::format(
+        R"(the chunk {}/{}, but its .zarray has {} dimensions and the dimension_separator "{}": another key layout)",
+        name, key->second, array.shape.size(), array.separator);
   } else if (array.is_foreign) {
     parse_fill_values(array, metadata.at("fill_value"), attributes);
   }
@@ -238,6 +245,13 @@ MetadataFiles read_metadata(const Path& path) {
     for (const auto& entry : fs::directory_iterator(path)) {
       if (!entry.is_directory()) continue;
       for (const char* name : {".zarray", ".zattrs"}) read_if_present(entry.path().filename() / name);
+    }
+    MetadataFiles array_files = files;
+    array_files.erase(".zattrs");
+    for (const Array& array : parse_metadata(array_files).arrays) {
+      if (array.fill_value.empty()) continue;  // A missing chunk is an error anyway.
+      if (const auto key = find_undeclared_chunk_key(path / array.name, array))
+        files[array.name + undeclared_key_suffix] = *key;
     }
     return files;
   } catch (const std::system_error& error) {

@@ -153,6 +153,25 @@ class ModuleTest(unittest.TestCase):
             result = runtime.launch(number, access, predicate=task_count, threshold=threshold, default=(7, 8))
             self.assertEqual(runtime.wait(result).tolist(), expected)
 
+    def test_a_predicate_of_any_dtype_is_compared_by_magnitude_or_refused(self):
+        def launch_predicated(dtype, value, threshold):
+            def get_value(value) -> np.dtype(dtype):
+                return value
+
+            predicate = self.runtime.launch(get_value, value)
+            result = self.runtime.launch(number, self.field[self.tiles[2]], predicate=predicate, threshold=threshold)
+            return self.runtime.wait(result)[1] == 3
+
+        for dtype, value in [("i1", -100), ("u1", 100), ("i2", -100), ("u2", 100), ("f2", -100), ("c8", 60 + 80j),
+                             ("c16", 100j), (("i2", 2), (100, 300))]:
+            with self.subTest(dtype):
+                self.assertEqual([launch_predicated(dtype, value, limit) for limit in (99.5, 100)], [True, False])
+        self.assertEqual([launch_predicated("f2", value, 0) for value in (-0.0, 6e-8, np.nan)], [False, True, True])
+        self.assertTrue(launch_predicated(">i4", 300, 0))
+        for dtype, threshold in [(">i4", 10), (">f4", 0), ("m8[s]", 0)]:
+            with self.subTest(dtype), self.assertRaisesRegex((TypeError, reprise.Error), "the predicate"):
+                launch_predicated(dtype, 300, threshold)
+
     def test_misuse_is_refused_and_the_runtime_stays_usable(self):
         runtime, access = self.runtime, self.field[self.tiles[0]]
         for call, message in [

@@ -87,6 +87,96 @@ done)script");
   EXPECT_EQ(output, "refused\nnamed\nrefused\nnamed\n");
 }
 
+TEST_F(Python, ResumeNoticesAChangedModuleThatWasLoadedFromItsBytecode) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > model.py <<'END'
+import importlib.util
+spec = importlib.util.spec_from_file_location("physics", "physics.py")
+spec.loader.exec_module(importlib.util.module_from_spec(spec))
+import reprise
+reprise.Runtime().request_checkpoint()
+END
+echo 'RATE = 1' > physics.py
+$python -m compileall -q physics.py
+reprise run --nodes 2 --run-directory run -- $python model.py
+echo 'RATE = 20' > physics.py
+$python -m compileall -qf physics.py
+reprise run --run-directory run --resume -- $python model.py 2> errors || grep -c physics.py errors)script");
+  EXPECT_EQ(output, "1\n");
+}
+
+TEST_F(Python, EmbeddedInterpreterEndsAsAScriptDoes) {
+  const std::string output = run_script(R"script(
+cat > library.py <<'END'
+import atexit, reprise
+table, log = open("table", "w"), open("log", "w")
+def get_number() -> int:
+    return 7
+def add_row(step):
+    print(step, file=table)
+    reprise.Runtime().launch(get_number)
+@atexit.register
+def close_log():
+    runtime = reprise.Runtime()
+    print(runtime.wait(runtime.launch(get_number)), file=log)
+    log.close()
+END
+cat > model.c <<'END'
+#include <reprise/python.h>
+#include <reprise/reprise.h>
+int main(void) {
+  reprise_initialize();
+  for (int step = 0; step < 100; ++step) reprise_call_python("library.add_row", step);
+}
+END
+gcc model.c -o model $(pkg-config --cflags --libs reprise) -lreprise_python
+for launcher in '' 'reprise run --nodes 2 --workers 2 --'; do
+  PYTHONPATH=. $launcher ./model
+  wc -l < table; cat log; rm table log
+done)script");
+  EXPECT_EQ(output, "100\n7\n100\n7\n");
+}
+
+TEST_F(Python, AForkedChildMayExitInEveryLanguage) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > model.py <<'END'
+import os, sys, reprise
+with reprise.Runtime():
+    if os.fork() == 0:
+        sys.exit(3)
+    print(os.waitstatus_to_exitcode(os.wait()[1]))
+END
+cat > model.cpp <<'END'
+#include <sys/wait.h>
+#include <unistd.h>
+#include <cstdio>
+#include <reprise/reprise.hpp>
+#include <reprise/shared_runtime.hpp>
+int wait_for_child() {
+  int status = 0;
+  wait(&status);
+  return WEXITSTATUS(status);
+}
+int fork_in_task() {
+  if (fork() == 0) std::exit(5);
+  return wait_for_child();
+}
+int main() {
+  reprise::SharedRuntime runtime;
+  if (fork() == 0) return 3;
+  const int first = wait_for_child();
+  if (fork() == 0) std::exit(4);
+  const int second = wait_for_child();
+  std::printf("%d %d %d\n", first, second, runtime.wait(runtime.launch<fork_in_task>()));
+}
+END
+g++ -std=c++20 model.cpp -o model $(pkg-config --cflags --libs reprise)
+for launcher in '' 'reprise run --nodes 2 --workers 2 --'; do
+  $launcher $python model.py; $launcher ./model
+done)script");
+  EXPECT_EQ(output, "3\n3 4 5\n3\n3 4 5\n");
+}
+
 TEST_F(Python, LibraryInAFortranModelSurvivesACrash) {
   const std::string output = run_script(R"(
     gfortran $source/tests/python/embedding_model.f90 -o model $(pkg-config --cflags --libs reprise-fortran) -lreprise_python

@@ -80,6 +80,21 @@ class StoreTest(unittest.TestCase):
             expected = np.array([1, 1, fill_value or 0, fill_value or 0], dtype)
             np.testing.assert_array_equal(self.load_array(dtype), expected, f"{dtype} {fill_value}")
 
+    def test_chunks_under_another_key_layout_are_not_taken_for_omitted_ones(self):
+        zarr.open_group(str(self.path), mode="a", **FORMAT)
+        for separator, key in [(".", "1/0"), (".", "c/1/0"), (".", "c.1.0"), (".", "1"), (".", "1.0.gz"), ("/", "1.0")]:
+            zarr.open_array(str(self.path / "level"), mode="w", shape=(2, 2), chunks=(1, 2), dtype="f8", fill_value=7,
+                            dimension_separator=separator, **FORMAT)[:] = 1
+            chunk, misplaced_chunk = self.path / f"level/1{separator}0", self.path / "level" / key
+            misplaced_chunk.parent.mkdir(parents=True, exist_ok=True)
+            misplaced_chunk.write_bytes(chunk.read_bytes())
+            self.assertEqual(self.load_array(float).tolist(), [1, 1, 1, 1])
+            chunk.unlink()
+            with self.subTest(key), self.assertRaisesRegex(reprise.Error, f"level/{key}, .* another key layout"):
+                self.load_array(float)
+            misplaced_chunk.rename(self.path / "level/README")
+            self.assertEqual(self.load_array(float).tolist(), [1, 1, 7, 7])
+
     def test_a_saved_store_needs_every_chunk_despite_its_fill_value(self):
         self.save_array(np.zeros(4), _FillValue=-9999)
         self.load_array(float)

@@ -156,6 +156,8 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
 
     def register_loop_state(self, counter: int, *variables: Any) -> tuple[Any, ...]:
         """Returns its arguments, or at the first call of a resume, their values in a later iteration."""
+        if int(counter) != counter:
+            raise TypeError(f"the loop counter is {counter!r}, expected an integer")
         futures: list[Future] = []
         encoded = encode_value(variables, futures)
         types = [(encode_dtype(future.dtype), future._is_list) for future in futures]

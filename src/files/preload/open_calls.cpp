@@ -30,6 +30,23 @@ int open_file(PathAt target, int flags, mode_t mode) {
   return take_descriptor(reply, flags);
 }
 
+/// Python reads DIRECTORY/__pycache__/NAME.TAG.pyc in place of DIRECTORY/NAME.py. The bytecode is no part of the view,
+/// so this opens the source, which makes it an input of the run, however the module is loaded.
+void record_python_source(const char* text) {
+  const std::string_view path = text != nullptr ? text : "";
+  constexpr std::string_view cache_name = "__pycache__/";
+  const std::size_t name_offset = path.rfind('/') + 1;
+  std::array<char, PATH_MAX> source;
+  if (!path.ends_with(".pyc") || name_offset < cache_name.size() || path.size() >= source.size() ||
+      !std::string_view(path.data(), name_offset).ends_with(cache_name))
+    return;
+  char* end = std::copy_n(path.begin(), name_offset - cache_name.size(), source.begin());
+  const char* tag = std::strstr(&path[name_offset], ".cpython-");
+  if (tag == nullptr) return;
+  stpcpy(std::copy(&path[name_offset], tag, end), ".py");
+  const ServerCall reply(Operation::open, {AT_FDCWD, source.data()}, O_RDONLY | O_CLOEXEC);
+}
+
 bool has_mode_argument(int flags) { return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE; }
 
 /// Returns -1 if `mode` is no mode of fopen().
@@ -91,6 +108,7 @@ int open(const char* path, int flags, ...) {
   va_start(arguments, flags);
   const mode_t mode = has_mode_argument(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
+  if ((flags & O_ACCMODE) == O_RDONLY) record_python_source(path);
   const ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, mode);
   return reply.is_direct() ? REPRISE_NEXT(open)(reply.get_path(), flags, mode) : take_descriptor(reply, flags);
 }
