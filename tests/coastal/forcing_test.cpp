@@ -107,9 +107,12 @@ TEST(Forcing, EquivalentFormsGiveTheSameRecords) {
 TEST(Forcing, WindIsMatchedByNameAndConverted) {
   for (const char* text : {"time,wind_y,wind_x,elevation\n0,0,10,1\n60,-5,0,2\n",
                            "time,elevation,wind_speed,wind_direction,wind remarks\n0,1,10,270,gusty\n60,2,5,0\n",
+                           "time,height,eta,uwnd,vwnd\n0,10,1,10,0\n60,10,2,0,-5\n",
                            "time,elevation,Wind Direction (deg),Wind Speed (km/h)\n0,1,270,36\n60,2,360,18\n"}) {
     expect_records(text, {{0, 1, 10, 0}, {60, 2, 0, -5}});
   }
+  expect_records("time,wind_speed,wind_direction,air_temperature,RH (%)\n0,10,270,9,80\n60,5,0,9,80\n",
+                 {{0, 0, 10, 0}, {60, 0, 0, -5}});
 }
 
 TEST(Forcing, DatesCountFromTheStartDate) {
@@ -144,6 +147,49 @@ TEST(Forcing, DaylightSavingTimeAddsAndRemovesNoHour) {
   EXPECT_THAT([&] { parse_clock("LST/LDT", "2021/03/14", {"01:54", "02:00"}); }, throws_input_error("line 3: time"));
   for (const char* zone : {"LST", "EST"})
     EXPECT_THAT([&] { parse_clock(zone, "2021/07/01", {"01:00", "02:00"}); }, throws_input_error("does not occur"));
+}
+
+TEST(Forcing, AbbreviationMustHaveTheOffsetOfTheZone) {
+  const auto parse_zones = [](const std::string& first, const std::string& second, const std::string& zone) {
+    return parse_utc_dates(fmt::format("time,level\n2024-03-01 00:00 {},0\n2024-04-01 00:00 {},0\n", first, second), zone);
+  };
+  using ::testing::ElementsAre;
+  EXPECT_THAT(parse_zones("EST", "EDT", "America/New_York"), ElementsAre("2024-03-01 05:00", "2024-04-01 04:00"));
+  EXPECT_THAT(parse_zones("MEZ", "MESZ", "Europe/Berlin"), ElementsAre("2024-02-29 23:00", "2024-03-31 22:00"));
+  EXPECT_THAT(parse_zones("EDT", "EDT", "UTC-4"), ElementsAre("2024-03-01 04:00", "2024-04-01 04:00"));
+  EXPECT_THAT(parse_zones("CST", "CST", "UTC+8"), ElementsAre("2024-02-29 16:00", "2024-03-31 16:00"));
+  for (const char* zone : {"UTC-5", "UTC-4", "UTC", "America/Chicago"})
+    EXPECT_THAT([&] { parse_zones("EST", "EDT", zone); }, throws_input_error("does not occur in the time zone"));
+  EXPECT_THAT([&] { parse_zones("LST", "LDT", "UTC-5"); }, throws_input_error("both LST and LDT"));
+}
+
+TEST(Forcing, ColumnsOfTheClockAreJoined) {
+  for (const char* text : {"Date,Time,AM/PM,elevation\n2024-03-01,12:30,AM,0\n2024-03-01,01:45,PM,1\n",
+                           "Date,Time,,elevation\n2024-03-01,12:30,a.m.,0\n2024-03-01,1:45,p.m.,1\n",
+                           "year,month,day,hour,mn,elevation\n2024,3,1,0,30,0\n2024,3,1,13,45,1\n",
+                           "yr,mo,dy,hr,minutes,half,elevation\n2024,3,1,12,30,am,0\n2024,3,1,1,45,pm,1\n"}) {
+    EXPECT_THAT(parse_utc_dates(text), ::testing::ElementsAre("2024-03-01 00:30", "2024-03-01 13:45")) << text;
+  }
+}
+
+TEST(Forcing, NoteThatNamesAZoneInAnotherLanguageIsRefused) {
+  const std::string table = "\ntime,level\n2024-01-01,0\n2024-01-02,1\n";
+  for (const char* note : {"# Zeit in MEZ", "# Alle Angaben in Ortszeit", "Tijd in MET", "# Heure locale", "Hora: WET",
+                           "# Heure d'hiver", "# Hor\u00e1rio de Bras\u00edlia", "# Heures en TU+1",
+                           "# \u5317\u4eac\u65f6\u95f4"}) {
+    EXPECT_THAT([&] { parse_records(note + table); }, throws_input_error("mentions the time zone")) << note;
+    EXPECT_EQ(parse_utc_dates(note + table, "UTC+1")[0], "2023-12-31 23:00");
+  }
+  for (const char* note : {"# Zeit in UTC", "# Times in GMT", "# TIME PLOT OF THE WEST PIER", "# Legal notice"})
+    EXPECT_EQ(parse_utc_dates(note + table)[0], "2024-01-01 00:00") << note;
+}
+
+TEST(Forcing, QuotedFieldMayHaveLineBreaks) {
+  for (const char* text : {"time,\"Water\r\nlevel\r\n(m)\"\r\n0,0\r\n9,1\r\n",
+                           "time,note,level\n0,\"calm,\n\n\"\"clear\"\"\",0\n9,\"2 boats\n3 buoys\",1\n",
+                           "time,level,note\n0,0,\"calm\n9,1,12\"\n"}) {
+    expect_records(text, {{0, 0}, {9, 1}});
+  }
 }
 
 TEST(Forcing, ReadsTheWindOfCoopsAndNdbc) {
@@ -267,6 +313,12 @@ TEST(Forcing, MalformedFileGivesLineAndCause) {
        "line 1: the text mentions the time zone \"PST\""},
       {"time (LST/LDT),level\n2024-01-01,0\n2024-01-02,1\n", "the time zone \"LST/LDT\" depends on the location"},
       {"time,level\n2024-01-01 00:00 CST,0\n2024-01-02 00:00 CST,1\n", "the time zone \"CST\" depends on the location"},
+      {"time,height,u,v\n0,10,1,1\n9,10,1,1\n", "line 1: column \"height\" may be the height of"},
+      {"year,month,day,hour,minuto,level\n2024,1,1,0,30,0\n2024,1,1,1,30,1\n", "\"minuto\" may be a part of the time"},
+      {"date,level,hour\n2024-01-01,0,6\n2024-01-02,1,7\n", "\"hour\" may be a part of the time"},
+      {"date,time,AM/PM,level\n2024-01-01,1:00,AM,0\n2024-01-01,2:00,,1\n", "line 3: expected AM or PM"},
+      {"time,level\n45352.0,0\n45352.25,1\n", "line 2: time 45352.0 may be a spreadsheet's serial date"},
+      {"date,time,level\n45352,00:00,0\n45352,06:00,1\n", "line 2: date 45352 is a number"},
       {"time (ship),level\n2024-01-01,0\n2024-01-02,1\n", "unknown time zone \"ship\""},
       {"time,elevation\n2024-02-28,0\n2024-02-30,1\n", "line 3: time \"2024-02-30\" is not a date"},
       {"time,elevation\n01/02/2024,0\n01/03/2024,1\n", "line 2: the order of day and month"}};

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 #include "common/record_reader.hpp"
@@ -13,10 +14,23 @@
 namespace coastal::io {
 namespace {
 
-constexpr std::string_view local_time_names = "local localtime lt lstldt";
-constexpr std::string_view zone_abbreviations =
-    "lst ldt nst ndt ast adt est edt cst cdt mst mdt pst pdt akst akdt hst hdt chst bst cet cest eet eest msk sast ist "
-    "sgt hkt jst kst awst acst acdt aest aedt nzst nzdt brt";
+constexpr std::string_view local_time_names = "local localtime lt lst ldt lstldt";
+/// The abbreviations for each offset from UTC, in minutes. Some have several meanings.
+constexpr auto zone_abbreviations = std::to_array<std::pair<int, std::string_view>>(
+    {{-600, "hst"},           {-540, "akst hdt"},  {-480, "pst akdt"},     {-420, "mst pdt"},
+     {-360, "cst mdt"},       {-300, "est cdt"},   {-240, "ast edt"},      {-210, "nst"},
+     {-180, "adt brt"},       {-150, "ndt"},       {0, "wez"},             {60, "bst cet ist mez wesz"},
+     {120, "cest eet ist mesz oez sast"},          {180, "ast eest msk oesz"}, {330, "ist"},
+     {360, "bst"},            {420, "wib"},        {480, "awst cst hkt pst sgt wita"}, {540, "jst kst"},
+     {570, "acst"},           {600, "aest chst est"}, {630, "acdt"},       {660, "aedt edt"},
+     {720, "nzst"},           {780, "nzdt"}});
+
+/// Whether `word` abbreviates a zone, with the given offset if there is one.
+bool is_abbreviation(const std::string& word, std::optional<int> offset_seconds = std::nullopt) {
+  return std::ranges::any_of(zone_abbreviations, [&](const auto& row) {
+    return offset_seconds.value_or(60 * row.first) == 60 * row.first && contains_word(row.second, word);
+  });
+}
 
 std::optional<absl::TimeZone> find_zone(std::string_view name) {
   std::string offset = absl::AsciiStrToUpper(std::string(name));
@@ -89,10 +103,12 @@ class ZoneConverter {
     previous_time_ = is_first ? times.pre : times.post;
     if (times.kind == absl::TimeZone::TimeInfo::SKIPPED || !matches_name(zone, previous_time_, name)) {
       throw InputError(file_name_, entry.line_number,
-                       fmt::format("time {} in {} does not occur in the time zone {}; for standard time all year, pass "
-                                   "an offset such as --time-zone UTC-5",
+                       fmt::format("time {} in {} does not occur in the time zone {}; pass a --time-zone such as "
+                                   "America/New_York for a clock with daylight saving time, or an offset such as "
+                                   "UTC-5 for one without",
                                    quote_text(entry.text), quote_text(name), zone.name()));
     }
+    check_seasons(entry, zone, normalize_name(name));
     return previous_time_ + (reading - absl::FromCivil(second, absl::UTCTimeZone()));
   }
 
@@ -113,15 +129,31 @@ class ZoneConverter {
   static bool matches_name(absl::TimeZone zone, absl::Time time, const std::string& name) {
     const std::string word = normalize_name(name);
     const absl::TimeZone::CivilInfo local = zone.At(time);
-    const bool is_offset = !absl::ascii_isalpha(local.zone_abbr[0]) || zone == absl::UTCTimeZone();
     if (word == "lst") return !local.is_dst;
-    if (is_offset || !contains_word(zone_abbreviations, word)) return true;
-    return word == "ldt" ? local.is_dst : word == normalize_name(local.zone_abbr);
+    if (word == "ldt") return local.is_dst || is_fixed_offset(zone, time);
+    return !is_abbreviation(word) || is_abbreviation(word, local.offset) || word == normalize_name(local.zone_abbr);
+  }
+
+  static bool is_fixed_offset(absl::TimeZone zone, absl::Time time) {
+    return !absl::ascii_isalpha(zone.At(time).zone_abbr[0]) || zone == absl::UTCTimeZone();
+  }
+
+  /// One offset may be that of local standard time or that of local daylight time, but not both.
+  void check_seasons(const Entry& entry, absl::TimeZone zone, const std::string& word) {
+    has_unmatched_daylight_time_ |= word == "ldt" && !zone.At(previous_time_).is_dst;
+    has_standard_time_ |= word == "lst";
+    if (has_standard_time_ && has_unmatched_daylight_time_) {
+      throw InputError(file_name_, entry.line_number,
+                       "the file has both LST and LDT, which one offset cannot be; pass a --time-zone such as "
+                       "America/New_York");
+    }
   }
 
   const std::string& file_name_;
   const DateOptions& options_;
   std::map<std::string, absl::TimeZone> zones_;
+  bool has_standard_time_ = false;
+  bool has_unmatched_daylight_time_ = false;
   absl::Time previous_time_ = absl::InfinitePast();
 };
 
@@ -131,7 +163,7 @@ bool is_complete_zone(std::string_view name) { return find_zone(name).has_value(
 
 bool is_zone_name(std::string_view name) {
   const std::string word = normalize_name(std::string(name));
-  return contains_word(local_time_names, word) || contains_word(zone_abbreviations, word) || is_complete_zone(name);
+  return contains_word(local_time_names, word) || is_abbreviation(word) || is_complete_zone(name);
 }
 
 bool has_own_zone(const std::string& date) { return !split_zone(date).second.empty(); }

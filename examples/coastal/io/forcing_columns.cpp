@@ -1,10 +1,12 @@
 #include "io/forcing_columns.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <string_view>
 #include <utility>
 
@@ -26,14 +28,14 @@ constexpr auto column_names = std::to_array<std::pair<Quantity, std::string_view
       "boundaryelevation waterelevation seasurfaceheight surge verified"},
      {preliminary_elevation, "preliminary"},
      {predicted_elevation, "prediction predicted"},
-     {wind_x, "windx xwind windu uwind u u10 wx windeast eastwardwind"},
-     {wind_y, "windy ywind windv vwind v v10 wy windnorth northwardwind"},
+     {wind_x, "windx xwind windu uwind u u10 uwnd wx windeast eastwardwind"},
+     {wind_y, "windy ywind windv vwind v v10 vwnd wy windnorth northwardwind"},
      {wind_speed, "windspeed speed wspd"},
      {wind_direction, "winddirection winddir direction dir wd wdir windfromdirection"},
      {discharge, "discharge riverdischarge river streamflow inflow"}});
 
 constexpr auto date_part_names = std::to_array<std::string_view>(
-    {"yy yyyy year", "mm month", "dd day", "hh hour", "mm mi min minute", "ss sec second"});
+    {"yy yyyy yr year", "mm mo mon month", "dd da dy day", "hh h hr hrs hour hours", "mm mi mn min mins minute minutes", "ss sec secs second seconds"});
 
 Quantity find_quantity(const std::string& name) {
   const auto* found =
@@ -103,6 +105,22 @@ std::vector<Column> identify_columns(const std::vector<std::string>& titles) {
     for (std::size_t part = 0; count >= 3 && part < count; ++part) columns[first + part].quantity = date_part;
   }
   return columns;
+}
+
+bool is_clock_part(const Column& column) {
+  const std::string name = normalize_name(column.title.substr(0, column.title.find_first_of("([")));
+  return name == "hhmm" || std::ranges::any_of(std::span(date_part_names).subspan(3),
+                                               [&](std::string_view names) { return contains_word(names, name); });
+}
+
+bool is_unrelated_measurement(const Column& column) {
+  constexpr auto stems = std::to_array<std::string_view>(
+      {"temp", "press", "baro", "humid", "dew", "gust", "rain", "precip", "cloud", "radiat", "solar", "visib", "salin",
+       "conduct", "oxygen", "turbid", "latitude", "longitude", "station", "battery", "volt", "quality", "flag"});
+  const std::string name = normalize_name(column.title.substr(0, column.title.find_first_of("([")));
+  if (absl::StrContains(name, "level") && !absl::StrContains(name, "press")) return false;
+  return contains_word("id lat lon rh slp mslp sst t2m tair atmp wtmp pres qc", name) ||
+         std::ranges::any_of(stems, [&](std::string_view stem) { return name.find(stem) != std::string::npos; });
 }
 
 bool has_ambiguous_unit(const Column& column) {

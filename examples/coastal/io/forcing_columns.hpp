@@ -41,6 +41,10 @@ struct Column {
 
 /// Ignores case and punctuation. A unit is in brackets or is the last part of the name: "Level (ft)", "time_h".
 std::vector<Column> identify_columns(const std::vector<std::string>& titles);
+/// Whether the title of `column` names an hour, a minute or a second.
+bool is_clock_part(const Column& column);
+/// Whether the title of `column` names something that is no elevation and no wind, such as a temperature.
+bool is_unrelated_measurement(const Column& column);
 /// Whether `column` has no unit, and a title under which NOAA CO-OPS serves either metric or English units.
 bool has_ambiguous_unit(const Column& column);
 /// Removes the brackets and the blanks around a unit, and a placeholder such as "-".

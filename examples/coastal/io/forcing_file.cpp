@@ -84,6 +84,20 @@ class ForcingParser {
     return options;
   }
 
+  /// A spreadsheet stores a date as days since 1899-12-30. Read as seconds, its rows would be at most 1 s apart.
+  void refuse_serial_dates(const Column& column, const std::vector<double>& numbers) const {
+    constexpr double first_serial_date = 1e4;  // In 1927.
+    constexpr double last_serial_date = 1e5;   // In 2173.
+    const bool has_date_title = normalize_name(column.title).starts_with("date");
+    if ((!column.unit.empty() && !is_zone_name(column.unit)) || numbers[0] < first_serial_date ||
+        numbers[0] > last_serial_date || (!has_date_title && std::abs(numbers[1] - numbers[0]) > 1))
+      return;
+    table_.throw_error(column.entries[0].line_number,
+                       "time {} may be a spreadsheet's serial date; format the column as YYYY-MM-DD hh:mm, or name it "
+                       "\"time (days since 1899-12-30)\" or \"time (s)\"",
+                       column.entries[0].text);
+  }
+
   /// Returns seconds since 1970 if `has_dates` is set, and else model time.
   std::vector<double> parse_times(const Column& column, bool& has_dates) const {
     std::vector<double> times = parse_dates(column.entries, table_.name, get_date_options(column.unit));
@@ -101,6 +115,7 @@ class ForcingParser {
         table_.throw_error(entry.line_number, "the time origin {} is not a date after 1582", quote_text(entry.text));
     }
     for (const Entry& entry : column.entries) times.push_back(parse_number(column, entry));
+    refuse_serial_dates(column, times);
     const double factor =
         contains_word("utc gmt", normalize_name(column.unit)) ? 1 : get_factor(column, column.unit.substr(0, offset));
     for (std::size_t row = 0; row < times.size(); ++row) {

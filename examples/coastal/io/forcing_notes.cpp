@@ -32,6 +32,39 @@ bool mentions_other_zone(const std::string& previous_word, const std::string& wo
   return is_zone_name(word) && !contains_word("utc gmt z", name);
 }
 
+/// Finds local time, or a zone, in the languages of other coasts. `words` end with the word to test.
+bool mentions_foreign_zone(std::span<const std::string> words) {
+  constexpr std::string_view zone_words =
+      "ortszeit lokalzeit sommerzeit winterzeit normalzeit zomertijd wintertijd sommertid sommartid vintertid normaltid "
+      "lokaltid";
+  constexpr std::string_view time_words =
+      "time times zeit zeiten uhrzeit zeitzone zeitangaben tijd tijden tijdzone heure heures fuseau horaire hora horas "
+      "horario horaria horrio fuso huso ora orario tid tider tidszon tidszone tidssone zone waktu";
+  // normalize_name() removes accented letters.
+  constexpr std::string_view attributes =
+      "locale locales lokal lokale legal legale lgale solare oficial officielle ete hiver verano invierno vero "
+      "peninsular braslia brasilia gesetzliche gesetzlicher mitteleuropische mitteleuropischer nederlandse";
+  const std::string& word = words.back();
+  for (const char* text : {"\u5317\u4eac\u65f6", "\u65e5\u672c\u6642", "\u6a19\u6e96\u6642", "\u6807\u51c6\u65f6",
+                           "\u041c\u0421\u041a"}) {
+    if (absl::StrContains(word, text)) return true;
+  }
+  const std::string name = word == "\u00e9t\u00e9" ? "ete" : normalize_name(word);
+  if (contains_word(zone_words, name) || word.starts_with("TU+") || word.starts_with("TU-")) return true;
+  std::size_t index = words.size() - 1;
+  while (index > 0 && contains_word("in en em i d de is are sind", normalize_name(words[index - 1]))) --index;
+  if (index == 0) return false;
+  const std::string& previous_word = words[index - 1];
+  const std::string previous_name = normalize_name(previous_word);
+  if (contains_word(attributes, previous_name) && contains_word(time_words, name)) return true;
+  // After "time", an unknown abbreviation such as MET is a zone, unless the whole text is in capitals.
+  const bool is_abbreviation = word.size() >= 3 && word.size() <= 4 && std::ranges::all_of(word, absl::ascii_isupper) &&
+                               (word.ends_with('T') || word.ends_with('Z') || word.starts_with('H')) &&
+                               !contains_word("gmt hhmm", name) &&
+                               std::ranges::any_of(previous_word, absl::ascii_islower);
+  return contains_word(time_words, previous_name) && (contains_word(attributes, name) || is_abbreviation);
+}
+
 /// Conventions that change the meaning of a quantity, and that the model does not convert.
 constexpr auto other_conventions = std::to_array<std::pair<Quantity, std::string_view>>(
     {{Quantity::time,
@@ -65,7 +98,8 @@ class NoteReader {
 
   void refuse_mentions(const Entry& note) const {
     std::string previous_word;
-    for (const std::string& word : split_words(note.text)) {
+    const std::vector<std::string> words = split_words(note.text);
+    for (const std::string& word : words) {
       const std::string phrase = normalize_name(previous_word + word);
       // A measure such as "6 minute" or "33 ft" says nothing about the columns.
       if (!is_number(previous_word) && normalize_name(word) != "in") {
@@ -74,8 +108,8 @@ class NoteReader {
           refuse_unit(note, word.substr(index + 1), false);
       }
       refuse_convention(note, word, phrase);
-      if (has_dates_ && times_.unit.empty() && !has_local_zone_ && mentions_other_zone(previous_word, word) &&
-          !has_own_zone(times_.entries[0].text)) {
+      if (has_dates_ && times_.unit.empty() && !has_local_zone_ && !has_own_zone(times_.entries[0].text) &&
+          (mentions_other_zone(previous_word, word) || mentions_foreign_zone({words.data(), &word + 1}))) {
         table_.throw_error(note.line_number,
                            "the text mentions the time zone {}, but column {} has none; add it in brackets, or pass "
                            "--time-zone",

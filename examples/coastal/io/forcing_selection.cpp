@@ -60,6 +60,30 @@ void apply_bodc_conventions(ForcingTable& table) {
   }
 }
 
+/// Refuses a column that would be ignored, but may hold a part of the time of day that the dates lack.
+void refuse_separate_clock_parts(ForcingTable& table) {
+  const auto part_count = std::ranges::count(table.columns, date_part, &Column::quantity);
+  const Column* times = table.find_column(time) != nullptr ? table.find_column(time) : table.find_column(date);
+  const bool has_clock = times != nullptr && times->entries[0].text.find(':') != std::string::npos;
+  if (has_clock || part_count == 6 || (part_count == 0 && is_number(times->entries[0].text))) return;
+  const auto is_count = [](const Entry& entry) {
+    return entry.text.size() <= 2 && std::ranges::all_of(entry.text, absl::ascii_isdigit);
+  };
+  const auto is_zero = [](const Entry& entry) { return parse_real(entry.text).value_or(0) == 0; };
+  Quantity previous_quantity = unknown;
+  for (const Column& column : table.columns) {
+    const bool follows_parts = std::exchange(previous_quantity, column.quantity) == date_part && part_count < 5;
+    if (column.quantity != unknown || std::ranges::all_of(column.entries, is_zero)) continue;
+    if (is_clock_part(column) ||
+        (follows_parts && !is_unrelated_measurement(column) && std::ranges::all_of(column.entries, is_count))) {
+      table.throw_error(table.header_line_number,
+                        "column {} may be a part of the time; write the columns year, month, day, hour, minute, second "
+                        "in this order, or one of hh:mm, or remove the column",
+                        quote_text(column.title));
+    }
+  }
+}
+
 void join_date_parts(ForcingTable& table) {
   Column* joined = table.find_column(date_part);
   if (joined == nullptr) return;
@@ -82,6 +106,11 @@ void join_date_and_time(ForcingTable& table) {
     dates->quantity = time;
     return;
   }
+  if (is_number(dates->entries[0].text) && times->entries[0].text.find(':') <= 2) {
+    table.throw_error(dates->entries[0].line_number,
+                      "date {} is a number, such as a spreadsheet's serial date; format the column as YYYY-MM-DD",
+                      dates->entries[0].text);
+  }
   if (is_number(times->entries[0].text)) {
     table.throw_error(
         table.header_line_number,
@@ -94,6 +123,40 @@ void join_date_and_time(ForcingTable& table) {
     times->entries[row].text.insert(0, dates->entries[row].text + ' ');
   if (dates->unit != times->unit) times->unit = strip_unit(dates->unit + ' ' + times->unit);
   dates->title.clear();
+}
+
+/// Appends a column of AM and PM, whatever its title, to the times.
+void join_meridiem(ForcingTable& table) {
+  const auto is_meridiem = [](const Entry& entry) { return contains_word("am pm", normalize_name(entry.text)); };
+  for (Column& column : table.columns) {
+    const bool is_named = contains_word("ampm meridiem", normalize_name(column.title));
+    if (column.quantity > unused || column.entries.empty() ||
+        (!is_named && 2 * std::ranges::count_if(column.entries, is_meridiem) < std::ssize(column.entries)))
+      continue;
+    for (std::size_t row = 0; Entry & entry : table.find_column(time)->entries) {
+      const Entry& meridiem = column.entries[row++];
+      if (!is_meridiem(meridiem))
+        table.throw_error(entry.line_number, "expected AM or PM, found {}", quote_text(meridiem.text));
+      entry.text += ' ' + absl::AsciiStrToUpper(normalize_name(meridiem.text));
+    }
+    column = {"", unused};
+  }
+}
+
+/// A bare "height" is as often that of the waves or of an anemometer.
+void exclude_heights(ForcingTable& table) {
+  const auto is_level = [](const Column& column) {
+    return column.quantity >= elevation && column.quantity <= predicted_elevation;
+  };
+  for (Column& column : table.columns) {
+    if (column.quantity != elevation || !normalize_name(column.title).starts_with("height")) continue;
+    column.quantity = unused;
+    if (std::ranges::any_of(table.columns, is_level)) continue;
+    table.throw_error(table.header_line_number,
+                      "column {} may be the height of the water, of waves or of an instrument; rename it to elevation, "
+                      "or remove it",
+                      quote_text(column.title));
+  }
 }
 
 /// Moves a column of zones into the times, and one of units into the notes.
@@ -150,7 +213,8 @@ void remove_other_columns(ForcingTable& table) {
   std::vector<std::string> titles;
   for (const Column& column : table.columns) {
     const bool is_wind = absl::AsciiStrToLower(column.title).find("wind") != std::string::npos;
-    if (column.quantity == unknown && has_number(column) && (is_wind ? !has_wind : !has_elevation))
+    if (column.quantity == unknown && has_number(column) &&
+        (is_wind ? !has_wind : !has_elevation && !is_unrelated_measurement(column)))
       table.throw_error(table.header_line_number, "unknown column {}; {}", quote_text(column.title), expected_columns);
     // A word may be the unit or the zone of another column. A single letter is a flag.
     if (column.quantity == unknown && !column.entries.empty() && !has_number(column)) {
@@ -170,10 +234,13 @@ void select_columns(ForcingTable& table) {
   if (has_title(table, "agency_cd")) apply_usgs_conventions(table);
   if (const Column* levels = table.find_column(elevation); levels != nullptr && levels->title.starts_with("ASLV"))
     apply_bodc_conventions(table);
+  refuse_separate_clock_parts(table);
   join_date_parts(table);
   join_date_and_time(table);
   if (Column* other_dates = table.find_column(date)) other_dates->quantity = time;
+  join_meridiem(table);
   join_annotations(table);
+  exclude_heights(table);
   select_elevation(table);
   select_wind(table);
   remove_other_columns(table);

@@ -61,7 +61,7 @@ bool is_format_row(const std::vector<std::string>& fields) {
 
 class TableReader {
  public:
-  TableReader(std::string_view text, const std::string& name) : lines_(split_lines(text, name)), table_{name} {}
+  TableReader(std::string_view text, const std::string& name) : lines_(join_quoted_lines(split_lines(text, name))), table_{name} {}
 
   ForcingTable read_table() && {
     std::size_t index = 0;
@@ -180,7 +180,7 @@ class TableReader {
       table_.throw_error(index + 1, "expected {} columns, found {}", column_count, fields.size());
     fields.resize(column_count);
     for (std::size_t column = 0; column < column_count; ++column) {
-      if (column == 0 || table_.columns[column].quantity != unused)
+      if (column == 0 || table_.columns[column].quantity != unused || table_.columns[column].title.empty())
         table_.columns[column].entries.push_back({index + 1, std::move(fields[column])});
     }
   }

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <boost/tokenizer.hpp>
+#include <utility>
 
 #include "common/record_reader.hpp"
 
@@ -22,7 +23,52 @@ bool has_digit_groups(const std::string& text, char separator) {
          std::all_of(groups.begin() + 1, groups.end(), [](const std::string& group) { return group.size() == 3; });
 }
 
+bool is_delimiter(char character) { return character == ',' || character == ';' || character == '\t'; }
+
+/// Returns the offset of the next quotation mark that is not doubled.
+std::size_t find_closing_quote(const std::string& line, std::size_t offset) {
+  while ((offset = line.find('"', offset)) != std::string::npos && line[offset + 1] == '"') offset += 2;
+  return offset;
+}
+
+/// Returns the offset of the quotation mark that starts a field and is not closed in `line`.
+std::size_t find_open_quote(const std::string& line) {
+  for (std::size_t offset = 0; (offset = line.find('"', offset)) != std::string::npos; ++offset) {
+    if (offset > 0 && !is_delimiter(line[offset - 1])) continue;
+    const std::size_t end = find_closing_quote(line, offset + 1);
+    if (end == std::string::npos) return offset;
+    offset = end;
+  }
+  return std::string::npos;
+}
+
+/// Returns the index of the line that closes the last field of line `first`. A stray quotation mark must not swallow
+/// rows, so the result is `first` unless the field ends properly before the next line that looks like a row.
+std::size_t find_field_end(const std::vector<std::string>& lines, std::size_t first) {
+  const std::size_t offset = find_open_quote(lines[first]);
+  if (offset == std::string::npos || lines[first].starts_with('#') || lines[first].starts_with('!')) return first;
+  const auto column = std::max<std::ptrdiff_t>(1, std::ranges::count_if(lines[first].substr(0, offset), is_delimiter));
+  for (std::size_t last = first + 1; last < lines.size(); ++last) {
+    const std::string& line = lines[last];
+    const std::size_t end = find_closing_quote(line, 0);
+    if (absl::ascii_isdigit(line[0]) && std::ranges::count_if(line.substr(0, end), is_delimiter) >= column) break;
+    if (end != std::string::npos) return end + 1 == line.size() || is_delimiter(line[end + 1]) ? last : first;
+  }
+  return first;
+}
+
 }  // namespace
+
+std::vector<std::string> join_quoted_lines(std::vector<std::string> lines) {
+  for (std::size_t index = 0; index < lines.size();) {
+    const std::size_t last = find_field_end(lines, index);
+    std::string prefix;
+    for (; index < last; ++index) prefix += std::exchange(lines[index], "") + ' ';
+    if (prefix.empty()) ++index;
+    lines[last].insert(0, prefix);
+  }
+  return lines;
+}
 
 std::vector<std::string> split_lines(std::string_view text, const std::string& file_name) {
   const std::string normalized =

@@ -21,6 +21,8 @@ struct Entry {
 
 /// Accepts any line ending and a byte order mark. Throws InputError if `text` is binary or UTF-16.
 std::vector<std::string> split_lines(std::string_view text, const std::string& file_name);
+/// Replaces the line breaks in a quoted field by blanks. Empty lines before the joined one keep the line numbers.
+std::vector<std::string> join_quoted_lines(std::vector<std::string> lines);
 /// Removes quotes, blanks around fields, and empty fields at the end.
 std::vector<std::string> split_fields(const std::string& line, char delimiter);
 

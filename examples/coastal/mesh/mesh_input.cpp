@@ -28,10 +28,15 @@ std::uint64_t hash_stream(std::istream&& input) {
 /// SCHISM lists rivers as open segments, and distinguishes them from the sea in another file.
 void assign_open_boundaries(SourceMesh& source, const std::vector<OpenBoundary>& kinds) {
   const std::size_t segment_count = source.open_segments.size();
+  if (kinds.empty() && segment_count > 1 && !source.has_adcirc_types) {
+    throw InputError(fmt::format(
+        "{}: any of the {} open boundaries may be a river, which SCHISM also lists as open; say what each is, as in "
+        "--open-boundaries tide,river",
+        source.name, segment_count));
+  }
   if (kinds.empty() && segment_count > 1) {
     source.warnings.push_back(
-        fmt::format("{}: all {} open boundaries get the tide, although SCHISM also lists rivers as open; say what each "
-                    "is, as in --open-boundaries tide,river",
+        fmt::format("{}: all {} open boundaries get the tide; if one is a river, say so with --open-boundaries",
                     source.name, segment_count));
   }
   if (kinds.empty()) return;

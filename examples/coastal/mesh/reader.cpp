@@ -163,6 +163,7 @@ class MeshParser {
     const std::optional<BoundaryType> type = find_boundary_type(number);
     const std::string description = fmt::format("boundary type {}", number);
     if (!type) reader_.throw_error(description + " is unknown");
+    mesh_.has_adcirc_types |= number > 1;
     if (type->is_no_slip)
       mesh_.add_warning(
           reader_.get_line_number(),
