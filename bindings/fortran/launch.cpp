@@ -81,7 +81,8 @@ REPRISE_INLINE std::span<const reprise_access> get_accesses(Descriptor accesses)
   return {static_cast<const reprise_access*>(accesses->base_addr), static_cast<std::size_t>(accesses->dim[0].extent)};
 }
 
-/// Calls `add(type, data)` for each argument. Returns false as soon as that does, or if an argument follows an absent one.
+/// Calls `add(type, data)` for each argument. Returns false as soon as that does, or if an argument follows an absent
+/// one.
 template <class Add, class... Rest>
 REPRISE_INLINE bool add_scalars(const Add& add, Descriptor first, const Rest&... rest) {
   if (first == nullptr) return ((rest == nullptr) && ...);

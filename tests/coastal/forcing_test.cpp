@@ -151,7 +151,8 @@ TEST(Forcing, DaylightSavingTimeAddsAndRemovesNoHour) {
 
 TEST(Forcing, AbbreviationMustHaveTheOffsetOfTheZone) {
   const auto parse_zones = [](const std::string& first, const std::string& second, const std::string& zone) {
-    return parse_utc_dates(fmt::format("time,level\n2024-03-01 00:00 {},0\n2024-04-01 00:00 {},0\n", first, second), zone);
+    return parse_utc_dates(fmt::format("time,level\n2024-03-01 00:00 {},0\n2024-04-01 00:00 {},0\n", first, second),
+                           zone);
   };
   using ::testing::ElementsAre;
   EXPECT_THAT(parse_zones("EST", "EDT", "America/New_York"), ElementsAre("2024-03-01 05:00", "2024-04-01 04:00"));
@@ -174,9 +175,9 @@ TEST(Forcing, ColumnsOfTheClockAreJoined) {
 
 TEST(Forcing, NoteThatNamesAZoneInAnotherLanguageIsRefused) {
   const std::string table = "\ntime,level\n2024-01-01,0\n2024-01-02,1\n";
-  for (const char* note : {"# Zeit in MEZ", "# Alle Angaben in Ortszeit", "Tijd in MET", "# Heure locale", "Hora: WET",
-                           "# Heure d'hiver", "# Hor\u00e1rio de Bras\u00edlia", "# Heures en TU+1",
-                           "# \u5317\u4eac\u65f6\u95f4"}) {
+  for (const char* note :
+       {"# Zeit in MEZ", "# Alle Angaben in Ortszeit", "Tijd in MET", "# Heure locale", "Hora: WET", "# Heure d'hiver",
+        "# Hor\u00e1rio de Bras\u00edlia", "# Heures en TU+1", "# \u5317\u4eac\u65f6\u95f4"}) {
     EXPECT_THAT([&] { parse_records(note + table); }, throws_input_error("mentions the time zone")) << note;
     EXPECT_EQ(parse_utc_dates(note + table, "UTC+1")[0], "2023-12-31 23:00");
   }

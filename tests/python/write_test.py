@@ -10,6 +10,7 @@ import pandas as pd
 import reprise
 
 INTEGER_DTYPES = ["i1", "u1", "i2", "u2", "i4", "u4", "i8", "u8"]
+DATE = np.dtype("M8[ns]")
 STATION = np.dtype([("code", "i2"), ("position", "f4", 2), ("name", "S4")], align=True)
 
 
@@ -17,7 +18,7 @@ def return_large_count() -> np.int32:
     return 2**31
 
 
-def return_date() -> np.dtype("M8[ns]"):
+def return_date() -> DATE:
     return "2020-01-02"
 
 

@@ -131,7 +131,7 @@ def order_members(values: Any, names: tuple[str, ...]) -> Any:
     if isinstance(values, list) or np.ndim(values) != 0:
         return [order_members(member, names) for member in values]
     if len(names) != 1 and not (isinstance(values, SCALAR_TYPES) and values == 0):
-        raise TypeError(f"the value {values!r} is not a record; pass a tuple for each element, with the members {names}")
+        raise TypeError(f"the value {values!r} is not a record; pass one tuple for each element, with members {names}")
     return values
 
 
@@ -149,7 +149,7 @@ def convert_structures(values: Any, dtype: np.dtype[Any], names: tuple[str, ...]
     array = np.zeros(values.shape, dtype)
     for name, source_name in zip(names, source_names):
         member = values[source_name]
-        is_object = member.dtype == object and not np.ma.is_masked(member)
+        is_object = member.dtype == object and not np.any(getattr(member, "mask", False))
         converted = convert_scalars(member.tolist() if is_object else member, dtype[name].base)
         if converted.shape == array.shape:  # One value for all components of the member.
             converted = converted.reshape(array.shape + (1,) * dtype[name].ndim)

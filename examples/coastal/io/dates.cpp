@@ -16,14 +16,32 @@ namespace {
 
 constexpr std::string_view local_time_names = "local localtime lt lst ldt lstldt";
 /// The abbreviations for each offset from UTC, in minutes. Some have several meanings.
-constexpr auto zone_abbreviations = std::to_array<std::pair<int, std::string_view>>(
-    {{-600, "hst"},           {-540, "akst hdt"},  {-480, "pst akdt"},     {-420, "mst pdt"},
-     {-360, "cst mdt"},       {-300, "est cdt"},   {-240, "ast edt"},      {-210, "nst"},
-     {-180, "adt brt"},       {-150, "ndt"},       {0, "wez"},             {60, "bst cet ist mez wesz"},
-     {120, "cest eet ist mesz oez sast"},          {180, "ast eest msk oesz"}, {330, "ist"},
-     {360, "bst"},            {420, "wib"},        {480, "awst cst hkt pst sgt wita"}, {540, "jst kst"},
-     {570, "acst"},           {600, "aest chst est"}, {630, "acdt"},       {660, "aedt edt"},
-     {720, "nzst"},           {780, "nzdt"}});
+constexpr auto zone_abbreviations =
+    std::to_array<std::pair<int, std::string_view>>({{-600, "hst"},
+                                                     {-540, "akst hdt"},
+                                                     {-480, "pst akdt"},
+                                                     {-420, "mst pdt"},
+                                                     {-360, "cst mdt"},
+                                                     {-300, "est cdt"},
+                                                     {-240, "ast edt"},
+                                                     {-210, "nst"},
+                                                     {-180, "adt brt"},
+                                                     {-150, "ndt"},
+                                                     {0, "wez"},
+                                                     {60, "bst cet ist mez wesz"},
+                                                     {120, "cest eet ist mesz oez sast"},
+                                                     {180, "ast eest msk oesz"},
+                                                     {330, "ist"},
+                                                     {360, "bst"},
+                                                     {420, "wib"},
+                                                     {480, "awst cst hkt pst sgt wita"},
+                                                     {540, "jst kst"},
+                                                     {570, "acst"},
+                                                     {600, "aest chst est"},
+                                                     {630, "acdt"},
+                                                     {660, "aedt edt"},
+                                                     {720, "nzst"},
+                                                     {780, "nzdt"}});
 
 /// Whether `word` abbreviates a zone, with the given offset if there is one.
 bool is_abbreviation(const std::string& word, std::optional<int> offset_seconds = std::nullopt) {

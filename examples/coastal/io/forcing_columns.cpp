@@ -34,8 +34,9 @@ constexpr auto column_names = std::to_array<std::pair<Quantity, std::string_view
      {wind_direction, "winddirection winddir direction dir wd wdir windfromdirection"},
      {discharge, "discharge riverdischarge river streamflow inflow"}});
 
-constexpr auto date_part_names = std::to_array<std::string_view>(
-    {"yy yyyy yr year", "mm mo mon month", "dd da dy day", "hh h hr hrs hour hours", "mm mi mn min mins minute minutes", "ss sec secs second seconds"});
+constexpr auto date_part_names =
+    std::to_array<std::string_view>({"yy yyyy yr year", "mm mo mon month", "dd da dy day", "hh h hr hrs hour hours",
+                                     "mm mi mn min mins minute minutes", "ss sec secs second seconds"});
 
 Quantity find_quantity(const std::string& name) {
   const auto* found =
@@ -115,8 +116,9 @@ bool is_clock_part(const Column& column) {
 
 bool is_unrelated_measurement(const Column& column) {
   constexpr auto stems = std::to_array<std::string_view>(
-      {"temp", "press", "baro", "humid", "dew", "gust", "rain", "precip", "cloud", "radiat", "solar", "visib", "salin",
-       "conduct", "oxygen", "turbid", "latitude", "longitude", "station", "battery", "volt", "quality", "flag"});
+      {"temp",     "press",     "baro",    "humid",   "dew",   "gust",    "rain",   "precip",
+       "cloud",    "radiat",    "solar",   "visib",   "salin", "conduct", "oxygen", "turbid",
+       "latitude", "longitude", "station", "battery", "volt",  "quality", "flag"});
   const std::string name = normalize_name(column.title.substr(0, column.title.find_first_of("([")));
   if (absl::StrContains(name, "level") && !absl::StrContains(name, "press")) return false;
   return contains_word("id lat lon rh slp mslp sst t2m tair atmp wtmp pres qc", name) ||

@@ -35,7 +35,8 @@ bool mentions_other_zone(const std::string& previous_word, const std::string& wo
 /// Finds local time, or a zone, in the languages of other coasts. `words` end with the word to test.
 bool mentions_foreign_zone(std::span<const std::string> words) {
   constexpr std::string_view zone_words =
-      "ortszeit lokalzeit sommerzeit winterzeit normalzeit zomertijd wintertijd sommertid sommartid vintertid normaltid "
+      "ortszeit lokalzeit sommerzeit winterzeit normalzeit zomertijd wintertijd sommertid sommartid vintertid "
+      "normaltid "
       "lokaltid";
   constexpr std::string_view time_words =
       "time times zeit zeiten uhrzeit zeitzone zeitangaben tijd tijden tijdzone heure heures fuseau horaire hora horas "
@@ -45,8 +46,8 @@ bool mentions_foreign_zone(std::span<const std::string> words) {
       "locale locales lokal lokale legal legale lgale solare oficial officielle ete hiver verano invierno vero "
       "peninsular braslia brasilia gesetzliche gesetzlicher mitteleuropische mitteleuropischer nederlandse";
   const std::string& word = words.back();
-  for (const char* text : {"\u5317\u4eac\u65f6", "\u65e5\u672c\u6642", "\u6a19\u6e96\u6642", "\u6807\u51c6\u65f6",
-                           "\u041c\u0421\u041a"}) {
+  for (const char* text :
+       {"\u5317\u4eac\u65f6", "\u65e5\u672c\u6642", "\u6a19\u6e96\u6642", "\u6807\u51c6\u65f6", "\u041c\u0421\u041a"}) {
     if (absl::StrContains(word, text)) return true;
   }
   const std::string name = word == "\u00e9t\u00e9" ? "ete" : normalize_name(word);

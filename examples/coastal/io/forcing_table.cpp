@@ -61,7 +61,8 @@ bool is_format_row(const std::vector<std::string>& fields) {
 
 class TableReader {
  public:
-  TableReader(std::string_view text, const std::string& name) : lines_(join_quoted_lines(split_lines(text, name))), table_{name} {}
+  TableReader(std::string_view text, const std::string& name)
+      : lines_(join_quoted_lines(split_lines(text, name))), table_{name} {}
 
   ForcingTable read_table() && {
     std::size_t index = 0;

@@ -47,7 +47,7 @@ struct SourceMesh {
   std::vector<SourceStructureSegment> structure_segments;
   std::vector<SourceSegment> wall_segments;
   std::string unsupported_segment_error;  ///< About the first segment that can be simulated only as a wall.
-  bool has_adcirc_types = false;  ///< A land boundary has a type that SCHISM lacks.
+  bool has_adcirc_types = false;          ///< A land boundary has a type that SCHISM lacks.
   std::vector<std::string> warnings;
 
   /// Keeps the first warning for each `cause`.
