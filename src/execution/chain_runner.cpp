@@ -128,7 +128,7 @@ bool ChainRunner::run_chain(const Operation& task, std::size_t worker_index, abs
     get_link(*member).has_run = true;
     const TaskContext context = OperationRunner::create_context(*member);
     if (skip_task(*member->plan->task, context)) continue;
-    wavefront.add_task(*member->plan->task, context, member->plan->is_index, [&](std::size_t access) {
+    wavefront.add_task(*member->plan->task, context, member->position, member->plan->is_index, [&](std::size_t access) {
       return is_temporary(*member, find_padded_tile(context.access_types[access]), chain);
     });
   }

@@ -99,7 +99,7 @@ void OperationRunner::run_task(const OperationInput& input, WorkerScratch& scrat
   TaskContext context = create_context(input);
   context.views = {scratch.views.data(), plan.access_count};
   context.result = &scratch.bytes;
-  active_task.position = input.position;
+  store_atomically(active_task.position, input.position);
   if (plan.has_output) {
     invoke_output_task(*plan.task, context, plan.is_index, options_.outputs, input.position, options_.is_checked);
   } else {

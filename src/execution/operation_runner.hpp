@@ -62,7 +62,7 @@ class OperationRunner {
   }
   static void run_plain_task(const OperationInput& input) {
     TaskContext context = create_context(input);
-    active_task.position = input.position;
+    store_atomically(active_task.position, input.position);
     invoke_task(*input.plan->task, context, input.plan->is_index, false, false);
   }
   /// Consumes `message` if the operation is a fold.

@@ -1,5 +1,7 @@
 #include "execution/task_watchdog.hpp"
 
+#include <unistd.h>
+
 #include <list>
 #include <mutex>
 
@@ -17,6 +19,7 @@ struct WatchedThread {
 struct ThreadRegistry {
   std::mutex mutex;
   std::list<WatchedThread> threads;
+  pid_t pid = getpid();
 };
 
 ThreadRegistry& get_registry() {
@@ -48,6 +51,17 @@ T load_atomically(T& variable) {
 }  // namespace
 
 void register_task_thread() { thread_local const Registration registration; }
+
+std::optional<std::uint64_t> find_task_position(const ActiveTask* thread) {
+  ThreadRegistry& registry = get_registry();
+  std::unique_lock lock(registry.mutex, std::defer_lock);
+  if (getpid() == registry.pid) lock.lock();  // A forked child may have a locked copy.
+  for (const WatchedThread& entry : registry.threads) {
+    if ((thread == nullptr || entry.task == thread) && load_atomically(entry.task->type) != nullptr)
+      return load_atomically(entry.task->position);
+  }
+  return std::nullopt;
+}
 
 std::optional<TaskSample> sample_longest_task(Duration now) {
   ThreadRegistry& registry = get_registry();

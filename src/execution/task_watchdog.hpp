@@ -10,6 +10,10 @@ namespace reprise {
 /// Makes the tasks of the calling thread visible to sample_longest_task(), until the thread ends.
 void register_task_thread();
 
+struct ActiveTask;
+/// The position of the task that the registered `thread` is running, or with null that of any thread. Thread-safe.
+std::optional<std::uint64_t> find_task_position(const ActiveTask* thread);
+
 struct TaskSample {
   std::string description;  ///< The task's name, call site and point.
   Duration duration;        ///< Since the first sample that saw this invocation.

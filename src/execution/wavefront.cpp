@@ -22,10 +22,11 @@ void Wavefront::clear_tasks() {
   temporary_storage_.clear();
 }
 
-void Wavefront::add_task(const TaskType& type, const TaskContext& context, bool is_index,
+void Wavefront::add_task(const TaskType& type, const TaskContext& context, std::uint64_t position, bool is_index,
                          absl::FunctionRef<bool(std::size_t)> is_temporary) {
-  Task task{&type,           context, is_index, type.radius.value_or(RowRadius()), find_assignable_rows(context),
-            accesses_.size()};
+  Task task{
+      &type,           context, position, is_index, type.radius.value_or(RowRadius()), find_assignable_rows(context),
+      accesses_.size()};
   for (std::size_t access = 0; access < context.views.size(); ++access) {
     const AccessType& access_type = context.access_types[access];
     const void* memory = context.views[access].data;
@@ -120,6 +121,7 @@ void Wavefront::run_strip(Task& task, Strip strip) {
                      static_cast<std::size_t>(shapes_[index].get_stride(max_axis_count))};
   }
   task.context.strip = strip;
+  store_atomically(active_task.position, task.position);
   invoke_task(*task.type, task.context, task.is_index);
 }
 

@@ -23,7 +23,7 @@ class Wavefront {
   /// Tasks are added in program order, with the views of whole tiles. For a write-discard access,
   /// `is_temporary(access)` says that only the added tasks will use its value. That value is stored in a buffer of
   /// a few rows, and never reaches the tile.
-  void add_task(const TaskType& type, const TaskContext& context, bool is_index,
+  void add_task(const TaskType& type, const TaskContext& context, std::uint64_t position, bool is_index,
                 absl::FunctionRef<bool(std::size_t access)> is_temporary);
   /// Calls `after_strip` whenever the front has advanced.
   void run_tasks(absl::FunctionRef<void()> after_strip);
@@ -41,6 +41,7 @@ class Wavefront {
   struct Task {
     const TaskType* type;
     TaskContext context;
+    std::uint64_t position;
     bool is_index;
     RowRadius radius;
     Strip rows;

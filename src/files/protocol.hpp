@@ -25,6 +25,8 @@ inline constexpr std::string_view hidden_name_prefix = ".reprise-";
 
 inline constexpr std::uint64_t max_position = ~std::uint64_t{0};
 
+inline constexpr std::uint64_t unknown_size = ~std::uint64_t{0};
+
 using FileId = std::pair<dev_t, ino_t>;
 
 /// The code that makes a call.
@@ -37,10 +39,16 @@ enum class Scope : std::uint8_t {
 struct Caller {
   Scope scope = Scope::program;
   bool can_wait = false;  ///< The thread can call RuntimeHooks::wait_for_outputs.
-  /// Of the task, or of the program's next launch. It is max_position in another thread or process.
+  /// Of the task, or of the program's next launch. It is max_position in another thread or process of the program.
   std::uint64_t position = max_position;
   std::uint64_t oldest_task_position = max_position;  ///< Of this node's unfinished tasks.
+  bool is_internal = false;                           ///< The task is one of the runtime's own.
+
+  [[nodiscard]] bool has_unfinished_tasks() const { return oldest_task_position < position; }
 };
+
+/// What a task inherits from its process, besides the environment.
+enum class ContextPart : std::uint8_t { directory, umask };
 
 enum class Operation : std::uint8_t {
   // On a path. Unless stated, `flags` are the AT_ flags of the system call.
@@ -60,8 +68,11 @@ enum class Operation : std::uint8_t {
   link,
   symlink,  ///< The second path is the link's content.
   declare_input,
-  traverse_tree,   ///< Refused unless the path is direct.
-  declare_output,  ///< `value` is the point count of an index launch, or 0. `flags` is O_DIRECTORY for a store.
+  traverse_tree,  ///< Refused unless the path is direct.
+  /// `value` is the point count of an index launch, or 0. `flags` is O_DIRECTORY for a store. Returns the absolute path
+  /// if it has a symbolic link of the program, which may change before the task runs.
+  declare_output,
+  prepare_context_change,  ///< Precedes a change of the ContextPart `flags`. The path is ".".
 
   // On the deferred descriptor `directories[0]`, which a descriptor in the reply replaces.
   record_read,
@@ -69,6 +80,12 @@ enum class Operation : std::uint8_t {
 
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,
+  /// Precedes a change of `size` bytes at the offset `value` of `directories[0]`, or of its length. Returns the offset
+  /// from which further changes before the next launch need no request.
+  prepare_write,
+  report_mapping,  ///< The process maps `directories[0]` for writing.
+  /// A write to `directories[0]` has failed with the errno value `flags`.
+  report_failed_write,
   /// Returns the copy of the first replaced file from index `value` on that the process has open or mapped, and the
   /// next
   /// index. The text is a list of Mapping, which an empty one ends.
@@ -76,6 +93,7 @@ enum class Operation : std::uint8_t {
 
   // From the runtime. Records travel in a file: the descriptor `directories[0]`, or that of the reply.
   get_counters,
+  report_position,  ///< Another thread is about to use the caller's position.
   report_published_outputs,
   expect_records,  ///< `value` is the checkpoint's position, and `flags` is 1 if an earlier invocation has saved it.
   start_execution,
@@ -94,13 +112,14 @@ struct RequestHeader {
   std::array<int, 2> directories{};  ///< The descriptors at which the relative paths start, or AT_FDCWD.
   int flags = 0;
   std::uint64_t value = 0;
+  std::uint64_t size = 0;
   std::uint64_t waited_milliseconds = 0;
 };
 
 enum class Outcome : std::uint8_t {
   done,
   deferred,  ///< The descriptor is read-only until Operation::make_writable.
-  direct,    ///< The caller makes the call itself, on the reply's text if there is one.
+  direct,    ///< The caller makes the call itself, on the reply's text if there is one. It may hold two paths.
   retry      ///< The caller waits for output files or for rank 0, and asks again.
 };
 
@@ -146,6 +165,8 @@ struct Counters {
   std::atomic<std::uint64_t> replacement_count;   ///< See Operation::find_replacement.
   /// Grows with each request that may invalidate the location in the reply to an Operation::open.
   std::atomic<std::uint64_t> generation;
+  /// The position of the issuing thread at its latest request, or 0 if it had no unfinished task.
+  std::atomic<std::uint64_t> position_with_tasks;
   std::atomic<bool> has_renamed_outputs;
 };
 
@@ -155,6 +176,11 @@ struct RuntimeHooks {
   void (*wait_for_outputs)(int min_milliseconds);
   /// Whether this thread is running a task. Much cheaper than describe_caller.
   bool (*is_in_task)();
+  /// Identifies the calling thread, for `describe_thread`.
+  const void* (*get_thread)();
+  /// Describes the task that `thread` is running, or with null that of any thread. Otherwise the scope is the
+  /// program's.
+  Caller (*describe_thread)(const void* thread);
 };
 
 /// The library exports one of these as `interface_symbol`.

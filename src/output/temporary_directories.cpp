@@ -78,7 +78,9 @@ void TemporaryDirectories::create_entry(const Path& entry) {
     try {
       if (!disk_.exists(path.parent_path())) create_directories(disk_, path.parent_path());
       disk_.create_private_directory(path);
-      return disk_.create_private_directory(entry);
+      disk_.create_private_directory(entry);
+      // Another user may have created `path` between these calls. With the entry in it, it can no longer be removed.
+      return disk_.create_private_directory(path);
     } catch (const std::system_error& error) {
       if (!is_missing_path_error(error) || attempt == max_attempt_count) throw;
     }

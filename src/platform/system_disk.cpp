@@ -9,6 +9,7 @@
 #include "platform/base_directory.hpp"
 #include "platform/descriptor.hpp"
 #include "platform/disk.hpp"
+#include "platform/file_owner.hpp"
 
 namespace reprise {
 namespace {
@@ -126,6 +127,8 @@ class SystemDisk final : public Disk {
   void create_private_directory(const Path& path) override {
     const int result = ::mkdir(path.c_str(), 0700);
     if (result != 0 && errno != EEXIST) check_system_call(result, "cannot create", path.native());
+    if (result != 0 && belongs_to_other_user(path))
+      throw std::system_error(EPERM, std::generic_category(), path.native() + " belongs to another user");
   }
 
   std::vector<std::string> list_directory(const Path& path) override {

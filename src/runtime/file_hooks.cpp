@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "execution/task_watchdog.hpp"
 #include "files/server_link.hpp"
 #include "reprise/input_file.hpp"
 #include "runtime/frontend.hpp"
@@ -19,13 +20,17 @@ files::Caller describe_caller() {
   files::Caller caller{active_task.type != nullptr ? files::Scope::task
                        : RuntimeScope::is_active() ? files::Scope::runtime
                                                    : files::Scope::program};
-  if (caller.scope == files::Scope::task) caller.position = active_task.position;
+  if (caller.scope == files::Scope::task) {
+    caller.position = active_task.position;
+    caller.is_internal = active_task.type->is_internal;
+  }
   detail::Frontend* frontend = hooked_frontend;
   if (caller.position != files::max_position || frontend == nullptr || !RuntimeScope::is_issuing_thread())
     return caller;
-  caller.position = frontend->position;
   // A forked child has a copy of the runtime, which it must not use.
-  if (caller.scope != files::Scope::program || getpid() != runtime_pid) return caller;
+  if (caller.scope == files::Scope::program && getpid() != runtime_pid) return caller;
+  caller.position = frontend->position;
+  if (caller.scope != files::Scope::program) return caller;
   caller.can_wait = true;
   if (frontend->is_closed()) return caller;
   caller.position += frontend->get_backend().count_unreleased_positions();
@@ -50,7 +55,14 @@ void wait_for_outputs(int min_milliseconds) try {
 
 bool is_in_task() { return active_task.type != nullptr; }
 
-constexpr files::RuntimeHooks hooks{describe_caller, wait_for_outputs, is_in_task};
+const void* get_thread() { return &active_task; }
+
+files::Caller describe_thread(const void* thread) {
+  const auto position = find_task_position(static_cast<const ActiveTask*>(thread));
+  return position ? files::Caller{.scope = files::Scope::task, .position = *position} : files::Caller{};
+}
+
+constexpr files::RuntimeHooks hooks{describe_caller, wait_for_outputs, is_in_task, get_thread, describe_thread};
 
 }  // namespace
 

@@ -1,7 +1,10 @@
-add_executable(action_program action_program.cpp)
-target_link_libraries(action_program PRIVATE reprise::reprise)
-set_target_properties(action_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+foreach(program action_program launch_context_program)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE reprise::reprise)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+endforeach()
 reprise_add_test(files_test SOURCES existing_files_test.cpp files_test.cpp repeated_setup_test.cpp separate_disks_test.cpp
+                 launch_context_test.cpp
                  ${PROJECT_SOURCE_DIR}/src/cli/port_reservation.cpp
-                 DEPENDS reprise_cli action_program LABEL sanitize PROCESSORS 2)
+                 DEPENDS reprise_cli action_program launch_context_program LABEL sanitize PROCESSORS 2)
 target_link_libraries(files_test PRIVATE reprise_file_server)

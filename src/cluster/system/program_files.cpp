@@ -108,14 +108,18 @@ void ProgramFiles::observe_command(const ProgramCommand& command) {
     server_->release_versions(std::exchange(kept_positions_, {}));
 }
 
-void ProgramFiles::observe_message(const ProgramMessage& message) {
+bool ProgramFiles::observe_message(const ProgramMessage& message) {
   const auto* request = std::get_if<CommitRequest>(&message);
-  if (request == nullptr) return;
-  server_->sync_journal();
+  if (request == nullptr) return true;
+  const bool is_synced = server_->sync_journal();
   const std::scoped_lock lock(mutex_);
+  // A later fsync may succeed although the data are lost.
+  has_failed_sync_ |= !is_synced;
+  if (has_failed_sync_) return false;
   kept_positions_.clear();
   for (const CheckpointId& id : list_checkpoints(decode_commit_record(request->record).value()))
     kept_positions_.push_back(id.position);
+  return true;
 }
 
 void prepare_program_files(const AgentConfig& agent) {

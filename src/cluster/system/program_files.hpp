@@ -32,12 +32,14 @@ class ProgramFiles {
 
   void observe_config(const ProgramConfig& config);
   void observe_command(const ProgramCommand& command);
-  void observe_message(const ProgramMessage& message);
+  /// Returns false if the agent must not receive `message`.
+  [[nodiscard]] bool observe_message(const ProgramMessage& message);
 
  private:
   std::atomic<bool> can_reject_checkpoint_ = false;
   std::mutex mutex_;
   std::vector<std::uint64_t> kept_positions_;  ///< Of the commit record that is not acknowledged yet.
+  bool has_failed_sync_ = false;
   std::shared_ptr<files::FileServer> server_;
 };
 

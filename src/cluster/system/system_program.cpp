@@ -143,7 +143,7 @@ class SystemProgram final : public Program {
   void parse_messages(StreamReaders& readers) {
     while (const auto line = readers[link_stream].take_line()) {
       auto message = decode_line<ProgramMessage>(*line);
-      settings_.files->observe_message(message);
+      if (!settings_.files->observe_message(message)) continue;
       for (int count = 0; count < max_drain_read_count && std::holds_alternative<ProgramFailure>(message); ++count) {
         for (const StreamIndex index : {output_stream, error_stream}) read_text(index, readers[index]);
       }

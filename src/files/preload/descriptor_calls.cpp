@@ -11,7 +11,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "files/preload/server_calls.hpp"
+#include "files/preload/write_reports.hpp"
 
 namespace reprise::files {
 namespace {
@@ -47,6 +47,30 @@ auto call_writing(int descriptor, int read_only_error, const Call& call) {
   report_task_write(descriptor);
   const auto result = call();
   return result == -1 && errno == read_only_error && make_writable(descriptor) ? call() : result;
+}
+
+/// The same for a `call` that may change `size` bytes at `offset`.
+template <class Call>
+auto change_range(int descriptor, off_t offset, std::uint64_t size, int read_only_error, const Call& call) {
+  prepare_write(descriptor, offset, size);
+  const auto result = call_writing(descriptor, read_only_error, call);
+  if (result == -1) report_failed_write(descriptor, errno);
+  return result;
+}
+
+/// The same for a `call` that writes all `size` bytes to a regular file, unless its disk is full.
+template <class Call>
+ssize_t write_range(int descriptor, off_t offset, std::uint64_t size, const Call& call) {
+  constexpr std::uint64_t max_transfer_bytes = 0x7fff0000;  // Linux limits each call.
+  const ssize_t result = change_range(descriptor, offset, size, EBADF, call);
+  if (result >= 0 && std::cmp_less(result, std::min(size, max_transfer_bytes))) report_short_write(descriptor);
+  return result;
+}
+
+std::uint64_t sum_sizes(const iovec* parts, int part_count) {
+  std::uint64_t size = 0;
+  for (int index = 0; parts != nullptr && index < part_count; ++index) size += parts[index].iov_len;
+  return size;
 }
 
 }  // namespace
@@ -93,50 +117,60 @@ ssize_t readv(int descriptor, const iovec* parts, int part_count) {
 }
 
 ssize_t write(int descriptor, const void* buffer, size_t size) {
-  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(write)(descriptor, buffer, size); });
+  return write_range(descriptor, current_offset, size, [&] { return REPRISE_NEXT(write)(descriptor, buffer, size); });
 }
 
 ssize_t pwrite(int descriptor, const void* buffer, size_t size, off_t offset) {
-  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(pwrite)(descriptor, buffer, size, offset); });
+  return write_range(descriptor, offset, size, [&] { return REPRISE_NEXT(pwrite)(descriptor, buffer, size, offset); });
 }
 REPRISE_ALIAS(pwrite64, pwrite);
 
 ssize_t writev(int descriptor, const iovec* parts, int part_count) {
-  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(writev)(descriptor, parts, part_count); });
+  return write_range(descriptor, current_offset, sum_sizes(parts, part_count),
+                     [&] { return REPRISE_NEXT(writev)(descriptor, parts, part_count); });
 }
 
 ssize_t pwritev(int descriptor, const iovec* parts, int part_count, off_t offset) {
-  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(pwritev)(descriptor, parts, part_count, offset); });
+  return write_range(descriptor, offset, sum_sizes(parts, part_count),
+                     [&] { return REPRISE_NEXT(pwritev)(descriptor, parts, part_count, offset); });
 }
 REPRISE_ALIAS(pwritev64, pwritev);
 
 ssize_t sendfile(int destination, int source, off_t* offset, size_t size) noexcept {
   report_first_read(source);
-  return call_writing(destination, EBADF, [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
+  return change_range(destination, current_offset, size, EBADF,
+                      [&] { return REPRISE_NEXT(sendfile)(destination, source, offset, size); });
 }
 REPRISE_ALIAS(sendfile64, sendfile);
 
 ssize_t copy_file_range(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
                         unsigned flags) {
   report_first_read(source);
-  return call_writing(destination, EBADF, [&] {
-    return REPRISE_NEXT(copy_file_range)(source, source_offset, destination, destination_offset, size, flags);
-  });
+  return change_range(
+      destination, destination_offset != nullptr ? *destination_offset : current_offset, size, EBADF, [&] {
+        return REPRISE_NEXT(copy_file_range)(source, source_offset, destination, destination_offset, size, flags);
+      });
 }
 
 int ftruncate(int descriptor, off_t length) noexcept {
-  return call_writing(descriptor, EINVAL, [&] { return REPRISE_NEXT(ftruncate)(descriptor, length); });
+  return change_range(descriptor, length, unknown_size, EINVAL,
+                      [&] { return REPRISE_NEXT(ftruncate)(descriptor, length); });
 }
 REPRISE_ALIAS(ftruncate64, ftruncate);
 
 int fallocate(int descriptor, int mode, off_t offset, off_t length) {
-  return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(fallocate)(descriptor, mode, offset, length); });
+  const std::uint64_t changed_size = (mode & ~FALLOC_FL_KEEP_SIZE) != 0 ? unknown_size : 0;
+  return change_range(descriptor, offset, changed_size, EBADF,
+                      [&] { return REPRISE_NEXT(fallocate)(descriptor, mode, offset, length); });
 }
 REPRISE_ALIAS(fallocate64, fallocate);
 
 int posix_fallocate(int descriptor, off_t offset, off_t length) {
   make_writable(descriptor);
-  return REPRISE_NEXT(posix_fallocate)(descriptor, offset, length);
+  prepare_write(descriptor, offset, 0);
+  const int error = REPRISE_NEXT(posix_fallocate)(descriptor, offset, length);
+  report_failed_write(descriptor, error);
+  return error;
 }
 REPRISE_ALIAS(posix_fallocate64, posix_fallocate);
 
@@ -178,7 +212,12 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
   report_first_read(descriptor);
   const auto map_file = [&] { return REPRISE_NEXT(mmap)(address, length, protection, flags, descriptor, offset); };
   void* result = map_file();
-  return result == MAP_FAILED && errno == EACCES && make_writable(descriptor) ? map_file() : result;
+  if (result == MAP_FAILED && errno == EACCES && make_writable(descriptor)) result = map_file();
+  if (result != MAP_FAILED && (protection & PROT_WRITE) != 0 && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
+    const ServerCall reply(Operation::report_mapping, {descriptor});
+    prepare_write(descriptor, offset, length);
+  }
+  return result;
 }
 REPRISE_ALIAS(mmap64, mmap);
 

@@ -238,7 +238,9 @@ REPRISE_ALIAS(fts64_open, fts_open);
 
 int chdir(const char* path) noexcept {
   const ServerCall reply(Operation::locate, {AT_FDCWD, path});
-  return reply.get_result() != 0 ? -1 : REPRISE_NEXT(chdir)(reply.get_path());
+  if (reply.get_result() != 0) return -1;
+  prepare_context_change(ContextPart::directory);
+  return REPRISE_NEXT(chdir)(reply.get_path());
 }
 
 char* getcwd(char* buffer, size_t size) noexcept {

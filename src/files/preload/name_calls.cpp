@@ -39,7 +39,7 @@ int renameat2(int old_directory, const char* old_path, int new_directory, const 
               unsigned flags) noexcept {
   const ServerCall reply(Operation::rename, {old_directory, old_path}, flags, 0, {new_directory, new_path});
   if (!reply.is_direct()) return reply.get_result();
-  return REPRISE_NEXT(renameat2)(old_directory, old_path, new_directory, new_path, flags);
+  return REPRISE_NEXT(renameat2)(old_directory, reply.get_path(), new_directory, reply.get_second_path(), flags);
 }
 int renameat(int old_directory, const char* old_path, int new_directory, const char* new_path) noexcept {
   return renameat2(old_directory, old_path, new_directory, new_path, 0);
@@ -52,7 +52,7 @@ int rename(const char* old_path, const char* new_path) noexcept {
 int linkat(int old_directory, const char* old_path, int new_directory, const char* new_path, int flags) noexcept {
   const ServerCall reply(Operation::link, {old_directory, old_path}, flags, 0, {new_directory, new_path});
   if (!reply.is_direct()) return reply.get_result();
-  return REPRISE_NEXT(linkat)(old_directory, old_path, new_directory, new_path, flags);
+  return REPRISE_NEXT(linkat)(old_directory, reply.get_path(), new_directory, reply.get_second_path(), flags);
 }
 int link(const char* old_path, const char* new_path) noexcept {
   return is_intercepting() ? linkat(AT_FDCWD, old_path, AT_FDCWD, new_path, 0) : REPRISE_NEXT(link)(old_path, new_path);

@@ -1,12 +1,14 @@
 // The functions that start a thread or a process, or load code. A new thread or process inherits its creator's scope,
 // and a process keeps this library even if it gets another environment.
 #include <alloca.h>
+#include <link.h>
 #include <pthread.h>
 #include <spawn.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <charconv>
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
@@ -36,6 +38,14 @@ const char* get_value(const char* assignment, std::string_view name) {
   return std::strncmp(assignment, name.data(), name.size()) == 0 && assignment[name.size()] == '='
              ? assignment + name.size() + 1
              : nullptr;
+}
+
+/// "NAME=POSITION" of `task_process_variable`.
+std::array<char, 48> format_task_assignment() {
+  std::array<char, 48> assignment{};
+  std::to_chars(stpcpy(stpcpy(assignment.data(), task_process_variable), "="), &assignment.back(),
+                describe_caller().position);
+  return assignment;
 }
 
 /// The C library would search PATH among the real files. Returns null unless the view has such an executable.
@@ -100,17 +110,20 @@ template <class Start>
 int start_program(const char* path, bool is_searched, char* const* arguments, char* const* variables,
                   const Start& start) {
   if (!is_intercepting()) return start(path, arguments, variables);
-  const std::size_t variable_count = count_strings(variables);
-  auto** const new_variables = static_cast<const char**>(alloca((variable_count + 4) * sizeof(char*)));
+  std::size_t variable_count = count_strings(variables);
+  const std::size_t capacity = variable_count + count_changed_variables();
+  auto** const new_variables = static_cast<const char**>(alloca((capacity + 4) * sizeof(char*)));
+  std::copy_n(variables, variable_count, new_variables);
+  if (variables == environ) variable_count = restore_launch_variables(new_variables, variable_count, capacity);
   const char** end = new_variables;
   const char* libraries = "";
   bool has_server = false;
   for (std::size_t index = 0; index < variable_count; ++index) {
-    has_server |= get_value(variables[index], server_variable) != nullptr;
-    if (const char* value = get_value(variables[index], preload_variable)) {
+    has_server |= get_value(new_variables[index], server_variable) != nullptr;
+    if (const char* value = get_value(new_variables[index], preload_variable)) {
       libraries = value;
     } else {
-      *end++ = variables[index];
+      *end++ = new_variables[index];
     }
   }
   auto* preload = static_cast<char*>(alloca(std::strlen(libraries) + std::strlen(library_path) + 16));
@@ -118,8 +131,7 @@ int start_program(const char* path, bool is_searched, char* const* arguments, ch
   if (std::strstr(libraries, preload_library_name) == nullptr) stpcpy(stpcpy(preload_end, ":"), library_path);
   *end++ = preload;
   if (!has_server) *end++ = get_server_assignment();
-  std::array<char, 32> task_assignment{};
-  stpcpy(stpcpy(task_assignment.data(), task_process_variable), "=1");
+  const auto task_assignment = format_task_assignment();
   if (describe_caller().scope == Scope::task) *end++ = task_assignment.data();
   *end = nullptr;
 
@@ -135,9 +147,9 @@ auto run_shell_command(const char* command, const Run& run) {
   prepare_child_process();
   if (command == nullptr || !is_intercepting() || describe_caller().scope != Scope::task) return run(command);
   // The shell itself must have the variable, since it opens the files of redirections.
-  auto* task_command = static_cast<char*>(std::malloc(4 * std::strlen(command) + 64));
+  auto* task_command = static_cast<char*>(std::malloc(4 * std::strlen(command) + 96));
   if (task_command == nullptr) std::abort();
-  char* end = stpcpy(stpcpy(task_command, task_process_variable), "=1 exec /bin/sh -c '");
+  char* end = stpcpy(stpcpy(task_command, format_task_assignment().data()), " exec /bin/sh -c '");
   for (; *command != '\0'; ++command) {
     if (*command == '\'') end = stpcpy(end, "'\\'");
     *end++ = *command;
@@ -171,13 +183,26 @@ int finish_waiting(int result) {
 struct ThreadStart {
   void* (*function)(void*);
   void* argument;
-  Scope scope;
+  ThreadOrigin origin;
 };
+
+/// Whether `function` starts the threads of an OpenMP library.
+bool is_openmp_function(void* (*function)(void*)) {
+  const auto is_in_openmp_library = [](dl_phdr_info* object, std::size_t, void* address) {
+    const auto is_in_segment = [&](const ElfW(Phdr) & segment) {
+      return reinterpret_cast<std::uintptr_t>(address) - object->dlpi_addr - segment.p_vaddr < segment.p_memsz;
+    };
+    const auto has_name = [&](const char* name) { return std::strstr(object->dlpi_name, name) != nullptr; };
+    return static_cast<int>(std::ranges::any_of(std::array{"/libgomp", "/libomp", "/libiomp"}, has_name) &&
+                            std::any_of(object->dlpi_phdr, object->dlpi_phdr + object->dlpi_phnum, is_in_segment));
+  };
+  return dl_iterate_phdr(is_in_openmp_library, reinterpret_cast<void*>(function)) != 0;
+}
 
 void* run_thread(void* memory) {
   const ThreadStart start = *static_cast<ThreadStart*>(memory);
   std::free(memory);
-  inherited_scope = start.scope;
+  thread_origin = start.origin;
   return start.function(start.argument);
 }
 
@@ -197,11 +222,12 @@ extern "C" {
 
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*function)(void*),
                    void* argument) noexcept {
-  const Scope scope = describe_caller().scope;
-  if (scope == Scope::program) return REPRISE_NEXT(pthread_create)(thread, attributes, function, argument);
+  const ThreadOrigin origin = describe_new_thread(is_intercepting() && is_openmp_function(function));
+  if (origin.scope == Scope::program && origin.owner == nullptr)
+    return REPRISE_NEXT(pthread_create)(thread, attributes, function, argument);
   auto* start = static_cast<ThreadStart*>(std::malloc(sizeof(ThreadStart)));
   if (start == nullptr) return EAGAIN;
-  *start = {function, argument, scope};
+  *start = {function, argument, origin};
   const int error = REPRISE_NEXT(pthread_create)(thread, attributes, run_thread, start);
   if (error != 0) std::free(start);
   return error;

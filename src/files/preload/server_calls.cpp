@@ -19,6 +19,7 @@ enum class Connection : std::uint8_t { unknown, absent, present };
 std::atomic<Connection> connection = Connection::unknown;
 std::array<char, 96> server_assignment;
 bool is_task_process = false;
+std::uint64_t task_process_position = max_position;
 std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 
 /// The constructor of another library may open a file before that of this one runs.
@@ -34,7 +35,9 @@ std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
     return;
   }
   stpcpy(stpcpy(stpcpy(server_assignment.data(), server_variable), "="), address);
-  is_task_process = std::getenv(task_process_variable) != nullptr;
+  const char* position = std::getenv(task_process_variable);
+  is_task_process = position != nullptr;
+  if (is_task_process) task_process_position = std::strtoull(position, nullptr, 10);
   connection = Connection::present;
 }
 
@@ -66,6 +69,36 @@ int exchange_messages(int socket, RequestHeader& request, const char* path, cons
   return header.error;
 }
 
+bool has_server() { return get_server_assignment() != nullptr; }
+void set_hooks(const RuntimeHooks* hooks) { runtime_hooks = hooks; }
+
+constinit const Counters zero_counters{};
+
+[[gnu::noinline]] const Counters* map_counters() {
+  if (!has_server()) return &zero_counters;
+  ReceivedReply reply;
+  call_server({Operation::get_counters}, "", "", reply);
+  if (reply.descriptor < 0) return nullptr;
+  const long address = syscall(SYS_mmap, nullptr, sizeof(Counters), PROT_READ, MAP_SHARED, reply.descriptor, 0L);
+  syscall(SYS_close, reply.descriptor);
+  return address != -1 ? std::bit_cast<const Counters*>(address) : nullptr;
+}
+
+bool needs_server(Operation operation, const char* path, const char* second_path) {
+  if (path == nullptr || second_path == nullptr) return false;
+  if (operation == Operation::record_read || operation == Operation::make_writable ||
+      operation == Operation::check_task_write || operation == Operation::find_replacement ||
+      operation == Operation::report_failed_write || operation == Operation::report_mapping ||
+      operation == Operation::report_position)
+    return true;
+  if (operation == Operation::link || operation == Operation::rename) return *second_path != '\0';
+  return *path != '\0' && !is_system_path(path);
+}
+
+}  // namespace
+
+constinit thread_local ThreadOrigin thread_origin{};
+
 void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply) {
   const int previous_error = errno;
   for (const std::uint64_t start_time = get_milliseconds();;) {
@@ -86,34 +119,6 @@ void call_server(RequestHeader request, const char* path, const char* second_pat
   errno = previous_error;
 }
 
-bool has_server() { return get_server_assignment() != nullptr; }
-void set_hooks(const RuntimeHooks* hooks) { runtime_hooks = hooks; }
-
-constinit const Counters zero_counters{};
-
-[[gnu::noinline]] const Counters* map_counters() {
-  if (!has_server()) return &zero_counters;
-  ReceivedReply reply;
-  call_server({Operation::get_counters}, "", "", reply);
-  if (reply.descriptor < 0) return nullptr;
-  const long address = syscall(SYS_mmap, nullptr, sizeof(Counters), PROT_READ, MAP_SHARED, reply.descriptor, 0L);
-  syscall(SYS_close, reply.descriptor);
-  return address != -1 ? std::bit_cast<const Counters*>(address) : nullptr;
-}
-
-bool needs_server(Operation operation, const char* path, const char* second_path) {
-  if (path == nullptr || second_path == nullptr) return false;
-  if (operation == Operation::record_read || operation == Operation::make_writable ||
-      operation == Operation::check_task_write || operation == Operation::find_replacement)
-    return true;
-  if (operation == Operation::link || operation == Operation::rename) return *second_path != '\0';
-  return *path != '\0' && !is_system_path(path);
-}
-
-}  // namespace
-
-constinit thread_local Scope inherited_scope = Scope::program;
-
 const char* get_server_assignment() {
   read_environment();
   return connection == Connection::present ? server_assignment.data() : nullptr;
@@ -122,13 +127,31 @@ const char* get_server_assignment() {
 Caller describe_caller() {
   const RuntimeHooks* hooks = runtime_hooks;
   Caller caller = hooks != nullptr ? hooks->describe_caller() : Caller{};
-  if (caller.scope == Scope::program) caller.scope = is_task_process ? Scope::task : inherited_scope;
+  if (caller.scope != Scope::program) return caller;
+  if (is_task_process) return {.scope = Scope::task, .position = task_process_position};
+  if (thread_origin.owner == nullptr) {
+    caller.scope = thread_origin.scope;
+    return caller;
+  }
+  if (const Caller task = hooks->describe_thread(thread_origin.owner); task.scope == Scope::task) return task;
+  // The tasks of all workers may share a pool that one of them has started.
+  if (!thread_origin.is_team_member) caller.scope = hooks->describe_thread(nullptr).scope;
   return caller;
+}
+
+ThreadOrigin describe_new_thread(bool is_team_member) {
+  const RuntimeHooks* hooks = runtime_hooks;
+  const Caller caller = describe_caller();
+  if (caller.can_wait) const ServerCall reply(Operation::report_position, {});
+  if (hooks == nullptr || caller.scope == Scope::runtime) return {caller.scope};
+  if (thread_origin.owner != nullptr && !hooks->is_in_task()) return thread_origin;
+  return {caller.scope, is_team_member || caller.scope == Scope::task ? hooks->get_thread() : nullptr, is_team_member};
 }
 
 bool is_in_task() {
   const RuntimeHooks* hooks = runtime_hooks;
-  return is_task_process || inherited_scope == Scope::task || (hooks != nullptr && hooks->is_in_task());
+  if (is_task_process || (hooks != nullptr && hooks->is_in_task())) return true;
+  return thread_origin.owner != nullptr && describe_caller().scope == Scope::task;
 }
 
 const Counters& get_counters() {
@@ -164,7 +187,7 @@ std::array<char, 32> format_descriptor_path(int descriptor) {
 }
 
 ServerCall::ServerCall(Operation operation, PathAt target, int flags, std::uint64_t value, PathAt second_target)
-    : path_(target.path) {
+    : path_(target.path), second_path_(second_target.path) {
   outcome = Outcome::direct;
   text[0] = '\0';
   if (!needs_server(operation, target.path, second_target.path) || !is_intercepting()) return;

@@ -25,9 +25,17 @@
 
 namespace reprise::files {
 
-/// The scope of a thread or a process that a task or the runtime has started.
-[[gnu::tls_model("initial-exec")]] extern constinit thread_local Scope inherited_scope;
-/// In the environment of a process that a task has started.
+/// What a thread inherits from the code that has started it.
+struct ThreadOrigin {
+  Scope scope = Scope::program;
+  /// A result of RuntimeHooks::get_thread, or null. The thread works for whichever task that one is running.
+  const void* owner = nullptr;
+  bool is_team_member = false;  ///< It is an OpenMP thread, so it never works for another thread than `owner`.
+};
+[[gnu::tls_model("initial-exec")]] extern constinit thread_local ThreadOrigin thread_origin;
+/// The origin of a thread that the caller starts.
+ThreadOrigin describe_new_thread(bool is_team_member);
+/// In the environment of a process that a task has started. Its value is the position of the task.
 inline constexpr const char* task_process_variable = "REPRISE_TASK_PROCESS";
 
 /// "NAME=VALUE" of `server_variable`, or null if the process has no server.
@@ -42,6 +50,16 @@ bool is_intercepting();
 /// Lets a new process see the output files of all earlier launches.
 void prepare_child_process();
 
+/// Call this before the process's `part` changes.
+void prepare_context_change(ContextPart part);
+/// The number of changes to the environment since the launch of the calling task, or 0 outside tasks.
+std::size_t count_changed_variables();
+/// Undoes those changes in the `count` assignments at `variables`, which has room for `capacity`. Returns the new
+/// count.
+std::size_t restore_launch_variables(const char** variables, std::size_t count, std::size_t capacity);
+
+/// See PreloadInterface.
+void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply);
 std::uint64_t get_milliseconds();
 /// `descriptor` may be AT_FDCWD. Returns zeros if it is invalid.
 FileId read_file_id(int descriptor);
@@ -63,6 +81,8 @@ class ServerCall : public ReceivedReply {
   [[nodiscard]] bool is_direct() const { return outcome == Outcome::direct; }
   /// The reply's path, or else the request's.
   [[nodiscard]] const char* get_path() const { return text[0] != '\0' ? text.data() : path_; }
+  /// The reply's second path, or else the request's.
+  [[nodiscard]] const char* get_second_path() const { return value != 0 ? &text[value] : second_path_; }
   /// Returns 0, or sets errno and returns -1.
   [[nodiscard]] int get_result() const {
     if (error != 0) errno = error;
@@ -71,6 +91,7 @@ class ServerCall : public ReceivedReply {
 
  private:
   const char* path_;
+  const char* second_path_;
 };
 
 /// Returns `call(directory, path, flags)` for the file that `target` and the AT_ `flags` name in this process's view.

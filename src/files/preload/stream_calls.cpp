@@ -6,7 +6,7 @@
 #include <cstdio>
 #include <fstream>
 
-#include "files/preload/server_calls.hpp"
+#include "files/preload/write_reports.hpp"
 
 using namespace reprise::files;
 
@@ -40,9 +40,15 @@ void check_write(int descriptor) {
   }
 }
 
-std::FILE* check_stream(std::FILE* stream) {
+void check_stream(std::FILE* stream) {
   if (stream != nullptr) report_task_write(stream->_fileno);  // fileno() would set errno for a memory stream.
-  return stream;
+}
+
+/// Returns `function(arguments...)`, which adds `size` bytes to `stream`.
+template <class Function, class... Arguments>
+auto add_to_stream(std::FILE* stream, std::uint64_t size, Function function, Arguments... arguments) {
+  check_stream(stream);
+  return write_stream(stream, size, [&] { return function(arguments...); });
 }
 
 template <class Function, class... Arguments>
@@ -114,7 +120,7 @@ void reprise::files::report_task_write(int descriptor) {
 extern "C" {
 
 int __vfprintf_chk(FILE* stream, int level, const char* format, va_list arguments) {
-  return REPRISE_NEXT(__vfprintf_chk)(check_stream(stream), level, format, arguments);
+  return add_to_stream(stream, unknown_size, REPRISE_NEXT(__vfprintf_chk), stream, level, format, arguments);
 }
 
 int __fprintf_chk(FILE* stream, int level, const char* format, ...) {
@@ -126,20 +132,23 @@ int __fprintf_chk(FILE* stream, int level, const char* format, ...) {
 }
 
 int vfprintf(FILE* stream, const char* format, va_list arguments) {
-  return REPRISE_NEXT(vfprintf)(check_stream(stream), format, arguments);
+  return add_to_stream(stream, unknown_size, REPRISE_NEXT(vfprintf), stream, format, arguments);
 }
 
 int fprintf(FILE* stream, const char* format, ...) {
   va_list arguments;
   va_start(arguments, format);
-  const int result = REPRISE_NEXT(vfprintf)(check_stream(stream), format, arguments);
+  const int result = vfprintf(stream, format, arguments);
   va_end(arguments);
   return result;
 }
 
 int __vdprintf_chk(int descriptor, int level, const char* format, va_list arguments) {
   report_task_write(descriptor);
-  return REPRISE_NEXT(__vdprintf_chk)(descriptor, level, format, arguments);
+  prepare_write(descriptor, current_offset, unknown_size);
+  const int result = REPRISE_NEXT(__vdprintf_chk)(descriptor, level, format, arguments);
+  if (result < 0) report_failed_write(descriptor, errno);
+  return result;
 }
 int vdprintf(int descriptor, const char* format, va_list arguments) {
   return __vdprintf_chk(descriptor, 0, format, arguments);
@@ -162,7 +171,17 @@ int dprintf(int descriptor, const char* format, ...) {
 }
 
 size_t(fwrite_unlocked)(const void* items, size_t item_size, size_t item_count, FILE* stream) {
-  return REPRISE_NEXT(fwrite_unlocked)(items, item_size, item_count, check_stream(stream));
+  return add_to_stream(stream, item_size * item_count, REPRISE_NEXT(fwrite_unlocked), items, item_size, item_count,
+                       stream);
+}
+
+int fputs_unlocked(const char* text, FILE* stream) {
+  return add_to_stream(stream, std::strlen(text), REPRISE_NEXT(fputs_unlocked), text, stream);
+}
+
+/// The inline putc_unlocked() calls this when the buffer is full.
+int __overflow(FILE* stream, int character) {
+  return add_to_stream(stream, 1, REPRISE_NEXT(__overflow), stream, character);
 }
 
 // A stream reads through calls that cannot be interposed, and its process may wait for another on a pipe's stream.
@@ -178,12 +197,14 @@ size_t __fread_chk(void* items, size_t buffer_size, size_t item_size, size_t ite
 }
 
 size_t fwrite(const void* items, size_t item_size, size_t item_count, FILE* stream) {
-  return REPRISE_NEXT(fwrite)(items, item_size, item_count, check_stream(stream));
+  return add_to_stream(stream, item_size * item_count, REPRISE_NEXT(fwrite), items, item_size, item_count, stream);
 }
 
-int fputs(const char* text, FILE* stream) { return REPRISE_NEXT(fputs)(text, check_stream(stream)); }
+int fputs(const char* text, FILE* stream) {
+  return add_to_stream(stream, std::strlen(text), REPRISE_NEXT(fputs), text, stream);
+}
 
-int fputc(int character, FILE* stream) { return REPRISE_NEXT(fputc)(character, check_stream(stream)); }
+int fputc(int character, FILE* stream) { return add_to_stream(stream, 1, REPRISE_NEXT(fputc), character, stream); }
 REPRISE_ALIAS(putc, fputc);
 
 /// Replaces std::filebuf::xsputn().

@@ -7,10 +7,20 @@ bool is_concerned(const FileState& file) { return file.is_versioned() && file.ki
 
 }  // namespace
 
+const FileAttributes* AttributeChanges::find_first_attributes(const FileState& file) const {
+  const FirstAttributes* first = view_.journal.find_first_attributes(view_.get_content_key(file));
+  if (file.source != FileSource::original) return first;
+  // The keys in a journal of 0.4.0 do not include the file system.
+  if (first == nullptr) first = view_.journal.find_first_attributes(compute_inode_key(file));
+  return first != nullptr && view_.get_file_system_key(first->path) == view_.get_file_system_key(file.first_path)
+             ? first
+             : nullptr;
+}
+
 const std::string* AttributeChanges::find_placeholder(const FileState& file) {
   if (!is_concerned(file)) return nullptr;
   const std::uint64_t key = view_.get_content_key(file);
-  const FileAttributes* first = view_.journal.find_first_attributes(key);
+  const FileAttributes* first = find_first_attributes(file);
   if (first == nullptr || real_keys_.contains(key)) return editor_.get_private_files().find_pinned_placeholder(key);
   return &editor_.get_private_files().get_placeholder(
       key, {file.kind, first->mode, file.size, first->modification_time}, true);
@@ -41,8 +51,7 @@ std::string AttributeChanges::prepare_change(const FileState& file) {
   if (!view_.role.is_writer() || file.location.empty())
     return editor_.get_private_files().get_placeholder(key, attributes, true);
   editor_.get_real_files().check_epoch();
-  if (view_.journal.find_first_attributes(key) == nullptr)
-    view_.journal.add_first_attributes(file.first_path, key, attributes);
+  if (find_first_attributes(file) == nullptr) view_.journal.add_first_attributes(file.first_path, key, attributes);
   editor_.get_private_files().remove_placeholder(key);
   real_keys_.insert(key);
   std::string location = locate_changed_file(file).location;

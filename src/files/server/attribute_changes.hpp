@@ -22,6 +22,8 @@ class AttributeChanges {
   void install_changes();
 
  private:
+  [[nodiscard]] const FileAttributes* find_first_attributes(const FileState& file) const;
+
   FileView& view_;
   ViewEditor& editor_;
   std::set<std::uint64_t> real_keys_;  ///< The content keys of the real files that this process has changed.

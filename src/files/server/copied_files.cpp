@@ -52,11 +52,18 @@ void CopiedFiles::keep_inode(const FileState& original) {
   const std::string inode_path = view_.journal.get_inode_path(original.inode);
   if (read_attributes(original.location).inode == original.inode)
     std::ignore = link(original.location.c_str(), inode_path.c_str());
-  if (original.link_count < 2 || read_attributes(inode_path).exists()) return;
+  if (original.link_count < 2 || has_kept_inode(original)) return;
   throw Error(
       fmt::format("code outside tasks writes to {}, which has {} hard links and is on another file system than the "
                   "working directory. Start the run on that file system, or replace the file by a copy",
                   view_.format_path(original.path), original.link_count));
+}
+
+bool CopiedFiles::has_kept_inode(const FileState& original) {
+  const std::string inode_path = view_.journal.get_inode_path(original.inode);
+  // Another file system may have a file with the same inode number.
+  return read_attributes(inode_path).exists() &&
+         view_.get_file_system_key(inode_path) == view_.get_file_system_key(original.first_path);
 }
 
 void CopiedFiles::keep_inodes() {
@@ -227,8 +234,7 @@ void CopiedFiles::restore_inodes() {
   for (const auto& [key, copy] : copies_) {
     const std::string inode_path = view_.journal.get_inode_path(copy.original.inode);
     try {
-      if (copy.original.source == FileSource::original && read_attributes(inode_path).exists())
-        restore_inode(key, inode_path);
+      if (copy.original.source == FileSource::original && has_kept_inode(copy.original)) restore_inode(key, inode_path);
     } catch (const std::system_error& error) {
       throw Error(fmt::format("cannot update the other hard links of {}: {}", view_.format_path(copy.original.path),
                               error.what()));

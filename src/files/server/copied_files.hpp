@@ -65,6 +65,7 @@ class CopiedFiles {
   void publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
   /// Throws Error if a writer on another machine has published a retained prefix of `name` other than `prefix`.
   void verify_published_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
+  bool has_kept_inode(const FileState& original);
   void restore_inode(std::uint64_t key, const std::string& inode_path);
 
   FileView& view_;

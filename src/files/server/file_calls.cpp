@@ -12,17 +12,52 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// Every node would copy a larger input that the program almost certainly only reads.
+constexpr std::uint64_t max_irreplaceable_bytes = std::uint64_t{64} << 20;
+
+/// The writer can change such a file only in place, so no process may get its inode for reading.
+bool is_read_from_copies(const FileState& file) {
+  return file.source == FileSource::original && file.kind == FileKind::regular && file.location == file.path &&
+         file.size <= max_irreplaceable_bytes && is_irreplaceable(file.path);
+}
+
+std::string remove_trailing_slashes(const std::string& path) {
+  return path.substr(0, std::max<std::size_t>(path.find_last_not_of('/') + 1, 1));
+}
+
+/// Whether the last component of `path` is "." or "..".
+bool ends_with_dots(const std::string& path) {
+  const std::string name = get_file_name(remove_trailing_slashes(path));
+  return name == "." || name == "..";
+}
+
 bool is_direct(const FileState& file) { return file.source == FileSource::direct; }
 bool is_task(const Access& access) { return access.caller.scope == Scope::task; }
 bool should_follow(int flags) { return (flags & AT_SYMLINK_NOFOLLOW) == 0; }
 
 FileReply reply_directly(const FileState& file) { return {.outcome = Outcome::direct, .text = file.path}; }
 
+/// For a call with two paths.
+FileReply reply_directly(const FileState& source, const FileState& destination) {
+  return {.outcome = Outcome::direct, .text = source.path + '\0' + destination.path, .value = source.path.size() + 1};
+}
+
 /// Creation applies the agent's mask, or a default ACL, unless the program has set a mask of its own.
 void apply_umask(const std::string& location, mode_t mode, pid_t pid) try {
   static const mode_t own_mask = read_umask(getpid());
   if (const mode_t mask = read_umask(pid); mask != own_mask) chmod(location.c_str(), mode & ~mask);
 } catch (const std::system_error&) {  // The process was killed.
+}
+
+/// The task opens the real `file` itself, unless that would create it with a later umask.
+FileReply create_for_task(const FileState& file, int flags, mode_t mode, const Access& access) {
+  if (!access.umask || *access.umask == read_umask(access.pid) || (flags & O_CREAT) == 0 ||
+      read_attributes(file.path).exists()) {
+    return reply_directly(file);
+  }
+  Descriptor descriptor = open_path(file.path, flags, mode & ~*access.umask);
+  fchmod(descriptor.get(), mode & ~*access.umask);
+  return {.descriptor = std::move(descriptor)};
 }
 
 /// Throws RetryRequest for an unpublished output below `file`, which must not happen in the middle of a move.
@@ -61,6 +96,10 @@ FileState FileCalls::resolve_path(const std::string& path, bool should_follow, c
   return copies_.follow_link(view_.resolve_path(path, should_follow, access), access);
 }
 
+FileState FileCalls::resolve_name(const std::string& path, const Access& access) {
+  return resolve_path(remove_trailing_slashes(path), false, access);
+}
+
 FileState FileCalls::find_existing_file(const std::string& path, bool should_follow, const Access& access) {
   FileState file = resolve_path(path, should_follow, access);
   view_.record_lookup(file, access);
@@ -90,11 +129,17 @@ void FileCalls::refuse_task_change(const std::string& path, const std::string& m
 
 FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_removal) {
   if (is_direct(file)) return reply_directly(file);
-  if (file.source == FileSource::program && file.exists()) {
+  // The task may see the path as it was before the program wrote it.
+  const auto change = view_.changes.find(file.path);
+  const bool has_program_file = change != view_.changes.end() && !change->second.location.empty();
+  if (has_program_file || (file.source == FileSource::program && file.exists())) {
     refuse_task_change(file.path, fmt::format("a task changes {}, which code outside tasks has written",
                                               view_.format_path(file.path)));
     return reply_directly(file);
   }
+  editor_.forget_absence(file.path);
+  const bool has_later_change = view_.states_for_tasks.contains(file.path) && !file.exists() &&
+                                change != view_.changes.end() && change->second.kind != FileKind::absent;
   if (is_removal) {
     view_.changes.erase(file.path);
     view_.usages.erase(file.path);
@@ -102,20 +147,33 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
   }
   view_.announce_directories(file.path, view_.skipped_position);
   fs::create_directories(get_parent_path(file.path) + '/');
-  view_.changes[file.path] = {FileSource::task};
+  if (!has_later_change) view_.changes[file.path] = {FileSource::task};
   return reply_directly(file);
 }
 
+bool FileCalls::needs_snapshot(const FileState& file, const Access& access) const {
+  return is_task(access) && !view_.role.is_sequential && file.source == FileSource::program &&
+         file.kind == FileKind::regular && !file.location.empty();
+}
+
+Descriptor FileCalls::open_snapshot(const FileState& file, int flags, const Access& access) {
+  return editor_.get_content_history().open_snapshot(file, access.caller.position, flags, view_.format_path(file.path));
+}
+
 Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const Access& access) {
+  if (needs_snapshot(file, access)) return open_snapshot(file, flags, access);
+  if (file.source == FileSource::program && (flags & O_PATH) == 0) view_.require_content(file, access);
   if (const std::string* placeholder = attributes_.find_placeholder(file)) return open_path(*placeholder, flags);
   // The journal gets the content of an output only when the writer reads it.
-  const bool may_move = file.source == FileSource::output && !view_.role.is_writer() && !is_task(access);
+  const bool may_move =
+      (file.source == FileSource::output && !view_.role.is_writer() && !is_task(access)) || is_read_from_copies(file);
   if (!may_move && !file.location.empty()) return open_location(attributes_.locate_changed_file(file), flags);
   return open_path(editor_.get_private_files().get_placeholder(view_.get_content_key(file), file), flags);
 }
 
 Descriptor FileCalls::open_content(const FileState& file, int flags) {
   attributes_.find_placeholder(file);
+  if (is_read_from_copies(file)) editor_.get_private_files().get_placeholder(view_.get_content_key(file), file);
   const std::string* placeholder = editor_.get_private_files().fill_placeholder(view_.get_content_key(file), file);
   return placeholder != nullptr ? open_path(*placeholder, flags)
                                 : open_location(attributes_.locate_changed_file(file), flags);
@@ -125,7 +183,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   const bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
   const bool is_writing = (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0;
   const FileState file = resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive, access);
-  if (is_direct(file)) return reply_directly(file);
+  if (is_direct(file)) return create_for_task(file, flags, mode, access);
   if ((flags & O_TMPFILE) == O_TMPFILE) throw_errno(EOPNOTSUPP);
   if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) view_.record_lookup(file, access);
   if (!file.exists() && (flags & O_CREAT) == 0) throw_errno(ENOENT);
@@ -137,8 +195,8 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if ((flags & O_DIRECTORY) != 0) throw_errno(ENOTDIR);
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
-  if (is_task(access) && file.source == FileSource::program) view_.usages[file.path].is_read = true;
   if (is_task(access) && file.exists()) editor_.announce_task_read(file);
+  if (!is_writing && needs_snapshot(file, access)) return {.descriptor = open_snapshot(file, flags, access)};
   if (file.exists() && !is_writing)
     return reply_with_reader(Outcome::done, open_content(view_.record_read(file, access), flags), file, access);
 
@@ -151,13 +209,15 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if (may_only_read && (file.is_versioned() || (is_task(access) && file.source == FileSource::program))) {
     // A library may open a file that it then replaces without reading it, as HDF5 does.
     Descriptor descriptor = open_unread_file(file, flags & ~(O_ACCMODE | O_CREAT), access);
+    if (file.is_versioned()) editor_.get_private_files().keep_until_filled(view_.get_content_key(file));
     record_output_attributes(view_, file, access);
     deferred_files_[read_file_id(get_descriptor_path(descriptor))] = file;
     if (!is_task(access)) ++counters_.write_access_count;
     return reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
   }
-  if (is_task(access)) return prepare_direct_change(file);
-  return open_for_writing(file, flags, mode, access);
+  if (!is_task(access)) return open_for_writing(file, flags, mode, access);
+  prepare_direct_change(file);
+  return create_for_task(file, flags, mode, access);
 }
 
 FileReply FileCalls::reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file,
@@ -181,14 +241,15 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     // The programs of the other nodes have made the same calls, and may still be reading what this one has read.
     const bool is_unread = !view_.usages[file.first_path].is_read && !copies_.has_reader(file);
     const FileState source = is_truncated ? file : view_.require_content(file, access);
-    if (is_unread) descriptor = editor_.adopt_original(file, access, flags);
+    if (const bool has_copies = is_read_from_copies(file); is_unread || has_copies)
+      descriptor = editor_.adopt_original(file, access, flags, has_copies);
     if (descriptor.get() < 0) descriptor = open_copy(source, flags, access);
     if (is_truncated) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
     if (file.is_versioned()) copies_.add_copy(file, is_truncated, access);
   } else {
     editor_.replace_file(file, access, (flags & O_EXCL) != 0, [&](const std::string& location) {
-      descriptor = open_path(location, flags | O_CREAT, mode);
-      apply_umask(location, mode, access.pid);
+      descriptor = open_path(location, flags | O_CREAT | O_EXCL, mode);
+      apply_umask(get_descriptor_path(descriptor), mode, access.pid);
     });
   }
   // The checkpoint's record of a missing file serves a machine without the journal, on which one may be left over.
@@ -202,14 +263,14 @@ Descriptor FileCalls::open_copy(const FileState& file, int flags, const Access& 
   if (view_.role.is_writer()) copies_.keep_inode(file);
   Descriptor descriptor;
   editor_.replace_file(file, access, false, [&](const std::string& location) {
+    descriptor = open_path(location, flags | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
     if (content.get() >= 0) {
-      copy_open_file(content, location, view_.format_path(file.path));
+      copy_open_file(content, descriptor, view_.format_path(file.path));
       require_unchanged(file, read_attributes(content));
-      chmod(location.c_str(), S_IRUSR | S_IWUSR);
+      fchmod(descriptor.get(), S_IRUSR | S_IWUSR);
     }
-    descriptor = open_path(location, flags | O_CREAT, S_IRUSR | S_IWUSR);
     if (view_.role.is_writer()) copy_access_rights(file.path, location);
-    set_attributes(location, attributes);
+    set_attributes(get_descriptor_path(descriptor), attributes);
   });
   return descriptor;
 }
@@ -264,6 +325,17 @@ void FileCalls::check_task_write(const std::string& descriptor_path) {
   }
 }
 
+void FileCalls::check_failed_write(const std::string& descriptor_path, int error) const {
+  const std::string location = fs::read_symlink(descriptor_path);
+  if (!is_within(location, view_.options.private_directory)) return;
+  const FileId id = read_file_id(descriptor_path);
+  const auto change =
+      std::ranges::find_if(view_.changes, [&](const auto& entry) { return read_file_id(entry.second.location) == id; });
+  throw Error(fmt::format("cannot write this node's copy of {} in {}: {}",
+                          change != view_.changes.end() ? view_.format_path(change->first) : "a removed file",
+                          view_.options.private_directory, std::generic_category().message(error)));
+}
+
 bool FileCalls::is_open_for_writing(const OpenFile& file) const {
   if (deferred_files_.contains(file.id)) return true;
   const auto change = view_.changes.find(file.path);
@@ -307,7 +379,7 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
   const bool has_placeholder = attributes_.find_placeholder(file) != nullptr;
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
   if (file.location == file.path && !has_placeholder)
-    return {.text = read_file_id(path) == read_file_id(file.path) ? "" : file.path};
+    return {.text = read_file_id(path) == read_file_id(file.path) && !access.has_earlier_directory ? "" : file.path};
   const std::string directory = editor_.get_private_files().allocate_location();
   fs::create_directory(directory);
   const std::string location = directory + '/' + get_file_name(path);
@@ -340,11 +412,17 @@ FileReply FileCalls::list_directory(const std::string& path, const Access& acces
 }
 
 FileReply FileCalls::make_directory(const std::string& path, int flags, mode_t mode, const Access& access) {
-  const FileState file = resolve_path(path.substr(0, path.find_last_not_of('/') + 1), false, access);
+  const FileState file = resolve_name(path, access);
   if (is_direct(file)) return reply_directly(file);
   view_.record_lookup(file, access);
   if (file.exists()) throw_errno(EEXIST);
-  if (is_task(access)) return prepare_direct_change(file);
+  if (is_task(access)) {
+    FileReply reply = prepare_direct_change(file);
+    if (!access.umask || *access.umask == read_umask(access.pid)) return reply;
+    check_system_call(mkdir(file.path.c_str(), mode & ~*access.umask), "mkdir");
+    chmod(file.path.c_str(), (read_attributes(file.path).mode & ~ACCESSPERMS) | (mode & ~*access.umask));
+    return {};
+  }
   check_directory_is_writable(file);
   editor_.create_directory(file, access, mode, flags == O_EXCL);
   apply_umask(locate_directory(file), mode, access.pid);
@@ -357,8 +435,14 @@ FileReply FileCalls::make_special_file(const std::string& path, const Access& ac
 }
 
 FileReply FileCalls::remove_file(const std::string& path, int flags, const Access& access) {
-  const FileState file = find_existing_file(path, false, access);
-  if (is_direct(file) || is_task(access)) return prepare_direct_change(file, true);
+  const FileState file = find_existing_file(remove_trailing_slashes(path), false, access);
+  if (ends_with_dots(path))
+    throw_errno((flags & AT_REMOVEDIR) == 0                     ? EISDIR
+                : remove_trailing_slashes(path).ends_with("..") ? ENOTEMPTY
+                                                                : EINVAL);
+  if (is_direct(file)) return {.outcome = Outcome::direct, .text = path.ends_with('/') ? file.path + '/' : file.path};
+  if (path.ends_with('/') && !file.is_directory()) throw_errno(ENOTDIR);
+  if (is_task(access)) return prepare_direct_change(file, true);
   if (file.is_directory() != ((flags & AT_REMOVEDIR) != 0)) throw_errno(file.is_directory() ? EISDIR : ENOTDIR);
   if (file.is_directory() && !view_.list_directory(file, access).empty()) throw_errno(ENOTEMPTY);
   check_directory_is_writable(file);
@@ -368,13 +452,17 @@ FileReply FileCalls::remove_file(const std::string& path, int flags, const Acces
 
 FileReply FileCalls::rename_file(const std::string& old_path, const std::string& new_path, int flags,
                                  const Access& access) {
-  const FileState source = resolve_path(old_path, false, access);
-  const FileState destination = resolve_path(new_path, false, access);
+  const FileState source = resolve_name(old_path, access);
+  const FileState destination = resolve_name(new_path, access);
+  if (ends_with_dots(old_path) || ends_with_dots(new_path)) throw_errno(EBUSY);
   view_.record_lookup(source, access);
   if (!source.exists() && !is_direct(source)) throw_errno(ENOENT);
+  if (!is_direct(source) && !source.is_directory() && (old_path.ends_with('/') || new_path.ends_with('/')))
+    throw_errno(ENOTDIR);
   if (is_task(access) || (is_direct(source) && is_direct(destination))) {
     prepare_direct_change(source, true);
-    return prepare_direct_change(destination);
+    prepare_direct_change(destination);
+    return reply_directly(source, destination);
   }
   if (is_direct(source) || is_direct(destination)) throw_errno(EXDEV);
   if ((flags & ~RENAME_NOREPLACE) != 0) throw_errno(EINVAL);
@@ -395,12 +483,16 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
 FileReply FileCalls::link_file(const std::string& old_path, const std::string& new_path, int flags,
                                const Access& access) {
   const FileState source = find_existing_file(old_path, (flags & AT_SYMLINK_FOLLOW) != 0, access);
-  const FileState destination = resolve_path(new_path, false, access);
+  const FileState destination = resolve_name(new_path, access);
   const bool is_real = is_direct(source) || source.location == source.path;
-  if (is_real && (is_task(access) || is_direct(destination))) return prepare_direct_change(destination);
+  if (is_real && (is_task(access) || is_direct(destination))) {
+    prepare_direct_change(destination);
+    return reply_directly(source, destination);
+  }
   if (is_task(access) || is_direct(source) || is_direct(destination)) throw_errno(EXDEV);
   view_.record_lookup(destination, access);
   if (destination.exists()) throw_errno(EEXIST);
+  if (new_path.ends_with('/')) throw_errno(ENOENT);
   if (source.is_directory()) throw_errno(EPERM);
   check_directory_is_writable(destination);
   editor_.link_entry(source, destination, access);
@@ -409,9 +501,10 @@ FileReply FileCalls::link_file(const std::string& old_path, const std::string& n
 }
 
 FileReply FileCalls::make_symlink(const std::string& path, const std::string& content, const Access& access) {
-  const FileState file = resolve_path(path, false, access);
+  const FileState file = resolve_name(path, access);
   view_.record_lookup(file, access);
   if (file.exists()) throw_errno(EEXIST);
+  if (path.ends_with('/') && !is_direct(file)) throw_errno(ENOENT);
   if (is_direct(file) || is_task(access)) return prepare_direct_change(file);
   if (content.empty()) throw_errno(ENOENT);
   check_directory_is_writable(file);

@@ -43,11 +43,16 @@ class FileCalls {
   /// Throws Error if what a task writes to `descriptor_path`, a link in /proc, would be lost.
   void check_task_write(const std::string& descriptor_path);
 
+  /// Throws Error if `descriptor_path` leads to a private copy, to which a write has failed with the errno `error`.
+  void check_failed_write(const std::string& descriptor_path, int error) const;
+
   /// Whether the program may change a file of the view through `file`.
   [[nodiscard]] bool is_open_for_writing(const OpenFile& file) const;
 
  private:
   FileState resolve_path(const std::string& path, bool should_follow, const Access& access);
+  /// The entry that a call creates, removes or renames. A trailing slash does not make it follow a symbolic link.
+  FileState resolve_name(const std::string& path, const Access& access);
   FileState find_existing_file(const std::string& path, bool should_follow, const Access& access);
   std::string locate_directory(const FileState& directory);
   void check_directory_is_writable(const FileState& file) const;
@@ -59,6 +64,9 @@ class FileCalls {
   /// Throws Error with `message`, unless tasks run in program order. Then only a resume would lose the task's change.
   void refuse_task_change(const std::string& path, const std::string& message);
   FileReply prepare_direct_change(const FileState& file, bool is_removal = false);
+  /// Whether `access` reads `file` through the ContentHistory.
+  [[nodiscard]] bool needs_snapshot(const FileState& file, const Access& access) const;
+  Descriptor open_snapshot(const FileState& file, int flags, const Access& access);
 
   FileView& view_;
   ViewEditor& editor_;

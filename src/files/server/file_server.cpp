@@ -38,6 +38,13 @@ Counters* map_counters(const Descriptor& file) {
   return static_cast<Counters*>(memory);
 }
 
+ucred read_peer(const Descriptor& connection) {
+  ucred peer{0, static_cast<uid_t>(-1), 0};
+  socklen_t size = sizeof peer;
+  getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return peer;
+}
+
 void send_reply(const Descriptor& connection, FileReply& reply, int error) {
   ReplyHeader header{reply.outcome, error, reply.value, reply.replaced_file, reply.status};
   std::array parts{iovec{&header, sizeof header}, iovec{reply.text.data(), reply.text.size()}};
@@ -47,6 +54,18 @@ void send_reply(const Descriptor& connection, FileReply& reply, int error) {
   DescriptorMessage control;
   if (reply.descriptor.get() >= 0) control.attach_descriptor(message, reply.descriptor.get());
   sendmsg(connection.get(), &message, MSG_NOSIGNAL);
+}
+
+/// Returns no descriptor for another user's connection, which must not occupy one.
+Descriptor accept_connection(const Descriptor& listener) {
+  Descriptor connection(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+  return read_peer(connection).uid == geteuid() ? std::move(connection) : Descriptor();
+}
+
+/// Such an error belongs to one machine and one moment, so neither another node nor a repeat would get it.
+bool is_machine_failure(int error) {
+  return error == ENOSPC || error == EDQUOT || error == EFBIG || error == EIO || error == ENOMEM || error == EMFILE ||
+         error == ENFILE;
 }
 
 std::string get_peer_descriptor_path(pid_t pid, int descriptor) {
@@ -116,11 +135,15 @@ void FileServer::start_serving(pid_t program_pid, FailureHandler handle_failure)
   thread_ = std::jthread([this] { serve_requests(); });
 }
 
-void FileServer::sync_journal() {
+bool FileServer::sync_journal() try {
   std::unique_lock lock(view_mutex_);
   const auto sync_entries = view_.journal.prepare_sync();
   lock.unlock();
   sync_entries();
+  return true;
+} catch (const Error& error) {
+  handle_failure_(error.what(), std::nullopt);
+  return false;
 }
 
 void FileServer::release_versions(std::vector<std::uint64_t> kept_positions) {
@@ -143,11 +166,11 @@ void FileServer::serve_requests() {
       connections.erase(connections.begin() + index);
     }
     if (sources[1].revents != 0) {
-      Descriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+      Descriptor connection = accept_connection(listener_);
       if (connection.get() >= 0) connections.push_back(std::move(connection));
     }
     if (eventfd_t count = 0; sources[0].revents != 0) eventfd_read(notifier_.get(), &count);
-    if (connections.empty()) perform_maintenance();
+    perform_maintenance();
     // Only a fast-forward installs its copies.
     const bool needs_space = !view_.role.is_executing && editor_.get_private_files().has_copies();
     timeout = needs_space || copies_.has_published_prefixes() ? maintenance_interval_milliseconds : -1;
@@ -172,38 +195,42 @@ void FileServer::perform_maintenance() {
 }
 
 void FileServer::serve_connection(const Descriptor& connection) {
-  ucred peer{};
-  socklen_t peer_size = sizeof peer;
   std::array<char, sizeof(RequestHeader) + 2 * PATH_MAX + 2> bytes{};
-  if (getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &peer_size) != 0 || peer.uid != geteuid() ||
-      recv(connection.get(), bytes.data(), bytes.size() - 2, 0) < static_cast<ssize_t>(sizeof(RequestHeader))) {
-    return;
-  }
+  if (recv(connection.get(), bytes.data(), bytes.size() - 2, 0) < static_cast<ssize_t>(sizeof(RequestHeader))) return;
   RequestHeader header;
   std::memcpy(&header, bytes.data(), sizeof header);
   const char* first_path = &bytes[sizeof header];
   FileReply reply;
   int error_number = 0;
   try {
-    reply = handle_request({header, peer.pid, {first_path, first_path + std::strlen(first_path) + 1}});
+    reply = handle_request({header, read_peer(connection).pid, {first_path, first_path + std::strlen(first_path) + 1}});
   } catch (const RetryRequest&) {
     reply.outcome = Outcome::retry;
   } catch (const std::system_error& error) {
     error_number = error.code().value();
+    if (is_machine_failure(error_number))
+      handle_failure_(fmt::format("a file call on '{}' has failed: {}", first_path, error.what()), std::nullopt);
   } catch (const std::exception& error) {
     const bool is_mismatch = !view_.role.is_executing && dynamic_cast<const ChangedInputError*>(&error) != nullptr;
     handle_failure_(error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt);
     error_number = EIO;
   }
-  if (header.operation != Operation::open || reply.outcome != Outcome::done || reply.text.empty())
-    ++counters_->generation;
+  const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
+  if (!is_append && header.operation != Operation::prepare_write) ++counters_->generation;
   send_reply(connection, reply, error_number);
 }
 
 std::string FileServer::get_absolute_path(const Request& request, std::size_t index) {
   const std::string& path = request.paths[index];
   if (path.starts_with('/')) return path;
-  const std::string link = get_peer_descriptor_path(request.pid, request.directories[index]);
+  const int descriptor = request.directories[index];
+  const auto* context =
+      descriptor == AT_FDCWD ? contexts_.find_context(ContextPart::directory, {request.caller, request.pid}) : nullptr;
+  return (context != nullptr ? context->directory : read_directory_path(request.pid, descriptor)) + '/' + path;
+}
+
+std::string FileServer::read_directory_path(pid_t pid, int descriptor) {
+  const std::string link = get_peer_descriptor_path(pid, descriptor);
   std::error_code error;
   std::string directory = std::filesystem::read_symlink(link, error);
   if (error) throw_errno(EBADF);
@@ -211,7 +238,7 @@ std::string FileServer::get_absolute_path(const Request& request, std::size_t in
   if (constexpr std::string_view suffix = " (deleted)";
       directory.ends_with(suffix) && !read_attributes(directory).exists())
     directory.resize(directory.size() - suffix.size());
-  return editor_.get_private_files().translate_proxy(directory) + '/' + path;
+  return editor_.get_private_files().translate_proxy(directory);
 }
 
 void FileServer::apply_next_role() {
@@ -223,16 +250,32 @@ void FileServer::apply_next_role() {
   }
 }
 
+void FileServer::update_position(Caller& caller) {
+  if (caller.position == max_position) {
+    caller.position = issuing_thread_.position;
+    return;
+  }
+  if (caller.scope == Scope::task) return;
+  issuing_thread_ = caller;
+  if (caller.scope != Scope::program) return;  // The runtime's own requests do not say which tasks have finished.
+  editor_.release_task_states(caller.oldest_task_position);
+  contexts_.release_contexts(caller.oldest_task_position);
+  counters_->position_with_tasks = caller.has_unfinished_tasks() ? caller.position : 0;
+}
+
+void FileServer::prepare_context_change(ContextPart part, const Access& access) {
+  if (access.caller.scope == Scope::task) return contexts_.add_task_change(part, access);
+  contexts_.add_context({access.caller.position, read_directory_path(access.pid, AT_FDCWD), read_umask(access.pid)});
+}
+
 FileReply FileServer::handle_request(Request request) {
   apply_next_role();
   Caller& caller = request.caller;
-  if (caller.position == max_position) {
-    caller.position = issuing_thread_.position;
-    caller.oldest_task_position = issuing_thread_.oldest_task_position;
-  } else if (caller.scope != Scope::task) {
-    issuing_thread_ = caller;
-  }
-  const Access access{caller, request.pid, request.waited_milliseconds};
+  update_position(caller);
+  Access access{caller, request.pid, request.waited_milliseconds};
+  if (const auto* context = contexts_.find_context(ContextPart::umask, access)) access.umask = context->umask;
+  if (const auto* context = contexts_.find_context(ContextPart::directory, access))
+    access.has_earlier_directory = context->directory != read_directory_path(request.pid, AT_FDCWD);
   const auto read_records = [&] {
     return read_bytes(open_path(get_peer_descriptor_path(request.pid, request.directories[0]), O_RDONLY));
   };
@@ -240,10 +283,28 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::get_working_directory:
       return {.text = get_absolute_path(request, 0)};
     case Operation::declare_output:
-      outputs_.declare_output(get_absolute_path(request, 0), request.value, request.flags == O_DIRECTORY, access);
+      return {.text = outputs_.declare_output(get_absolute_path(request, 0), request.value,
+                                              request.flags == O_DIRECTORY, access)};
+    case Operation::prepare_context_change:
+      prepare_context_change(static_cast<ContextPart>(request.flags), access);
+      return {};
+    case Operation::report_position:
+      return {};
+    case Operation::prepare_write: {
+      const std::string location = get_peer_descriptor_path(request.pid, request.directories[0]);
+      if (is_system_path(std::filesystem::read_symlink(location).native())) return {};
+      return {.value =
+                  editor_.get_content_history().keep_range(location, caller.position, request.value, request.size)};
+    }
+    case Operation::report_mapping:
+      editor_.get_content_history().add_mapped_file(
+          read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])));
       return {};
     case Operation::check_task_write:
       calls_.check_task_write(get_peer_descriptor_path(request.pid, request.directories[0]));
+      return {};
+    case Operation::report_failed_write:
+      calls_.check_failed_write(get_peer_descriptor_path(request.pid, request.directories[0]), request.flags);
       return {};
     case Operation::find_replacement:
       return calls_.find_replacement(request.pid, request.value);

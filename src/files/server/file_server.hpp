@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "files/server/file_calls.hpp"
+#include "files/server/launch_contexts.hpp"
 #include "files/server/task_outputs.hpp"
 
 namespace reprise::files {
@@ -33,8 +34,9 @@ class FileServer {
   [[nodiscard]] std::string get_uncertain_path() const { return view_.format_path(view_.uncertain_path); }
   /// Call this after stop_serving(), once the programs of all nodes have succeeded in `final_epoch`. Throws Error.
   void finish_run(std::uint64_t final_epoch);
-  /// Must precede the commit of a checkpoint.
-  void sync_journal();
+  /// Must precede the commit of a checkpoint. Returns false, after a call of the FailureHandler, if that must not
+  /// happen.
+  [[nodiscard]] bool sync_journal();
   /// `kept_positions` are those of the acknowledged checkpoint, and then of the earlier kept ones.
   void release_versions(std::vector<std::uint64_t> kept_positions);
 
@@ -51,6 +53,11 @@ class FileServer {
   FileReply handle_request(Request request);
   FileReply handle_path_request(const Request& request, const Access& access);
   FileReply start_execution(const Request& request);
+  /// Completes `caller` from the issuing thread's latest request, or else records it as that.
+  void update_position(Caller& caller);
+  void prepare_context_change(ContextPart part, const Access& access);
+  /// The directory in the view for which `descriptor` of the process stands.
+  std::string read_directory_path(pid_t pid, int descriptor);
   /// Makes path `index` of the request absolute.
   std::string get_absolute_path(const Request& request, std::size_t index);
 
@@ -76,6 +83,7 @@ class FileServer {
   AttributeChanges attributes_{view_, editor_};
   TaskOutputs outputs_{view_, editor_, attributes_};
   FileCalls calls_{view_, editor_, copies_, attributes_, *counters_};
+  LaunchContexts contexts_;
   Caller issuing_thread_{.position = 0};  ///< At its latest request.
   bool has_real_files_ = false;           ///< It was the writer of an earlier epoch.
   bool is_installing_ = false;            ///< It stays set if the installation fails.

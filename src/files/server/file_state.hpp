@@ -3,6 +3,7 @@
 
 #include <boost/range/iterator_range_core.hpp>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <system_error>
 
@@ -54,6 +55,13 @@ struct FileState : FileAttributes {
   bool is_remote = false;     ///< An output that this process knows only from the notes and records of the writer.
   bool may_exist_elsewhere = false;  ///< It seems absent, but may be an output that only another machine has.
 
+  /// Of a copy of the program's file that is kept for tasks.
+  struct Origin {
+    FileId id;
+    std::uint64_t record_count = 0;  ///< Of the ContentHistory, when the copy was made.
+  };
+  std::optional<Origin> origin{};
+
   [[nodiscard]] bool is_versioned() const { return source == FileSource::original || source == FileSource::output; }
 };
 
@@ -65,6 +73,7 @@ struct ViewRole {
   std::uint64_t start_position = 0;  ///< Of the checkpoint that the epoch starts from.
   bool is_changed_input_accepted = false;
   bool is_sequential = false;
+  bool are_outputs_synchronous = false;  ///< A launch with an output returns when that is published.
 
   /// Whether the process changes the real files.
   [[nodiscard]] bool is_writer() const { return has_rank_zero && is_executing; }

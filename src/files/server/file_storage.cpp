@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <random>
+
 #include "files/server/file_backups.hpp"
 #include "files/server/system_files.hpp"
 
@@ -67,7 +69,9 @@ std::string PrivateFiles::translate_proxy(const std::string& location) const {
 const std::string& PrivateFiles::get_placeholder(std::uint64_t key, const FileAttributes& file, bool should_pin) {
   if (!placeholders_.contains(key)) {
     for (; recent_keys_.size() >= max_placeholder_count; recent_keys_.pop_front()) {
-      if (find_pinned_placeholder(recent_keys_.front()) == nullptr) remove_placeholder(recent_keys_.front());
+      const auto oldest = placeholders_.find(recent_keys_.front());
+      if (oldest != placeholders_.end() && !oldest->second.is_pinned && !oldest->second.is_awaited)
+        remove_placeholder(oldest->first);
     }
     const std::string location = allocate_location();
     create_placeholder(location, file);
@@ -77,6 +81,11 @@ const std::string& PrivateFiles::get_placeholder(std::uint64_t key, const FileAt
   Placeholder& placeholder = placeholders_[key];
   placeholder.is_pinned |= should_pin;
   return placeholder.location;
+}
+
+void PrivateFiles::keep_until_filled(std::uint64_t key) {
+  if (const auto entry = placeholders_.find(key); entry != placeholders_.end())
+    entry->second.is_awaited = !entry->second.is_filled;
 }
 
 const std::string* PrivateFiles::find_pinned_placeholder(std::uint64_t key) const {
@@ -92,11 +101,12 @@ const std::string* PrivateFiles::fill_placeholder(std::uint64_t key, const FileS
     const FileAttributes attributes = read_attributes(placeholder.location);
     const Descriptor content = open_location(file, O_RDONLY);
     chmod(placeholder.location.c_str(), S_IRUSR | S_IWUSR);
-    copy_open_file(content, placeholder.location, file.path);
+    copy_open_file(content, open_path(placeholder.location, O_WRONLY), file.path);
     set_attributes(placeholder.location, attributes);
     require_unchanged(file, read_attributes(content));
   }
   placeholder.is_filled = true;
+  if (std::exchange(placeholder.is_awaited, false)) recent_keys_.push_back(key);
   return &placeholder.location;
 }
 
@@ -130,6 +140,8 @@ std::string RealFiles::allocate_location(const std::string& path) {
     location = fmt::format("{}{}new-{:x}-{}", directory, hidden_name_prefix, journal_.get_token(), epoch);
     unlink(location.c_str());
   }
+  // Another user has taken the name.
+  if (read_attributes(location).exists()) location += fmt::format("-{:x}", std::random_device()());
   return location;
 }
 

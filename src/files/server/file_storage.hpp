@@ -32,13 +32,15 @@ class PrivateFiles {
   /// Stands for `file` until its content is read. `cp`, for one, needs the same inode from stat() and from open().
   /// `key` is its content key. Only the most recent placeholders are kept, besides the pinned ones.
   const std::string& get_placeholder(std::uint64_t key, const FileAttributes& file, bool should_pin = false);
+  /// The program has a descriptor of the placeholder, if `key` has one, and may read from it.
+  void keep_until_filled(std::uint64_t key);
   /// Returns null unless the placeholder is pinned.
   [[nodiscard]] const std::string* find_pinned_placeholder(std::uint64_t key) const;
   /// Returns null unless `file` has a placeholder.
   const std::string* fill_placeholder(std::uint64_t key, const FileState& file);
   void remove_placeholder(std::uint64_t key);
 
-  /// Writes to the copies are native, so the only sign of a failed one is a full disk. Call this periodically.
+  /// A full disk is the only sign of a failed write that the preloaded library does not see. Call this periodically.
   void check_free_space();
   [[nodiscard]] bool has_copies() const { return location_count_ != 0; }
   /// Throws Error, which names `path`, if the disk has been full.
@@ -49,6 +51,7 @@ class PrivateFiles {
     std::string location;
     bool is_filled = false;
     bool is_pinned = false;
+    bool is_awaited = false;  ///< See keep_until_filled().
   };
 
   const std::string directory_;
@@ -68,7 +71,7 @@ class RealFiles {
 
   /// Throws RetryRequest if a later epoch has a writer.
   void check_epoch() { journal_.claim_epoch(view_.role.epoch, view_.role.start_position); }
-  /// Returns an unused hidden path beside `path`, whose missing directories it creates.
+  /// Returns an unused hidden path beside `path`, whose missing directories it creates. Create it exclusively.
   std::string allocate_location(const std::string& path);
   /// Replaces whatever is at `path`.
   void move_file(const std::string& location, const std::string& path);

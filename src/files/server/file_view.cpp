@@ -26,6 +26,12 @@ constexpr std::size_t members_per_page = 1000;
 /// Python lists the directories of its search path, and must find a module that the user has added.
 bool is_python_entry(const std::string& name) { return name.ends_with(".py") || name.ends_with(".dist-info"); }
 
+bool is_node_directory_name(std::string_view name) {
+  constexpr std::string_view prefix = "node-";
+  return name.starts_with(prefix) && name != prefix &&
+         name.find_first_not_of("0123456789", prefix.size()) == std::string_view::npos;
+}
+
 std::uint32_t get_default_mode(FileKind kind) { return kind == FileKind::directory ? 0755 : 0644; }
 
 std::string get_output_note_name(std::uint64_t key) { return fmt::format("{}{:016x}", output_note_prefix, key); }
@@ -48,6 +54,10 @@ WriterNotes::Expiry compute_note_expiry(const Access& access) {
 
 }  // namespace
 
+std::uint64_t compute_inode_key(const FileAttributes& file) {
+  return XXH3_64bits_withSeed(&file.inode, sizeof file.inode, file.size);
+}
+
 FileView::FileView(ViewOptions view_options, Counters& counters)
     : options(std::move(view_options)),
       journal(options.journal_parent_directory, options.history_id, options.working_directory,
@@ -60,9 +70,21 @@ std::string FileView::get_note_name(std::string_view kind, const std::string& pa
   return fmt::format("{}-{:016x}", kind, XXH3_64bits(name.data(), name.size()));
 }
 
+// Machines number their devices differently, so the mount point stands for a device.
+std::uint64_t FileView::get_file_system_key(const std::string& path) const {
+  const std::string directory = get_parent_path(path);
+  if (const auto entry = file_system_keys_.find(directory); entry != file_system_keys_.end()) return entry->second;
+  const FileId id = read_file_id(directory + '/');
+  if (id == FileId{}) return directory.empty() ? 0 : get_file_system_key(directory);
+  if (id.first == read_file_id(options.working_directory).first) return file_system_keys_[directory] = 0;
+  const bool is_mount_point = directory.empty() || read_file_id(get_parent_path(directory) + '/').first != id.first;
+  const std::string name = format_path(directory);
+  return file_system_keys_[directory] =
+             is_mount_point ? XXH3_64bits(name.data(), name.size()) : get_file_system_key(directory);
+}
+
 std::uint64_t FileView::get_content_key(const FileState& file) const {
-  // Machines number their devices differently.
-  if (file.source == FileSource::original) return XXH3_64bits_withSeed(&file.inode, sizeof file.inode, file.size);
+  if (file.source == FileSource::original) return compute_inode_key(file) + get_file_system_key(file.first_path);
   const std::string name = format_path(file.first_path);
   return XXH3_64bits_withSeed(name.data(), name.size(), file.version);
 }
@@ -90,11 +112,12 @@ bool FileView::is_direct(const std::string& path) const {
   const std::string name = get_file_name(path);
   return name.starts_with(hidden_name_prefix) || name == "__pycache__" || path.ends_with("-packages/reprise") ||
          path == options.journal_parent_directory ||
-         (name.starts_with("node-") && get_parent_path(path) == options.run_directory) ||
+         (is_node_directory_name(name) && get_parent_path(path) == options.run_directory) ||
          std::ranges::count(options.direct_paths, path) != 0;
 }
 
-FileState FileView::resolve_path(const std::string& path, bool should_follow, const Access& access) {
+FileState FileView::resolve_path(const std::string& path, bool should_follow, const Access& access,
+                                 std::vector<FileState>* links) {
   std::deque<std::string> names = absl::StrSplit(path, '/', absl::SkipEmpty());
   should_follow |= path.ends_with('/');
   std::vector<FileState> states{{{FileKind::directory}}};
@@ -113,13 +136,14 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
     std::string whole_path = entry_path;
     for (const std::string& later_name : names) whole_path += '/' + later_name;
     if ((is_direct(entry_path) || is_system_path(whole_path)) && !is_within(options.working_directory, entry_path))
-      return {{}, whole_path, FileSource::direct};
+      return {{}, path.ends_with('/') ? whole_path + '/' : whole_path, FileSource::direct};
     FileState state = resolve_entry(directory, name, access);
     if (state.kind != FileKind::symlink || (names.empty() && !should_follow)) {
       states.push_back(std::move(state));
       continue;
     }
     if (++symlink_count > max_symlink_count) throw_errno(ELOOP);
+    if (links != nullptr) links->push_back(state);
     std::error_code error;
     const std::string target = std::filesystem::read_symlink(state.location, error);
     if (error && state.location == state.first_path) throw RetryRequest{};  // The writer has just removed it.
@@ -135,12 +159,21 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
   return state;
 }
 
+const FileView::TaskState* FileView::find_task_state(const std::string& path, const Access& access) const {
+  const auto states = states_for_tasks.find(path);
+  if (access.caller.scope != Scope::task || states == states_for_tasks.end()) return nullptr;
+  const auto state = std::ranges::upper_bound(states->second, access.caller.position, {}, &TaskState::end_position);
+  return state != states->second.end() ? &*state : nullptr;
+}
+
 FileState FileView::resolve_entry(const FileState& directory, const std::string& name, const Access& access) {
   FileState file{{}, directory.path + '/' + name};
-  if (access.caller.scope == Scope::task) {
-    for (const auto& [end_position, state] : states_for_tasks) {
-      if (access.caller.position < end_position && state.path == file.path) return state;
-    }
+  if (const TaskState* state = find_task_state(file.path, access)) {
+    file = state->file;
+    if (!state->is_resolved && file.is_versioned()) resolve_version(file, false, access);
+    if (file.source == FileSource::task)
+      static_cast<FileAttributes&>(file) = read_attributes(file.location = file.path);
+    return file;
   }
   file.first_path = file.path;
   const auto change = changes.find(file.path);
@@ -170,10 +203,6 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
     }
   } else if (!file.location.empty()) {
     static_cast<FileAttributes&>(file) = read_attributes(file.location);
-  }
-  if (access.caller.scope != Scope::task || file.source != FileSource::program || file.link_count < 2) return file;
-  for (const auto& [end_position, state] : states_for_tasks) {  // The program may have written through another link.
-    if (access.caller.position < end_position && state.inode == file.inode && state.link_count > 1) return state;
   }
   return file;
 }
@@ -394,6 +423,7 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     }
   };
   add_names(changes);
+  if (access.caller.scope == Scope::task) add_names(states_for_tasks);
   add_names(journal.get_versions());
 
   std::set<std::string> original_names;
@@ -403,16 +433,26 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
       kind = FileKind::absent;
     } else if (may_be_stale || kind == FileKind::absent || kind == FileKind::directory ||
                (!role.is_executing && records.was_absent(path, access.caller.position))) {
-      const auto change = changes.find(path);  // Scope::runtime would not wait for an unpublished output.
-      const bool is_assumed = access.caller.scope == Scope::runtime && change != changes.end() &&
-                              change->second.source == FileSource::output;
-      kind = is_assumed ? change->second.kind : resolve_entry(directory, name, access).kind;
+      // Only the program can wait for an unpublished output.
+      const FileKind declared_kind =
+          access.caller.scope != Scope::program ? find_output_kind(path, access) : FileKind::absent;
+      kind = declared_kind != FileKind::absent ? declared_kind : resolve_entry(directory, name, access).kind;
     }
     if (kind != FileKind::absent && !changes.contains(path) && !is_direct(path)) original_names.insert(name);
   }
   std::erase_if(entries, [](const auto& entry) { return entry.second == FileKind::absent; });
   if (access.caller.scope == Scope::program) repeat_listing(directory, original_names, entries);
   return entries;
+}
+
+FileKind FileView::find_output_kind(const std::string& path, const Access& access) const {
+  const bool is_task = access.caller.scope == Scope::task;
+  if (is_task && (role.are_outputs_synchronous || access.caller.is_internal)) return FileKind::absent;
+  if (const TaskState* state = find_task_state(path, access))
+    return state->file.source == FileSource::output ? state->file.kind : FileKind::absent;
+  const auto change = changes.find(path);
+  return change != changes.end() && change->second.source == FileSource::output ? change->second.kind
+                                                                                : FileKind::absent;
 }
 
 bool FileView::is_listed(const std::string& directory) const {

@@ -29,9 +29,14 @@ struct Access {
   Caller caller{};  ///< With a position. Scope::runtime looks at files without recording or waiting.
   pid_t pid = 0;
   std::uint64_t waited_milliseconds = 0;
+  std::optional<mode_t> umask{};       ///< That of a task's launch, if its process may have another one.
+  bool has_earlier_directory = false;  ///< The process has left the working directory of the task's launch.
 };
 
 inline constexpr Access internal_access{{Scope::runtime}};
+
+/// Identifies an original within its file system.
+std::uint64_t compute_inode_key(const FileAttributes& file);
 
 /// The files as the sequential program would see them at this process's position: the originals, with the changes of
 /// the process's own code outside tasks and the outputs of its launches so far. The real files may be ahead or behind.
@@ -61,10 +66,19 @@ class FileView {
     std::optional<FileAttributes> confirmed_attributes;  ///< Of the real file, when the journal last had no entry.
     std::uint64_t listing_count = 0;
     std::uint64_t output_version = 0;  ///< Of the latest output with this path.
+    std::uint64_t linked_version = 0;  ///< Of the latest output whose path follows this symbolic link.
     bool has_changed_attributes = false;
     bool is_observed = false;
     bool is_read = false;
     bool is_read_by_program = false;
+  };
+
+  /// What the tasks before `end_position` see at a path.
+  struct TaskState {
+    std::uint64_t end_position = 0;
+    FileState file;
+    /// Otherwise `file` is an original or an output whose version the real files or the journal have until then.
+    bool is_resolved = true;
   };
 
   FileView(ViewOptions options, Counters& counters);
@@ -75,15 +89,17 @@ class FileView {
   InputRecords records;
   std::map<std::string, Change> changes;
   std::map<std::string, Usage> usages;
-  /// The states that unfinished tasks still see, each with the position at which the program changed it.
-  std::deque<std::pair<std::uint64_t, FileState>> states_for_tasks;
-  std::uint64_t published_position = 0;  ///< The outputs up to this version are published.
-  std::uint64_t skipped_position = 0;    ///< The process has jumped here, and has not seen the launches before it.
+  std::map<std::string, std::deque<TaskState>> states_for_tasks;  ///< By path, in the order of their changes.
+  std::uint64_t oldest_task_position = max_position;              ///< At the latest request of the issuing thread.
+  std::uint64_t published_position = 0;                           ///< The outputs up to this version are published.
+  std::uint64_t skipped_position = 0;  ///< The process has jumped here, and has not seen the launches before it.
   /// The last file of which the program has learned less or more than it does on rank 0, whose journal it lacks.
   std::string uncertain_path;
 
   /// Resolves an absolute path. If a directory is missing, this throws ENOENT unless the scope is Scope::runtime.
-  FileState resolve_path(const std::string& path, bool should_follow, const Access& access);
+  /// The symbolic links that it follows are added to `links`.
+  FileState resolve_path(const std::string& path, bool should_follow, const Access& access,
+                         std::vector<FileState>* links = nullptr);
   /// The original at `path`, whatever this process has done to it.
   FileState find_original(const std::string& path);
   /// Sorted by name.
@@ -122,11 +138,17 @@ class FileView {
   }
   /// Identifies an original or an output under all its names, among the processes that share the journal.
   [[nodiscard]] std::uint64_t get_content_key(const FileState& file) const;
+  /// Identifies the file system of the real file `path`. It is 0 for that of the working directory.
+  [[nodiscard]] std::uint64_t get_file_system_key(const std::string& path) const;
   /// The name of the journal's note of the given `kind` about `path`.
   [[nodiscard]] std::string get_note_name(std::string_view kind, const std::string& path) const;
 
  private:
   [[nodiscard]] bool is_direct(const std::string& path) const;
+  /// Returns null unless the caller is a task, and the program has changed `path` since its launch.
+  [[nodiscard]] const TaskState* find_task_state(const std::string& path, const Access& access) const;
+  /// The kind that a launch has declared for `path`. It is FileKind::absent if the path must be resolved instead.
+  [[nodiscard]] FileKind find_output_kind(const std::string& path, const Access& access) const;
   void remove_temporary_file(const std::string& path);
   /// `file` may seem original only because this process lacks the journal of the writer that has changed it. Then this
   /// throws Error if `is_required`, and otherwise sets `uncertain_path`.
@@ -161,7 +183,8 @@ class FileView {
     StoreMembers members;
   };
 
-  std::map<std::string, CachedMembers> store_members_;  ///< By the path of the directory.
+  std::map<std::string, CachedMembers> store_members_;             ///< By the path of the directory.
+  mutable std::map<std::string, std::uint64_t> file_system_keys_;  ///< By directory.
   std::set<std::string> announced_directories_;
   bool has_claim_timed_out_ = false;
 };

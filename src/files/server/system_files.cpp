@@ -34,6 +34,26 @@ void set_modification_time(const std::string& path, std::int64_t time) {
   utimensat(AT_FDCWD, path.c_str(), times.data(), 0);
 }
 
+bool have_equal_start(const std::string& path, const std::string& other_path, std::uint64_t total_size) {
+  std::ifstream file(path);
+  std::ifstream other_file(other_path);
+  std::string block(std::min<std::uint64_t>(total_size, 1 << 20), '\0');
+  std::string other_block = block;
+  for (std::uint64_t offset = 0; offset < total_size; offset += block.size()) {
+    const std::streamsize size = std::min(block.size(), total_size - offset);
+    if (!file.read(block.data(), size) || !other_file.read(other_block.data(), size) || block != other_block)
+      return false;
+  }
+  return true;
+}
+
+int read_status_field(pid_t pid, std::string_view label, int base) {
+  const std::string status = read_bytes(open_path(fmt::format("/proc/{}/status", pid), O_RDONLY));
+  const std::size_t offset = status.find(label);
+  if (offset == std::string::npos) throw_errno(ESRCH);
+  return std::stoi(status.substr(offset + label.size()), nullptr, base);
+}
+
 /// The process may end at any time, so errors are ignored.
 void append_open_files(pid_t pid, pid_t descriptor_pid, std::vector<OpenFile>& files) {
   const fs::path directory = fmt::format("/proc/{}", pid);
@@ -144,25 +164,26 @@ bool is_prefix_of(const std::string& path, const std::string& other_path) {
   const FileAttributes other_attributes = read_attributes(other_path);
   if (attributes.size == 0) return true;
   if (other_attributes.kind != FileKind::regular || other_attributes.size < attributes.size) return false;
-  std::ifstream file(path);
-  std::ifstream other_file(other_path);
-  std::string block(std::min<std::uint64_t>(attributes.size, 1 << 20), '\0');
-  std::string other_block = block;
-  for (std::uint64_t offset = 0; offset < attributes.size; offset += block.size()) {
-    const std::streamsize size = std::min(block.size(), attributes.size - offset);
-    if (!file.read(block.data(), size) || !other_file.read(other_block.data(), size) || block != other_block)
-      return false;
-  }
-  return true;
+  return have_equal_start(path, other_path, attributes.size);
 }
 
 void overwrite_file(const std::string& source, const std::string& destination) {
   const Descriptor input = open_path(source, O_RDONLY);
   const Descriptor output = open_path(destination, O_WRONLY);
-  while (check_system_call(sendfile(output.get(), input.get(), nullptr, 1 << 30), "cannot write", destination) != 0)
-    continue;
+  copy_range(input, 0, unknown_size, output, 0);
   check_system_call(ftruncate(output.get(), read_attributes(input).size), "cannot write", destination);
   check_system_call(fsync(output.get()), "cannot write", destination);
+}
+
+bool is_irreplaceable(const std::string& path) {
+  const std::string directory = get_parent_path(path) + '/';
+  struct stat directory_status {};
+  struct stat status {};
+  if (stat(directory.c_str(), &directory_status) != 0 || lstat(path.c_str(), &status) != 0) return false;
+  const uid_t user = geteuid();
+  const bool is_protected = (directory_status.st_mode & S_ISVTX) != 0 && user != 0 && user != status.st_uid &&
+                            user != directory_status.st_uid;
+  return (is_protected || access(directory.c_str(), W_OK) != 0) && access(path.c_str(), W_OK) == 0;
 }
 
 bool is_statically_linked(const std::string& path) {
@@ -179,32 +200,56 @@ bool is_statically_linked(const std::string& path) {
 
 void copy_file(const std::string& source, const std::string& destination, const std::string& path) {
   if (fs::is_symlink(source)) return fs::copy_symlink(source, destination);
-  copy_open_file(open_path(source, O_RDONLY), destination, path);
+  const Descriptor input = open_path(source, O_RDONLY);
+  const Descriptor output = open_path(destination, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
+  try {
+    copy_open_file(input, output, path);
+  } catch (const std::exception&) {
+    unlink(destination.c_str());
+    throw;
+  }
 }
 
-void copy_open_file(const Descriptor& source, const std::string& destination, const std::string& path) {
+void copy_open_file(const Descriptor& source, const Descriptor& destination, const std::string& path) {
   const FileAttributes attributes = read_attributes(source);
-  const std::string directory = get_parent_path(destination);
+  const std::string location = get_descriptor_path(destination);
+  const std::string directory = get_parent_path(fs::read_symlink(location));
   if (const std::uint64_t free_bytes = measure_free_bytes(directory);
       free_bytes < attributes.size + reserved_copy_bytes) {
     throw Error(
         fmt::format("code outside tasks changes {}, which needs a copy of {} bytes, but {} has only {} free bytes",
                     path, attributes.size, directory, free_bytes));
   }
-  fs::copy_file(get_descriptor_path(source), destination, fs::copy_options::overwrite_existing);
-  set_modification_time(destination, attributes.modification_time);
+  fs::copy_file(get_descriptor_path(source), location, fs::copy_options::overwrite_existing);
+  set_modification_time(location, attributes.modification_time);
 }
 
 void link_or_copy_file(const std::string& source, const std::string& destination, const std::string& path) {
   if (link(source.c_str(), destination.c_str()) != 0) copy_file(source, destination, path);
 }
 
-mode_t read_umask(pid_t pid) {
-  const std::string status = read_bytes(open_path(fmt::format("/proc/{}/status", pid), O_RDONLY));
-  constexpr std::string_view label = "\nUmask:";
-  const std::size_t offset = status.find(label);
-  if (offset == std::string::npos) throw_errno(ESRCH);
-  return std::stoul(status.substr(offset + label.size()), nullptr, 8);
+void copy_range(const Descriptor& source, std::uint64_t source_offset, std::uint64_t size,
+                const Descriptor& destination, std::uint64_t destination_offset) {
+  check_system_call(lseek(destination.get(), destination_offset, SEEK_SET), "lseek");
+  for (auto offset = static_cast<off_t>(source_offset); size != 0;) {
+    const ssize_t count = check_system_call(
+        sendfile(destination.get(), source.get(), &offset, std::min<std::uint64_t>(size, 1 << 30)), "sendfile");
+    size = count != 0 ? size - count : 0;
+  }
+}
+
+bool have_equal_content(const Descriptor& file, const Descriptor& other_file) {
+  const std::uint64_t size = read_attributes(file).size;
+  return size == read_attributes(other_file).size &&
+         have_equal_start(get_descriptor_path(file), get_descriptor_path(other_file), size);
+}
+
+mode_t read_umask(pid_t pid) { return read_status_field(pid, "\nUmask:", 8); }
+
+pid_t read_parent_pid(pid_t pid) try {
+  return read_status_field(pid, "\nPPid:", 10);
+} catch (const std::system_error&) {
+  return 0;
 }
 
 std::vector<MappedFile> list_shared_mappings(pid_t pid) {

@@ -41,16 +41,25 @@ Descriptor open_location(const FileState& file, int flags);
 bool is_prefix_of(const std::string& path, const std::string& other_path);
 /// Gives the inode of `destination` the content of `source`, durably.
 void overwrite_file(const std::string& source, const std::string& destination);
+/// Whether this user may write to the file `path`, but may not put another file in its place.
+bool is_irreplaceable(const std::string& path);
 bool is_statically_linked(const std::string& path);
 
-/// Copies a regular file or a symbolic link, with its mode and time. Throws Error, which names `path`, if the disk of
-/// `destination` lacks the space.
+/// Copies a regular file or a symbolic link, with its mode and time. `destination` must not exist. Throws Error, which
+/// names `path`, if its disk lacks the space.
 void copy_file(const std::string& source, const std::string& destination, const std::string& path);
-void copy_open_file(const Descriptor& source, const std::string& destination, const std::string& path);
+void copy_open_file(const Descriptor& source, const Descriptor& destination, const std::string& path);
 /// As copy_file(), but makes a hard link where that is possible.
 void link_or_copy_file(const std::string& source, const std::string& destination, const std::string& path);
 
+/// Copies up to `size` bytes, and fewer if `source` ends.
+void copy_range(const Descriptor& source, std::uint64_t source_offset, std::uint64_t size,
+                const Descriptor& destination, std::uint64_t destination_offset);
+bool have_equal_content(const Descriptor& file, const Descriptor& other_file);
+
 mode_t read_umask(pid_t pid);
+/// Returns 0 if the process has ended.
+pid_t read_parent_pid(pid_t pid);
 
 struct MappedFile : Mapping {
   std::uint64_t inode = 0;

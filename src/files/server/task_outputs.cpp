@@ -15,9 +15,20 @@ std::string format_point_path(std::string path, std::uint64_t point_count, std::
 
 }  // namespace
 
-void TaskOutputs::declare_output(const std::string& path, std::uint64_t point_count, bool is_store,
-                                 const Access& access) {
-  const OutputDeclaration output{path, point_count, access.caller.position, is_store};
+std::string TaskOutputs::resolve_program_links(const std::string& path, std::uint64_t point_count) {
+  if (view_.changes.empty() || !view_.role.is_executing) return "";
+  const std::size_t pattern_offset = point_count != 0 ? path.find("{}") : std::string::npos;
+  const std::size_t length = pattern_offset != std::string::npos ? path.rfind('/', pattern_offset) : path.size();
+  std::vector<FileState> links;
+  const std::string target = view_.resolve_path(path.substr(0, length), true, internal_access, &links).path;
+  // A link that the run has found may have another target on each machine.
+  const bool has_program_link = std::ranges::count(links, FileSource::program, &FileState::source) != 0;
+  return has_program_link ? target + path.substr(length) : "";
+}
+
+std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t point_count, bool is_store,
+                                        const Access& access) {
+  const OutputDeclaration output{path, point_count, access.caller.position, is_store, access.caller.position};
   const std::string first_path = format_point_path(path, point_count, 0);
   bool is_visible = false;
   if (view_.role.is_writer()) {
@@ -37,13 +48,14 @@ void TaskOutputs::declare_output(const std::string& path, std::uint64_t point_co
   }
   if (!is_visible && !declared_outputs_.empty() && declared_outputs_.back().path == path &&
       declared_outputs_.back().point_count == point_count) {
-    declared_outputs_.back() = output;
+    declared_outputs_.back().position = output.position;
   } else if (!is_visible) {
     declared_outputs_.push_back(output);
   } else {
     add_declared_outputs();
     add_output(output, view_.role.is_writer());
   }
+  return resolve_program_links(path, point_count);
 }
 
 void TaskOutputs::prepare_real_path(const std::string& path, const std::string& resolved_path, bool is_store,
@@ -98,8 +110,10 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
   const bool is_pattern = output.path != format_point_path(output.path, output.point_count, 0);
   bool is_observed = false;
   for (std::uint64_t point = 0; point < (is_pattern ? output.point_count : 1); ++point) {
+    std::vector<FileState> links;
     const FileState file =
-        view_.resolve_path(format_point_path(output.path, output.point_count, point), true, internal_access);
+        view_.resolve_path(format_point_path(output.path, output.point_count, point), true, internal_access, &links);
+    for (const FileState& link : links) view_.usages[link.path].linked_version = output.position + 1;
     if (file.source == FileSource::direct) continue;
     // The view has only the path of an output that is not published yet.
     if (should_keep_versions && !output.is_store && view_.journal.get_recent_epochs().size() > 1 &&
@@ -118,6 +132,10 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
       view_.keep_tree(file, {output.position, output.position, is_loaded});
     is_observed |= is_used;
 
+    const std::uint64_t end_position = output.first_position + std::max<std::uint64_t>(output.point_count, 1);
+    editor_.keep_before_output(file, end_position);
+    for (const auto& [path, change] : get_descendants(view_.changes, file.path))
+      editor_.keep_before_output(view_.resolve_path(path, false, internal_access), end_position);
     for (auto& [path, usage] : get_descendants(view_.usages, file.path)) usage = {usage.original_attributes, {}};
     view_.usages[file.path] = {is_used || is_noticeable ? view_.usages[file.path].original_attributes : std::nullopt,
                                {}};
@@ -131,6 +149,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
       const bool is_hidden = !view_.role.is_executing && parent.source == FileSource::original &&
                              view_.records.was_absent(directory, output.position);
       if (parent.exists() && !is_hidden) break;
+      editor_.keep_before_output(parent, output.first_position);
       view_.changes[directory] = {.kind = FileKind::directory, .end_position = view_.changes[directory].end_position};
     }
     editor_.detach_copy(file.path);

@@ -11,7 +11,8 @@ class TaskOutputs {
       : view_(view), editor_(editor), attributes_(attributes) {}
 
   /// The next launch writes `path`. In an index launch, each of the `point_count` points replaces "{}" in it.
-  void declare_output(const std::string& path, std::uint64_t point_count, bool is_store, const Access& access);
+  /// Returns the text of the reply: see Operation::declare_output.
+  std::string declare_output(const std::string& path, std::uint64_t point_count, bool is_store, const Access& access);
   /// Adds the declared outputs to the view. Most programs never look at them, so call this once one uses a file.
   void add_declared_outputs();
 
@@ -21,12 +22,15 @@ class TaskOutputs {
     std::uint64_t point_count;
     std::uint64_t position;
     bool is_store;
+    std::uint64_t first_position;  ///< Of the consecutive launches with this path, of which this is the last.
   };
 
   /// A task stages its file beside the real path, so that must lead where it does in the view. The writer ensures that,
   /// and any other process throws RetryRequest until it has.
   void prepare_real_path(const std::string& path, const std::string& resolved_path, bool is_store,
                          const Access& access);
+  /// Returns an empty text unless `path` follows a symbolic link of the program.
+  std::string resolve_program_links(const std::string& path, std::uint64_t point_count);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
 
   FileView& view_;

@@ -18,6 +18,7 @@
 
 #include "encoding/document.hpp"
 #include "files/server/system_files.hpp"
+#include "platform/file_owner.hpp"
 
 namespace reprise::files {
 
@@ -69,6 +70,15 @@ std::vector<Path> list_paths(const Path& directory) {
   return paths;
 }
 
+/// Skips a file that was released, a symbolic link, an unreadable directory and a file system without fsync.
+void sync_path(const Path& path) {
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+  if (file.get() < 0 ? errno == ENOENT || errno == ELOOP || errno == EACCES : fsync(file.get()) == 0 || errno == EINVAL)
+    return;
+  throw Error(fmt::format("cannot keep the earlier versions of files: fsync of {} has failed: {}", path.string(),
+                          std::generic_category().message(errno)));
+}
+
 void remove_markers(const Path& home_directory) {
   std::error_code error;
   for (const Path& link : list_paths(home_directory / markers_name)) remove(read_symlink(link, error), error);
@@ -90,7 +100,13 @@ void VersionJournal::open_directory() {
   // The kept files may come from a private directory.
   if (mkdir(home_directory_.c_str(), 0700) == 0) remove_journals(home_directory_.parent_path(), home_directory_);
   create_link(home_directory_, working_directory_);
-  directory_ = canonical(get_link_path(home_directory_, working_directory_), error);
+  const Path link = get_link_path(home_directory_, working_directory_);
+  directory_ = canonical(link, error);
+  if (!error && directory_ != home_directory_ && belongs_to_other_user(link)) {
+    directory_.clear();
+    throw Error(
+        fmt::format("cannot keep the earlier versions of files in {}, which belongs to another user", link.string()));
+  }
   is_linked_ = !error;
   if (error) directory_ = home_directory_;
   for (const char* name : {"content", "inodes", "notes"}) mkdir((directory_ / name).c_str(), 0700);
@@ -168,7 +184,7 @@ void VersionJournal::apply_entry(const nlohmann::json& entry) {
       break;
     }
     case EntryType::attributes:
-      first_attributes_[entry.at(3)] = {FileKind::regular, entry.at(4), 0, entry.at(5)};
+      first_attributes_[entry.at(3)] = {{FileKind::regular, entry.at(4), 0, entry.at(5)}, path};
       break;
     case EntryType::removal:
       versions_.erase(path);
@@ -200,7 +216,7 @@ const std::set<std::string>* VersionJournal::find_listing(const std::string& dir
   return later == listings->second.begin() ? nullptr : &std::prev(later)->second;
 }
 
-const FileAttributes* VersionJournal::find_first_attributes(std::uint64_t key) const {
+const FirstAttributes* VersionJournal::find_first_attributes(std::uint64_t key) const {
   const auto attributes = first_attributes_.find(key);
   return attributes == first_attributes_.end() ? nullptr : &attributes->second;
 }
@@ -375,7 +391,7 @@ void VersionJournal::release_contents(std::span<const std::uint64_t> kept_positi
 
 std::function<void()> VersionJournal::prepare_sync() {
   return [paths = std::exchange(unsynced_paths_, {})] {
-    for (const Path& path : paths) fsync(Descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW)).get());
+    for (const Path& path : paths) sync_path(path);
   };
 }
 

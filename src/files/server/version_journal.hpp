@@ -36,6 +36,11 @@ struct KeptVersion : FileAttributes {
   bool operator==(const KeptVersion&) const = default;
 };
 
+/// The mode and time that a file had before the program changed them.
+struct FirstAttributes : FileAttributes {
+  std::string path{};
+};
+
 enum class KeepingMethod : std::uint8_t { link, link_or_copy, copy };
 
 /// The earlier versions of the files that a run has changed. The writer adds each before it changes the real file.
@@ -69,8 +74,8 @@ class VersionJournal {
   [[nodiscard]] std::string get_content_path(const KeptVersion& version) const;
   /// The original entries that listing number `ordinal` of `directory` has found, or null.
   [[nodiscard]] const std::set<std::string>* find_listing(const std::string& directory, std::uint64_t ordinal) const;
-  /// The mode and time that the file with the content `key` had before the program changed them, or null.
-  [[nodiscard]] const FileAttributes* find_first_attributes(std::uint64_t key) const;
+  /// Of the file with the content `key`, or null.
+  [[nodiscard]] const FirstAttributes* find_first_attributes(std::uint64_t key) const;
   /// The original that has `inode` and several hard links, or null.
   [[nodiscard]] const KeptVersion* find_linked_original(std::uint64_t inode) const;
   /// Where the writer keeps a link to the `inode` of an original whose content it must update at the end of the run.
@@ -106,7 +111,7 @@ class VersionJournal {
   void separate_contents(const std::string& path);
   /// Deletes the content that no checkpoint at `kept_positions`, nor a later one than the first of them, needs.
   void release_contents(std::span<const std::uint64_t> kept_positions);
-  /// Returns a function that makes the entries so far durable. Any thread may call it.
+  /// Returns a function that makes the entries so far durable, or throws Error. Any thread may call it.
   std::function<void()> prepare_sync();
 
  private:
@@ -131,7 +136,7 @@ class VersionJournal {
   std::map<std::string, Versions> versions_;
   std::set<std::pair<std::string, std::uint64_t>> expiring_versions_;
   std::map<std::string, std::map<std::uint64_t, std::set<std::string>>> listings_;
-  std::map<std::uint64_t, FileAttributes> first_attributes_;
+  std::map<std::uint64_t, FirstAttributes> first_attributes_;
   std::map<std::uint64_t, std::string> linked_paths_;  ///< By inode.
 };
 

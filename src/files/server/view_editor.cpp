@@ -9,9 +9,8 @@
 namespace reprise::files {
 namespace {
 
-/// A file that no task has read yet is copied for the unfinished tasks only up to these sizes.
-constexpr std::uint64_t max_replaced_bytes_for_tasks = std::uint64_t{64} << 20;
-constexpr std::uint64_t max_modified_bytes_for_tasks = std::uint64_t{64} << 10;
+/// Every node would copy a large original that the program removes. A task that reads one stops the run.
+constexpr std::uint64_t max_copied_unread_bytes = std::uint64_t{64} << 20;
 
 constexpr const char* task_read_note_kind = "read";
 
@@ -40,43 +39,85 @@ std::optional<std::uint64_t> hash_real_file(VersionJournal& journal, const std::
 
 }  // namespace
 
-void ViewEditor::keep_for_tasks(const FileState& file, const Access& access, std::uint64_t max_unread_bytes,
-                                bool is_modified) {
-  const Caller& caller = access.caller;
-  auto& states = view_.states_for_tasks;
-  for (; !states.empty() && states.front().first <= caller.oldest_task_position; states.pop_front())
-    unlink(states.front().second.location.c_str());
-  if (!view_.role.is_executing || caller.oldest_task_position >= caller.position || !file.exists() ||
-      file.source == FileSource::output) {
-    return;
+bool ViewEditor::needs_task_state(const std::string& path, std::uint64_t end_position) const {
+  if (!view_.role.is_executing || view_.oldest_task_position >= end_position) return false;
+  const auto states = view_.states_for_tasks.find(path);
+  return states == view_.states_for_tasks.end() || states->second.back().end_position < end_position;
+}
+
+void ViewEditor::add_task_state(FileView::TaskState state) {
+  task_state_paths_.push_back(state.file.path);
+  view_.states_for_tasks[task_state_paths_.back()].push_back(std::move(state));
+}
+
+void ViewEditor::release_task_states(std::uint64_t position) {
+  view_.oldest_task_position = position;
+  content_history_.release_records(position);
+  for (; !task_state_paths_.empty(); task_state_paths_.pop_front()) {
+    const auto states = view_.states_for_tasks.find(task_state_paths_.front());
+    const FileView::TaskState& state = states->second.front();
+    if (state.end_position > position) return;
+    if (is_within(state.file.location, view_.options.private_directory)) unlink(state.file.location.c_str());
+    states->second.pop_front();
+    if (states->second.empty()) view_.states_for_tasks.erase(states);
   }
-  // No launch lies between the last change and this one.
-  if (const auto change = view_.changes.find(file.path);
-      change != view_.changes.end() && change->second.end_position > caller.position && file.link_count == 1)
-    return;
+}
+
+void ViewEditor::forget_absence(const std::string& path) {
+  const auto states = view_.states_for_tasks.find(path);
+  if (states == view_.states_for_tasks.end()) return;
+  for (FileView::TaskState& state : states->second) {
+    if (state.is_resolved && !state.file.exists()) state = {state.end_position, {{}, path, FileSource::task}, false};
+  }
+}
+
+void ViewEditor::keep_before_output(const FileState& file, std::uint64_t end_position) {
+  if (!needs_task_state(file.path, end_position)) return;
+  if (!file.is_versioned() || (file.source == FileSource::original && !file.exists()))
+    return keep_for_tasks(file, end_position, false);
+  // The output is published only after those tasks, so the real file needs no copy.
+  const FileKind kind = view_.changes.contains(file.path) ? view_.changes.at(file.path).kind : file.kind;
+  add_task_state({end_position, {{kind}, file.path, file.source, "", file.first_path, file.version}, false});
+}
+
+void ViewEditor::keep_for_tasks(const FileState& file, std::uint64_t end_position, bool is_modified) {
+  if (!needs_task_state(file.path, end_position)) return;
+  if (file.source == FileSource::task && file.exists()) return add_task_state({end_position, file, false});
+  if (file.source == FileSource::output)
+    return add_task_state(
+        {end_position, {{file.kind}, file.path, file.source, "", file.first_path, file.version}, false});
   FileState state = file;
   state.location.clear();
-  if (!file.is_directory() && !file.location.empty() &&
-      (file.size <= max_unread_bytes || view_.usages[file.path].is_read)) {
-    state.location = private_files_.allocate_location();
+  if (file.exists() && !file.is_directory() && !file.location.empty()) {
+    const bool may_copy =
+        file.source == FileSource::program || file.size <= max_copied_unread_bytes || view_.usages[file.path].is_read;
+    const std::string location = private_files_.allocate_location();
     try {
-      (is_modified ? copy_file : link_or_copy_file)(file.location, state.location, file.path);
-    } catch (const std::system_error&) {  // Handled below, unless the file is unreadable for the tasks too.
+      if (is_modified || link(file.location.c_str(), location.c_str()) != 0) {
+        if (may_copy) copy_file(file.location, location, file.path);
+        state.origin = {read_file_id(file.location), content_history_.get_record_count()};
+      }
+    } catch (const std::runtime_error&) {  // It matters only if a task reads the file.
     }
-    if (!file.is_kept && file.location == file.first_path &&
-        read_attributes(file.location) != file) {  // The writer was faster.
-      unlink(state.location.c_str());
-      return keep_for_tasks(view_.resolve_path(file.path, false, internal_access), access, max_unread_bytes,
-                            is_modified);
+    if (read_attributes(location).exists()) state.location = location;
+    if (!file.is_kept && file.location == file.first_path && read_attributes(file.location) != file) {
+      unlink(location.c_str());  // The writer was faster.
+      return keep_for_tasks(view_.resolve_path(file.path, false, internal_access), end_position, is_modified);
     }
   }
-  states.emplace_back(caller.position, std::move(state));
+  add_task_state({end_position, std::move(state)});
 }
 
 void ViewEditor::retire_entry(const FileState& file, const Access& access, Retirement retirement, bool is_temporary) {
   const bool is_moved = retirement == Retirement::moved;
+  // The real link must lead the earlier outputs to their directories.
+  if (file.kind == FileKind::symlink && view_.role.is_writer() && access.caller.can_wait &&
+      view_.usages[file.path].linked_version > view_.published_position) {
+    throw RetryRequest{};
+  }
+  // A further link of a file that stays would be visible to the program.
   keep_for_tasks(
-      file, access, max_replaced_bytes_for_tasks,
+      file, access.caller.position,
       retirement == Retirement::modified || (file.source == FileSource::program && (is_moved || file.link_count > 1)));
   if (!is_moved) detach_copy(file.path);
   end_position_ = access.caller.position + 1;
@@ -145,8 +186,11 @@ void ViewEditor::replace_file(const FileState& file, const Access& access, bool 
     throw;
   } catch (const std::system_error& error) {
     unlink(location.c_str());
-    if (is_writer) throw;
-    throw Error(fmt::format("cannot create this node's copy of {}: {}", view_.format_path(file.path), error.what()));
+    // Another user has taken the name since its allocation.
+    if (is_writer && error.code() == std::errc::file_exists) throw RetryRequest{};
+    if (is_writer && !file.exists()) throw;
+    throw Error(fmt::format("cannot create {} copy of {}: {}", is_writer ? "the program's" : "this node's",
+                            view_.format_path(file.path), error.what()));
   }
   const std::string& final_location = is_writer ? file.path : location;
   set_change(file.path,
@@ -161,7 +205,8 @@ void ViewEditor::announce_task_read(const FileState& file) {
   if (view_.journal.read_new_entries(file.first_path)) throw RetryRequest{};
 }
 
-Descriptor ViewEditor::adopt_original(const FileState& file, const Access& access, int open_flags) {
+Descriptor ViewEditor::adopt_original(const FileState& file, const Access& access, int open_flags,
+                                      bool is_read_from_copies) {
   if (!view_.role.is_writer() || file.source != FileSource::original || file.link_count != 1 || file.is_kept ||
       file.location != file.path) {
     return Descriptor();
@@ -169,7 +214,8 @@ Descriptor ViewEditor::adopt_original(const FileState& file, const Access& acces
   Descriptor descriptor = open_location(file, open_flags);  // Before the epoch is checked: see prepare_modification().
   const std::uint64_t position = access.caller.position;
   view_.keep_version(file, {.end_position = position, .expiry_position = position, .is_modified_in_place = true});
-  if (view_.journal.read_note(view_.get_note_name(task_read_note_kind, get_parent_path(file.path) + "/.")))
+  if (!is_read_from_copies &&
+      view_.journal.read_note(view_.get_note_name(task_read_note_kind, get_parent_path(file.path) + "/.")))
     return Descriptor();
   retire_entry(file, access, Retirement::modified);
   view_.journal.mark_directory(file.path);
@@ -190,11 +236,8 @@ void ViewEditor::detach_copy(const std::string& path) {
 void ViewEditor::prepare_modification(const FileState& file, const Access& access, int open_flags) {
   // A later writer gives the path a new inode, so a descriptor that was opened before this check cannot reach its file.
   if (view_.role.is_writer()) real_files_.check_epoch();
-  if ((open_flags & O_TRUNC) != 0) {
-    keep_for_tasks(file, access, max_replaced_bytes_for_tasks, true);
-  } else if ((open_flags & O_APPEND) == 0) {
-    keep_for_tasks(file, access, max_modified_bytes_for_tasks, true);
-  }
+  if ((open_flags & O_TRUNC) != 0 && view_.oldest_task_position < access.caller.position)
+    content_history_.keep_range(file.location, access.caller.position, 0, unknown_size);
   ++change_count_;
   ++counters_.write_access_count;
 }

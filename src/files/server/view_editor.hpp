@@ -3,6 +3,7 @@
 #include <bitset>
 #include <functional>
 
+#include "files/server/content_history.hpp"
 #include "files/server/file_storage.hpp"
 #include "files/server/file_view.hpp"
 #include "files/server/system_files.hpp"
@@ -16,6 +17,7 @@ class ViewEditor {
   ViewEditor(FileView& view, Counters& counters) : view_(view), counters_(counters) {}
 
   PrivateFiles& get_private_files() { return private_files_; }
+  ContentHistory& get_content_history() { return content_history_; }
   RealFiles& get_real_files() { return real_files_; }
   /// Grows with each change, and each opening for one, that a repeat of the program must make again.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
@@ -25,7 +27,7 @@ class ViewEditor {
                     const std::function<void(const std::string& location)>& create);
   /// Makes the original `file` the program's without replacing its inode, and opens it without truncating it. Returns
   /// no descriptor, and changes nothing, unless this is the writer and no task can be reading that inode.
-  Descriptor adopt_original(const FileState& file, const Access& access, int open_flags);
+  Descriptor adopt_original(const FileState& file, const Access& access, int open_flags, bool is_read_from_copies);
   /// Call this before a task opens the original `file`. Throws RetryRequest if the file must be resolved again.
   void announce_task_read(const FileState& file);
   /// Call this between opening the program's own `file` and changing its content.
@@ -45,6 +47,13 @@ class ViewEditor {
   void restore_real_file(const FileState& file, mode_t mode);
   /// Whether the program may have created `path` exclusively and removed it, which the view has then forgotten.
   [[nodiscard]] bool may_be_forgotten(const std::string& path) const { return forgotten_paths_[get_path_bit(path)]; }
+
+  /// A launch replaces `file` by an output, which the tasks from `end_position` on see.
+  void keep_before_output(const FileState& file, std::uint64_t end_position);
+  /// A task creates `path`, so it no longer counts as absent for the unfinished ones.
+  void forget_absence(const std::string& path);
+  /// The tasks before `position` have finished.
+  void release_task_states(std::uint64_t position);
 
   /// Only changes the view.
   void set_change(const std::string& path, FileView::Change change);
@@ -76,7 +85,10 @@ class ViewEditor {
   /// Precedes each change of the entry `file`.
   void retire_entry(const FileState& file, const Access& access, Retirement retirement = Retirement::removed,
                     bool is_temporary = false);
-  void keep_for_tasks(const FileState& file, const Access& access, std::uint64_t max_unread_bytes, bool is_modified);
+  /// Whether `path` needs a TaskState that ends at `end_position`.
+  [[nodiscard]] bool needs_task_state(const std::string& path, std::uint64_t end_position) const;
+  void add_task_state(FileView::TaskState state);
+  void keep_for_tasks(const FileState& file, std::uint64_t end_position, bool is_modified);
   void mark_removed(const FileState& file);
   /// Gives the original or output `source` the further path `path`.
   void link_version(const FileState& source, const std::string& path);
@@ -88,7 +100,9 @@ class ViewEditor {
   FileView& view_;
   Counters& counters_;
   PrivateFiles private_files_{view_.options.private_directory};
+  ContentHistory content_history_{private_files_};
   RealFiles real_files_{view_};
+  std::deque<std::string> task_state_paths_;  ///< In the order of their TaskStates.
   std::map<std::uint64_t, std::string> detached_copies_;
   std::map<FileId, std::string> installed_paths_;  ///< Of the copies with several links, during an installation.
   std::bitset<path_bit_count> forgotten_paths_;    ///< A Bloom filter.

@@ -1,0 +1,37 @@
+// What precedes and follows a native write. All functions preserve errno.
+#pragma once
+
+#include <cstdio>
+
+#include "files/preload/server_calls.hpp"
+
+namespace reprise::files {
+
+inline constexpr off_t current_offset = -1;
+
+/// Call this before `size` bytes at `offset` change, or the file's length does.
+void prepare_write(int descriptor, off_t offset, std::uint64_t size);
+/// Call this before `size` bytes are added to `stream`, or with 0 before it is flushed.
+void prepare_stream_write(FILE* stream, std::uint64_t size);
+/// The server stops the run if `descriptor` is a private copy, and `error` means that it now lacks data.
+void report_failed_write(int descriptor, int error);
+/// The same for a write that has transferred fewer bytes than it should.
+void report_short_write(int descriptor);
+/// Flushes the streams of regular files through fflush(), since the C library's own loop bypasses that function.
+void flush_file_streams();
+
+/// Returns `write()`, which adds `size` bytes to `stream`, or flushes it if `size` is 0.
+template <class Write>
+auto write_stream(FILE* stream, std::uint64_t size, const Write& write) {
+  prepare_stream_write(stream, size);
+  const int previous_error = std::exchange(errno, 0);
+  const auto result = write();
+  if (errno == 0) {
+    errno = previous_error;
+  } else if (ferror(stream) != 0) {
+    report_failed_write(stream->_fileno, errno);
+  }
+  return result;
+}
+
+}  // namespace reprise::files

@@ -1,0 +1,163 @@
+#include "files/server/content_history.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Larger records and snapshots are files in the private directory.
+constexpr std::uint64_t max_memory_record_bytes = 4096;
+constexpr std::uint64_t max_memory_snapshot_bytes = std::uint64_t{256} << 10;
+constexpr std::size_t max_snapshot_count = 64;
+
+std::int64_t read_change_time(const Descriptor& file) {
+  struct stat status {};
+  check_system_call(fstat(file.get(), &status), "fstat");
+  return status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec;
+}
+
+/// Two writes within this time may leave a file with the same `change_time`.
+std::chrono::milliseconds get_time_resolution(std::int64_t change_time) {
+  return change_time % nanoseconds_per_second == 0 ? 2100ms : 25ms;
+}
+
+}  // namespace
+
+std::uint64_t ContentHistory::keep_range(const std::string& location, std::uint64_t position, std::uint64_t offset,
+                                         std::uint64_t size) {
+  const Descriptor file = open_path(location, O_PATH);
+  const FileId id = read_file_id(get_descriptor_path(file));
+  std::deque<Record>& records = records_[id];
+  const bool is_first = records.empty() || records.back().end_position < position;
+  Record record{record_count_, position, is_first ? read_attributes(file) : records.back().attributes,
+                is_first ? 0 : records.back().kept_size};
+  if (!is_first) record.end_position = records.back().end_position;
+  const std::uint64_t file_size = record.attributes.size;
+  if (record.kept_size == unknown_size) return 0;
+  size = offset < file_size ? std::min(size, file_size - offset) : 0;
+  if (size == 0 && !is_first) return file_size;
+  // The whole file ends the calls for this position, and bounds its records by twice the file's size.
+  record.kept_size += size != 0 ? std::max(size, max_memory_record_bytes) : 0;
+  if (record.kept_size >= file_size) {
+    record.kept_size = unknown_size;
+    size = file_size;
+  } else {
+    record.offset = offset;
+  }
+  if (size != 0) keep_bytes(get_descriptor_path(file), size, record);
+  ++record_count_;
+  record_order_.push_back(id);
+  return records.emplace_back(std::move(record)).kept_size == unknown_size ? 0 : file_size;
+}
+
+// Most files are never read by a task, so a failure matters only in open_snapshot().
+void ContentHistory::keep_bytes(const std::string& location, std::uint64_t size, Record& record) try {
+  const Descriptor source = open_path(location, O_RDONLY);
+  if (size <= max_memory_record_bytes) {
+    record.bytes.resize(size);
+    record.bytes.resize(check_system_call(pread(source.get(), record.bytes.data(), size, record.offset), "pread"));
+    return;
+  }
+  record.location = private_files_.allocate_location();
+  if (measure_free_bytes(get_parent_path(record.location)) < size + reserved_copy_bytes) throw_errno(ENOSPC);
+  copy_range(source, record.offset, size, open_path(record.location, O_WRONLY | O_CREAT, S_IRUSR | S_IWUSR), 0);
+} catch (const std::runtime_error& error) {
+  record.failure = error.what();
+}
+
+void ContentHistory::release_records(std::uint64_t position) {
+  for (; !record_order_.empty(); record_order_.pop_front()) {
+    std::deque<Record>& records = records_.at(record_order_.front());
+    if (records.front().end_position > position) return;
+    if (!records.front().location.empty()) unlink(records.front().location.c_str());
+    records.pop_front();
+    if (records.empty()) records_.erase(record_order_.front());
+  }
+}
+
+Descriptor ContentHistory::create_file(std::uint64_t size) {
+  if (size <= max_memory_snapshot_bytes) return create_memory_file({});
+  const std::string location = private_files_.allocate_location();
+  Descriptor file = open_path(location, O_RDWR | O_CREAT, S_IRUSR | S_IWUSR);
+  unlink(location.c_str());
+  return file;
+}
+
+ContentHistory::Snapshot& ContentHistory::get_snapshot(FileId id, const FileAttributes& attributes) {
+  const SnapshotKey key{id, attributes.size, attributes.modification_time};
+  if (const auto snapshot = snapshots_.find(key); snapshot != snapshots_.end()) return snapshot->second;
+  // The earlier versions of a large file would fill the disk.
+  for (auto other = snapshots_.lower_bound({id, max_memory_snapshot_bytes + 1, INT64_MIN});
+       other != snapshots_.end() && std::get<FileId>(other->first) == id; other = snapshots_.erase(other)) {
+    std::erase(snapshot_order_, other->first);
+  }
+  for (; snapshot_order_.size() >= max_snapshot_count; snapshot_order_.pop_front())
+    snapshots_.erase(snapshot_order_.front());
+  Descriptor file = create_file(attributes.size);
+  check_system_call(ftruncate(file.get(), attributes.size), "ftruncate");
+  snapshot_order_.push_back(key);
+  return snapshots_[key] = {std::move(file)};
+}
+
+void ContentHistory::update_snapshot(Snapshot& snapshot, const FileState& file, FileId id,
+                                     const FileAttributes& attributes, const std::vector<const Record*>& records) {
+  const Descriptor source = open_location(file, O_RDONLY);
+  const auto now = std::chrono::steady_clock::now();
+  if (const std::int64_t change_time = read_change_time(source); change_time != snapshot.change_time) {
+    snapshot.change_time = change_time;
+    snapshot.observation_time = now;
+    if (snapshot.record_number == 0) snapshot.record_number.reset();
+  }
+  const std::uint64_t record_number = records.empty() ? 0 : records.front()->number;
+  if (snapshot.record_number == record_number && (record_number != 0 || !mapped_ids_.contains(id))) return;
+
+  // Tasks may be reading a filled snapshot.
+  Descriptor new_file = snapshot.is_filled ? create_file(attributes.size) : Descriptor();
+  const Descriptor& content = snapshot.is_filled ? new_file : snapshot.file;
+  copy_range(source, 0, attributes.size, content, 0);
+  for (auto entry = records.rbegin(); entry != records.rend(); ++entry) {
+    const Record& record = **entry;
+    if (!record.failure.empty()) throw Error(record.failure);
+    if (record.location.empty() && record.bytes.empty()) continue;
+    copy_range(record.location.empty() ? create_memory_file(record.bytes) : open_path(record.location, O_RDONLY), 0,
+               unknown_size, content, record.offset);
+  }
+  check_system_call(ftruncate(content.get(), attributes.size), "ftruncate");
+  // `cp`, for one, needs the same inode from stat() and from open().
+  if (snapshot.is_filled && !have_equal_content(new_file, snapshot.file)) snapshot.file = std::move(new_file);
+  snapshot.is_filled = true;
+  const bool is_known =
+      record_number != 0 || now - snapshot.observation_time > get_time_resolution(snapshot.change_time);
+  snapshot.record_number = is_known ? std::optional(record_number) : std::nullopt;
+}
+
+Descriptor ContentHistory::open_snapshot(const FileState& file, std::uint64_t position, int flags,
+                                         const std::string& name) {
+  const bool needs_content = (flags & O_PATH) == 0;
+  if (needs_content && access(file.location.c_str(), R_OK) != 0 && errno == EACCES) throw_errno(EACCES);
+  const FileId id = file.origin ? file.origin->id : read_file_id(file.location);
+  std::vector<const Record*> records;
+  if (const auto entry = records_.find(id); entry != records_.end()) {
+    for (auto record = std::ranges::upper_bound(entry->second, position, {}, &Record::end_position);
+         record != entry->second.end() && (!file.origin || record->number < file.origin->record_count); ++record) {
+      records.push_back(&*record);
+    }
+  }
+  const FileAttributes& attributes = records.empty() ? file : records.front()->attributes;
+  try {
+    Snapshot& snapshot = get_snapshot(id, attributes);
+    if (needs_content) update_snapshot(snapshot, file, id, attributes, records);
+    set_attributes(get_descriptor_path(snapshot.file), attributes);
+    return open_path(get_descriptor_path(snapshot.file), flags & ~(O_NOFOLLOW | O_CREAT | O_TRUNC | O_DIRECT));
+  } catch (const std::runtime_error& error) {
+    throw Error(fmt::format("a task reads {}, whose content at its launch cannot be kept: {}", name, error.what()));
+  }
+}
+
+}  // namespace reprise::files

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <chrono>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+
+#include "files/server/file_storage.hpp"
+
+namespace reprise::files {
+
+/// The content that the program's own files had at the launches of unfinished tasks. The program writes in place, so a
+/// task reads a snapshot, which is the present content with the overwritten bytes put back.
+class ContentHistory {
+ public:
+  explicit ContentHistory(PrivateFiles& private_files) : private_files_(private_files) {}
+
+  /// At stream `position`, the program is about to change `size` bytes at `offset` of the file at `location`, or its
+  /// length. Returns the offset from which further changes at that position need no call.
+  std::uint64_t keep_range(const std::string& location, std::uint64_t position, std::uint64_t offset,
+                           std::uint64_t size);
+  /// Stores to a mapping of `id` may change its content and not its times.
+  void add_mapped_file(FileId id) { mapped_ids_.insert(id); }
+  /// The number of the next record.
+  [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
+  /// The tasks before `position` have finished.
+  void release_records(std::uint64_t position);
+
+  /// Opens the program's regular `file` as the task at `position` sees it. With O_PATH, only the attributes are valid.
+  /// Throws Error, which names `name`, if the content was not kept.
+  Descriptor open_snapshot(const FileState& file, std::uint64_t position, int flags, const std::string& name);
+
+ private:
+  /// What one change has overwritten.
+  struct Record {
+    std::uint64_t number = 0;
+    std::uint64_t end_position = 0;  ///< The tasks before it need the record.
+    FileAttributes attributes{};     ///< Before the first change at that position.
+    std::uint64_t kept_size = 0;     ///< The total of the file's records with that position, up to this one.
+    std::uint64_t offset = 0;
+    std::string bytes{};
+    std::string location{};  ///< Holds the bytes instead, if there are many.
+    std::string failure{};   ///< Why they could not be kept.
+  };
+  struct Snapshot {
+    Descriptor file{};
+    /// Its content is known to be that before the record with this number, or with 0 the file's present one.
+    std::optional<std::uint64_t> record_number{};
+    /// The file's status change time, and when it was first seen.
+    std::int64_t change_time = 0;
+    std::chrono::steady_clock::time_point observation_time{};
+    bool is_filled = false;
+  };
+  using SnapshotKey = std::tuple<FileId, std::uint64_t, std::int64_t>;  ///< With the size and the modification time.
+
+  void keep_bytes(const std::string& location, std::uint64_t size, Record& record);
+  Descriptor create_file(std::uint64_t size);
+  Snapshot& get_snapshot(FileId id, const FileAttributes& attributes);
+  void update_snapshot(Snapshot& snapshot, const FileState& file, FileId id, const FileAttributes& attributes,
+                       const std::vector<const Record*>& records);
+
+  PrivateFiles& private_files_;
+  std::uint64_t record_count_ = 1;
+  std::map<FileId, std::deque<Record>> records_;
+  std::deque<FileId> record_order_;
+  std::set<FileId> mapped_ids_;
+  std::map<SnapshotKey, Snapshot> snapshots_;
+  std::deque<SnapshotKey> snapshot_order_;
+};
+
+}  // namespace reprise::files

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+#include <tuple>
+
+#include "files/server/file_view.hpp"
+
+namespace reprise::files {
+
+/// The working directory and the umask that the program had at the launches of its unfinished tasks.
+class LaunchContexts {
+ public:
+  struct Context {
+    std::uint64_t end_position = 0;  ///< The program has changed it here.
+    std::string directory;
+    mode_t umask = 0;
+  };
+
+  void add_context(Context context);
+  /// The task of `access` changes `part` in its process, which then uses its real value, as its descendants do.
+  void add_task_change(ContextPart part, const Access& access);
+  /// Returns null if the process of `access` has the right value of `part`.
+  [[nodiscard]] const Context* find_context(ContextPart part, const Access& access) const;
+  /// The tasks before `position` have finished.
+  void release_contexts(std::uint64_t position);
+
+ private:
+  std::deque<Context> contexts_;
+  std::set<std::tuple<std::uint64_t, pid_t, ContextPart>> task_changes_;  ///< By the position of the task.
+};
+
+}  // namespace reprise::files
