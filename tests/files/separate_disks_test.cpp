@@ -332,8 +332,9 @@ TEST_F(SeparateDisksTest, ANewCoordinatorDoesNotTakeAChangedFileInASharedDirecto
 }
 
 TEST_F(SeparateDisksTest, ADivergenceNamesTheFileThatANodeCannotSeeAsRankZeroDoes) {
-  start_machines({"sh:[ ${PWD##*/} = 0 ] || until [ -e ../.reprise-done ]; do sleep 0.01; done",
-                  "sh:mkdir ../shared/work && touch ../.reprise-done"});
+  // The machines take turns. Only the first two explain a divergence, so the third must not end the run before them.
+  start_machines({"sh:[ ${PWD##*/} = 0 ] || until [ -e ../.reprise-done-$((${PWD##*/} - 1)) ]; do sleep 0.01; done",
+                  "sh:mkdir ../shared/work; status=$?; touch ../.reprise-done-${PWD##*/}; exit $status"});
   expect_failure(wait_for_machines(), "shared/work differently");
 }
 
