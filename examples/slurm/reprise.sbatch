@@ -52,22 +52,42 @@ read_checkpoint() {
   echo "${summary:-no checkpoint}"
 }
 
-if ((${SLURM_RESTART_COUNT:-0} == 0)); then
-  initial_checkpoint=
-  run_launcher "$@"
+# --resume, --resume-from and --overwrite apply until they have been carried out. Later starts use the other options.
+arguments=("$@")
+options=()
+checkpoint_directory=$run_directory
+while (($# > 0)) && [[ $1 != -- ]]; do
+  case $1 in
+    --resume | --overwrite | --resume-from=*) ;;
+    --resume-from) shift ;;
+    *) options+=("$1") ;;
+  esac
+  case ${1-} in
+    --checkpoint-directory) checkpoint_directory=${2-} ;;
+    --checkpoint-directory=*) checkpoint_directory=${1#*=} ;;
+  esac
+  shift
+done
+
+# This file lists the checkpoints that the job found at its first start. Slurm may requeue a job before that.
+start_file=$run_directory/slurm-job-$SLURM_JOB_ID.checkpoints
+checkpoints=$(reprise checkpoints --json --run-directory "$checkpoint_directory" 2>/dev/null)
+
+initial_checkpoint=
+if ((${SLURM_RESTART_COUNT:-0} == 0)) || [[ ! -e $start_file ]]; then
+  mkdir -p "$run_directory" && echo "$checkpoints" >"$start_file" && sync "$start_file" "$run_directory" || exit 1
+  run_launcher "${arguments[@]}"
+elif [[ -n $checkpoints && $checkpoints == "$(<"$start_file")" ]]; then
+  initial_checkpoint=$(read_checkpoint)
+  run_launcher "${arguments[@]}"
+elif [[ -z $checkpoints ]] && ! read_status >/dev/null; then
+  run_launcher "${options[@]}" "$@"
 else
   initial_checkpoint=$(read_checkpoint)
-  # --resume and --overwrite among the options apply to the job's first start only.
-  options=()
-  while (($# > 0)) && [[ $1 != -- ]]; do
-    [[ $1 == --resume || $1 == --overwrite ]] || options+=("$1")
-    shift
-  done
-  if read_status >/dev/null; then options+=(--resume); fi
-  run_launcher "${options[@]}" "$@"
+  run_launcher "${options[@]}" --resume "$@"
   # The job starts over only if the nodes themselves have found no checkpoint, and none was ever reported.
-  if ((exit_status == 1)) && [[ $(read_status) == *", no checkpoint"$'\n'"cannot resume:"* ]]; then
-    run_launcher "${options[@]/#--resume/--overwrite}" "$@"
+  if ((exit_status == 1)) && [[ -z $checkpoints && $(read_status) == *", no checkpoint"$'\n'"cannot resume:"* ]]; then
+    run_launcher "${options[@]}" --overwrite "$@"
   fi
 fi
 

@@ -17,18 +17,13 @@ std::uint64_t compute_checksum(std::string_view body, std::uint32_t version) {
   return XXH3_64bits_withSeed(body.data(), body.size(), version);
 }
 
-}  // namespace
-
-std::string format_state_file(std::string_view body) {
-  return fmt::format("{} {} {} {}\n{}", format_name, format_version, body.size(),
-                     compute_checksum(body, format_version), body);
-}
-
 std::optional<std::string> read_state_file(Disk& disk, const Path& path) {
   std::string text;
   try {
     text = read_file(disk, path);
-  } catch (const std::system_error&) {
+  } catch (const std::system_error& error) {
+    const int code = error.code().value();
+    if (code != ENOENT && code != ENOTDIR && code != ESTALE) throw;
     return std::nullopt;
   }
   const std::size_t newline = text.find('\n');
@@ -44,6 +39,42 @@ std::optional<std::string> read_state_file(Disk& disk, const Path& path) {
                             format_version));
   }
   return std::string(body);
+}
+
+[[noreturn]] void throw_read_error(const std::string& cause) {
+  throw Error(fmt::format("cannot read the state of the run, which may name its last checkpoint: {}", cause));
+}
+
+}  // namespace
+
+std::string format_state_file(std::string_view body) {
+  return fmt::format("{} {} {} {}\n{}", format_name, format_version, body.size(),
+                     compute_checksum(body, format_version), body);
+}
+
+std::optional<std::string> read_node_state_file(Disk& disk, const Path& node_directory) {
+  std::string cause;
+  for (const char* name : state_copy_names) {
+    try {
+      if (auto body = read_state_file(disk, node_directory / name)) return body;
+    } catch (const std::system_error& error) {
+      cause = error.what();
+    }
+  }
+  if (!cause.empty()) throw_read_error(cause);
+  return std::nullopt;
+}
+
+std::optional<std::string> read_shared_state_file(Disk& disk, const Path& shared_directory) try {
+  const Path directory = shared_directory / shared_state_directory_name;
+  if (!disk.exists(directory)) return std::nullopt;
+  std::vector<std::string> names = disk.list_directory(directory);
+  for (; !names.empty(); names.pop_back()) {
+    if (auto body = read_state_file(disk, directory / names.back())) return body;
+  }
+  return std::nullopt;
+} catch (const std::system_error& error) {
+  throw_read_error(error.what());
 }
 
 }  // namespace reprise::storage

@@ -11,16 +11,6 @@
 namespace reprise::storage {
 namespace {
 
-constexpr std::string_view release_marker_prefix = "released-outputs-";  ///< The epoch follows.
-
-/// Returns the epoch and the position in the name of a pack or of an upload.
-std::optional<CommitRecord> parse_file_name(const std::string& name, const std::regex& pattern) {
-  std::smatch match;
-  if (!std::regex_match(name, match, pattern)) return std::nullopt;
-  return CommitRecord{
-      std::strtoull(match[1].str().c_str(), nullptr, 10), {std::strtoull(match[2].str().c_str(), nullptr, 10), 0}, {}};
-}
-
 std::unique_ptr<File> open_pack_file(Disk& disk, const Path& path, const Pack& pack) {
   auto file = disk.open_file(path, OpenMode::read);
   if (const auto size = file->get_size(); size != pack_header_bytes + pack.size) {
@@ -109,39 +99,22 @@ std::string read_chunk(File& file, std::uint64_t offset) {
   return file.read(pack_header_bytes + offset, max_block_bytes);
 }
 
+std::optional<CommitRecord> parse_pack_file_name(const std::string& name) {
+  static const std::regex pattern(R"((?:output-)?(\d+)-(\d+)-[0-9a-f]{32}\.pack(\..*\.tmp)?)");
+  std::smatch match;
+  if (!std::regex_match(name, match, pattern)) return std::nullopt;
+  return CommitRecord{
+      std::strtoull(match[1].str().c_str(), nullptr, 10), {std::strtoull(match[2].str().c_str(), nullptr, 10), 0}, {}};
+}
+
 void remove_superseded_packs(Disk& disk, const Path& directory, const CommitRecord& record,
                              const std::function<bool(const std::string& name)>& is_referenced) {
   if (!disk.exists(directory)) return;
-  static const std::regex pattern(R"((?:output-)?(\d+)-(\d+)-[0-9a-f]{32}\.pack(\..*\.tmp)?)");
   for (const std::string& name : disk.list_directory(directory)) {
     if (is_referenced(name)) continue;
-    const auto origin = parse_file_name(name, pattern);
+    const auto origin = parse_pack_file_name(name);
     if (origin && !is_newer(*origin, record)) disk.remove(directory / name);
   }
 }
 
-std::uint64_t read_released_epoch(Disk& disk, const Path& directory) {
-  std::uint64_t epoch = 0;
-  if (!disk.exists(directory)) return epoch;
-  for (const std::string& name : disk.list_directory(directory)) {
-    if (!name.starts_with(release_marker_prefix)) continue;
-    epoch = std::max<std::uint64_t>(epoch, std::strtoull(&name[release_marker_prefix.size()], nullptr, 10));
-  }
-  return epoch;
-}
-
 }  // namespace reprise::storage
-
-namespace reprise {
-
-void release_output_copies(Disk& disk, const Path& directory, std::uint64_t epoch) {
-  if (!disk.exists(directory)) return;
-  std::vector<std::string> names = disk.list_directory(directory);
-  std::erase_if(names, [](const std::string& name) { return !name.starts_with("output-"); });
-  if (names.empty()) return;
-  write_file(disk, directory / fmt::format("{}{}", storage::release_marker_prefix, epoch), "");
-  disk.sync_directory(directory);
-  for (const std::string& name : names) disk.remove(directory / name);
-}
-
-}  // namespace reprise

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -50,10 +51,10 @@ std::string read_blocks(File& file, std::span<const Block> blocks);
 /// Returns at most max_block_bytes of the pack's content from `offset`, unverified.
 std::string read_chunk(File& file, std::uint64_t offset);
 
+/// Returns the epoch and the position in the name of a pack or of an upload, or nothing for any other name.
+std::optional<CommitRecord> parse_pack_file_name(const std::string& name);
 /// Removes the packs and uploads that are not newer than `record`, except those whose file name is referenced.
 void remove_superseded_packs(Disk& disk, const Path& directory, const CommitRecord& record,
                              const std::function<bool(const std::string& name)>& is_referenced);
-/// Returns the highest `epoch` that release_output_copies() was called with for `directory`, or 0.
-std::uint64_t read_released_epoch(Disk& disk, const Path& directory);
 
 }  // namespace reprise::storage

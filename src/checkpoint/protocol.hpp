@@ -20,7 +20,7 @@ enum class Operation : std::uint8_t {
   get_directory,  ///< Returns the absolute path of the server's directory.
   forward,        ///< Sends the data, which is an encoded request, to node `index`, and returns its reply.
   find_file,      ///< Returns "1" if the path in the data exists on the server's machine, and else "0".
-  check_release,  ///< Succeeds if the server has released the output files of the epoch of `pack`.
+  check_release,  ///< Returns up to which position the output files of the epoch of `pack` are released, or fails.
   // Refused if `epoch` is stale.
   check_epoch,
   write_chunk,     ///< Appends the data at offset `index` of `pack`. The reply to the last chunk follows the fsync.

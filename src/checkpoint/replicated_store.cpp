@@ -240,14 +240,17 @@ void ReplicatedStore::remove_copies(std::span<const Pack> packs) {
 
 bool ReplicatedStore::is_released(const Pack& pack) {
   if (!pack.id.is_output()) return false;
-  if (!are_epochs_released_.contains(pack.id.epoch)) {
+  if (!released_positions_.contains(pack.id.epoch)) {
     std::vector<StoragePeer> servers = get_peers();
     std::erase_if(servers,
                   [&](const StoragePeer& peer) { return peer.id != get_self().id && !is_holder(pack, peer.id); });
-    are_epochs_released_[pack.id.epoch] = std::ranges::any_of(
-        channel_.call_all(servers, {.operation = Operation::check_release, .pack = pack}), &Reply::is_success);
+    std::optional<std::uint64_t> position;
+    for (const Reply& reply : channel_.call_all(servers, {.operation = Operation::check_release, .pack = pack})) {
+      if (reply.is_success) position = std::max(position.value_or(0), decode<std::uint64_t>(reply.data));
+    }
+    released_positions_[pack.id.epoch] = position;
   }
-  return are_epochs_released_[pack.id.epoch];
+  return released_positions_[pack.id.epoch] >= pack.position;
 }
 
 Reply ReplicatedStore::download_pack(const Pack& pack) {

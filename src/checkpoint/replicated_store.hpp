@@ -97,7 +97,7 @@ class ReplicatedStore {
   bool are_peers_current_ = false;
   Path own_directory_;
   std::unique_ptr<char[]> chunk_buffer_;  ///< Uninitialized, so that unused pages cost no memory.
-  std::map<std::uint64_t, bool> are_epochs_released_;
+  std::map<std::uint64_t, std::optional<std::uint64_t>> released_positions_;  ///< By epoch.
   std::uint64_t posted_message_count_ = 0;
   std::map<std::string, std::uint64_t> received_message_counts_;
 };

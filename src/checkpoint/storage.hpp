@@ -59,10 +59,6 @@ class StorageServer {
 std::unique_ptr<StorageServer> create_storage_server(Platform& platform, std::unique_ptr<Listener> listener,
                                                      StorageServerOptions options);
 
-/// Removes the copies of output files from `directory`, a StorageServerOptions::directory, because all files of the
-/// epochs up to `epoch` have reached the user. A marker tells later epochs that those copies are not lost.
-void release_output_copies(Disk& disk, const Path& directory, std::uint64_t epoch);
-
 /// What a StorageClient needs from the agents. Calls come from background threads and must return promptly.
 class StorageObserver {
  public:

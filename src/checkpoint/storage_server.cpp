@@ -14,6 +14,7 @@
 #include "checkpoint/pack_file.hpp"
 #include "checkpoint/protocol.hpp"
 #include "checkpoint/referenced_packs.hpp"
+#include "checkpoint/release_marker.hpp"
 #include "checkpoint/storage.hpp"
 #include "checkpoint/temporary_files.hpp"
 
@@ -125,8 +126,7 @@ class Server final : public StorageServer {
       case Operation::find_file:
         return disk_.exists(data) ? "1" : "0";
       case Operation::check_release:
-        if (!is_released(request.pack)) throw std::runtime_error("the pack is not released");
-        return "";
+        return encode(find_released_position(request.pack.id.epoch));
       case Operation::check_epoch:
         return "";
       case Operation::write_chunk:
@@ -174,20 +174,26 @@ class Server final : public StorageServer {
   }
 
   std::string read_any_copy(const Pack& pack, const std::function<std::string(File&)>& read_copy) {
-    for (const Path& directory : options_.extra_directories) {
-      try {
-        return read_copy(*open_pack(disk_, directory, pack));
-      } catch (const std::runtime_error&) {  // Most directories have no copy.
+    try {
+      return read_copy(*open_pack(disk_, options_.directory, pack));
+    } catch (const std::runtime_error&) {
+      for (const Path& directory : options_.extra_directories) {
+        try {
+          return read_copy(*open_pack(disk_, directory, pack));
+        } catch (const std::runtime_error&) {  // Most directories have no copy.
+        }
       }
+      throw;
     }
-    return read_copy(*open_pack(disk_, options_.directory, pack));
   }
 
-  bool is_released(const Pack& pack) {
-    const auto has_marker = [&](const Path& directory) {
-      return read_released_epoch(disk_, directory) >= pack.id.epoch;
-    };
-    return has_marker(options_.directory) || std::ranges::any_of(options_.extra_directories, has_marker);
+  /// Throws unless output files of `epoch` have been released. The agent has removed the markers of other runs.
+  std::uint64_t find_released_position(std::uint64_t epoch) {
+    ReleasePoint point = read_release_point(disk_, options_.directory);
+    for (const Path& directory : options_.extra_directories)
+      point = std::max(point, read_release_point(disk_, directory));
+    if (point.epoch < epoch) throw std::runtime_error("the pack is not released");
+    return point.epoch == epoch ? point.position : UINT64_MAX;
   }
 
   void write_chunk(ConnectionId connection, const Request& request, std::string_view data) {

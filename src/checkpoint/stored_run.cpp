@@ -5,38 +5,24 @@
 
 #include "checkpoint/agent_state_file.hpp"
 #include "checkpoint/pack_file.hpp"
+#include "checkpoint/stored_state.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::storage {
-namespace {
-
-std::optional<CommitRecord> read_record(const Path& state_path) {
-  const auto body = read_state_file(get_system_disk(), state_path);
-  const nlohmann::json checkpoint = body ? decode_message_pack(*body).at("checkpoint") : nlohmann::json();
-  return checkpoint.is_null() ? std::nullopt : decode_commit_record(checkpoint.at("record").get<std::string>());
-}
-
-}  // namespace
 
 StoredRun::StoredRun(Path directory) : directory_(std::move(directory)) {
   Disk& disk = get_system_disk();
   if (!is_directory(directory_)) throw Error(directory_.string() + " is not a directory");
-  std::vector<Path> node_directories{directory_};
+  std::vector<StoredState> states{read_shared_state(disk, directory_), read_stored_state(disk, directory_)};
+  pack_directories_.push_back(directory_ / pack_directory_name);
   for (const std::string& name : disk.list_directory(directory_)) {
-    if (name.starts_with("node-")) node_directories.push_back(directory_ / name);
+    if (!name.starts_with("node-") || name.find_last_not_of("0123456789") != name.find('-')) continue;
+    states.push_back(read_stored_state(disk, directory_ / name, std::strtoul(&name[name.find('-') + 1], nullptr, 10)));
+    pack_directories_.push_back(directory_ / name / pack_directory_name);
   }
-  std::vector<Path> state_paths;
-  for (const Path& node_directory : node_directories) {
-    pack_directories_.push_back(node_directory / "checkpoints");
-    for (const char* name : state_copy_names) state_paths.push_back(node_directory / name);
-  }
-  if (const Path shared = directory_ / shared_state_directory_name; disk.exists(shared)) {
-    for (const std::string& name : disk.list_directory(shared)) state_paths.push_back(shared / name);
-  }
-  for (const Path& path : state_paths) {
-    if (auto record = read_record(path); record && is_newer(*record, record_)) record_ = *std::move(record);
-  }
-  if (record_.epoch == 0) throw Error(directory_.string() + " holds no acknowledged checkpoint");
+  auto record = decode_commit_record(select_stored_state(states).record);
+  if (!record) throw Error(directory_.string() + " holds no acknowledged checkpoint");
+  record_ = *std::move(record);
 
   const ManifestLocation location = get_manifest_location(record_);
   insert_packs(packs_, location.packs);

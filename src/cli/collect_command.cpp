@@ -5,16 +5,17 @@
 
 #include <atomic>
 #include <csignal>
-#include <fstream>
 #include <future>
 #include <mutex>
 #include <set>
 
+#include "checkpoint/release_marker.hpp"
 #include "cli/copy_sources.hpp"
 #include "cli/host_list.hpp"
 #include "cli/remote_run.hpp"
 #include "cli/run_directory.hpp"
 #include "cli/slurm.hpp"
+#include "cli/usage_error.hpp"
 #include "cluster/system/agent_process.hpp"
 #include "output/local_outputs.hpp"
 #include "output/output_catalog.hpp"
@@ -45,8 +46,10 @@ struct Machine {
   std::string name;
   std::unique_ptr<CopySource> source;
   std::unique_ptr<std::mutex> mutex = std::make_unique<std::mutex>();
+  bool is_skipped = false;
 
   [[nodiscard]] Reply call(const CopyRequest& request) const {
+    if (is_skipped && request.kind != CopyRequest::Kind::finish) return {};
     const std::scoped_lock lock(*mutex);
     return source->call(encode(request));
   }
@@ -69,15 +72,18 @@ class Collector {
     std::vector<OutputRecord> stores;
     for (auto& segment : output::read_catalog(manifest, std::bind_front(&Collector::read_blob, this))) {
       for (OutputRecord& record : segment) {
-        const std::uint64_t epoch = record.packs.empty() ? record_->epoch : record.packs.front().id.epoch;
-        if (epoch <= released_epoch_) continue;
+        const ReleasePoint origin = record.packs.empty()
+                                        ? ReleasePoint{record_->epoch, record.position}
+                                        : ReleasePoint{record.packs.front().id.epoch, record.packs.front().position};
+        if (origin <= released_) continue;
         insert_packs(packs_, record.packs);
         byte_count_ += record.size;
         (record.is_directory() ? stores : files).push_back(std::move(record));
       }
     }
     call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
-    CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch};
+    // etcd or a skipped machine may hold a later record, whose further files are not collected.
+    CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
     for (const OutputRecord& store : stores) {
       restore_output(store);
       release.paths.push_back(store.path);
@@ -96,22 +102,38 @@ class Collector {
     return replies;
   }
 
-  void read_inventories() {
-    const std::vector<Reply> replies = call_all({.kind = CopyRequest::Kind::describe});
+  /// The answer of a machine that has failed, now or before, is empty.
+  std::vector<std::string> query_machines(const CopyRequest& request) {
+    std::vector<Reply> replies = call_all(request);
+    if (!replies[0].is_success) throw std::runtime_error(replies[0].data);
+    std::vector<std::string> answers;
     for (std::size_t index = 0; index < replies.size(); ++index) {
-      if (!replies[index].is_success) {
-        if (index == 0) throw std::runtime_error(replies[index].data);
-        fmt::print(stderr, "reprise: skipping {}: {}\n", machines_[index].name, replies[index].data);
-        continue;
-      }
+      Machine& machine = machines_[index];
+      if (!replies[index].is_success && !std::exchange(machine.is_skipped, true))
+        fmt::print(stderr, "reprise: skipping {}: {}\n", machine.name, replies[index].data);
+      answers.push_back(machine.is_skipped ? "" : std::move(replies[index].data));
+    }
+    return answers;
+  }
+
+  void read_inventories() {
+    std::vector<StoredState> states;
+    for (const std::string& answer : query_machines({.kind = CopyRequest::Kind::list_states})) {
+      if (!answer.empty()) std::ranges::move(deserialize<std::vector<StoredState>>(answer), std::back_inserter(states));
+    }
+    const StoredState run = select_stored_state(states);
+    record_ = decode_commit_record(run.record);
+    if (!record_) throw std::invalid_argument(run_directory_.string() + " holds no acknowledged checkpoint");
+
+    const std::vector<std::string> answers =
+        query_machines({.kind = CopyRequest::Kind::describe, .run = serialize(run)});
+    for (std::size_t index = 0; index < answers.size(); ++index) {
+      if (answers[index].empty()) continue;
       ++answer_count_;
-      const auto inventory = decode<CopyInventory>(replies[index].data);
-      const auto record = decode_commit_record(inventory.commit_record);
-      if (record && (!record_ || is_newer(*record, *record_))) record_ = record;
-      released_epoch_ = std::max(released_epoch_, inventory.released_epoch);
+      const auto inventory = decode<CopyInventory>(answers[index]);
+      released_ = std::max(released_, ReleasePoint{inventory.released_epoch, inventory.released_position});
       for (const std::string& name : inventory.file_names) holders_[name].push_back(index);
     }
-    if (!record_) throw std::invalid_argument(run_directory_.string() + " holds no acknowledged checkpoint");
   }
 
   void read_blocks(const Blob& blob, const std::function<void(std::string_view)>& consume) const {
@@ -154,7 +176,7 @@ class Collector {
   Path run_directory_;
   std::size_t answer_count_ = 0;
   std::optional<CommitRecord> record_;
-  std::uint64_t released_epoch_ = 0;
+  ReleasePoint released_;
   std::map<std::string, std::vector<std::size_t>> holders_;  ///< The machines that have each file name.
   PackTable packs_;
   std::uint64_t byte_count_ = 0;
@@ -167,10 +189,9 @@ std::set<std::string> list_remote_hosts(const CollectOptions& options) {
   if (!options.nodes.host_file.empty()) entries = read_host_file(options.nodes.host_file);
   std::set<std::string> hosts;
   for (const std::string& entry : entries) hosts.insert(parse_hosts({entry}, 1).front().host);
-  const auto status = nlohmann::json::parse(std::ifstream(Path(options.run_directory) / "status.json"), nullptr, false);
-  if (!hosts.empty() || !status.is_object()) return hosts;
+  if (!hosts.empty()) return hosts;
   NodeId id = 0;
-  for (const std::string& host : status.value("hosts", std::vector<std::string>())) {
+  for (const std::string& host : read_recorded_hosts(options.run_directory)) {
     if (!exists(get_node_directory(options.run_directory, id++)) && !is_loopback_host(host)) hosts.insert(host);
   }
   return hosts;
@@ -206,8 +227,8 @@ int collect_outputs(const CollectOptions& options) {
     NodeLayout layout = discover_nodes(options.nodes);
     if (layout.secret.empty()) layout.secret = read_secret(options.nodes.secret_file);
     if (std::max(layout.index, options.destination) >= layout.nodes.size()) {
-      throw std::invalid_argument(fmt::format("--index {} and --destination {} must be below the number of hosts, {}",
-                                              layout.index, options.destination, layout.nodes.size()));
+      throw UsageError(fmt::format("--index {} and --destination {} must be below the number of hosts, {}",
+                                   layout.index, options.destination, layout.nodes.size()));
     }
     if (layout.index != options.destination) return serve_collector(location, layout, timeout);
     for (NodeId id = 0; id < layout.nodes.size(); ++id) {

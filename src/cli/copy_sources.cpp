@@ -5,11 +5,12 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include "checkpoint/agent_state_file.hpp"
 #include "checkpoint/pack_file.hpp"
+#include "checkpoint/release_marker.hpp"
 #include "cli/host_list.hpp"
 #include "cli/remote_protocol.hpp"
 #include "cli/run_directory.hpp"
-#include "cluster/state_file.hpp"
 #include "cluster/system/child_process.hpp"
 #include "network/endpoint.hpp"
 #include "output/staging_area.hpp"
@@ -26,16 +27,14 @@ Duration get_time() { return get_system_clock().get_time(); }
 
 class LocalSource final : public CopySource {
  public:
-  explicit LocalSource(RunLocation location)
-      : location_(std::move(location)), node_ids_(list_node_directories(location_.run_directory)) {
-    for (const NodeId id : node_ids_) directories_.push_back(get_node_directory(location_.run_directory, id));
-    if (!location_.checkpoint_directory.empty()) directories_.emplace_back(location_.checkpoint_directory);
-  }
+  explicit LocalSource(RunLocation location) : location_(std::move(location)) {}
 
   Reply call(const std::string& bytes) override {
     try {
       const auto request = decode<CopyRequest>(bytes);
-      if (request.kind == CopyRequest::Kind::describe) return {true, encode(create_inventory())};
+      if (request.kind == CopyRequest::Kind::list_states) return {true, serialize(read_states())};
+      if (request.kind == CopyRequest::Kind::describe)
+        return {true, encode(create_inventory(deserialize<StoredState>(request.run)))};
       if (request.kind == CopyRequest::Kind::read_blocks) return read_any_copy(request);
       if (request.kind == CopyRequest::Kind::release) release_copies(request);
       return {true, ""};
@@ -45,26 +44,44 @@ class LocalSource final : public CopySource {
   }
 
  private:
-  CopyInventory create_inventory() {
-    CopyInventory inventory;
-    cluster::AgentConfig config;
-    config.directory = get_node_directory(location_.run_directory, 0);
-    config.shared_directory = location_.checkpoint_directory;
-    for (const Path& directory : directories_) {
-      if (is_directory_locked(directory) || is_directory_locked(location_.run_directory)) {
+  const std::vector<StoredState>& read_states() {
+    states_.clear();
+    const auto add_state = [&](const Path& directory, StoredState state) {
+      if (is_directory_locked(directory) || is_directory_locked(location_.run_directory))
         throw std::invalid_argument(location_.run_directory + " is in use by a run that is still active");
-      }
-      config.extra_directories.push_back(directory);
-      const Path pack_directory = directory / "checkpoints";
+      states_.push_back(std::move(state));
+    };
+    for (const NodeId id : list_node_directories(location_.run_directory)) {
+      const Path directory = get_node_directory(location_.run_directory, id);
+      add_state(directory, read_stored_state(disk_, directory, id));
+    }
+    if (const Path directory = location_.checkpoint_directory; !directory.empty()) {
+      StoredState state = read_shared_state(disk_, directory);
+      if (state.is_shared) add_state(directory, std::move(state));
+    }
+    return states_;
+  }
+
+  CopyInventory create_inventory(const StoredState& run) {
+    run_id_ = run.run.run_id;
+    CopyInventory inventory;
+    ReleasePoint released;
+    for (const StoredState& state : states_) {
+      if (!state.run.run_id.empty() && !is_same_run(state.get_identity(), run.get_identity())) continue;
+      if (!state.is_shared) node_ids_.push_back(state.node);
+      const Path pack_directory = (state.is_shared ? Path(location_.checkpoint_directory)
+                                                   : get_node_directory(location_.run_directory, state.node)) /
+                                  pack_directory_name;
       if (!disk_.exists(pack_directory)) continue;
-      inventory.released_epoch = std::max(inventory.released_epoch, read_released_epoch(disk_, pack_directory));
+      directories_.push_back(pack_directory);
+      released = std::max(released, read_release_point(disk_, pack_directory, run_id_));
       for (const std::string& name : disk_.list_directory(pack_directory)) {
         if (pack_directories_[name].empty()) inventory.file_names.push_back(name);
         pack_directories_[name].push_back(pack_directory);
       }
     }
-    if (const auto checkpoint = cluster::load_state(disk_, config).checkpoint)
-      inventory.commit_record = checkpoint->record;
+    inventory.released_epoch = released.epoch;
+    inventory.released_position = released.position;
     return inventory;
   }
 
@@ -81,7 +98,8 @@ class LocalSource final : public CopySource {
   }
 
   void release_copies(const CopyRequest& request) {
-    for (const Path& directory : directories_) release_output_copies(disk_, directory / "checkpoints", request.epoch);
+    for (const Path& directory : directories_)
+      release_output_copies(disk_, directory, run_id_, {request.epoch, request.position});
     for (const std::string& path : request.paths) {
       const std::string prefix = disk_.resolve_path(path).string() + output::part_suffix;
       for (const NodeId id : node_ids_) disk_.remove(prefix + std::to_string(id));
@@ -91,6 +109,9 @@ class LocalSource final : public CopySource {
 
   Disk& disk_ = get_system_disk();
   RunLocation location_;
+  std::vector<StoredState> states_;
+  // Of the run that the collector has chosen.
+  std::string run_id_;
   std::vector<NodeId> node_ids_;
   std::vector<Path> directories_;
   std::map<std::string, std::vector<Path>> pack_directories_;  ///< By file name.

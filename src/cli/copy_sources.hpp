@@ -6,15 +6,17 @@
 #include <vector>
 
 #include "checkpoint/protocol.hpp"
+#include "checkpoint/stored_state.hpp"
 #include "cli/node_discovery.hpp"
 
 namespace reprise::storage {
 
 struct CopyRequest {
   enum class Kind : std::uint8_t {
-    describe,     ///< Returns a CopyInventory.
+    list_states,  ///< Returns the StoredStates, from serialize().
+    describe,     ///< Returns the CopyInventory of `run`. Later requests ignore the directories of other runs.
     read_blocks,  ///< Returns `blocks` of `pack`.
-    release,      ///< Removes the copies of the epochs up to `epoch`, and the parts of the stores `paths`.
+    release,      ///< Removes the copies up to `epoch` and `position`, and the parts of the stores `paths`.
     finish        ///< Ends the server, with a failure if `epoch` is 0.
   };
   Kind kind = Kind::describe;
@@ -22,14 +24,18 @@ struct CopyRequest {
   std::vector<Block> blocks{};
   std::uint64_t epoch = 0;
   std::vector<std::string> paths{};
-  static auto get_fields(auto& self) { return std::tie(self.kind, self.pack, self.blocks, self.epoch, self.paths); }
+  std::uint64_t position = 0;
+  std::string run{};  ///< A StoredState, from serialize().
+  static auto get_fields(auto& self) {
+    return std::tie(self.kind, self.pack, self.blocks, self.epoch, self.paths, self.position, self.run);
+  }
 };
 
 struct CopyInventory {
-  std::string commit_record;  ///< The newest one, or empty.
   std::uint64_t released_epoch = 0;
+  std::uint64_t released_position = 0;
   std::vector<std::string> file_names;
-  static auto get_fields(auto& self) { return std::tie(self.commit_record, self.released_epoch, self.file_names); }
+  static auto get_fields(auto& self) { return std::tie(self.released_epoch, self.released_position, self.file_names); }
 };
 
 }  // namespace reprise::storage

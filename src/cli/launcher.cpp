@@ -12,6 +12,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "checkpoint/temporary_files.hpp"
+#include "cli/run_deletion.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
 
@@ -107,6 +109,7 @@ class Launcher {
     slot.restart_time.reset();
     cluster::ProcessConfig config = starter_.create_config(id);
     config.agent.has_launcher = true;
+    config.agent.command_id = command_id_;
     config.agent.is_restart = std::exchange(slot.is_restart, true);
     write_all(slot.channel.get(), cluster::encode_line(config));
   }
@@ -173,6 +176,7 @@ class Launcher {
   const AgentStarter& starter_;
   RunRecorder& recorder_;
   std::vector<AgentSlot> slots_;
+  const std::string command_id_ = storage::generate_token(get_system_platform());
   Descriptor signals_;
   bool is_terminating_ = false;
   bool is_aborted_ = false;
@@ -212,7 +216,7 @@ void run_launched_agent() {
         write_all(STDOUT_FILENO, cluster::encode_line(event));
         wait_until_printed(event, reader);
       },
-      [](const cluster::Outcome& outcome) { return outcome.exit_status; });
+      [](const cluster::Outcome& outcome) { return outcome.exit_status; }, discard_earlier_run);
 }
 
 }  // namespace reprise::cli

@@ -4,6 +4,7 @@
 #include "cli/explain_command.hpp"
 #include "cli/launcher.hpp"
 #include "cli/port_reservation.hpp"
+#include "cli/run_deletion.hpp"
 #include "cli/run_directory.hpp"
 #include "cluster/system/etcd.hpp"
 
@@ -27,11 +28,9 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   checked_options.run_directory = std::filesystem::current_path();
   create_process_config(checked_options, nodes, 0, node_count);
 
-  const std::vector<Descriptor> locks = prepare_run_directory(options);
-  std::vector<std::string> extra_directories;
-  for (const NodeId id : list_node_directories(options.run_directory)) {
-    if (id >= nodes.size()) extra_directories.push_back(absolute(get_node_directory(options.run_directory, id)));
-  }
+  const std::vector<Descriptor> locks = prepare_run_directory(options, true);
+  if (std::exchange(options.is_overwrite, false)) delete_earlier_run(options);
+  const auto extra_directories = list_extra_directories(options.run_directory, 0, nodes.size(), false);
   const std::string secret = generate_secret();
   const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
 

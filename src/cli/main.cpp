@@ -9,6 +9,7 @@
 #include "cli/launcher.hpp"
 #include "cli/remote_protocol.hpp"
 #include "cli/remote_run.hpp"
+#include "cli/usage_error.hpp"
 #include "execution/worker_thread.hpp"
 
 namespace reprise::cli {
@@ -286,6 +287,6 @@ int main(int argument_count, char** arguments) {
     return exit_status;
   } catch (const std::exception& error) {
     std::fprintf(stderr, "reprise: %s\n", error.what());
-    return 1;
+    return dynamic_cast<const reprise::cli::UsageError*>(&error) != nullptr ? 2 : 1;
   }
 }

@@ -8,22 +8,23 @@
 #include "cli/commands.hpp"
 #include "cli/host_list.hpp"
 #include "cli/node_discovery.hpp"
+#include "cli/run_deletion.hpp"
 #include "cli/run_directory.hpp"
 #include "cli/run_recorder.hpp"
 #include "cli/slurm.hpp"
+#include "cli/usage_error.hpp"
 #include "cluster/system/agent_process.hpp"
-#include "output/temporary_directories.hpp"
 
 namespace reprise::cli {
 namespace {
 
 constexpr std::size_t min_secret_bytes = 16;
 
-/// Waits while the disk has no space for `directory` or its lock file.
-Descriptor lock_when_writable(const Path& directory) {
+/// Waits while the disk has no space for the directories or their lock files.
+std::vector<Descriptor> lock_when_writable(const RunOptions& options, NodeId id) {
   for (bool is_reported = false;; is_reported = true) {
     try {
-      return lock_directory(directory);
+      return prepare_node_directory(options, id);
     } catch (const std::system_error& error) {
       if (!storage::is_out_of_space(error)) throw;
       if (!is_reported) fmt::print(stderr, "reprise: waiting for disk space: {}\n", error.what());
@@ -55,7 +56,7 @@ std::size_t count_core_sharers(std::size_t colocated_count, bool has_launcher) {
 std::string read_secret(const std::string& path) {
   using std::filesystem::perms;
   if (path.empty())
-    throw std::invalid_argument("--secret-file is required, except under mpirun or srun --mpi=pmix without --hosts");
+    throw UsageError("--secret-file is required, except under mpirun or srun --mpi=pmix without --hosts");
   std::string secret = read_file(get_system_disk(), path);
   if ((std::filesystem::status(path).permissions() & (perms::group_all | perms::others_all)) != perms::none) {
     throw std::invalid_argument(fmt::format("other users can access the secret file {}; set its mode to 0600", path));
@@ -80,22 +81,17 @@ void run_node(const RunOptions& options, const NodeOptions& node_options) {
   config.agent.secret = layout.secret.empty() ? read_secret(node_options.secret_file) : layout.secret;
   config.agent.listen_host = node_options.interface.empty() ? get_listen_host(nodes[id].host) : nodes[id].host;
 
-  const Path directory = config.agent.directory;
-  const Descriptor lock = lock_when_writable(directory);
-  if (options.is_overwrite) {
-    output::remove_listed_directories(get_system_disk(), directory);
-    clear_locked_directory(directory);
-  }
-  // Two runs in one shared directory would delete each other's checkpoints.
-  const bool has_shared_lock = id == 0 && !options.checkpoint_directory.empty();
-  const Descriptor shared_lock = has_shared_lock ? lock_directory(options.checkpoint_directory) : Descriptor();
-  RunRecorder recorder(options, nodes, directory, false);
+  const std::vector<Descriptor> locks = lock_when_writable(options, id);
+  config.agent.extra_directories =
+      list_extra_directories(options.run_directory, id, nodes.size(), options.is_resume || options.is_overwrite);
+  RunRecorder recorder(options, nodes, config.agent.directory, false);
   cluster::run_agent_process(
       config, [&](const cluster::Event& event) { recorder.record(event); },
       [&](const cluster::Outcome& outcome) {
         recorder.record(outcome);
         return recorder.finish();
-      });
+      },
+      discard_earlier_run);
 }
 
 }  // namespace reprise::cli

@@ -14,6 +14,7 @@
 #include "cli/network_interface.hpp"
 #include "cli/port_reservation.hpp"
 #include "cli/slurm.hpp"
+#include "cli/usage_error.hpp"
 #include "platform/resolver.hpp"
 
 namespace reprise::cli {
@@ -102,7 +103,7 @@ NodeLayout exchange_through_pmix(const NodeOptions& options) {
 }
 #else
 NodeLayout exchange_through_pmix(const NodeOptions& /*options*/) {
-  throw std::invalid_argument("--hosts or --hostfile is required, because reprise was built without PMIx");
+  throw UsageError("--hosts or --hostfile is required, because reprise was built without PMIx");
 }
 #endif
 
@@ -144,14 +145,13 @@ NodeId get_index(const NodeOptions& options) {
   for (const char* name : {"PMIX_RANK", "PMI_RANK", "SLURM_PROCID"}) {
     if (const auto rank = get_integer_variable(name)) return *rank;
   }
-  throw std::invalid_argument("--index is required unless srun or mpirun starts the node");
+  throw UsageError("--index is required unless srun or mpirun starts the node");
 }
 
 /// Completes a layout whose hosts are names from a list.
 NodeLayout resolve_layout(NodeLayout layout, const NodeOptions& options) {
   if (layout.index >= layout.nodes.size()) {
-    throw std::invalid_argument(
-        fmt::format("--index {} is not below the number of hosts, {}", layout.index, layout.nodes.size()));
+    throw UsageError(fmt::format("--index {} is not below the number of hosts, {}", layout.index, layout.nodes.size()));
   }
   prefetch_hosts(layout.nodes);
   if (!options.interface.empty()) select_interface_addresses(options.interface, layout.nodes, layout.index);
@@ -166,13 +166,13 @@ NodeLayout discover_nodes(const NodeOptions& options) {
     return resolve_layout({get_index(options), parse_hosts(entries, options.port.value_or(default_port)), "", {}},
                           options);
   }
-  if (options.index) throw std::invalid_argument("--index requires --hosts or --hostfile");
+  if (options.index) throw UsageError("--index requires --hosts or --hostfile");
   if (!get_variable("PMIX_NAMESPACE").empty()) return exchange_through_pmix(options);
   // MPICH's mpirun sets MPI_LOCALRANKID, and the Slurm step then describes its proxies.
   const std::string host_list = get_variable("SLURM_STEP_NODELIST");
   if (!host_list.empty() && get_variable("MPI_LOCALRANKID").empty())
     return resolve_layout(read_slurm_step(host_list, options), options);
-  throw std::invalid_argument("--hosts or --hostfile is required unless srun or Open MPI's mpirun starts the node");
+  throw UsageError("--hosts or --hostfile is required unless srun or Open MPI's mpirun starts the node");
 }
 
 }  // namespace reprise::cli

@@ -8,6 +8,7 @@
 #include "cli/network_interface.hpp"
 #include "cli/port_reservation.hpp"
 #include "cli/remote_protocol.hpp"
+#include "cli/run_deletion.hpp"
 #include "cli/run_directory.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
@@ -18,8 +19,6 @@
 
 namespace reprise::cli {
 namespace {
-
-namespace fs = std::filesystem;
 
 void send_line(const std::string& line) { write_all(STDOUT_FILENO, std::string(agent_line_prefix) + line); }
 
@@ -40,25 +39,12 @@ std::string select_host(const SetupRequest& request) {
   return request.host;
 }
 
-/// Applies --resume and --overwrite to the node directories on this host, which the launcher may not see. No node of
-/// this run has created its directory yet.
-void prepare_node_directories(const SetupRequest& request) {
-  create_directories(get_system_disk(), request.run_directory);
-  if (request.is_overwrite) remove_temporary_outputs(request.run_directory);
-  for (const NodeId id : list_node_directories(request.run_directory)) {
-    const Path directory = get_node_directory(request.run_directory, id);
-    if (is_directory_locked(directory, false)) {
-      throw std::invalid_argument(directory.string() + " is in use by a run that is still active");
-    }
-    if (request.is_resume) continue;
-    if (!request.is_overwrite) {
-      throw std::invalid_argument(request.run_directory +
-                                  " holds an earlier run; pass --resume to continue it or --overwrite to delete it");
-    }
-    // Other nodes that share the file system delete the same files.
-    std::error_code error = std::make_error_code(std::errc::no_such_file_or_directory);
-    while (error == std::errc::no_such_file_or_directory && exists(directory)) remove_all(directory, error);
-    if (exists(directory)) throw std::system_error(error, "cannot delete " + directory.string());
+/// Checks the node directories on this host, which the launcher may not see. No node of this run has started yet.
+void check_node_directories(const SetupRequest& request) {
+  check_node_locks(request.run_directory);
+  if (!request.is_resume && !request.is_overwrite && !list_node_directories(request.run_directory).empty()) {
+    throw std::invalid_argument(request.run_directory +
+                                " holds an earlier run; pass --resume to continue it or --overwrite to delete it");
   }
 }
 
@@ -81,13 +67,10 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
     throw std::invalid_argument("--checkpoint-directory " + request.checkpoint_directory +
                                 " does not exist on that host; it must be on a shared file system");
   }
-  if (!request.is_restart) prepare_node_directories(request);
-  SetupReply reply{
-      "", host, request.port != 0 ? request.port : reserve_ports(reservations), get_allowed_core_count(), {}};
-  for (const NodeId id : list_node_directories(request.run_directory)) {
-    if (id >= request.node_count) reply.extra_directories.push_back(get_node_directory(request.run_directory, id));
-  }
-  return reply;
+  if (!request.is_restart) check_node_directories(request);
+  return {"", host, request.port != 0 ? request.port : reserve_ports(reservations), get_allowed_core_count(),
+          list_extra_directories(request.run_directory, request.index, request.node_count,
+                                 request.is_resume || request.is_overwrite)};
 }
 
 /// Runs until the launcher's stream ends, and then closes `agent_input`, which ends the agent.
@@ -116,6 +99,7 @@ void run_remote_agent() {
 
   const auto config = cluster::decode_line<cluster::ProcessConfig>(receive_line(reader));
   const Descriptor lock = lock_directory(config.agent.directory);
+  separate_hard_links(config.agent.directory);
   auto [agent_input, agent_input_writer] = create_pipe();
   dup2(agent_input.get(), STDIN_FILENO);
   // The agent receives these signals through a descriptor, so every thread must block them.
@@ -132,7 +116,7 @@ void run_remote_agent() {
         wait_until_printed(event, acknowledgement_reader);
       },
       // The outcome is an event. srun would report any other status as an error.
-      [](const cluster::Outcome& /*outcome*/) { return 0; });
+      [](const cluster::Outcome& /*outcome*/) { return 0; }, discard_earlier_run);
 }
 
 }  // namespace reprise::cli

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/temporary_files.hpp"
 #include "cli/host_list.hpp"
 #include "cli/launcher.hpp"
 #include "cluster/codec.hpp"
@@ -106,6 +107,7 @@ class RemoteLauncher {
         plan_.wrap_command(address.host, {executable_, "remote-agent", std::to_string(id)}), create_socket_pair());
     SetupRequest request = plan_.request;
     request.host = plan_.host_addresses.contains(address.host) ? plan_.host_addresses[address.host] : address.host;
+    request.index = id;
     request.port = address.port;
     request.is_restart = has_started_;
     send(id, serialize_line(request));
@@ -114,6 +116,7 @@ class RemoteLauncher {
   /// Every node needs the ports of all others, so none is configured before all have replied.
   void start_when_ready() {
     if (is_aborted_ || !std::ranges::all_of(nodes_, is_ready)) return;
+    plan_.prepare_start(plan_.options);
     has_started_ = true;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       const SetupReply& reply = *nodes_[id].connection->reply;
@@ -133,6 +136,7 @@ class RemoteLauncher {
     config.agent.listen_host = plan_.request.interface.empty() ? get_listen_host(host) : host;
     config.agent.extra_directories = connection.reply->extra_directories;
     config.agent.has_launcher = true;
+    config.agent.command_id = command_id_;
     config.agent.is_restart = std::exchange(nodes_[id].is_restart, true);
     connection.configuration_time = get_time();
     send(id, cluster::encode_line(config));
@@ -232,6 +236,7 @@ class RemoteLauncher {
   std::vector<Address> addresses_;  ///< As the agents have reported them at the start.
   const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   const std::string secret_ = generate_secret();
+  const std::string command_id_ = storage::generate_token(get_system_platform());
   const Descriptor signals_ = block_signals({SIGTERM, SIGINT, SIGHUP, SIGPIPE});
   bool has_started_ = false;
   bool is_terminating_ = false;

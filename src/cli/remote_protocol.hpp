@@ -26,6 +26,7 @@ struct SetupRequest {
   std::string checkpoint_directory;
   std::vector<std::string> command;
   std::vector<std::string> metadata_store_endpoints;
+  std::uint32_t index = 0;
   std::uint32_t node_count = 0;  ///< Spares included.
   std::uint16_t port = 0;        ///< 0 lets the agent choose.
   bool is_resume = false;
@@ -33,8 +34,8 @@ struct SetupRequest {
   bool is_restart = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupRequest, version, working_directory, environment, host, interface,
-                                   run_directory, checkpoint_directory, command, metadata_store_endpoints, node_count,
-                                   port, is_resume, is_overwrite, is_restart)
+                                   run_directory, checkpoint_directory, command, metadata_store_endpoints, index,
+                                   node_count, port, is_resume, is_overwrite, is_restart)
 
 struct SetupReply {
   std::string error;  ///< Empty on success.

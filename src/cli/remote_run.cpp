@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <fstream>
 #include <regex>
 
 #include "cli/commands.hpp"
@@ -12,6 +11,7 @@
 #include "cli/host_list.hpp"
 #include "cli/network_interface.hpp"
 #include "cli/remote_launcher.hpp"
+#include "cli/run_deletion.hpp"
 #include "cli/run_directory.hpp"
 #include "cli/slurm.hpp"
 
@@ -54,10 +54,7 @@ std::vector<Address> assign_hosts(const std::vector<std::string>& entries, std::
 
 /// Gives each host the index that it had in the earlier run, because its disk may hold the only `node-INDEX` directory.
 void restore_node_indices(std::vector<Address>& nodes, const Path& run_directory) {
-  std::ifstream file(run_directory / "status.json");
-  const auto status = nlohmann::json::parse(file, nullptr, false);
-  if (!status.is_object()) return;
-  const auto previous_hosts = status.value("hosts", std::vector<std::string>());
+  const std::vector<std::string> previous_hosts = read_recorded_hosts(run_directory);
   const auto is_restored = [&](std::size_t id) {
     return id < previous_hosts.size() && nodes[id].host == previous_hosts[id];
   };
@@ -75,7 +72,7 @@ int run_remote_nodes(RemotePlan plan) {
   RunOptions checked_options = options;
   checked_options.run_directory = fs::current_path();
   create_process_config(checked_options, plan.nodes, 0, 1);
-  const std::vector<Descriptor> locks = prepare_run_directory(options);
+  const std::vector<Descriptor> locks = prepare_run_directory(options, false);
   if (options.is_resume) restore_node_indices(plan.nodes, options.run_directory);
 
   SetupRequest& request = plan.request;
@@ -87,8 +84,15 @@ int run_remote_nodes(RemotePlan plan) {
   request.node_count = plan.nodes.size();
   request.is_resume = options.is_resume;
   request.is_overwrite = options.is_overwrite;
-  RunRecorder recorder(options, plan.nodes, options.run_directory, true);
-  const int exit_status = supervise_remote_agents(plan, recorder);
+  std::optional<RunRecorder> recorder(std::in_place, options, plan.nodes, options.run_directory, true);
+  // The agents delete what only their hosts see.
+  plan.prepare_start = [&](RunOptions& started_options) {
+    if (!options.is_overwrite) return;
+    recorder.reset();
+    delete_earlier_run(started_options);
+    recorder.emplace(options, plan.nodes, options.run_directory, true);
+  };
+  const int exit_status = supervise_remote_agents(plan, *recorder);
   remove_temporary_outputs(options.run_directory);
   if (options.is_profiling) write_default_timeline(options.run_directory);
   return exit_status;

@@ -9,6 +9,9 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "checkpoint/agent_state_file.hpp"
+#include "checkpoint/stored_state.hpp"
+#include "cli/usage_error.hpp"
 #include "cluster/system/child_process.hpp"
 #include "files/server/version_journal.hpp"
 #include "output/temporary_directories.hpp"
@@ -18,38 +21,90 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr const char* lock_file_name = "reprise.lock";
 constexpr const char* default_parent_directory = "reprise-runs";
+/// A disk with more node directories is taken to be shared, so that each of them has its own node.
+constexpr std::size_t max_unshared_directory_count = 16;
 
-/// The entries of `directory` that a run creates. Others are never touched.
-std::vector<Path> list_run_files(const Path& directory) {
-  static const std::regex pattern(
-      R"(node-\d+|diagnostics|status\.json|reprise\.log|printed-lines|checkpoints|agent-states|pinned-code|published-outputs|file-versions)");
+std::optional<NodeId> parse_node_directory_name(const std::string& name) {
+  static const std::regex pattern(R"(node-(0|[1-9]\d{0,8}))");
+  std::smatch match;
+  return std::regex_match(name, match, pattern) ? std::optional<NodeId>(std::stoul(match[1])) : std::nullopt;
+}
+
+/// The values of N for which `run_directory` has an entry `node-N`, in ascending order.
+std::vector<NodeId> list_node_names(const Path& run_directory) {
+  std::vector<NodeId> ids;
+  if (!exists(run_directory)) return ids;
+  for (const auto& entry : fs::directory_iterator(run_directory)) {
+    if (const auto id = parse_node_directory_name(entry.path().filename())) ids.push_back(*id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
+/// The user may have a directory called `node-N` too.
+bool is_node_directory(const Path& directory) {
+  const std::array names{storage::state_copy_names[0], storage::state_copy_names[1], lock_file_name,
+                         storage::pack_directory_name, "program.log"};
+  std::error_code error;
+  return std::ranges::any_of(names, [&](const char* name) { return exists(directory / name, error) || error; }) ||
+         (is_directory(directory, error) && fs::is_empty(directory, error));
+}
+
+std::vector<Path> list_shared_files(const Path& shared_directory) {
   std::vector<Path> paths;
-  if (!exists(directory)) return paths;
-  for (const auto& entry : fs::directory_iterator(directory)) {
-    if (std::regex_match(entry.path().filename().string(), pattern)) paths.push_back(entry.path());
+  for (const char* name :
+       {storage::shared_state_directory_name, storage::pack_directory_name, files::journal_directory_name}) {
+    if (exists(shared_directory / name)) paths.push_back(shared_directory / name);
   }
   return paths;
 }
 
-Descriptor prepare_directory(const RunOptions& options, const Path& directory) {
-  const bool is_own = exists(directory / lock_file_name) || !list_node_directories(directory).empty();
-  const std::vector<Path> run_files = list_run_files(directory);
-  if (!run_files.empty() && !is_own && !options.is_resume) {
-    throw std::invalid_argument(run_files.front().string() +
-                                " exists and does not belong to a run; use another directory");
+[[noreturn]] void throw_foreign_file_error(const Path& path) {
+  throw std::invalid_argument(path.string() + " exists and does not belong to a run; use another directory");
+}
+
+/// Throws unless the options allow `directory` to hold `run_files`.
+void check_run_files(const RunOptions& options, const Path& directory, const std::vector<Path>& run_files) {
+  if (run_files.empty() || options.is_resume) return;
+  if (!exists(directory / lock_file_name) && list_node_directories(directory).empty())
+    throw_foreign_file_error(run_files.front());
+  if (options.is_overwrite) return;
+  if (is_directory_locked(directory, false)) lock_directory(directory);
+  throw std::invalid_argument(directory.string() +
+                              " holds an earlier run; pass --resume to continue it or --overwrite to delete it");
+}
+
+bool has_separate_shared_directory(const RunOptions& options) {
+  std::error_code error;
+  return !options.checkpoint_directory.empty() &&
+         !fs::equivalent(options.checkpoint_directory, options.run_directory, error);
+}
+
+/// Returns whether the run in the checkpoint directory differs from the last one in the directories of the nodes `ids`.
+/// Throws if those hold its checkpoints.
+bool has_other_run(const RunOptions& options, const std::vector<NodeId>& ids) {
+  Disk& disk = get_system_disk();
+  const std::string run_id = storage::read_shared_state(disk, options.checkpoint_directory).run.run_id;
+  bool is_other_run = false;
+  for (const NodeId id : run_id.empty() ? std::vector<NodeId>() : ids) {
+    const Path directory = get_node_directory(options.run_directory, id);
+    const storage::StoredState state = storage::read_stored_state(disk, directory);
+    if (state.run.run_id.empty() || state.run.run_id == run_id) continue;
+    is_other_run = true;
+    if (state.record.empty() || !exists(directory / storage::pack_directory_name)) continue;
+    throw std::invalid_argument(
+        fmt::format("{} holds the checkpoints of run {}, but {} those of run {}; use another run directory",
+                    directory.string(), state.run.run_id, options.checkpoint_directory, run_id));
   }
-  Descriptor lock = lock_directory(directory);
-  if (options.is_overwrite) remove_temporary_outputs(directory);
-  if (run_files.empty() || options.is_resume) return lock;
-  if (!options.is_overwrite) {
-    throw std::invalid_argument(directory.string() +
-                                " holds an earlier run; pass --resume to continue it or --overwrite to delete it");
-  }
-  files::remove_journals(directory / files::journal_directory_name);
-  for (const Path& path : run_files) remove_all(path);
-  return lock;
+  return is_other_run;
+}
+
+void check_shared_checkpoints(const RunOptions& options) {
+  if (options.is_resume && !options.checkpoint_directory.empty() &&
+      !exists(Path(options.checkpoint_directory) / lock_file_name) &&
+      list_shared_files(options.checkpoint_directory).empty())
+    throw std::invalid_argument("cannot resume: " + options.checkpoint_directory + " holds no acknowledged checkpoint");
 }
 
 Path create_default_directory() {
@@ -81,14 +136,39 @@ bool is_final_state(std::string_view state) { return state == "finished" || stat
 
 Path get_node_directory(const Path& run_directory, NodeId id) { return run_directory / fmt::format("node-{}", id); }
 
-std::vector<NodeId> list_node_directories(const Path& run_directory) {
-  std::vector<NodeId> ids;
-  for (const Path& path : list_run_files(run_directory)) {
-    const std::string name = path.filename();
-    if (name.starts_with("node-") && name.size() < 15) ids.push_back(std::stoul(name.substr(5)));
+std::vector<Path> list_run_files(const Path& run_directory) {
+  std::vector<Path> paths;
+  for (const NodeId id : list_node_directories(run_directory)) paths.push_back(get_node_directory(run_directory, id));
+  std::vector<const char*> names{"diagnostics", "pinned-code", "published-outputs", files::journal_directory_name,
+                                 storage::shared_state_directory_name};
+  names.insert(names.end(), launcher_file_names.begin(), launcher_file_names.end());
+  for (const char* name : names) {
+    if (exists(symlink_status(run_directory / name))) paths.push_back(run_directory / name);
   }
-  std::ranges::sort(ids);
+  return paths;
+}
+
+std::vector<NodeId> list_node_directories(const Path& run_directory) {
+  std::vector<NodeId> ids = list_node_names(run_directory);
+  std::erase_if(ids, [&](NodeId id) { return !is_node_directory(get_node_directory(run_directory, id)); });
   return ids;
+}
+
+std::vector<std::string> list_extra_directories(const Path& run_directory, NodeId id, std::size_t node_count,
+                                                bool may_have_moved) {
+  const std::vector<NodeId> ids = list_node_names(run_directory);
+  std::vector<std::string> directories;
+  for (const NodeId other : ids) {
+    if (other >= node_count || (other != id && may_have_moved && ids.size() <= max_unshared_directory_count))
+      directories.push_back(absolute(get_node_directory(run_directory, other)));
+  }
+  return directories;
+}
+
+std::vector<std::string> read_recorded_hosts(const Path& status_directory) {
+  const auto status = nlohmann::json::parse(std::ifstream(status_directory / "status.json"), nullptr, false);
+  if (!status.is_object()) return {};
+  return status.value("previous_hosts", status.value("hosts", std::vector<std::string>()));
 }
 
 void remove_temporary_outputs(const Path& run_directory) {
@@ -102,10 +182,16 @@ Path get_diagnostics_path(const Path& run_directory, const std::string& name, st
   return run_directory / "diagnostics" / Path(name).filename() / std::to_string(node_index);
 }
 
-Descriptor lock_directory(const Path& directory) {
+Descriptor lock_directory(const Path& directory, std::optional<NodeId> node) {
   create_directories(get_system_disk(), fs::absolute(directory));
-  Descriptor file = cluster::open_descriptor(directory / lock_file_name, O_RDWR | O_CREAT);
+  const Path path = directory / lock_file_name;
+  // After `cp -al`, a directory and its copy would lock each other.
+  if (std::error_code error; hard_link_count(path, error) > 1 && !error && !is_directory_locked(directory, false))
+    remove(path);
+  Descriptor file = cluster::open_descriptor(path, O_RDWR | O_CREAT);
   flock lock = get_whole_file_lock();
+  lock.l_start = node.value_or(0);
+  lock.l_len = node ? 1 : 0;
   // Some parallel file systems have no locks, and report another error.
   if (fcntl(file.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) {
     throw std::invalid_argument(directory.string() + " is in use by a run that is still active");
@@ -121,27 +207,69 @@ bool is_directory_locked(const Path& directory, bool should_read_status) {
   return should_read_status && is_recorded_as_active(directory);
 }
 
-void clear_locked_directory(const Path& directory) {
-  for (const Path& path : std::vector<Path>(fs::directory_iterator(directory), {})) {
-    if (path.filename() != lock_file_name) remove_all(path);
+void check_node_locks(const Path& run_directory) {
+  for (const NodeId id : list_node_names(run_directory)) {
+    const Path directory = get_node_directory(run_directory, id);
+    if (is_directory_locked(directory, false))
+      throw std::invalid_argument(directory.string() + " is in use by a run that is still active");
   }
 }
 
-std::vector<Descriptor> prepare_run_directory(RunOptions& options) {
-  const bool has_shared_directory = !options.checkpoint_directory.empty();
-  if (options.is_resume && !has_shared_directory) {
-    if (options.run_directory.empty()) throw std::invalid_argument("--resume requires --run-directory");
-    if (list_run_files(options.run_directory).empty()) {
+void separate_hard_links(const Path& directory) {
+  for (const char* name : {"printed-lines", "reprise.log", "stdout", "program.log", "etcd.log", "delivered-outputs",
+                           storage::state_copy_names[0], storage::state_copy_names[1]}) {
+    const Path path = directory / name;
+    if (std::error_code error; hard_link_count(path, error) > 1 && !error)
+      write_file_atomically(get_system_disk(), path, read_file(get_system_disk(), path));
+  }
+}
+
+std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_complete) {
+  if (options.is_resume && options.checkpoint_directory.empty()) {
+    if (options.run_directory.empty()) throw UsageError("--resume requires --run-directory");
+    if (is_complete && list_run_files(options.run_directory).empty())
       throw std::invalid_argument("cannot resume: " + options.run_directory + " holds no acknowledged checkpoint");
-    }
   }
+  check_shared_checkpoints(options);
+  if (!options.checkpoint_directory.empty())
+    check_run_files(options, options.checkpoint_directory, list_shared_files(options.checkpoint_directory));
   if (options.run_directory.empty()) options.run_directory = create_default_directory();
-  std::vector<Descriptor> locks;
-  locks.push_back(prepare_directory(options, options.run_directory));
-  if (has_shared_directory && !(fs::exists(options.checkpoint_directory) &&
-                                fs::equivalent(options.checkpoint_directory, options.run_directory))) {
-    locks.push_back(prepare_directory(options, options.checkpoint_directory));
+  const Path run_directory = options.run_directory;
+  check_run_files(options, run_directory, list_run_files(run_directory));
+  for (const NodeId id :
+       exists(run_directory / lock_file_name) ? std::vector<NodeId>() : list_node_names(run_directory)) {
+    const Path directory = get_node_directory(run_directory, id);
+    if (!options.is_resume && !is_node_directory(directory)) throw_foreign_file_error(directory);
   }
+
+  std::vector<Descriptor> locks;
+  locks.push_back(lock_directory(run_directory));
+  if (has_separate_shared_directory(options)) locks.push_back(lock_directory(options.checkpoint_directory));
+  check_node_locks(run_directory);
+  const std::vector<NodeId> ids = list_node_directories(run_directory);
+  if (options.is_resume && !options.checkpoint_directory.empty() && has_other_run(options, ids)) {
+    for (const char* name : {"status.json", "printed-lines"}) remove(run_directory / name);
+  }
+  separate_hard_links(run_directory);
+  for (const NodeId id : options.is_resume ? ids : std::vector<NodeId>()) {
+    const Path directory = get_node_directory(run_directory, id);
+    storage::read_stored_state(get_system_disk(), directory);  // Throws if it is unreadable.
+    separate_hard_links(directory);
+    remove(directory / "status.json");  // That of `reprise node` would hide the launcher's.
+  }
+  return locks;
+}
+
+std::vector<Descriptor> prepare_node_directory(const RunOptions& options, NodeId id) {
+  const Path directory = get_node_directory(options.run_directory, id);
+  if (options.is_overwrite && exists(directory) && !is_node_directory(directory)) throw_foreign_file_error(directory);
+  std::vector<Descriptor> locks;
+  locks.push_back(lock_directory(options.run_directory, id));
+  locks.push_back(lock_directory(directory));
+  // Two runs in one shared directory would delete each other's checkpoints.
+  if (has_separate_shared_directory(options)) locks.push_back(lock_directory(options.checkpoint_directory, id));
+  if (!options.is_overwrite && !options.checkpoint_directory.empty()) has_other_run(options, {id});
+  separate_hard_links(directory);
   return locks;
 }
 

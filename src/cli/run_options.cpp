@@ -7,6 +7,7 @@
 #include <regex>
 
 #include "cli/run_directory.hpp"
+#include "cli/usage_error.hpp"
 #include "cluster/shared_options.hpp"
 #include "cluster/system/child_process.hpp"
 #include "supervision/agent_link_serialization.hpp"
@@ -28,8 +29,8 @@ void apply_runtime_option(const std::string& assignment, NodeId id, RuntimeOptio
   constexpr std::size_t max_length = 1000;  // std::regex recurses for each character.
   if (assignment.size() > max_length || !std::regex_match(assignment, match, pattern) ||
       !settable_values.contains(match.str(2))) {
-    throw std::invalid_argument(fmt::format("--option {}: expected [NODE:]NAME=VALUE; the names and defaults are {}",
-                                            assignment, settable_values.dump()));
+    throw UsageError(fmt::format("--option {}: expected [NODE:]NAME=VALUE; the names and defaults are {}", assignment,
+                                 settable_values.dump()));
   }
   auto& target = values[match.str(2)];
   const auto value =
@@ -38,14 +39,14 @@ void apply_runtime_option(const std::string& assignment, NodeId id, RuntimeOptio
   const char* type_name = target.is_boolean() ? "true or false" : "a non-negative integer within the option's range";
   if (has_type) target = value;
   if (!has_type || nlohmann::json(values.get<RuntimeOptions>()) != values) {
-    throw std::invalid_argument(fmt::format("--option {}: the value must be {}", assignment, type_name));
+    throw UsageError(fmt::format("--option {}: the value must be {}", assignment, type_name));
   }
   cluster::AgentConfig old_config;
   cluster::AgentConfig new_config;
   old_config.options = options;
   new_config.options = values.get<RuntimeOptions>();
   if (match[1].matched && list_shared_options(old_config) != list_shared_options(new_config)) {
-    throw std::invalid_argument(fmt::format("--option {}: {} must be equal on all nodes", assignment, match.str(2)));
+    throw UsageError(fmt::format("--option {}: {} must be equal on all nodes", assignment, match.str(2)));
   }
   if (!match[1].matched || std::stoul(match.str(1)) == id) options = values.get<RuntimeOptions>();
 }
@@ -74,6 +75,8 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   agent.output_location = static_cast<OutputLocation>(
       std::ranges::find(output_location_names, options.output_location) - output_location_names.begin());
   agent.is_resume = options.is_resume;
+  agent.is_overwrite = options.is_overwrite;
+  agent.overwritten_run_ids = options.overwritten_run_ids;
   agent.resume_name = options.resume_name;
   agent.kept_checkpoint_count = options.kept_checkpoint_count;
   agent.is_changed_program_accepted = options.is_changed_program_accepted;
@@ -122,7 +125,7 @@ void check_environment(const RunOptions& options) {
 
 void check_spare_count(const RunOptions& options, std::size_t host_count) {
   if (options.spare_count >= host_count) {
-    throw std::invalid_argument(
+    throw UsageError(
         fmt::format("--spares {} leaves none of the {} hosts to run the program", options.spare_count, host_count));
   }
 }

@@ -32,6 +32,7 @@ RunRecorder::RunRecorder(RunOptions options, std::vector<Address> nodes, Path st
     : options_(std::move(options)),
       nodes_(std::move(nodes)),
       status_directory_(std::move(status_directory)),
+      previous_hosts_(read_recorded_hosts(status_directory_)),
       printer_(status_directory_, is_launcher,
                cluster::hash_command(options_.command, options_.is_changed_program_accepted)) {
   std::ifstream previous_file(status_directory_ / "status.json");
@@ -135,16 +136,18 @@ void RunRecorder::write_status() {
   // Every node may write this at every checkpoint, so `reprise status` is left to build the list of nodes.
   Json hosts = Json::array();
   for (const Address& address : nodes_) hosts.push_back(address.host);
-  replace_file(status_directory_ / "status.json",
-               format_json({{"state", status_.state},
-                            {"message", status_.message},
-                            {"epoch", status_.epoch},
-                            {"last_acknowledged_position", status_.last_acknowledged_position},
-                            {"etcd_nodes", status_.metadata_store_nodes},
-                            {"hosts", hosts},
-                            {"workers", status_.active_nodes},
-                            {"pids", status_.pids},
-                            {"spares", status_.spares}}));
+  Json document{{"state", status_.state},
+                {"message", status_.message},
+                {"epoch", status_.epoch},
+                {"last_acknowledged_position", status_.last_acknowledged_position},
+                {"etcd_nodes", status_.metadata_store_nodes},
+                {"hosts", hosts},
+                {"workers", status_.active_nodes},
+                {"pids", status_.pids},
+                {"spares", status_.spares}};
+  if (!status_.active_nodes.empty()) previous_hosts_.clear();
+  if (!previous_hosts_.empty()) document["previous_hosts"] = previous_hosts_;
+  replace_file(status_directory_ / "status.json", format_json(document));
 }
 
 void RunRecorder::write_report() const {

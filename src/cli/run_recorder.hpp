@@ -40,6 +40,7 @@ class RunRecorder {
   RunOptions options_;
   std::vector<Address> nodes_;
   Path status_directory_;
+  std::vector<std::string> previous_hosts_;  ///< Their disks hold the run until this command has started it.
   OutputPrinter printer_;
   cluster::RunStatus status_;
   std::chrono::steady_clock::time_point progress_time_ = std::chrono::steady_clock::now();

@@ -45,20 +45,26 @@ Json read_status(const Path& directory) {
 
 /// Without a launcher, every node writes what it knows. The coordinator knows all process ids.
 Json merge_node_statuses(const Path& run_directory) {
+  // A node that has left, or that an earlier command had, keeps the status of an earlier epoch.
   const auto get_key = [](const Json& status) {
     const auto pid_count =
         std::ranges::count_if(status.at("nodes"), [](const Json& node) { return !node.at("pid").is_null(); });
-    return std::tuple(status.at("state") != "interrupted", status.at("epoch").get<std::uint64_t>(), pid_count);
+    const std::string state = status.at("state");
+    const bool is_interrupted = state == "interrupted";
+    const std::uint64_t epoch = status.at("epoch");
+    return std::tuple(epoch != 0 && !is_interrupted && !is_final_state(state), epoch, !is_interrupted, pid_count);
   };
-  Json best;
-  std::uint64_t position = 0;
+  std::vector<Json> statuses;
   for (const NodeId id : list_node_directories(run_directory)) {
-    const Json status = read_status(get_node_directory(run_directory, id));
-    if (status.is_null()) continue;
-    position = std::max<std::uint64_t>(position, status.at("last_acknowledged_position"));
-    if (best.is_null() || get_key(status) > get_key(best)) best = status;
+    if (Json status = read_status(get_node_directory(run_directory, id)); !status.is_null())
+      statuses.push_back(std::move(status));
   }
-  if (!best.is_null()) best["last_acknowledged_position"] = position;
+  if (statuses.empty()) return nullptr;
+  Json best = *std::ranges::max_element(statuses, {}, get_key);
+  Json& position = best.at("last_acknowledged_position");
+  for (const Json& status : statuses) {
+    if (status.at("epoch") == best.at("epoch")) position = std::max(position, status.at("last_acknowledged_position"));
+  }
   return best;
 }
 
@@ -71,7 +77,10 @@ std::string format_cell(const Json& value) {
 
 int print_status(const std::string& run_directory, bool is_json) {
   Json status = read_status(run_directory);
-  if (status.is_null()) status = merge_node_statuses(run_directory);
+  // A launcher removes the nodes' files, so they are of a later command. Version 0.4.0 left them, with a lower epoch.
+  if (Json merged = merge_node_statuses(run_directory);
+      status.is_null() || (!merged.is_null() && (merged.at("epoch") == 0 || merged.at("epoch") >= status.at("epoch"))))
+    status = std::move(merged);
   if (status.is_null()) throw std::invalid_argument(run_directory + " is not the directory of a run");
   if (is_json) {
     fmt::print("{}\n", status.dump());

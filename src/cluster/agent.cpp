@@ -54,9 +54,13 @@ class Agent {
     if (const auto* outcome = std::get_if<Outcome>(&message)) return handle_outcome(peer, *outcome);
     if (const auto* start = std::get_if<EpochStart>(&message)) return handle_start(peer, *start);
     if (const auto* notes = std::get_if<FileNotes>(&message)) return handle_file_notes(peer, *notes);
-    if (std::holds_alternative<RunInProgress>(message)) node_.is_restart = true;
+    if (const auto* run = std::get_if<RunInProgress>(&message)) {
+      node_.is_restart = true;
+      if (!node_.is_current) node_.command_id = run->command_id;
+    }
     if (std::holds_alternative<Redirect>(message)) node_.former_neighbours.erase(peer);
-    if (node_.is_run_in_progress() && is_from_new_agent(peer, message)) node_.peers.send(peer, RunInProgress{});
+    if (node_.is_run_in_progress() && is_from_new_agent(peer, message))
+      node_.peers.send(peer, RunInProgress{node_.command_id});
     // A message that ends the membership is then handled by the search too.
     if (Membership* membership = find_membership()) handle_member_message(*membership, peer, message);
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_message(peer, message);
@@ -218,7 +222,9 @@ class Agent {
     if (membership.coordinator && membership.coordinator->get_outcome()) {
       std::vector<NodeId> members = get_node_ids(member.get_active_nodes());
       for (const Member& spare : member.get_state().spares) members.push_back(spare.node);
-      begin_shutdown(Outcome(*membership.coordinator->get_outcome()), {.source = {}, .members = std::move(members)});
+      Outcome outcome = *membership.coordinator->get_outcome();
+      outcome.run_id = node_.state.history.run_id;
+      begin_shutdown(outcome, {.source = {}, .members = std::move(members)});
     } else if (member.get_failure()) {
       leave_epoch(member, *member.get_failure(), true);
     }

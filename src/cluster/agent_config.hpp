@@ -37,12 +37,15 @@ struct AgentConfig {
   std::string secret;
   std::string directory;
   std::string shared_directory;                ///< If set, checkpoints are stored there and not replicated.
-  std::vector<std::string> extra_directories;  ///< The `directory` of nodes that an earlier, larger local run had.
+  std::vector<std::string> extra_directories;  ///< Other node directories on this disk, which may have no agent.
   bool is_local = false;                       ///< Every node counts as a machine of its own for checkpoint copies.
   bool has_launcher = false;                   ///< One process receives all agents' events and removes repeated output.
   bool is_resume = false;                      ///< The run must start from a checkpoint.
   bool is_restart = false;                     ///< The launcher has restarted this agent within the run.
-  bool is_metadata_store_external = false;     ///< The site provides etcd, so the agents start no members.
+  bool is_overwrite = false;  ///< A quorum of such agents replaces the run on their disks, unless it is in progress.
+  std::vector<std::string> overwritten_run_ids;  ///< The runs whose files the launcher has deleted.
+  std::string command_id;  ///< A launcher gives all its agents one. Otherwise the first epoch chooses it.
+  bool is_metadata_store_external = false;  ///< The site provides etcd, so the agents start no members.
   OutputLocation output_location = OutputLocation::automatic;
   std::string resume_name;                             ///< The checkpoint of `--resume-from`, or empty.
   std::optional<std::uint32_t> kept_checkpoint_count;  ///< By default that of the resumed run, or 1.
@@ -63,6 +66,11 @@ struct AgentConfig {
   /// If set, a quorum of newly started agents treats the others as lost after this time. See can_form_epoch().
   std::optional<Duration> startup_timeout;
 
+  /// The directory that holds the run's checkpoints. A copy of it has another path.
+  [[nodiscard]] std::string get_location() const {
+    return ((shared_directory.empty() ? Path(directory).parent_path() : Path(shared_directory)) / "")
+        .lexically_normal();
+  }
   [[nodiscard]] Address get_address(NodeId node, Service service) const {
     return {nodes.at(node).host, static_cast<std::uint16_t>(nodes[node].port + static_cast<std::uint16_t>(service))};
   }

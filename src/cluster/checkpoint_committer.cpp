@@ -22,6 +22,7 @@ std::optional<std::uint64_t> CheckpointCommitter::get_requested_position() const
 
 void CheckpointCommitter::begin_commit(const OutputPosition& output) {
   next_checkpoint_ = create_checkpoint(state_.checkpoint, std::exchange(requested_record_, {}), output);
+  next_checkpoint_->lineage = {state_.epoch, state_.history.commands};
 }
 
 void CheckpointCommitter::distribute_checkpoint() {
@@ -42,7 +43,7 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
   const bool is_needed = !state_.metadata_store.members.empty() || next_checkpoint_ || state_.sequence > 1 ||
                          state_.is_stopping || (delay.count() != 0 && node_.get_time() - start_time_ >= delay);
   if (!is_needed) return;
-  MetadataStoreDriver::Goal goal{state_.history.run_id,
+  MetadataStoreDriver::Goal goal{get_metadata_id(state_.history.run_id, state_.history.copy_id),
                                  {state_.epoch, member_.get_start().claim_token},
                                  "",
                                  {state_.spares.rbegin(), state_.spares.rend()},

@@ -11,32 +11,32 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointChoice, index, is_before_call)
 namespace reprise::cluster {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputPosition, line_count, partial_line, branch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Checkpoint, record, output, retained_outputs, lineage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Recovery, epoch, resumed_position, redone_task_count, cause,
                                                 detection_time, election_time, fast_forward_time, restore_time,
                                                 repeated_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, peak_rss_bytes, migrations)
 // The state files of earlier releases lack some members.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, acknowledged_task_count, recoveries, crash_count,
-                                                kill_count, link_failure_count, excluded_nodes, first_epoch,
-                                                is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch,
-                                                end_exit_status, peak_rss_bytes, has_followers, output_branch,
-                                                parent_branch_line_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id,
+                                                acknowledged_task_count, recoveries, crash_count, kill_count,
+                                                link_failure_count, excluded_nodes, first_epoch, is_math_portable,
+                                                checkpoint_choice, kept_checkpoint_count, end_epoch, end_exit_status,
+                                                peak_rss_bytes, has_followers, output_branch, parent_branch_line_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
-                                                printed_line_count, task_position, failed_run_lines)
+                                                printed_line_count, task_position, failed_run_lines, location)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreMember, node, incarnation, name, is_founder, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time, mismatch)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries, run_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, is_in_progress)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, command_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, metadata_store,
                                    is_metadata_store_member_running, failure, silent_neighbours, shared_options,
-                                   run_time)
+                                   run_time, is_overwrite, is_relocated, command_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
                                    removed_nodes, shared_options)
@@ -70,11 +70,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknow
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_active_count, secret, directory,
                                    shared_directory, output_location, extra_directories, is_local, has_launcher,
-                                   is_resume, is_restart, is_metadata_store_external, options, is_shared_memory_enabled,
-                                   checkpoint_interval, failure_timeout, startup_timeout, is_changed_program_accepted,
-                                   is_math_portable, has_fma, resume_name, kept_checkpoint_count,
-                                   is_checkpoint_interval_adaptive, is_failure_timeout_adaptive, standby_mode,
-                                   core_percent, task_thread_count, should_wait_for_debugger)
+                                   is_resume, is_restart, is_overwrite, overwritten_run_ids, command_id,
+                                   is_metadata_store_external, options, is_shared_memory_enabled, checkpoint_interval,
+                                   failure_timeout, startup_timeout, is_changed_program_accepted, is_math_portable,
+                                   has_fma, resume_name, kept_checkpoint_count, is_checkpoint_interval_adaptive,
+                                   is_failure_timeout_adaptive, standby_mode, core_percent, task_thread_count,
+                                   should_wait_for_debugger)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, metadata_store_endpoints, metadata_store_tls)
 

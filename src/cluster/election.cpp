@@ -132,10 +132,21 @@ bool Election::is_probing_complete() const {
   return can_form_epoch(node_.config, responses_, get_wait_time());
 }
 
-void Election::start_claim() {
-  const ProbeResponse& best = find_latest_state(node_.config, responses_);
+std::optional<Outcome> Election::start_claim() {
+  const RunChoice run = choose_run(node_.config, responses_);
+  if (!run.conflict.empty()) return Outcome{0, 1, false, run.conflict, {}, {}};
   proposal_.claim_token = fmt::format("{:016x}", node_.generate_random_number());
-  proposal_.run_id = best.state.history.run_id.empty() ? proposal_.claim_token : best.state.history.run_id;
+  chosen_run_id_ = run.get_run_id();
+  proposal_.run_id = run.latest != nullptr ? chosen_run_id_ : proposal_.claim_token;
+  if (run.latest == nullptr) {
+    proposal_.overwritten_run_ids = list_overwritten_runs(node_.config, responses_);
+  } else {
+    const NodeState& state = run.latest->state;
+    // Version 0.4.0 saved no location. If all nodes have a state, the run needs nothing that etcd holds.
+    const bool may_be_copy =
+        run.latest->is_relocated || (state.location.empty() && run.members.size() == node_.config.nodes.size());
+    proposal_.copy_id = may_be_copy ? proposal_.claim_token : state.history.copy_id;
+  }
   proposal_.epoch = node_.highest_claimed_epoch + 1;
   MetadataStoreConfig& metadata_store = proposal_.metadata_store;
   for (const auto& [peer, response] : responses_) {
@@ -153,12 +164,14 @@ void Election::start_claim() {
   if (!node_.config.is_metadata_store_external && 2 * std::ssize(reachable_metadata_store.members) <= voter_count) {
     metadata_store.members.clear();
     start_prepare();
-    return;
+    return std::nullopt;
   }
-  node_.metadata_store_driver.set_goal({proposal_.run_id, {proposal_.epoch, proposal_.claim_token}, "", {}, {}},
-                                       reachable_metadata_store);
+  node_.metadata_store_driver.set_goal(
+      {get_metadata_id(proposal_.run_id, proposal_.copy_id), {proposal_.epoch, proposal_.claim_token}, "", {}, {}},
+      reachable_metadata_store);
   stage_ = Stage::claiming;
   progress_time_ = node_.get_time();
+  return std::nullopt;
 }
 
 std::optional<Outcome> Election::check_claim() {
@@ -201,7 +214,7 @@ std::optional<EpochPlan> Election::process_events() {
     } else if (!majority_time_) {
       majority_time_ = node_.get_time();
     }
-    if (is_probing_complete()) start_claim();
+    if (auto outcome = is_probing_complete() ? start_claim() : std::nullopt) return std::move(*outcome);
   }
   if (stage_ == Stage::claiming) {
     if (auto outcome = check_claim()) return std::move(*outcome);
@@ -210,7 +223,9 @@ std::optional<EpochPlan> Election::process_events() {
   if (!awaited_promises_.empty() && node_.get_time() - progress_time_ < node_.config.failure_timeout) {
     return std::nullopt;
   }
-  if (!can_form_epoch(node_.config, responses_, get_wait_time())) {
+  const RunChoice run = choose_run(node_.config, responses_);
+  if (!run.conflict.empty() || run.get_run_id() != chosen_run_id_ ||
+      !can_form_epoch(node_.config, responses_, get_wait_time())) {
     stage_ = Stage::lost;
     return std::nullopt;
   }

@@ -40,8 +40,8 @@ class Election {
   [[nodiscard]] bool is_probing_complete() const;
   [[nodiscard]] Duration get_wait_time() const;
   void report_missing_nodes();
-  void start_claim();
-  /// Returns the outcome of a run that cannot start.
+  // These two return the outcome of a run that cannot start.
+  std::optional<Outcome> start_claim();
   std::optional<Outcome> check_claim();
   void start_prepare();
 
@@ -60,6 +60,7 @@ class Election {
   std::set<NodeId> awaited_promises_;
   std::set<NodeId> refusing_nodes_;
   std::optional<Duration> refusal_time_;  ///< Since when `refusing_nodes_` have been a quorum.
+  std::string chosen_run_id_;             ///< See RunChoice::get_run_id().
   EpochProposal proposal_;
 };
 

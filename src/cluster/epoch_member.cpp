@@ -53,11 +53,11 @@ EpochMember::EpochMember(Node& node, EpochStart start, std::optional<std::uint32
   if (rank == 0) {
     for (const Member& spare : start_.state.spares) children_[spare.node].is_spare = true;
   }
+  node.adopt_run(start_.state, rank == 0);
   node.peers.send(get_child_ids(), start_);
 
   node.advance_run_time(Duration::zero());
   NodeState& durable = node.state;
-  if (durable.history.run_id != start_.state.history.run_id) durable.checkpoint.reset();
   durable.promised_epoch = durable.last_epoch = start_.state.epoch;
   durable.rank = rank;
   durable.printed_line_count = printed_line_count_;

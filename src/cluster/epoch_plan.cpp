@@ -20,34 +20,6 @@ constexpr std::uint32_t link_failures_before_exclusion = 2;
 
 constexpr Duration default_startup_timeout = std::chrono::seconds(30);
 
-template <class Predicate>
-bool has_any(const ProbeResponses& responses, const Predicate& predicate) {
-  return std::ranges::any_of(responses, [&](const auto& entry) { return std::invoke(predicate, entry.second); });
-}
-
-template <class Predicate>
-bool has_quorum(const AgentConfig& config, const ProbeResponses& responses, const Predicate& predicate) {
-  const auto count =
-      std::ranges::count_if(responses, [&](const auto& entry) { return std::invoke(predicate, entry.second); });
-  return config.is_quorum(count, responses.contains(0) && std::invoke(predicate, responses.at(0)));
-}
-
-bool has_state(const ProbeResponse& response) { return response.state.last_epoch != 0; }
-
-/// The run id of a quorum of current nodes. Only that proves a disk with another id to be left over from another run:
-/// two attempts to form the first epoch also choose different ids.
-std::optional<std::string> find_certain_run_id(const AgentConfig& config, const ProbeResponses& responses) {
-  std::set<std::string> run_ids;
-  for (const auto& entry : responses) run_ids.insert(entry.second.state.history.run_id);
-  for (const std::string& run_id : run_ids) {
-    const auto is_voter = [&](const ProbeResponse& response) {
-      return response.is_current && response.state.history.run_id == run_id;
-    };
-    if (has_quorum(config, responses, is_voter)) return run_id;
-  }
-  return std::nullopt;
-}
-
 /// The holders of an acknowledged record are a quorum, so any other quorum of intact disks includes one. Returns
 /// whether the nodes that satisfy `is_voter` are still a quorum if the disks of `damaged_count` restarted ones are
 /// damaged.
@@ -69,10 +41,14 @@ bool has_intact_quorum(const AgentConfig& config, const ProbeResponses& response
 }
 
 /// Returns a warning if a lost disk, or a node that the user has given up, may have held a newer record.
-std::optional<std::string> find_rollback_warning(const AgentConfig& config, const ProbeResponses& promises) {
+std::optional<std::string> find_rollback_warning(const AgentConfig& config, const ProbeResponses& promises,
+                                                 const RunChoice& run) {
+  const auto has_state = std::bind_front(&RunChoice::has_member, &run);
+  const std::uint32_t former_count = run.latest != nullptr ? run.latest->state.history.node_count : 0;
   std::vector<NodeId> unavailable_nodes;
   for (NodeId node = 0; node < config.nodes.size(); ++node) {
-    if (!promises.contains(node) || !has_state(promises.at(node))) unavailable_nodes.push_back(node);
+    const bool is_added = former_count != 0 && node >= former_count;
+    if (!promises.contains(node) || !(has_state(promises.at(node)) || is_added)) unavailable_nodes.push_back(node);
   }
   if (unavailable_nodes.empty() || has_intact_quorum(config, promises, has_state, 1)) return std::nullopt;
   const std::size_t listed_count = std::min(unavailable_nodes.size(), max_listed_nodes);
@@ -153,9 +129,13 @@ void assign_roles(const AgentConfig& config, const ProbeResponses& promises, std
 }
 
 /// The history with which a user's command starts or resumes a run.
-RunHistory create_first_history(const AgentConfig& config, const EpochState& state) {
+RunHistory create_first_history(const AgentConfig& config, const EpochProposal& proposal, const EpochState& state) {
   RunHistory history;
   history.run_id = state.history.run_id;
+  history.overwritten_run_ids = state.history.overwritten_run_ids;
+  history.copy_id = state.history.copy_id;
+  history.commands = state.history.commands;
+  append_command(history.commands, {state.epoch, config.command_id.empty() ? proposal.claim_token : config.command_id});
   history.acknowledged_task_count = state.history.acknowledged_task_count;
   history.first_epoch = state.epoch;
   history.end_epoch = state.history.end_epoch;
@@ -234,11 +214,11 @@ void choose_output_branch(const RunHistory& previous_history, bool is_rewound, E
 }
 
 QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& promises) {
-  const NodeState& last_state = find_latest_state(config, promises).state;
-  const auto certain_run_id = find_certain_run_id(config, promises);
-  QuorumState quorum{last_state.history, last_state.last_epoch, {}};
+  const RunChoice run = choose_run(config, promises);
+  QuorumState quorum;
+  if (run.latest != nullptr) quorum = {run.latest->state.history, run.latest->state.last_epoch, {}};
   for (const auto& [node, promise] : promises) {
-    if (certain_run_id && promise.state.history.run_id != certain_run_id) continue;
+    if (!run.has_member(promise)) continue;
     StateSummary summary = summarize_response(promise);
     if (promise.state.last_epoch != quorum.last_epoch) {
       summary.task_position = 0;
@@ -251,9 +231,13 @@ QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& 
     merge_summaries(quorum.summary, summary);
   }
   quorum.has_current_node = has_any(promises, &ProbeResponse::is_current);
-  quorum.is_restart = has_any(promises, &ProbeResponse::is_restart);
+  // An agent may also restart before its command has formed an epoch.
+  quorum.is_restart = has_any(promises, [&](const ProbeResponse& promise) {
+    return promise.is_restart &&
+           (promise.command_id.empty() || has_command(quorum.history.commands, promise.command_id));
+  });
   quorum.is_resume = has_any(promises, &ProbeResponse::is_resume);
-  quorum.rollback_warning = find_rollback_warning(config, promises);
+  quorum.rollback_warning = find_rollback_warning(config, promises, run);
   const auto& failure = quorum.summary.failure;
   quorum.is_suspect_current =
       failure && promises.contains(failure->suspect) && promises.at(failure->suspect).is_current;
@@ -272,28 +256,23 @@ Outcome create_failure_outcome(std::uint64_t epoch, std::string message, std::ve
 
 bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, Duration wait_time) {
   if (responses.size() == config.nodes.size() || has_quorum(config, responses, &ProbeResponse::is_current)) return true;
+  if (!config.is_quorum(responses.size(), responses.contains(0))) return false;
+  const RunChoice run = choose_run(config, responses);
+  if (!run.conflict.empty()) return wait_time >= config.startup_timeout.value_or(default_startup_timeout);
   // Empty disks count only if there are no others. The run then starts for the first time, or --resume is refused.
-  const bool is_first_start = !has_any(responses, has_state) && (!has_any(responses, &ProbeResponse::is_restart) ||
-                                                                 has_any(responses, &ProbeResponse::is_resume));
+  const bool is_first_start =
+      run.members.empty() && (run.is_overwrite || !has_any(responses, &ProbeResponse::is_restart) ||
+                              has_any(responses, &ProbeResponse::is_resume));
   const auto tolerates_damage = [&](std::size_t damaged_count) {
-    const auto is_voter = [&](const ProbeResponse& response) { return is_first_start || has_state(response); };
+    const auto is_voter = [&](const ProbeResponse& response) { return is_first_start || run.has_member(response); };
     return has_intact_quorum(config, responses, is_voter, damaged_count);
   };
   if (config.startup_timeout) return wait_time >= *config.startup_timeout && tolerates_damage(0);
   if (!is_first_start && wait_time >= config.failure_timeout && tolerates_damage(2)) return true;
   if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
   // The site's etcd holds the newest record, under the run id of any earlier one.
-  return tolerates_damage(1) ||
-         (config.is_metadata_store_external && find_latest_state(config, responses).state.checkpoint);
-}
-
-const ProbeResponse& find_latest_state(const AgentConfig& config, const ProbeResponses& responses) {
-  const auto run_id = find_certain_run_id(config, responses);
-  const auto get_key = [&](const auto& entry) {
-    const NodeState& state = entry.second.state;
-    return std::tuple(state.history.run_id == run_id, state.last_epoch, entry.second.is_current, state.rank == 0);
-  };
-  return std::ranges::max_element(responses, {}, get_key)->second;
+  return tolerates_damage(1) || (config.is_metadata_store_external && run.latest != nullptr &&
+                                 run.latest->state.checkpoint && !run.latest->is_relocated);
 }
 
 StateSummary summarize_response(const ProbeResponse& response) {
@@ -325,10 +304,15 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
   EpochState& state = start.state;
   state.epoch = proposal.epoch;
   state.metadata_store = proposal.metadata_store;
-  state.checkpoint = proposal.stored_checkpoint;
+  // Otherwise a newer record in etcd is not acknowledged, or comes from the time after a backup of these disks.
+  if (quorum.rollback_warning) state.checkpoint = proposal.stored_checkpoint;
   keep_newer(state.checkpoint, quorum.summary.checkpoint);
   RunHistory& history = state.history = quorum.history;
   history.run_id = proposal.run_id;
+  history.copy_id = proposal.copy_id;
+  if (!proposal.overwritten_run_ids.empty()) history.overwritten_run_ids = proposal.overwritten_run_ids;
+  if (state.checkpoint && !is_same_lineage(state.checkpoint->lineage, {state.epoch, history.commands}))
+    history.commands = state.checkpoint->lineage.commands;
   history.acknowledged_task_count = std::max(history.acknowledged_task_count, quorum.summary.acknowledged_task_count);
 
   const bool is_in_progress = quorum.has_current_node || quorum.is_restart;
@@ -341,7 +325,8 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
                                   "a checkpoint of an earlier run exists; pass --resume to continue that run, or "
                                   "use another directory");
   }
-  if (!is_in_progress) history = create_first_history(config, state);
+  if (!is_in_progress) history = create_first_history(config, proposal, state);
+  history.node_count = config.nodes.size();
   const std::optional<Failure>& failure = quorum.summary.failure;
   if (const auto message = is_in_progress ? std::nullopt : choose_first_checkpoint(config, state))
     return create_failure_outcome(0, *message);

@@ -1,14 +1,10 @@
 #pragma once
 
-#include <map>
 #include <variant>
 
-#include "cluster/agent_config.hpp"
-#include "cluster/messages.hpp"
+#include "cluster/run_choice.hpp"
 
 namespace reprise::cluster {
-
-using ProbeResponses = std::map<NodeId, ProbeResponse>;
 
 /// A message names at most this many missing nodes.
 inline constexpr std::size_t max_listed_nodes = 8;
@@ -17,9 +13,6 @@ inline constexpr std::size_t max_listed_nodes = 8;
 /// start-up timeout, it must include the last acknowledged checkpoint even if one disk was rolled back or emptied.
 bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, Duration wait_time);
 
-/// The node that knows most about the last epoch. `responses` must not be empty.
-const ProbeResponse& find_latest_state(const AgentConfig& config, const ProbeResponses& responses);
-
 struct EpochProposal {
   std::uint64_t epoch = 0;
   std::string claim_token;
@@ -27,6 +20,8 @@ struct EpochProposal {
   MetadataStoreConfig metadata_store;
   std::optional<Checkpoint> stored_checkpoint;  ///< From the metadata store.
   Duration election_time{0};
+  std::string copy_id{};                           ///< See RunHistory.
+  std::vector<std::string> overwritten_run_ids{};  ///< Set for a new run.
 };
 
 StateSummary summarize_response(const ProbeResponse& response);
@@ -39,10 +34,11 @@ struct QuorumState {
   StateSummary summary;
   // Each of these holds for at least one node.
   bool has_current_node = false;
-  bool is_restart = false;
+  bool is_restart = false;  ///< Within a command that `history` includes.
   bool is_resume = false;
   bool is_suspect_current = false;  ///< The suspect of `summary.failure` has promised too, and has not restarted.
   std::vector<NodeId> cut_nodes{};  ///< The nodes that a lasting cut of that suspect affects, if there is one.
+  /// Set unless the promises are certain to include the last acknowledged record.
   std::optional<std::string> rollback_warning{};
 };
 

@@ -76,7 +76,10 @@ ProbeResponse EpochSearch::create_response() const {
           failure_,
           silent_neighbours_,
           list_shared_options(config_),
-          node_.get_run_time()};
+          node_.get_run_time(),
+          config_.is_overwrite,
+          !node_.state.location.empty() && node_.state.location != config_.get_location(),
+          node_.command_id};
 }
 
 std::vector<NodeId> EpochSearch::get_present_nodes() const {

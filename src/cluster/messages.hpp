@@ -15,6 +15,7 @@
 #include <variant>
 #include <vector>
 
+#include "checkpoint/run_identity.hpp"
 #include "cluster/printed_lines.hpp"
 #include "supervision/agent_link.hpp"
 
@@ -31,6 +32,7 @@ struct Checkpoint {
   std::string record;  ///< From encode_commit_record().
   OutputPosition output;
   std::map<std::uint64_t, OutputPosition> retained_outputs{};  ///< By the stream position of a retained checkpoint.
+  Lineage lineage{};
 
   [[nodiscard]] CommitRecord get_record() const { return decode_commit_record(record).value(); }
 };
@@ -58,8 +60,10 @@ struct RunReport {
 };
 
 /// What one epoch passes on to the next, besides the checkpoint.
-struct RunHistory {
-  std::string run_id;
+struct RunHistory : RunIdentity {
+  RunCommands commands;
+  /// Set once a copy of the run directory has been resumed, so that its keys in etcd differ from the original's.
+  std::string copy_id;
   std::uint64_t acknowledged_task_count = 0;
   std::vector<Recovery> recoveries;  ///< The last `max_recovery_count`.
   // Failures since the resumed position last advanced.
@@ -81,6 +85,11 @@ struct RunHistory {
   std::uint64_t parent_branch_line_count = 0;  ///< Applies again if `output_branch` never commits a checkpoint.
 };
 
+/// Names the keys of a run in the metadata store.
+inline std::string get_metadata_id(const std::string& run_id, const std::string& copy_id) {
+  return copy_id.empty() ? run_id : run_id + '-' + copy_id;
+}
+
 /// An agent's durable state.
 struct NodeState {
   std::uint64_t promised_epoch = 0;   ///< The agent takes no part in lower epochs.
@@ -91,6 +100,11 @@ struct NodeState {
   std::uint64_t printed_line_count = 0;
   std::uint64_t task_position = 0;
   LineHashes failed_run_lines{};  ///< The last lines that this agent has printed, if the run did not complete.
+  std::string location{};         ///< The AgentConfig::get_location() of `last_epoch`. Empty up to version 0.4.0.
+
+  [[nodiscard]] StateIdentity get_identity(NodeId node = 0) const {
+    return {node, &history, checkpoint ? &checkpoint->lineage : nullptr, last_epoch};
+  }
 };
 
 /// One etcd process. It never restarts: a replacement has a new name and an empty directory.
@@ -152,6 +166,7 @@ struct Outcome {
   std::string message;
   RunReport report;
   std::vector<Recovery> recoveries;
+  std::string run_id{};  ///< Set if the program has run.
 };
 
 // Election
@@ -164,7 +179,7 @@ struct Join {
 };
 /// Tells a newly started agent that it has restarted within a run, which it then continues without `--resume`.
 struct RunInProgress {
-  bool is_in_progress = true;
+  std::string command_id;  ///< Of the command that is in progress.
 };
 struct Redirect {
   NodeId coordinator = 0;
@@ -187,6 +202,9 @@ struct ProbeResponse {
   std::vector<NodeId> silent_neighbours;  ///< Those in the tree whose heartbeats were overdue at that time.
   std::map<std::string, std::uint64_t> shared_options{};  ///< From list_shared_options().
   std::optional<Duration> run_time{};
+  bool is_overwrite = false;
+  bool is_relocated = false;  ///< `state` was saved at another path, so its directory may be a copy.
+  std::string command_id{};   ///< With `is_restart`, the command within which the agent has started, if it is known.
 };
 struct Prepare {
   std::uint64_t epoch = 0;
@@ -247,6 +265,10 @@ struct EpochState {
   std::uint64_t join_count = 0;  ///< Requests to join. A member that reports this value was in the epoch after them.
   std::vector<NodeId> lagging_spares{};  ///< Those whose StandbyState is `lagging`.
   std::uint64_t follower_sequence = 0;   ///< The `sequence` at which the FollowerSchedule last set a target, or 0.
+
+  [[nodiscard]] StateIdentity get_identity() const {
+    return {0, &history, checkpoint ? &checkpoint->lineage : nullptr, epoch};
+  }
 };
 struct EpochStart {
   std::string claim_token;           ///< Identifies the epoch's holder in the metadata store.

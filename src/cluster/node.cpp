@@ -6,10 +6,12 @@
 #include <algorithm>
 #include <cstring>
 
+#include "checkpoint/agent_state_file.hpp"
+#include "checkpoint/release_marker.hpp"
+#include "cluster/other_runs.hpp"
+
 namespace reprise::cluster {
 namespace {
-
-constexpr const char* checkpoint_directory_name = "checkpoints";
 
 /// Agents with different node lists or roles cannot connect, because their quorums would not intersect.
 Credentials create_credentials(const AgentConfig& config) {
@@ -18,19 +20,9 @@ Credentials create_credentials(const AgentConfig& config) {
   return {config.secret, fmt::format("{:016x}", XXH3_64bits(layout.data(), layout.size())), "agent", 0, config.id};
 }
 
-std::unique_ptr<StorageServer> start_storage_server(Platform& platform, const AgentConfig& config,
-                                                    const Credentials& credentials) {
-  StorageServerOptions options;
-  options.id = config.id;
-  options.credentials = credentials;
-  options.is_directory_shared = !config.shared_directory.empty();
-  options.directory =
-      Path(options.is_directory_shared ? config.shared_directory : config.directory) / checkpoint_directory_name;
-  for (const auto& directory : config.extra_directories) {
-    options.extra_directories.push_back(Path(directory) / checkpoint_directory_name);
-  }
-  return create_storage_server(platform, platform.get_network().listen(config.get_listen_address(Service::storage)),
-                               std::move(options));
+Path get_pack_directory(const AgentConfig& config) {
+  return Path(config.shared_directory.empty() ? config.directory : config.shared_directory) /
+         storage::pack_directory_name;
 }
 
 }  // namespace
@@ -44,12 +36,43 @@ Node::Node(Platform& platform, const AgentConfig& config, Host& host)
       state(load_state(platform.get_disk(), config)),
       peers(platform, config, credentials),
       state_file(platform, config, [this] { peers.wake(); }),
-      metadata_store_driver(platform, config, host, [this] { peers.wake(); }),
-      storage_server(start_storage_server(platform, config, credentials)) {
+      metadata_store_driver(platform, config, host, [this] { peers.wake(); }) {
+  start_storage_server();
   host.set_wake_function([this] { peers.wake(); });
 }
 
 Node::~Node() { host.set_wake_function({}); }
+
+void Node::start_storage_server() {
+  StorageServerOptions options;
+  options.id = config.id;
+  options.credentials = credentials;
+  options.is_directory_shared = !config.shared_directory.empty();
+  options.directory = get_pack_directory(config);
+  for (const auto& directory : extra_directories_)
+    options.extra_directories.push_back(Path(directory) / storage::pack_directory_name);
+  storage_server.reset();
+  storage_server = create_storage_server(
+      platform, platform.get_network().listen(config.get_listen_address(Service::storage)), std::move(options));
+}
+
+void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
+  if (!epoch.history.commands.empty()) command_id = epoch.history.commands.back().id;
+  Disk& disk = platform.get_disk();
+  clear_other_run(disk, config, host, epoch, is_coordinator, state);
+  state.location = config.get_location();
+  if (std::exchange(adopted_run_id_, epoch.history.run_id) == epoch.history.run_id) return;
+
+  auto directories = list_extra_directories_of_run(disk, config, epoch.get_identity());
+  if (std::exchange(extra_directories_, directories) != directories) start_storage_server();
+  // A backup that is unpacked over a run directory leaves the markers of later epochs.
+  const auto remove_markers = [&](const Path& directory) {
+    storage::remove_foreign_release_markers(disk, directory, epoch.history.run_id, epoch.epoch);
+  };
+  if (is_coordinator || config.shared_directory.empty()) remove_markers(get_pack_directory(config));
+  if (config.is_local && !is_coordinator) return;
+  for (const std::string& directory : directories) remove_markers(Path(directory) / storage::pack_directory_name);
+}
 
 std::uint64_t Node::generate_random_number() const {
   std::uint64_t number = 0;

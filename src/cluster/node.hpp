@@ -33,6 +33,8 @@ class Node {
   /// Returns "node 3 (host)".
   [[nodiscard]] std::string describe(NodeId node) const;
   void log(std::string text) { host.emit_event(LogMessage{std::move(text)}); }
+  /// Call before each epoch. Removes what the node's state and directories hold of other runs.
+  void adopt_run(const EpochState& epoch, bool is_coordinator);
   std::uint64_t save_state() { return state_file.save_state(state); }
   /// Raises `state.printed_line_count` to the count of `printed_lines`, unless an emitted event is still pending.
   void confirm_printed_lines();
@@ -54,8 +56,9 @@ class Node {
   const Credentials credentials;
   const std::uint64_t incarnation;
   NodeState state;
-  bool is_current = false;                  ///< See ProbeResponse::is_current.
-  bool is_restart = config.is_restart;      ///< This agent has started within a run, which then needs no `--resume`.
+  bool is_current = false;                     ///< See ProbeResponse::is_current.
+  bool is_restart = config.is_restart;         ///< This agent has started within a run, which then needs no `--resume`.
+  std::string command_id = config.command_id;  ///< Of the command that is in progress, if this agent knows it.
   std::optional<Duration> pause_end_time;   ///< When this agent last continued after a pause that counts as a failure.
   PrintedLines printed_lines;               ///< Without a launcher, it includes all lines that this agent has emitted.
   std::uint64_t highest_claimed_epoch = 0;  ///< By another candidate, according to the metadata store.
@@ -72,6 +75,10 @@ class Node {
   StandbyPool standbys{host, platform.get_clock()};
 
  private:
+  void start_storage_server();
+
+  std::vector<std::string> extra_directories_ = config.extra_directories;  ///< Those that `storage_server` serves.
+  std::string adopted_run_id_;
   std::optional<Duration> run_time_origin_;
   MetadataStoreConfig metadata_store_;
   std::string metadata_store_member_name_;

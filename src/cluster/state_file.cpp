@@ -7,6 +7,7 @@
 
 #include "checkpoint/agent_state_file.hpp"
 #include "cluster/codec.hpp"
+#include "reprise/error.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -16,16 +17,50 @@ using storage::state_copy_names;
 
 constexpr std::size_t reserved_bytes = std::size_t{64} << 10;
 
-std::optional<NodeState> read_state(Disk& disk, const Path& path) {
-  const auto body = storage::read_state_file(disk, path);
-  return body ? std::optional(decode<NodeState>(*body)) : std::nullopt;
+using StateReader = std::optional<std::string> (*)(Disk&, const Path&);
+
+NodeState read_state(Disk& disk, const AgentConfig& config, const Path& directory, StateReader read_body) {
+  std::optional<std::string> body;
+  try {
+    body = read_body(disk, directory);
+  } catch (const Error&) {
+    if (!config.is_restart) throw;  // Within a run, the other nodes do not rely on this disk.
+  }
+  NodeState state = body ? decode<NodeState>(*body) : NodeState{};
+  if (state.checkpoint && state.checkpoint->lineage.epoch == 0)
+    state.checkpoint->lineage.epoch = state.checkpoint->get_record().epoch;
+  return state;
 }
 
-std::optional<NodeState> read_first_copy(Disk& disk, const Path& directory) {
-  for (const char* name : state_copy_names) {
-    if (auto state = read_state(disk, directory / name)) return state;
+/// Makes `state` that of `other`, in which this node had no rank.
+void adopt_state(NodeState& state, NodeState other) {
+  other.promised_epoch = std::max(other.promised_epoch, state.promised_epoch);
+  other.rank.reset();
+  state = std::move(other);
+}
+
+void merge_extra_state(NodeState& state, NodeState other) {
+  // The record of another run must stay until clear_other_run() has dealt with it.
+  if (state.last_epoch != 0 && !is_same_run(state.get_identity(), other.get_identity()) &&
+      !other.history.has_overwritten(state.history.run_id))
+    return;
+  std::optional<Checkpoint> checkpoint = other.checkpoint;
+  const bool is_other_run = state.history.run_id != other.history.run_id;
+  if (!is_other_run) keep_newer(checkpoint, state.checkpoint);
+  state.promised_epoch = std::max(state.promised_epoch, other.promised_epoch);
+  if (is_other_run || other.last_epoch > state.last_epoch) adopt_state(state, std::move(other));
+  state.checkpoint = std::move(checkpoint);
+}
+
+// The coordinator saves a record there before it is acknowledged. The node's own may be that of another directory.
+void merge_shared_state(NodeState& state, NodeState shared) {
+  if (state.last_epoch == shared.last_epoch && state.history.commands == shared.history.commands &&
+      state.history.run_id == shared.history.run_id) {
+    state.promised_epoch = std::max(state.promised_epoch, shared.promised_epoch);
+    state.checkpoint = std::move(shared.checkpoint);
+  } else {
+    adopt_state(state, std::move(shared));
   }
-  return std::nullopt;
 }
 
 /// Overwrites reserved space, so that a node whose disk has filled up can still save commit records.
@@ -45,26 +80,16 @@ void keep_newer(std::optional<Checkpoint>& checkpoint, const std::optional<Check
 }
 
 NodeState load_state(Disk& disk, const AgentConfig& config) {
-  NodeState state = read_first_copy(disk, config.directory).value_or(NodeState{});
-  std::vector<std::optional<NodeState>> other_states;
-  if (config.id == 0) {
-    for (const auto& directory : config.extra_directories) other_states.push_back(read_first_copy(disk, directory));
+  NodeState state = read_state(disk, config, config.directory, storage::read_node_state_file);
+  // The nodes of a local run all have the same extra directories.
+  for (const std::string& directory :
+       config.is_local&& config.id != 0 ? std::vector<std::string>() : config.extra_directories) {
+    NodeState other = read_state(disk, config, directory, storage::read_node_state_file);
+    if (other.last_epoch != 0) merge_extra_state(state, std::move(other));
   }
-  const Path shared_path = Path(config.shared_directory) / shared_state_directory_name;
-  if (!config.shared_directory.empty() && disk.exists(shared_path)) {
-    for (const auto& name : disk.list_directory(shared_path))
-      other_states.push_back(read_state(disk, shared_path / name));
-  }
-  for (const auto& other : other_states) {
-    if (!other) continue;
-    state.promised_epoch = std::max(state.promised_epoch, other->promised_epoch);
-    keep_newer(state.checkpoint, other->checkpoint);
-    if (other->last_epoch <= state.last_epoch) continue;
-    state.last_epoch = other->last_epoch;
-    state.rank.reset();
-    state.history = other->history;
-    state.printed_line_count = other->printed_line_count;
-  }
+  if (config.shared_directory.empty()) return state;
+  NodeState shared = read_state(disk, config, config.shared_directory, storage::read_shared_state_file);
+  if (shared.last_epoch != 0) merge_shared_state(state, std::move(shared));
   return state;
 }
 

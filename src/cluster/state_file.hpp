@@ -12,7 +12,9 @@ namespace reprise::cluster {
 /// Replaces `checkpoint` with `candidate` if that is newer.
 void keep_newer(std::optional<Checkpoint>& checkpoint, const std::optional<Checkpoint>& candidate);
 
-/// Returns the newest state among the directories of `config`. A missing or corrupt file counts as an empty state.
+/// Returns the newest state of one run among the directories of `config`. A shared directory decides which run that is.
+/// A missing or corrupt file counts as an empty state. Throws Error if a file is unreadable, unless
+/// `config.is_restart`.
 NodeState load_state(Disk& disk, const AgentConfig& config);
 
 /// Writes an agent's state on a background thread, so that a slow disk does not delay heartbeats.

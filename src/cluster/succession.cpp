@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "cluster/codec.hpp"
 #include "cluster/member_tree.hpp"
 #include "cluster/shared_options.hpp"
 
@@ -125,6 +124,8 @@ Succession::Succession(Node& node, SuccessionRequest request, const SilentTickCo
   proposal_.epoch = request_.epoch;
   proposal_.claim_token = fmt::format("{:016x}", node.generate_random_number());
   proposal_.run_id = request_.is_first() ? proposal_.claim_token : node.state.history.run_id;
+  proposal_.copy_id = node.state.history.copy_id;
+  if (request_.is_first()) proposal_.overwritten_run_ids = node.config.overwritten_run_ids;
 }
 
 void Succession::handle_own_promise(const std::optional<ProbeResponse>& response) {
@@ -190,11 +191,10 @@ bool Succession::claim_epoch() {
   if (!node_.config.is_metadata_store_external) return true;
   claim_tick_count_ = std::max(claim_tick_count_, 1U);
   const MetadataStore::Claim claim{proposal_.epoch, proposal_.claim_token};
-  node_.metadata_store_driver.set_goal({proposal_.run_id, claim, "", {}, {}}, {});
+  node_.metadata_store_driver.set_goal({get_metadata_id(proposal_.run_id, proposal_.copy_id), claim, "", {}, {}}, {});
   const auto contents = node_.metadata_store_driver.get_result().contents;
   if (!contents) return false;
   total_.is_refused = is_finished_ = contents->claim != claim;
-  if (!contents->record.empty()) proposal_.stored_checkpoint = decode<Checkpoint>(contents->record);
   return !total_.is_refused;
 }
 

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "checkpoint/format.hpp"
+#include "checkpoint/release_marker.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::testing {
@@ -202,8 +203,9 @@ std::set<std::string> SimulatedRun::list_referenced_packs() {
 void SimulatedRun::release_outputs() {
   released_epoch_ = epoch_;
   for (const Node& node : nodes_) {
-    node.machine->start_process(
-        [this](Platform& process) { release_output_copies(process.get_disk(), store_directory, epoch_); });
+    node.machine->start_process([this](Platform& process) {
+      storage::release_output_copies(process.get_disk(), store_directory, "run", {epoch_});
+    });
   }
   simulation.run_for(5s);
 }

@@ -39,7 +39,11 @@ ComponentHashes create_components() {
 }
 
 cluster::NodeState create_state() {
-  return {2, 1, 0, cluster::Checkpoint{encode_commit_record(create_record()), {}}, {}, 3, 4};
+  cluster::Checkpoint checkpoint;
+  checkpoint.record = encode_commit_record(create_record());
+  checkpoint.lineage.epoch = 1;
+  checkpoint.lineage.commands.push_back({1, "command"});
+  return {2, 1, 0, checkpoint, {}, 3, 4};
 }
 
 /// Holds a valid pack and agent state, which each input overwrites.

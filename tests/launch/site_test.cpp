@@ -186,10 +186,10 @@ TEST_F(SiteWithoutLocks, CheckpointsResumesAndLeavesNoEtcdData) {
 TEST_F(Site, NodeOverwritesWithoutDeletingItsOpenLockFile) {
   const Arguments command = create_node_command({"--hosts=login", "--index=0", "--overwrite"}, "3");
   ASSERT_EQ(run_command(command).exit_status, 0);
-  create_hard_link(run_directory / "node-0/reprise.lock", shared_directory / "link");
+  const Descriptor lock_file(open((run_directory / "node-0/reprise.lock").c_str(), O_RDONLY | O_CLOEXEC));
   write_file(run_directory / "node-0/earlier", "");
   EXPECT_EQ(run_command(command).exit_status, 0);
-  EXPECT_TRUE(equivalent(run_directory / "node-0/reprise.lock", shared_directory / "link"));
+  EXPECT_TRUE(equivalent(run_directory / "node-0/reprise.lock", "/proc/self/fd/" + std::to_string(lock_file.get())));
   EXPECT_FALSE(exists(run_directory / "node-0/earlier"));
 }
 

@@ -46,8 +46,9 @@ bool is_superseded(const Event& queued_event, const Event& event) {
 
 class SystemHost final : public Host {
  public:
-  SystemHost(const ProcessConfig& config, std::function<void(const Event&)> deliver_event)
-      : config_(config), deliver_event_(std::move(deliver_event)) {
+  SystemHost(const ProcessConfig& config, std::function<void(const Event&)> deliver_event,
+             RunDeleter delete_earlier_run)
+      : config_(config), deliver_event_(std::move(deliver_event)), delete_earlier_run_(std::move(delete_earlier_run)) {
     sigset_t signals;
     sigemptyset(&signals);
     // SIGUSR1 acts like SIGTERM, because mpirun forwards it and does not follow it with SIGKILL.
@@ -111,6 +112,18 @@ class SystemHost final : public Host {
   }
 
   bool is_termination_requested() override { return is_termination_requested_; }
+
+  void delete_earlier_run(const RunIdentity& run, bool is_first) override {
+    wait_for_deletion();
+    deletion_ = std::async(std::launch::async, [directories = delete_earlier_run_(config_.agent, run, is_first)] {
+      std::error_code ignored;  // The files only take up space.
+      for (const Path& directory : directories) remove_all(directory, ignored);
+    });
+  }
+
+  void wait_for_deletion() {
+    if (deletion_.valid()) deletion_.get();
+  }
 
   std::string take_file_notes() override { return writer_notes_.take_unsent_notes(); }
   void merge_file_notes(std::string_view notes) override { writer_notes_.merge_notes(notes); }
@@ -176,6 +189,8 @@ class SystemHost final : public Host {
 
   const ProcessConfig& config_;
   std::function<void(const Event&)> deliver_event_;
+  RunDeleter delete_earlier_run_;
+  std::future<void> deletion_;
   std::atomic<bool> is_termination_requested_ = false;
   std::mutex wake_mutex_;
   std::function<void()> wake_;
@@ -210,12 +225,13 @@ void raise_descriptor_limit() {
 }
 
 void run_agent_process(const ProcessConfig& config, const std::function<void(const Event&)>& deliver_event,
-                       const std::function<int(const Outcome&)>& get_exit_status) {
+                       const std::function<int(const Outcome&)>& get_exit_status,
+                       const RunDeleter& delete_earlier_run) {
   raise_descriptor_limit();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
   prepare_program_files(config.agent);
-  SystemHost host(config, deliver_event);
+  SystemHost host(config, deliver_event, delete_earlier_run);
   Outcome outcome;
   try {
     AgentConfig agent = config.agent;
@@ -232,6 +248,7 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
   clean_up_outputs(get_system_disk(), config.agent, outcome);
   clean_up_program_files(config.agent);
   host.flush_events();
+  host.wait_for_deletion();
   std::_Exit(get_exit_status(outcome));
 }
 

@@ -1,0 +1,110 @@
+#include "cli/run_deletion.hpp"
+
+#include <algorithm>
+
+#include "checkpoint/agent_state_file.hpp"
+#include "checkpoint/pack_file.hpp"
+#include "checkpoint/release_marker.hpp"
+#include "checkpoint/stored_state.hpp"
+#include "checkpoint/temporary_files.hpp"
+#include "cli/run_directory.hpp"
+#include "files/server/version_journal.hpp"
+#include "output/temporary_directories.hpp"
+#include "reprise/error.hpp"
+
+namespace reprise::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<Path> list_paths(const Path& directory) {
+  if (!is_directory(directory)) return {};
+  return {fs::directory_iterator(directory), fs::directory_iterator()};
+}
+
+/// Moves `path` into `trash_directory`, or deletes it if that is impossible, as on a full disk.
+void discard_path(const Path& path, const Path& trash_directory) {
+  std::error_code error;
+  create_directory(trash_directory, error);
+  rename(path, trash_directory / storage::generate_token(get_system_platform()), error);
+  if (error && error != std::errc::no_such_file_or_directory) remove_all(path);
+}
+
+/// The user may keep files of their own in a directory called `checkpoints`.
+void discard_shared_checkpoints(const Path& shared_directory) {
+  const Path trash_directory = shared_directory / trash_directory_name;
+  // A run without its record is gone as a whole, even if this process is killed next.
+  discard_path(shared_directory / storage::shared_state_directory_name, trash_directory);
+  get_system_disk().sync_directory(shared_directory);
+  files::remove_journals(shared_directory / files::journal_directory_name);
+  const Path pack_directory = shared_directory / storage::pack_directory_name;
+  std::vector<Path> paths = list_paths(pack_directory);
+  const std::size_t other_count = std::erase_if(paths, [](const Path& path) {
+    return !storage::parse_pack_file_name(path.filename()) && !storage::is_release_marker_name(path.filename());
+  });
+  if (other_count == 0 && !is_symlink(pack_directory)) return discard_path(pack_directory, trash_directory);
+  for (const Path& path : paths) remove(path);
+}
+
+/// An unreadable state must not prevent its deletion.
+std::string read_run_id(const Path& node_directory) try {
+  return storage::read_stored_state(get_system_disk(), node_directory).run.run_id;
+} catch (const Error&) {
+  return "";
+}
+
+}  // namespace
+
+void delete_earlier_run(RunOptions& options) {
+  const Path run_directory = options.run_directory;
+  for (const NodeId id : list_node_directories(run_directory)) {
+    const std::string run_id = read_run_id(get_node_directory(run_directory, id));
+    if (!run_id.empty() && std::ranges::count(options.overwritten_run_ids, run_id) == 0)
+      options.overwritten_run_ids.push_back(run_id);
+  }
+  remove_temporary_outputs(run_directory);
+  for (const Path& directory : {Path(options.checkpoint_directory), run_directory}) {
+    if (directory.empty() ||
+        (directory != options.checkpoint_directory && !exists(directory / storage::shared_state_directory_name)))
+      continue;
+    discard_shared_checkpoints(directory);
+    remove_all(directory / trash_directory_name);
+  }
+  files::remove_journals(run_directory / files::journal_directory_name);
+  for (const Path& path : list_run_files(run_directory)) remove_all(path);
+}
+
+std::vector<Path> discard_earlier_run(const cluster::AgentConfig& agent, const RunIdentity& run, bool is_first) {
+  Disk& disk = get_system_disk();
+  const Path node_directory = agent.directory;
+  const Path run_directory = node_directory.parent_path();
+  std::vector<Path> trash_directories{node_directory / trash_directory_name};
+  if (is_first && !agent.shared_directory.empty()) {
+    discard_shared_checkpoints(agent.shared_directory);
+    trash_directories.push_back(Path(agent.shared_directory) / trash_directory_name);
+  }
+  if (!agent.has_launcher) {
+    for (const char* name : launcher_file_names) disk.remove(run_directory / name);
+    if (is_first) {
+      files::remove_journals(run_directory / files::journal_directory_name);
+      discard_path(run_directory / "diagnostics", trash_directories[0]);
+    }
+  }
+  for (const Path directory : agent.extra_directories) {
+    if (!run.has_overwritten(read_run_id(directory)) || is_directory_locked(directory, false)) continue;
+    output::remove_listed_directories(disk, directory);
+    discard_path(directory, trash_directories[0]);
+  }
+  output::remove_listed_directories(disk, node_directory);
+  for (const Path& path : list_paths(node_directory)) {
+    const std::string name = path.filename();
+    // The agent and its recorder already use these.
+    const bool is_in_use = name == lock_file_name || name.find("status.json") != std::string::npos || name == "tls" ||
+                           name == trash_directory_name || std::ranges::count(storage::state_copy_names, name) != 0;
+    if (!is_in_use) discard_path(path, trash_directories[0]);
+  }
+  disk.sync_directory(node_directory);
+  return trash_directories;
+}
+
+}  // namespace reprise::cli
