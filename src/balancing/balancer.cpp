@@ -1,9 +1,12 @@
 #include "balancing/balancer.hpp"
 
 #include <cmath>
+#include <map>
+#include <set>
 
 #include "balancing/diffusion.hpp"
 #include "balancing/partitioner.hpp"
+#include "data/registry.hpp"
 
 namespace reprise {
 namespace {
@@ -26,6 +29,8 @@ constexpr int max_set_up_window_count = 8;
 constexpr double large_plan_gain = 0.15;
 constexpr double large_plan_tile_share = 0.04;
 constexpr double utilization_weight = 0.1;
+/// A window keeps the tiles of this many tile counts. Each point count of launches without accesses is a tile count.
+constexpr std::size_t max_tile_count_kinds = 16;
 
 /// 0 if the busier nodes hardly wait, and towards 1 if even they mostly wait for messages.
 double get_wait_share(double utilization) { return 1 - std::pow(std::min(utilization / 0.85, 1.0), 2); }
@@ -89,6 +94,34 @@ void merge_load(NodeLoad& total, const NodeLoad& part) {
       });
 }
 
+/// Keeps the tile counts with the most work, and returns them. The tasks of the others become overhead of their nodes.
+/// A launch_at may name more tiles than a partition can have, and no tile map could hold their homes.
+std::set<std::uint32_t> remove_minor_tile_counts(LoadWindow& window) {
+  std::map<std::uint32_t, double> seconds;
+  for (const NodeLoad& node : window.nodes) {
+    for (const TileLoad& load : node.tiles) seconds[get_tile_count(load.tile)] += load.seconds;
+    for (const TileTraffic& traffic : node.traffic) {
+      for (const TileId tile : {traffic.tile, traffic.other_tile}) seconds.try_emplace(get_tile_count(tile));
+    }
+  }
+  std::vector<std::pair<std::uint32_t, double>> ranking(seconds.begin(), seconds.upper_bound(max_tile_count));
+  std::ranges::stable_sort(ranking, std::greater(), &std::pair<std::uint32_t, double>::second);
+  ranking.resize(std::min(ranking.size(), max_tile_count_kinds));
+  std::set<std::uint32_t> kept_counts;
+  for (const auto& entry : ranking) kept_counts.insert(entry.first);
+  if (kept_counts.size() == seconds.size()) return kept_counts;
+
+  const auto is_removed = [&](TileId tile) { return !kept_counts.contains(get_tile_count(tile)); };
+  for (NodeLoad& node : window.nodes) {
+    for (const TileLoad& load : node.tiles) node.overhead_seconds += is_removed(load.tile) ? load.seconds : 0;
+    std::erase_if(node.tiles, [&](const TileLoad& load) { return is_removed(load.tile); });
+    std::erase_if(node.traffic, [&](const TileTraffic& traffic) {
+      return is_removed(traffic.tile) || is_removed(traffic.other_tile);
+    });
+  }
+  return kept_counts;
+}
+
 /// The most tiles that one node sends and receives, plus an allowance for analyzing the stream again.
 double get_migration_size(const Assignment& current, const Assignment& planned) {
   std::vector<int> counts(current.get_model().nodes.size());
@@ -119,6 +152,7 @@ bool Balancer::merge_window(const LoadWindow& window) {
     merged_window_.elapsed_seconds += window.elapsed_seconds;
     for (const NodeLoad& node : window.nodes) merge_load(merged_window_.nodes[node.node], node);
   }
+  merged_tile_counts_ = remove_minor_tile_counts(merged_window_);
   // More than half of the time must belong to tiles with enough samples. A node's loads are sorted by tile.
   // The first window is discarded, and the second is all that the first plan has.
   const double min_seconds = short_window_seconds * (window_count_ == 0 ? 0 : window_count_ == 1 ? 3 : 1);
@@ -166,6 +200,14 @@ std::vector<TileMove> Balancer::add_window(const LoadWindow& window, const TileM
   const LoadWindow merged = std::exchange(merged_window_, {});
   if (!has_set_up_ended(merged)) return {};
   ++window_count_;
+  // The model never forgets a tile, so it is replaced once most of its tile counts are out of use.
+  modelled_tile_counts_.insert(merged_tile_counts_.begin(), merged_tile_counts_.end());
+  if (modelled_tile_counts_.size() > 2 * max_tile_count_kinds) {
+    model_ = {};
+    modelled_tile_counts_ = merged_tile_counts_;
+    window_count_ = 2;
+    next_partition_window_ = 0;
+  }
   model_.add_window(merged);
   // Waits that uneven phases explain do not count.
   const double utilization = std::max(measure_utilization(merged), phase_utilization_);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "balancing/load_model.hpp"
 #include "balancing/migration_trigger.hpp"
 
@@ -33,6 +35,8 @@ class Balancer {
   BalancingMethod method_;
   LoadModel model_;
   LoadWindow merged_window_;
+  std::set<std::uint32_t> merged_tile_counts_;
+  std::set<std::uint32_t> modelled_tile_counts_;
   std::uint64_t window_count_ = 0;
   int set_up_window_count_ = 0;
   double set_up_task_seconds_ = 0;
