@@ -26,6 +26,8 @@ class EpochRuntime {
 
   void set_interruptible(bool is_interruptible) { is_interruptible_ = is_interruptible; }
 
+  /// Call it for each launch that was not predicted.
+  void record_task_type(const TaskType& task) { skew_limiter_.record_task_type(task); }
   void release_fragment(const Tracer::Occurrence& occurrence) {
     if (load_monitor_) load_monitor_->record_fragment(*occurrence.fragment);
     engine_.release_fragment(occurrence);

@@ -18,7 +18,7 @@ std::uint64_t get_min_interval(const Stream& stream) {
   for (const Handle handle : stream.registry.list_live_fields())
     tile_count = std::max<std::uint64_t>(
         tile_count, stream.registry.get_field(stream.registry.find_field_key(handle)).get_tile_count());
-  return 4 * tile_count;
+  return 2 * tile_count;
 }
 
 }  // namespace
@@ -30,6 +30,13 @@ SkewLimiter::SkewLimiter(Stream& stream, Engine& engine)
       intervals_(max_open_round_count, get_min_interval(stream)),
       unblocked_round_count_(max_open_round_count) {}
 
+void SkewLimiter::record_task_type(const TaskType& task) {
+  if (stream_.layout.node_count == 1 || !task_name_hashes_.insert(task.name_hash).second) return;
+  next_position_ = std::min(next_position_, stream_.position + get_min_interval(stream_));
+  // The open rounds have old results, and as many later ones are measured against old completions.
+  short_round_count_ = 2 * max_open_round_count + 1;
+}
+
 void SkewLimiter::start_round() {
   ++unblocked_round_count_;
   if (intervals_.front() == 0) {
@@ -37,7 +44,8 @@ void SkewLimiter::start_round() {
     engine_.get_executor().run_until([this] { return intervals_.front() != 0; });
     engine_.get_executor().flush_before_return();
   }
-  next_position_ = stream_.position + intervals_.front();
+  next_position_ = stream_.position + (short_round_count_ != 0 ? get_min_interval(stream_) : intervals_.front());
+  if (short_round_count_ != 0) --short_round_count_;
   intervals_.pop_front();
   // The results of all open rounds may arrive together, so one wait counts for all of them.
   const bool is_blocked = unblocked_round_count_ < max_open_round_count;

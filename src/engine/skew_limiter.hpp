@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 
 #include "engine/engine.hpp"
@@ -22,6 +24,9 @@ class SkewLimiter {
       start_round();
     }
   }
+  /// Call it for each launch that was not predicted. The tasks of a new type may be far longer than those for which the
+  /// intervals were chosen, so these start again from the shortest.
+  void record_task_type(const TaskType& task);
 
  private:
   void start_round();
@@ -33,6 +38,8 @@ class SkewLimiter {
   std::uint64_t next_position_;
   std::deque<std::uint64_t> intervals_;  ///< The results of the latest rounds; 0 while a round is open.
   std::uint64_t unblocked_round_count_;  ///< Since this node last had to wait for a result.
+  absl::flat_hash_set<std::uint64_t> task_name_hashes_;
+  std::uint64_t short_round_count_ = 0;  ///< So many further rounds get the shortest interval.
 
   // Node 0 only.
   std::deque<std::pair<std::uint64_t, Duration>> completions_;  ///< Position and time of the latest complete rounds.

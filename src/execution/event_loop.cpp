@@ -181,6 +181,10 @@ void EventLoop::handle_tick(Duration idle_duration) {
   next_tick_time_ = now_ + tick_interval;
   if (scheduler_.is_ordered_by_tile()) issue_limit_.allow_full_duration();
   issue_limit_.update(now_, get_retired_part_count());
+  const std::uint64_t first_pending = scheduler_.get_first_pending();
+  const OperationPlan* oldest = scheduler_.is_drained() ? nullptr : scheduler_.get_operation(first_pending).plan;
+  long_task_limit_.update(get_loop_time(), first_pending,
+                          oldest != nullptr && oldest->kind == OperationKind::task ? oldest->task : nullptr);
   on_tick_(now_, idle_duration);
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "execution/issue_limit.hpp"
+#include "execution/long_task_limit.hpp"
 #include "execution/round_schedule.hpp"
 #include "messaging/execution_state.hpp"
 
@@ -32,7 +33,8 @@ class EventLoop final : public ExecutionState {
     const auto has_room = [&](std::uint64_t extra_count) {
       return scheduler_.get_free_count() >= operation_count + extra_count &&
              scheduler_.get_issued_count() + joined_part_count_ - get_retired_part_count() + extra_count <
-                 issue_limit_.get_limit();
+                 issue_limit_.get_limit() &&
+             !has_too_many_long_tasks();
     };
     if (has_room(0)) return;
     // Long tasks evict the code and the data of issuing from the cache, so it resumes for many fragments at once.
@@ -45,7 +47,13 @@ class EventLoop final : public ExecutionState {
   /// joining them does not let issuing run further ahead.
   void count_parts(const Operation& operation) {
     earlier_joined_part_counts_[operation.index & (options_.window_size - 1)] = joined_part_count_;
-    if (operation.plan->is_transfer()) joined_part_count_ += operation.plan->joined_part_count;
+    if (!operation.plan->is_transfer()) return;
+    joined_part_count_ += operation.plan->joined_part_count;
+    transfer_phase_end_ = operation.index + transfer_phase_length;
+  }
+  /// Call it before `plans` are issued.
+  void count_long_tasks(std::span<const OperationPlan> plans, bool is_replayed) {
+    long_task_limit_.add_operations(plans, scheduler_.get_issued_count(), is_replayed);
   }
   /// Blocks while the bytes in flight exceed `ExecutionOptions::window_bytes`.
   void wait_for_memory() {
@@ -87,6 +95,9 @@ class EventLoop final : public ExecutionState {
   [[nodiscard]] Duration get_loop_time() const { return idle_time_ + run_time_; }
 
  private:
+  /// A node counts as exchanging data for this many operations after a transfer.
+  static constexpr std::uint64_t transfer_phase_length = 1024;
+
   struct Retention {
     std::uint64_t operation_limit;
     std::size_t bytes;
@@ -98,6 +109,14 @@ class EventLoop final : public ExecutionState {
     if (joined_part_count_ == 0) return index;
     return index + (scheduler_.is_drained() ? joined_part_count_
                                             : earlier_joined_part_counts_[index & (options_.window_size - 1)]);
+  }
+  /// A send is issued after the tasks that precede its consumer, so nodes that exchange data would run one after
+  /// another with very few operations in flight.
+  bool has_too_many_long_tasks() {
+    if (!long_task_limit_.is_exceeded(scheduler_.get_first_pending())) return false;
+    const std::uint64_t issued_count = scheduler_.get_issued_count();
+    return issued_count - scheduler_.get_first_pending() >=
+           (issued_count < transfer_phase_end_ ? issue_limit_.get_min_limit() : 4 * options_.worker_count);
   }
   /// Returns whether other workers had posted results.
   bool retire_operations();
@@ -147,6 +166,8 @@ class EventLoop final : public ExecutionState {
   /// For each operation in the window, `joined_part_count_` before it was issued.
   std::vector<std::uint64_t> earlier_joined_part_counts_ = std::vector<std::uint64_t>(options_.window_size);
   IssueLimit issue_limit_{options_.worker_count, now_, options_.initial_position};
+  LongTaskLimit long_task_limit_;
+  std::uint64_t transfer_phase_end_ = 0;
 
   OperationRunner runner_;
   Scheduler scheduler_;  ///< After the memory that its workers use, so that they stop before that is freed.

@@ -61,6 +61,7 @@ bool OperationIssuer::release(const Release& release, std::uint64_t position) {
     if (is_large) loop_.wait_for_memory();
     const std::size_t count = end - begin;
     loop_.wait_for_window(count);
+    loop_.count_long_tasks(plans.subspan(begin, count), release.is_replayed);
     // Each call gets its own loop, so the state of rounds and profiling takes no register in the loop without them.
     const auto issue_operations = [&](const auto& register_operation) {
       Scheduler& scheduler = scheduler_;

@@ -50,6 +50,7 @@ class ParallelBackend final : public Backend {
     const std::uint64_t position_count = offset + launch.get_position_count();
     const Action action = tracer_.append_launch(launch, position_count >= resumer_.get_remaining_positions());
     stream_.diagnostics.get_recorder().record_launch(launch, site);
+    if (!is_fast_forwarding()) get_epoch().record_task_type(launch.get_task());
     return action.word;
   }
 
