@@ -6,6 +6,7 @@
 //   summary     prints a checksum at the end
 //   loop-state  registers its loop state
 //   futures     holds futures that only the next step reads, and destroys them after the last step
+//   temporaries ends each step by destroying a field and a subset, and creating a subset
 //   large       reads 1 MiB in every step
 //   fail        prints a message and returns 1 after step 15, while the file "fail" exists
 #include <array>
@@ -59,6 +60,11 @@ int main(int argument_count, char** arguments) {
       values = runtime.launch_index<history::get_first_value>(4, depth[tiles]);
       sum = runtime.reduce(reprise::Reduction::sum, values);
       values = runtime.launch_index<history::get_first_value>(4, depth[tiles]);
+    }
+    if (options.contains("temporaries")) {
+      runtime.destroy(runtime.create_field<int>("temporary", tiles));
+      runtime.destroy(runtime.create_range(0, step));
+      runtime.create_range(1, 2);
     }
     if (step == 15 && options.contains("fail") && std::filesystem::exists("fail")) {
       std::puts("failed");

@@ -96,6 +96,26 @@ TEST_P(HistoryTest, RequestAfterTheLastStepLetsALongerRunRepeatNothing) {
   }
 }
 
+TEST_P(HistoryTest, LongerRunContinuesAfterTheDestructionsThatEndTheLastStep) {
+  for (const char* option : {"", "request-end"}) {
+    expect_output_from(1, {"--overwrite"}, {"5", "temporaries", option});
+    expect_output_from(6, {"--resume"}, {"9", "temporaries", option});
+    EXPECT_THAT(read_depth("final"), ElementsAre(9, 9));
+  }
+}
+
+TEST_P(HistoryTest, RunThatEndsWithARequestHasAFinalCheckpointToo) {
+  expect_output_from(1, {}, {"20", "request"});
+  EXPECT_THAT(list_names(), ElementsAre("final", "spin-up"));
+  expect_output_from(21, {"--resume"}, {"20", "request"});
+  EXPECT_THAT(list_names(), ElementsAre("final", "spin-up"));
+  expect_output_from(21, {"--resume-from", "final"}, {"30", "request"});
+  EXPECT_THAT(read_depth("final"), ElementsAre(30, 30));
+  EXPECT_THAT(read_depth("spin-up"), ElementsAre(20, 20));
+  expect_output_from(21, {"--resume-from", "spin-up"}, {"20", "request"});
+  EXPECT_THAT(read_depth("final"), ElementsAre(20, 20));
+}
+
 TEST_P(HistoryTest, RunThatMatchesNoCheckpointIsRefusedAndKeepsThem) {
   expect_output_from(1, {}, {"15", "request", "summary"});
   const CommandResult result = run_program({"--resume"}, {"7", "request", "summary"});

@@ -1,6 +1,8 @@
 // Padded tiles against plain arrays, in every mode, under migration and after a resume.
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "output/local_outputs.hpp"
 #include "runtime/memory_checkpoints.hpp"
 #include "runtime/modes.hpp"
@@ -272,6 +274,8 @@ std::uintptr_t get_address(View view) {
 using GhostCells = ModeTest;
 INSTANTIATE_FOR_ALL_MODES(GhostCells);
 
+void sum_values(Read<int> values, Write<int> sum) { sum[0] = std::accumulate(values.begin(), values.end(), 0); }
+
 TEST_P(GhostCells, SurroundATileAndStayOutOfTheChecksum) {
   run_program([](Node& node) {
     Runtime& runtime = node.runtime;
@@ -287,6 +291,22 @@ TEST_P(GhostCells, SurroundATileAndStayOutOfTheChecksum) {
     runtime.write(runtime.create_field<int>("plain", runtime.create_partition(Indices{4, 2}))[grid.get_whole()],
                   values);
     EXPECT_EQ(runtime.compute_checksum(), checksum);
+  });
+}
+
+TEST_P(GhostCells, OfOneTileReachEveryPointOfAnIndexLaunch) {
+  run_program([](Node& node) {
+    Runtime& runtime = node.runtime;
+    const Partition grid = runtime.create_grid({{3, 3, 1, true}});
+    const auto field = runtime.create_field<int>("padded", grid);
+    for (int tile = 0; tile < 3; ++tile) {
+      const std::vector values{tile + 1, tile + 2, tile + 3};
+      runtime.write(field[grid.get_whole()], values);
+      const Partition points = runtime.create_partition(12, 12);
+      const auto sums = runtime.create_field<int>("sums", points);
+      runtime.launch_index<sum_values>(12, field[grid.get_padded_tile(tile)], sums[points]);
+      EXPECT_EQ(runtime.read(sums[points.get_whole()]), std::vector(12, 3 * tile + 6));
+    }
   });
 }
 
@@ -350,6 +370,9 @@ TEST_P(GhostCells, MisuseIsRefused) {
                  [&] { runtime.launch<get_address<ReadGrid<int>>>(padded[grid[0]]); });
     expect_error("pass the tile itself", [&] { runtime.launch<add_one>(padded[grid.get_padded_tile(0)]); });
     expect_error("pass the tile itself", [&] { runtime.read(padded[grid.get_padded_tile(0)]); });
+    runtime.destroy(grid.get_padded_tiles());
+    expect_error("list of padded tiles of field \"late\" was destroyed",
+                 [&] { runtime.create_field<int>("late", grid); });
   });
 }
 

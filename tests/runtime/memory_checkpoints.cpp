@@ -103,11 +103,15 @@ MemoryCheckpointStore::MemoryCheckpointStore(const MemoryCheckpoint* resumed_che
 ClusterResult MemoryCheckpointStore::run(ClusterConfig config, const Program& program) {
   config.configure_node = [this, configure_node = config.configure_node](NodeContext& context) {
     if (configure_node) configure_node(context);
-    context.checkpoints = std::make_shared<Service>(*this, context.options);
-    const std::lock_guard lock(mutex_);
-    transports_.push_back(context.transport);
+    add_node(context);
   };
   return run_cluster(config, program);
+}
+
+void MemoryCheckpointStore::add_node(NodeContext& context) {
+  context.checkpoints = std::make_shared<Service>(*this, context.options);
+  const std::lock_guard lock(mutex_);
+  transports_.push_back(context.transport);
 }
 
 void MemoryCheckpointStore::set_request(Request request) {

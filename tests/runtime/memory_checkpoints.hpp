@@ -27,6 +27,8 @@ class MemoryCheckpointStore {
 
   /// As run_cluster(), with this store as every node's CheckpointService.
   ClusterResult run(ClusterConfig config, const Program& program);
+  /// Makes this store the CheckpointService of `context`. Thread-safe.
+  void add_node(NodeContext& context);
   /// Every later poll returns `request`. Thread-safe.
   void set_request(Request request);
   /// Thread-safe.

@@ -75,7 +75,7 @@ TEST(Frames, CarryAReductionThatOnlyTheProgramReadsLater) {
 }
 
 TEST(Frames, DoNotHoldAReductionThatReachesATaskThroughAnotherReduction) {
-  ClusterConfig config = create_static_config(3);
+  ClusterConfig config = create_config(3);
   config.options.stall_report_interval = config.timeout;  // A probe would flush the frame.
   check_against_sequential(config, [](Node& node) {
     const Ring ring(node, 3);
@@ -90,7 +90,7 @@ TEST(Frames, DoNotHoldAReductionThatReachesATaskThroughAnotherReduction) {
 
 // Node 0 blocks at each gather until the previous one is complete, while node 1 issues rounds that need node 0.
 TEST(Frames, DoNotHoldAGatherForWhichAnotherNodeHasStoppedIssuing) {
-  ClusterConfig config = create_static_config(2);
+  ClusterConfig config = create_config(2);
   config.options.stall_report_interval = config.timeout;
   config.configure_node = [](NodeContext& context) {
     if (context.options.node_index == 0) context.options.window_bytes = 1;
@@ -137,7 +137,7 @@ TEST(Frames, OfAFieldThatAllNodesReadGoThroughRelays) {
 }
 
 TEST(Frames, ThatAProbeOvertakesOnTheirWayThroughARelayAreNoDivergence) {
-  ClusterConfig config = create_static_config(broadcast_node_count);
+  ClusterConfig config = create_config(broadcast_node_count);
   config.options.stall_report_interval = {};
   config.max_message_delay = std::chrono::milliseconds(1);
   check_against_sequential(config, [](Node& node) {
@@ -257,8 +257,7 @@ TEST(Segments, OfColumnsGiveTheSequentialResultWithEveryPrivilege) {
     }
     node.observe_checksum();
   };
-  for (const std::uint32_t node_count : {1, 2, 4})
-    check_against_sequential(create_static_config(node_count, 2), program);
+  for (const std::uint32_t node_count : {1, 2, 4}) check_against_sequential(create_config(node_count, 2), program);
 }
 
 }  // namespace

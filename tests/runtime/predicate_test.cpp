@@ -18,6 +18,11 @@ T return_value(T value) {
   return value;
 }
 
+void return_pair(const TaskContext& context) {
+  const std::array values{1, detail::load_value<int>(context.get_arguments().data())};
+  context.set_result(std::as_bytes(std::span(values)));
+}
+
 double halve_tile(ReadWrite<double> tile) { return tile[0] /= 2; }
 
 std::vector<int> update_all(Read<double> input, Write<double> output, Sum<double> sum, Min<double> minimum) {
@@ -44,6 +49,23 @@ TEST_P(PredicatedLaunch, ComparesTheMagnitudeWithTheThreshold) {
     EXPECT_THAT((std::vector{is_run(false, 0), is_run(0U, 0), is_run(-0.0, 0), is_run(0.5, 0.5),
                              is_run(std::int64_t{-3}, 3), is_run(std::array{0.0, 2.0}, 1)}),
                 Each(false));
+  });
+}
+
+TEST_P(PredicatedLaunch, EmptyDefaultDoesNotCountInAReduction) {
+  run_program([](Node& node) {
+    Runtime& runtime = node.runtime;
+    for (const int skipped_index : {0, 1, 2}) {
+      const TaskType& task =
+          runtime.define_task("return_pair", return_pair, nullptr, ElementType{0, ScalarType::int32});
+      std::vector<Future<std::array<int, 2>>> values;
+      for (int index = 0; index < 3; ++index) {
+        const Future<bool> is_enabled = runtime.launch<return_value<bool>>(index != skipped_index);
+        values.emplace_back(runtime.launch_dynamic(
+            task, {.arguments = std::as_bytes(std::span(&index, 1)), .predicate = Predicate(is_enabled)}));
+      }
+      EXPECT_THAT(runtime.wait(runtime.reduce(Reduction::sum, values)), ElementsAre(2, 3 - skipped_index));
+    }
   });
 }
 

@@ -1,0 +1,110 @@
+// How far the stream gets between the request of a stop and its checkpoint.
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "runtime/memory_checkpoints.hpp"
+#include "runtime/ring.hpp"
+
+namespace reprise::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using Request = CheckpointService::Request;
+
+/// A call that ends a fragment, and at which no checkpoint can start.
+struct Call {
+  const char* name;
+  void (*make_call)(Node&, std::size_t& step);
+};
+
+double return_one() { return 1; }
+void use_value(double /*value*/) {}
+
+class ShortLoop : public ::testing::TestWithParam<Call> {};
+INSTANTIATE_TEST_SUITE_P(
+    , ShortLoop,
+    ::testing::Values(Call{"LoopState",
+                           [](Node& node, std::size_t& step) { node.runtime.register_loop_state(step, node.next_id); }},
+                      Call{"Flush", [](Node& node, std::size_t&) { node.runtime.flush_launches(); }},
+                      Call{"Replication",
+                           [](Node& node, std::size_t&) {
+                             node.runtime.launch_index<use_value>(1, node.runtime.launch<return_one>());
+                           }}),
+    [](const auto& info) { return info.param.name; });
+
+TEST_P(ShortLoop, StopsAtACheckpointFromWhichItResumes) {
+  for (const std::size_t launch_count : {1, 2, 3}) {
+    for (const bool is_tracing : {true, false}) {
+      MemoryCheckpointStore store;
+      std::size_t step_count = 200'000;
+      const Program program = [&](Node& node) {
+        const Ring ring(node, 3);
+        for (std::size_t step = 0; step < step_count; ++step) {
+          GetParam().make_call(node, step);
+          if (node.index == 0 && step == 50) store.set_request(Request::checkpoint_and_stop);
+          ring.issue_launches(0, launch_count);
+        }
+        node.observe_checksum();
+      };
+      ClusterConfig config = create_config(2);
+      config.options.is_tracing = is_tracing;
+      store.run(config, program);
+      ASSERT_EQ(store.count_acknowledged(), 1U);
+      const MemoryCheckpoint& checkpoint = store.get_checkpoint(0);
+      ASSERT_LT(checkpoint.point.id.task_count, step_count / 2);
+
+      step_count = checkpoint.point.id.task_count + 10;
+      const ClusterResult resumed = MemoryCheckpointStore(&checkpoint).run(config, program);
+      EXPECT_EQ(resumed.nodes[0].error, "");
+      EXPECT_EQ(resumed.nodes[0].observations, run_cluster(create_sequential_config(), program).nodes[0].observations);
+    }
+  }
+}
+
+void run_short_task(ReadWrite<Word> /*tile*/) {}
+void run_long_task(ReadWrite<Word> /*tile*/) { std::this_thread::sleep_for(50ms); }
+
+/// Returns how many long tasks precede the checkpoint of a stop that is requested after `short_step_count` fast steps.
+std::uint64_t count_long_tasks_before_stop(std::uint32_t node_count, std::size_t tile_count,
+                                           std::size_t short_step_count) {
+  MemoryCheckpointStore store;
+  store.run(create_config(node_count), [&](Node& node) {
+    const Ring ring(node, tile_count);
+    for (std::size_t step = 0; step < short_step_count; ++step)
+      node.runtime.launch_index<run_short_task>(tile_count, ring.fields[0][ring.tiles]);
+    // Node 0 proposes the checkpoint only once it blocks, when it has issued all that the limits allow.
+    for (std::size_t step = 0; step < 2000; ++step) {
+      node.runtime.launch_index<run_long_task>(tile_count, ring.fields[0][ring.tiles]);
+      if (node.index == 0 && step == 40) store.set_request(Request::checkpoint_and_stop);
+    }
+  });
+  return store.get_checkpoint(0).point.id.task_count - short_step_count * tile_count;
+}
+
+TEST(LongTasks, DoNotFillTheWindowAfterAPhaseOfShortOnes) {
+  std::atomic<std::size_t> finished_count = 0;
+  std::size_t max_lead = 0;
+  run_cluster(create_config(1), [&](Node& node) {
+    const Ring ring(node, 1);
+    const auto run_task = [](const TaskContext& context) {
+      std::this_thread::sleep_for(20ms);
+      ++*static_cast<std::atomic<std::size_t>*>(context.user_data);
+    };
+    const TaskType& long_task = node.runtime.define_task("long", run_task, &finished_count);
+    // A node with one worker runs tasks between launches once issuing has lasted 20 ms, which only lowers the lead.
+    for (std::size_t issued_count = 0; issued_count < 600;) {
+      for (int step = 0; step < 20'000; ++step) node.runtime.launch<run_short_task>(ring.fields[0][ring.tiles[0]]);
+      for (int step = 0; step < 300; ++step) {
+        node.runtime.launch_dynamic(long_task, {});
+        max_lead = std::max(max_lead, ++issued_count - finished_count);
+      }
+    }
+  });
+  EXPECT_LT(max_lead, 150U);  // One second of tasks, the released fragment and the next one.
+}
+
+TEST(LongTasks, DelayAStopLittleIfANodeHasNone) { EXPECT_LT(count_long_tasks_before_stop(2, 1, 100'000), 400U); }
+
+}  // namespace
+}  // namespace reprise::testing
