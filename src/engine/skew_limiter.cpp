@@ -18,7 +18,7 @@ std::uint64_t get_min_interval(const Stream& stream) {
   for (const Handle handle : stream.registry.list_live_fields())
     tile_count = std::max<std::uint64_t>(
         tile_count, stream.registry.get_field(stream.registry.find_field_key(handle)).get_tile_count());
-  return 2 * tile_count;
+  return tile_count;
 }
 
 }  // namespace
