@@ -79,6 +79,7 @@ std::vector<NodeId> list_cut_nodes(const AgentConfig& config, const ProbeRespons
 std::optional<std::string> count_failure(const Failure& failure, const QuorumState& quorum, RunHistory& history) {
   using Kind = Failure::Kind;
   if (failure.kind == Kind::rejoin) history.excluded_nodes.clear();
+  if (failure.kind == Kind::output_conflict) history.are_outputs_synchronous = true;
   // A silent node that answers the candidate may be cut off from its neighbour in the tree alone.
   if (failure.kind >= Kind::node_silent && failure.kind <= Kind::link_silent && quorum.is_suspect_current) {
     ++history.link_failure_count;
@@ -138,6 +139,7 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
   append_command(history.commands, {state.epoch, config.command_id.empty() ? proposal.claim_token : config.command_id});
   history.acknowledged_task_count = state.history.acknowledged_task_count;
   history.first_epoch = state.epoch;
+  history.are_outputs_synchronous = state.checkpoint && state.history.are_outputs_synchronous;
   history.end_epoch = state.history.end_epoch;
   history.end_exit_status = state.history.end_exit_status;
   history.kept_checkpoint_count = config.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);
