@@ -8,6 +8,7 @@
 #include <array>
 #include <atomic>
 #include <climits>
+#include <csignal>
 #include <cstdint>
 #include <cstring>
 #include <string_view>
@@ -26,6 +27,10 @@ inline constexpr std::string_view hidden_name_prefix = ".reprise-";
 inline constexpr std::uint64_t max_position = ~std::uint64_t{0};
 
 inline constexpr std::uint64_t unknown_size = ~std::uint64_t{0};
+
+/// The server sets this with F_SETSIG on each open file that it passes to code outside tasks, which tells those from
+/// the runtime's. It is the signal that the kernel sends by default.
+inline constexpr int program_descriptor_signal = SIGIO;
 
 using FileId = std::pair<dev_t, ino_t>;
 
@@ -100,8 +105,10 @@ enum class Operation : std::uint8_t {
   take_new_records,
   merge_records,
   get_all_records,
-  count_changes,  ///< Returns max_position while a file is open for writing.
-  skip_to_position,
+  count_changes,       ///< Returns max_position while a file is open for writing.
+  get_last_used_path,  ///< See Counters::path_call_count.
+  is_open_in_agent,    ///< Of the file of `directories[0]`.
+  skip_to_position,    ///< For a loop mark that lacks the declarations of the skipped iterations.
   finish_hashing
 };
 
@@ -162,7 +169,9 @@ struct ReceivedReply : ReplyHeader {
 struct Counters {
   std::atomic<std::uint64_t> record_count;        ///< Grows with each new or changed input record.
   std::atomic<std::uint64_t> write_access_count;  ///< Grows with each call that may change a file.
-  std::atomic<std::uint64_t> replacement_count;   ///< See Operation::find_replacement.
+  /// Grows with each call of code outside tasks that a jump of loop state cannot skip.
+  std::atomic<std::uint64_t> path_call_count;
+  std::atomic<std::uint64_t> replacement_count;  ///< See Operation::find_replacement.
   /// Grows with each request that may invalidate the location in the reply to an Operation::open.
   std::atomic<std::uint64_t> generation;
   /// The position of the issuing thread at its latest request, or 0 if it had no unfinished task.

@@ -29,16 +29,56 @@ const PreloadInterface* get_interface() {
 }
 
 /// Throws std::system_error.
-Reply call_server(RequestHeader request, const std::string& path = "") {
-  if (const RuntimeHooks* hooks = runtime_hooks) {
-    const bool can_wait = request.caller.can_wait;
-    request.caller = hooks->describe_caller();
-    request.caller.can_wait |= can_wait;
-  }
+Reply send_request(const RequestHeader& request, const std::string& path) {
   ReceivedReply reply;
   get_interface()->call_server(request, path.c_str(), "", reply);
   if (reply.error != 0) throw std::system_error(reply.error, std::generic_category(), "a request to the file server");
   return {Descriptor(reply.descriptor), reply.value};
+}
+
+Caller describe_caller() {
+  const RuntimeHooks* hooks = runtime_hooks;
+  return hooks != nullptr ? hooks->describe_caller() : Caller{};
+}
+
+/// As send_request(), for the calling thread.
+Reply call_server(RequestHeader request, const std::string& path = "") {
+  const bool can_wait = request.caller.can_wait;
+  request.caller = describe_caller();
+  request.caller.can_wait |= can_wait;
+  return send_request(request, path);
+}
+
+std::function<void(const PathDeclaration&)>& get_declaration_listener() {
+  static auto* const listener = new std::function<void(const PathDeclaration&)>;  // A static Runtime ends after it.
+  return *listener;
+}
+
+[[noreturn]] void throw_unreadable_input(std::string_view path, const std::system_error& error) {
+  throw Error(fmt::format("cannot read the input file {}: {}", path, error.code().message()));
+}
+
+void send_declaration(const PathDeclaration& declaration, const Caller& caller) {
+  const bool is_input = declaration.kind == PathDeclaration::Kind::input_file;
+  const int flags = declaration.kind == PathDeclaration::Kind::output_store ? O_DIRECTORY : 0;
+  try {
+    send_request({is_input ? Operation::declare_input : Operation::declare_output,
+                  caller,
+                  {AT_FDCWD},
+                  flags,
+                  declaration.point_count},
+                 declaration.path);
+  } catch (const std::system_error& error) {  // The task reports an invalid path of its output.
+    if (is_input) throw_unreadable_input(declaration.path, error);
+  }
+}
+
+void declare_path(PathDeclaration::Kind kind, std::string_view path, std::uint64_t point_count) {
+  const Caller caller = describe_caller();
+  const PathDeclaration declaration{kind, std::string(path), point_count, caller.position};
+  send_declaration(declaration, caller);
+  if (caller.scope != Scope::task && caller.position != max_position && get_declaration_listener())
+    get_declaration_listener()(declaration);
 }
 
 const Counters& get_counters() {
@@ -57,6 +97,8 @@ bool share_offset(int descriptor, int other_descriptor) {
 
 }  // namespace
 
+bool has_server() { return get_interface() != nullptr; }
+
 bool set_runtime_hooks(const RuntimeHooks& hooks) {
   if (get_interface() == nullptr) return false;
   get_interface()->set_hooks(runtime_hooks = &hooks);
@@ -67,10 +109,9 @@ void report_task_write(int descriptor) {
   if (get_interface() != nullptr) get_interface()->report_task_write(descriptor);
 }
 
-void declare_output(std::string_view path, std::uint64_t point_count, bool is_store) try {
+void declare_output(std::string_view path, std::uint64_t point_count, bool is_store) {
   if (get_interface() == nullptr || path.empty() || path.size() >= PATH_MAX) return;
-  call_server({Operation::declare_output, {}, {AT_FDCWD}, is_store ? O_DIRECTORY : 0, point_count}, std::string(path));
-} catch (const std::system_error&) {  // The path is invalid, which the task reports.
+  declare_path(is_store ? PathDeclaration::Kind::output_store : PathDeclaration::Kind::output_file, path, point_count);
 }
 
 void report_published_outputs() {
@@ -132,9 +173,7 @@ void finish_input_hashing() {
 LoopWriteDetector::LoopWriteDetector() : write_access_count_(get_counters().write_access_count) {
   if (write_access_count_ != 0) initial_change_count_ = call_server({Operation::count_changes}).value;
   // The loop may send data to a child, which writes them much later.
-  siginfo_t child{};
-  has_written_ = initial_change_count_ == max_position ||
-                 (get_interface() != nullptr && waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0);
+  has_written_ = initial_change_count_ == max_position || (has_server() && has_child_process());
 }
 
 bool LoopWriteDetector::has_written() {
@@ -143,20 +182,43 @@ bool LoopWriteDetector::has_written() {
   return has_written_ = call_server({Operation::count_changes}).value != initial_change_count_;
 }
 
-void report_skipped_launches() {
-  if (get_interface() != nullptr) call_server({Operation::skip_to_position});
+bool has_child_process() {
+  siginfo_t child{};
+  return waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
+std::uint64_t get_path_call_count() { return get_counters().path_call_count; }
+
+std::string get_last_used_path() { return read_bytes(call_server({Operation::get_last_used_path}).file); }
+
+bool is_open_in_agent(int descriptor) {
+  return call_server({Operation::is_open_in_agent, {}, {descriptor}}).value != 0;
+}
+
+void set_declaration_listener(std::function<void(const PathDeclaration&)> listener) {
+  get_declaration_listener() = std::move(listener);
+}
+
+void report_skipped_launches(const SkippedDeclarations& declarations) {
+  if (!has_server()) return;
+  if (!declarations) {
+    call_server({Operation::skip_to_position});
+    return;
+  }
+  for (const PathDeclaration& declaration : *declarations)
+    send_declaration(declaration, {Scope::program, false, declaration.position, declaration.position});
 }
 
 }  // namespace files
 
 void declare_input_file(std::string_view path) try {
-  if (files::get_interface() != nullptr) {
-    files::call_server({files::Operation::declare_input, {}, {AT_FDCWD}}, std::string(path));
+  if (files::has_server()) {
+    files::declare_path(files::PathDeclaration::Kind::input_file, path, 0);
   } else {
     std::ignore = std::filesystem::file_size(path);
   }
 } catch (const std::system_error& error) {
-  throw Error(fmt::format("cannot read the input file {}: {}", path, error.code().message()));
+  files::throw_unreadable_input(path, error);
 }
 
 }  // namespace reprise

@@ -2,14 +2,17 @@
 // issuing thread. If an input has changed, the agent ends the process during the call.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "files/path_declarations.hpp"
 #include "files/protocol.hpp"
 
 namespace reprise::files {
 
+bool has_server();
 /// Returns false if the process has no server.
 bool set_runtime_hooks(const RuntimeHooks& hooks);
 
@@ -36,11 +39,10 @@ const std::string& get_input_records();
 /// Blocks for a few seconds at most, while large inputs are being hashed.
 void finish_input_hashing();
 
-/// Finds out whether the iterations of a loop can be skipped: they cannot once it has changed a file, nor if a file is
-/// open for writing or a child process exists at its start.
+/// Finds out whether the program may have changed a file since a point. It may have if a file is open for writing or a
+/// child process exists there.
 class LoopWriteDetector {
  public:
-  /// Construct this at the start of the loop.
   LoopWriteDetector();
   /// Cheap unless the program has opened a file for writing since the last call.
   bool has_written();
@@ -52,7 +54,17 @@ class LoopWriteDetector {
   std::uint64_t initial_change_count_ = 0;
   bool has_written_ = false;
 };
-/// The program has jumped to its present position.
-void report_skipped_launches();
+bool has_child_process();
+
+/// See Counters::path_call_count.
+std::uint64_t get_path_call_count();
+/// The path of the latest of those calls.
+std::string get_last_used_path();
+/// Whether the agent has a descriptor of the same file.
+bool is_open_in_agent(int descriptor);
+/// `listener` receives each later declaration of the issuing thread. It may be empty.
+void set_declaration_listener(std::function<void(const PathDeclaration&)> listener);
+/// The program has jumped to its present position, over iterations that have made `declarations`.
+void report_skipped_launches(const SkippedDeclarations& declarations = {});
 
 }  // namespace reprise::files

@@ -50,6 +50,20 @@ SavedMeasurements decode_measurements(const nlohmann::json& document) {
           Duration(document.at("time_since_loop_mark").get<Duration::rep>())};
 }
 
+nlohmann::json encode_declarations(const std::vector<files::PathDeclaration>& declarations) {
+  nlohmann::json items = nlohmann::json::array();
+  for (const auto& [kind, path, point_count, position] : declarations)
+    items.push_back({kind, to_binary(path), point_count, position});
+  return items;
+}
+
+std::vector<files::PathDeclaration> decode_declarations(const nlohmann::json& items) {
+  std::vector<files::PathDeclaration> declarations;
+  for (const nlohmann::json& item : items)
+    declarations.push_back({item.at(0), from_binary(item.at(1)), item.at(2), item.at(3)});
+  return declarations;
+}
+
 }  // namespace
 
 std::string encode_metadata(const CheckpointMetadata& metadata) {
@@ -72,6 +86,7 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
                         {"futures", loop->futures},
                         {"replicated_positions", loop->replicated_positions}};
     if (loop->float_environment) document["loop"]["float_environment"] = *loop->float_environment;
+    if (loop->declarations) document["loop"]["declarations"] = encode_declarations(*loop->declarations);
   }
   if (const auto& map = metadata.tile_map) {
     nlohmann::json homes = nlohmann::json::array();
@@ -94,6 +109,7 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
                      loop->at("replicated_positions")};
     if (loop->contains("float_environment"))
       metadata.loop->float_environment = loop->at("float_environment").get<FloatEnvironment>();
+    if (loop->contains("declarations")) metadata.loop->declarations = decode_declarations(loop->at("declarations"));
   }
   if (document.contains("measurements")) metadata.measurements = decode_measurements(document.at("measurements"));
   const auto legacy_end = document.find("legacy_end_position");

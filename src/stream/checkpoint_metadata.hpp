@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "data/float_environment.hpp"
+#include "files/path_declarations.hpp"
 #include "identity/program_identity.hpp"
 #include "placement/tile_map.hpp"
 #include "reprise/data.hpp"
@@ -47,6 +48,7 @@ struct LoopMark {
   std::vector<LoopFuture> futures;
   std::vector<std::uint64_t> replicated_positions;  ///< Of the live futures that were sent to every node, ascending.
   std::optional<FloatEnvironment> float_environment{};  ///< The program's. Version 1 lacks it.
+  files::SkippedDeclarations declarations{};
 };
 
 /// See LaunchSampler.

@@ -48,6 +48,9 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
   }
   [[nodiscard]] bool is_demoted() const override { return is_demoted_; }
   bool has_other_output_stream() override { return link_->has_other_output_stream(); }
+  void log_message(const std::string& text) override {
+    if (epoch_ != 0) link_->send_message(LogText{text});
+  }
   void report_progress(const NodeReport& report) override {
     if (epoch_ != 0) link_->send_message(report);
   }

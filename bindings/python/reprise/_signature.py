@@ -74,8 +74,12 @@ def parse_signature(function: Callable[..., Any]) -> Signature:
         raise TypeError(f"the task {name} uses {', '.join(code.co_freevars)} of an enclosing function; pass arguments")
     if code.co_flags & inspect.CO_VARARGS:
         raise TypeError(f"the task {name} must have a fixed number of parameters")
-    if os.path.isfile(code.co_filename):
+    try:
         declare_input_file(code.co_filename)
+    except _reprise.Error:
+        # A look-up before the declaration would forbid the jump of a loop in which the task is first launched.
+        if os.path.isfile(code.co_filename):
+            raise
 
     annotations = inspect.get_annotations(unwrapped, eval_str=True)
     parameters = []

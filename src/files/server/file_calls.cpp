@@ -7,6 +7,8 @@
 
 #include <cstddef>
 
+#include "files/process_status.hpp"
+
 namespace reprise::files {
 namespace {
 

@@ -9,6 +9,7 @@
 
 #include <random>
 
+#include "files/process_status.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/writer_notes.hpp"
 
@@ -66,6 +67,17 @@ Descriptor accept_connection(const Descriptor& listener) {
 bool is_machine_failure(int error) {
   return error == ENOSPC || error == EDQUOT || error == EFBIG || error == EIO || error == ENOMEM || error == EMFILE ||
          error == ENFILE;
+}
+
+/// False for the issuing thread's declarations, which a jump repeats.
+bool uses_file(const RequestHeader& request) {
+  if (request.operation == Operation::declare_input) return request.caller.position == max_position;
+  return request.operation <= Operation::traverse_tree && request.operation != Operation::get_working_directory;
+}
+
+bool is_open_in_agent(FileId id) {
+  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/fd"),
+                             [&](const auto& entry) { return read_file_id(entry.path()) == id; });
 }
 
 std::string get_peer_descriptor_path(pid_t pid, int descriptor) {
@@ -217,7 +229,22 @@ void FileServer::serve_connection(const Descriptor& connection) {
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
   if (!is_append && header.operation != Operation::prepare_write) ++counters_->generation;
+  if (header.caller.scope == Scope::program) record_program_call(header, first_path, reply);
   send_reply(connection, reply, error_number);
+}
+
+void FileServer::record_program_call(const RequestHeader& request, const char* path, const FileReply& reply) {
+  if (reply.descriptor.get() >= 0 && request.operation <= Operation::find_replacement)
+    fcntl(reply.descriptor.get(), F_SETSIG, program_descriptor_signal);
+  if (!uses_file(request)) return;
+  if (std::error_code ignored; reply.outcome == Outcome::direct && !std::filesystem::is_fifo(reply.text, ignored))
+    return;
+  // Every shell looks up its working directory. The view does not depend on whether an existing directory was seen.
+  if (request.operation == Operation::look_up && reply.descriptor.get() >= 0 &&
+      read_attributes(reply.descriptor).is_directory())
+    return;
+  last_used_path_ = path;
+  ++counters_->path_call_count;
 }
 
 std::string FileServer::get_absolute_path(const Request& request, std::size_t index) {
@@ -331,6 +358,10 @@ FileReply FileServer::handle_request(Request request) {
                                                      std::bind_front(&FileCalls::is_open_for_writing, &calls_));
       return {.value = has_open_file ? max_position : editor_.get_change_count()};
     }
+    case Operation::get_last_used_path:
+      return {.descriptor = create_memory_file(last_used_path_)};
+    case Operation::is_open_in_agent:
+      return {.value = is_open_in_agent(read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])))};
     case Operation::skip_to_position:
       outputs_.add_declared_outputs();
       editor_.skip_to_position(caller.position);

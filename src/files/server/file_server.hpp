@@ -48,6 +48,7 @@ class FileServer {
 
   void serve_requests();
   void serve_connection(const Descriptor& connection);
+  void record_program_call(const RequestHeader& request, const char* path, const FileReply& reply);
   void perform_maintenance();
   void apply_next_role();
   FileReply handle_request(Request request);
@@ -88,6 +89,7 @@ class FileServer {
   bool has_real_files_ = false;           ///< It was the writer of an earlier epoch.
   bool is_installing_ = false;            ///< It stays set if the installation fails.
   bool has_awaited_outputs_ = false;      ///< At the start of its execution in this epoch.
+  std::string last_used_path_;
   std::chrono::steady_clock::time_point next_prefix_update_time_;
   std::jthread thread_;
 };

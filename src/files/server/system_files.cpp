@@ -11,6 +11,8 @@
 #include <fstream>
 #include <sstream>
 
+#include "files/process_status.hpp"
+
 namespace reprise::files {
 namespace {
 
@@ -45,13 +47,6 @@ bool have_equal_start(const std::string& path, const std::string& other_path, st
       return false;
   }
   return true;
-}
-
-int read_status_field(pid_t pid, std::string_view label, int base) {
-  const std::string status = read_bytes(open_path(fmt::format("/proc/{}/status", pid), O_RDONLY));
-  const std::size_t offset = status.find(label);
-  if (offset == std::string::npos) throw_errno(ESRCH);
-  return std::stoi(status.substr(offset + label.size()), nullptr, base);
 }
 
 /// The process may end at any time, so errors are ignored.
@@ -243,8 +238,6 @@ bool have_equal_content(const Descriptor& file, const Descriptor& other_file) {
   return size == read_attributes(other_file).size &&
          have_equal_start(get_descriptor_path(file), get_descriptor_path(other_file), size);
 }
-
-mode_t read_umask(pid_t pid) { return read_status_field(pid, "\nUmask:", 8); }
 
 pid_t read_parent_pid(pid_t pid) try {
   return read_status_field(pid, "\nPPid:", 10);

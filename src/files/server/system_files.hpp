@@ -57,7 +57,6 @@ void copy_range(const Descriptor& source, std::uint64_t source_offset, std::uint
                 const Descriptor& destination, std::uint64_t destination_offset);
 bool have_equal_content(const Descriptor& file, const Descriptor& other_file);
 
-mode_t read_umask(pid_t pid);
 /// Returns 0 if the process has ended.
 pid_t read_parent_pid(pid_t pid);
 
