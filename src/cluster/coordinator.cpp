@@ -123,7 +123,8 @@ void Coordinator::check_end(const SubtreeState& total) {
   const SubtreeProgress& progress = total.progress;
   std::optional<Outcome> outcome = program_.get_error();
   // The same error usually reaches rank 0, whose output explains it.
-  if (!outcome && relayed_error_ && node_.get_time() - relayed_error_->second > node_.config.failure_timeout / 4) {
+  if (!outcome && relayed_error_ && !program_.is_script_finishing() &&
+      node_.get_time() - relayed_error_->second > node_.config.failure_timeout / 4) {
     outcome = relayed_error_->first;
   }
   if (!outcome && !relayed_error_ && progress.has_runtime && progress.has_exit_without_runtime) {

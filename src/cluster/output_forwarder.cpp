@@ -19,7 +19,9 @@ OutputForwarder::OutputForwarder(Node& node, EpochMember& member)
 
 void OutputForwarder::handle_program_event(const ProgramEvent& event) {
   if (const auto* text = std::get_if<OutputText>(&event)) tracker_.append_text(text->text, node_.get_time());
-  if (const auto* mark = std::get_if<OutputMark>(&event)) tracker_.add_mark(mark->position);
+  if (const auto* mark = std::get_if<OutputMark>(&event))
+    tracker_.add_mark(mark->position, std::exchange(is_filtered_, false));
+  is_filtered_ |= std::get_if<FilteredOutput>(std::get_if<ProgramMessage>(&event)) != nullptr;
 }
 
 bool OutputForwarder::is_blocked() const { return tracker_.get_pending_bytes() > max_pending_output_bytes; }

@@ -30,6 +30,7 @@ class OutputForwarder {
   Node& node_;
   EpochMember& member_;
   OutputTracker tracker_;
+  bool is_filtered_ = false;  ///< Applies to the next mark.
   Duration reply_request_time_{0};
   std::uint64_t saved_line_count_ = 0;
 };

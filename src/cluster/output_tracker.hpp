@@ -12,10 +12,11 @@ namespace reprise::cluster {
 class OutputTracker {
  public:
   /// With `resume_position`, output is discarded up to the first mark, which corresponds to that position.
-  explicit OutputTracker(const std::optional<OutputPosition>& resume_position);
+  explicit OutputTracker(std::optional<OutputPosition> resume_position);
 
   void append_text(std::string_view text, Duration time);
-  void add_mark(std::uint64_t stream_position);
+  /// With `is_filtered`, the first mark keeps the lines whose own count is beyond `resume_position`.
+  void add_mark(std::uint64_t stream_position, bool is_filtered = false);
   /// Treats an unterminated last line as complete.
   void finish(Duration time);
 
@@ -23,14 +24,14 @@ class OutputTracker {
   /// Removes and returns the lines that arrived at `time` or earlier.
   OutputLines take_lines(Duration time);
   /// The index of the first line that take_lines() has not returned.
-  [[nodiscard]] std::uint64_t get_taken_line_count() const { return position_.line_count - lines_.size(); }
-  [[nodiscard]] std::size_t get_pending_bytes() const { return pending_bytes_; }
+  [[nodiscard]] std::uint64_t get_taken_line_count() const;
+  [[nodiscard]] std::size_t get_pending_bytes() const { return resume_position_ ? 0 : pending_bytes_; }
 
  private:
   void complete_line(Duration time);
 
   OutputPosition position_;
-  bool is_discarding_;
+  std::optional<OutputPosition> resume_position_;  ///< Until the first mark.
   std::deque<std::pair<Duration, std::string>> lines_;
   std::size_t pending_bytes_ = 0;
   std::optional<std::pair<std::uint64_t, OutputPosition>> last_mark_;

@@ -61,8 +61,8 @@ void ProgramMonitor::complete_promotion() {
 void ProgramMonitor::release_program(bool may_demote) {
   if (exit_) return;
   if (standby_position_) return node_.standbys.add_stopped_program(std::move(program_), *standby_position_);
-  if (!may_demote || !node_.standbys.has_follower() || !is_running_ || report_.is_finishing || reported_error_ ||
-      program_->is_suspended())
+  if (!may_demote || own_exit_ || !node_.standbys.has_follower() || !is_running_ || report_.is_finishing ||
+      reported_error_ || program_->is_suspended())
     return;
   ProgramCommand command = command_;
   command.is_demoted = true;
@@ -132,6 +132,8 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
     node_.checkpoint_cost.add_checkpoint(cost->cpu_time + server_cpu_time_ - previous_time);
   } else if (const auto* ready = std::get_if<StandbyReady>(&message)) {
     if (ready->epoch == epoch_) standby_position_ = ready->position;
+  } else if (const auto* exit = std::get_if<OwnExit>(&message)) {
+    own_exit_ = *exit;
   } else if (const auto* change = std::get_if<CodeChange>(&message)) {
     overwritten_path_ = change->path;
   } else if (const auto* line = std::get_if<LogText>(&message)) {
@@ -166,11 +168,8 @@ void ProgramMonitor::set_error(int exit_status, const std::string& description) 
 
 void ProgramMonitor::handle_exit(const ProgramExit& exit) {
   exit_ = exit;
-  int signal_number = exit.signal_number;
-  // A wrapper script exits with 128 plus the signal that ended the program.
-  for (const int number : {SIGKILL, SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) {
-    if (exit.exit_status == 128 + number && has_runtime_ && !report_.is_final) signal_number = number;
-  }
+  const int signal_number = exit.signal_number;
+  if (failure_ && failure_->mismatch) return;
   if (overwritten_path_) {
     node_.standbys.clear();  // They have loaded the same file.
     failure_ = Failure{epoch_, Failure::Kind::program_killed, node_.config.id,
@@ -205,6 +204,7 @@ void ProgramMonitor::handle_tick() {
         Failure{epoch_, Failure::Kind::program_suspended, node_.config.id,
                 "the program is suspended on " + node_.describe(node_.config.id), suspended_tick_count_ * interval};
   }
+  if (own_exit_) return watch_script(own_exit_->exit_status);
   if (reported_error_ && ++error_tick_count_ >= node_.config.get_heartbeats_per_timeout()) set_error(1, "failed");
   // A crash also breaks connections. The delay lets the report of the crash arrive first.
   if (unreachable_peer_ && !report_.is_final && !reported_error_ &&
@@ -216,6 +216,24 @@ void ProgramMonitor::handle_tick() {
                 fmt::format("the program on {} cannot reach {}: {}", node_.describe(node_.config.id),
                             node_.describe(suspect), unreachable_peer_->reason),
                 unreachable_tick_count_ * interval + (is_timed_out ? node_.config.failure_timeout : Duration(0))};
+  }
+}
+
+void ProgramMonitor::watch_script(int program_exit_status) {
+  // The other programs wait for this one. Only the script of rank 0 changes files, so only that one must finish.
+  if (rank_ != 0 && (reported_error_ || !report_.is_final) && !error_ &&
+      ++error_tick_count_ > node_.config.get_heartbeats_per_timeout() / 8) {
+    set_error(std::max(program_exit_status, 1), fmt::format("exited with status {}", program_exit_status));
+  }
+  if (command_.is_stop_requested && !error_ &&
+      ++stop_tick_count_ * node_.config.get_heartbeat_interval() >= 10 * node_.config.options.stall_report_interval) {
+    error_ = Outcome{epoch_,
+                     stopped_exit_status,
+                     true,
+                     "stopped after the end of the program, while its script or a background process was running on " +
+                         node_.describe(node_.config.id) + "; pass --resume to repeat that",
+                     {},
+                     {}};
   }
 }
 

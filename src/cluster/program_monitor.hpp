@@ -31,6 +31,8 @@ class ProgramMonitor {
   [[nodiscard]] RunReport get_run_report() const;
   /// Sets the members of `progress` that describe programs.
   void fill_progress(SubtreeProgress& progress) const;
+  /// Whether the program has exited by itself, and its script or a background process is still running.
+  [[nodiscard]] bool is_script_finishing() const { return !exit_ && own_exit_; }
   /// Set if the epoch must end.
   [[nodiscard]] const std::optional<Failure>& get_failure() const { return failure_; }
   /// Set if the run must end with an error.
@@ -41,6 +43,8 @@ class ProgramMonitor {
   void complete_promotion();
   void handle_message(const ProgramMessage& message);
   void handle_exit(const ProgramExit& exit);
+  /// Replaces the checks of handle_tick() while the command outlives its program.
+  void watch_script(int program_exit_status);
   void set_error(int exit_status, const std::string& description);
   /// The ends of the program's standard output and standard error, unless the user has seen them.
   [[nodiscard]] std::string format_hidden_text(bool has_crashed) const;
@@ -58,6 +62,7 @@ class ProgramMonitor {
   ProgramCommand command_;
   NodeReport report_;
   std::optional<ProgramExit> exit_;
+  std::optional<OwnExit> own_exit_;
   bool has_runtime_ = false;
   bool is_running_ = false;
   bool is_stopped_ = false;
@@ -71,6 +76,7 @@ class ProgramMonitor {
   std::optional<UnreachablePeer> unreachable_peer_;
   std::uint32_t suspended_tick_count_ = 0;
   std::uint32_t error_tick_count_ = 0;
+  std::uint32_t stop_tick_count_ = 0;
   std::uint32_t unreachable_tick_count_ = 0;
   std::map<std::string, Diagnostics> diagnostics_;
   std::optional<Failure> failure_;

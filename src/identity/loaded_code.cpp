@@ -75,10 +75,10 @@ bool starts_with_any(const std::string& text, std::initializer_list<const char*>
   return std::ranges::any_of(prefixes, [&](const char* prefix) { return text.starts_with(prefix); });
 }
 
-Duration get_modification_time(const Descriptor& file) {
+CodeFile describe_file(const Descriptor& file, const Path& path) {
   struct stat status {};
   if (file.get() >= 0) fstat(file.get(), &status);
-  return std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec);
+  return {path, status.st_ino, get_modification_time(status)};
 }
 
 }  // namespace
@@ -87,10 +87,19 @@ std::optional<Path> LoadedCode::find_overwritten_file() {
   const std::scoped_lock lock(mutex_);
   for (const auto& [key, object] : objects_) {
     if (object->has_lease ? fcntl(object->file.get(), F_GETLEASE) == F_UNLCK
-                          : get_modification_time(object->file) != object->modification_time)
+                          : describe_file(object->file, object->initial_state.path) != object->initial_state)
       return object->path;
   }
   return std::nullopt;
+}
+
+std::vector<CodeFile> LoadedCode::list_unleased_files() {
+  const std::scoped_lock lock(mutex_);
+  std::vector<CodeFile> files;
+  for (const auto& [key, object] : objects_) {
+    if (object->file.get() >= 0 && !object->has_lease) files.push_back(object->initial_state);
+  }
+  return files;
 }
 
 ComponentHashes LoadedCode::scan_objects() {
@@ -112,10 +121,10 @@ ComponentHashes LoadedCode::scan_objects() {
     const bool is_system = !is_executable && starts_with_any(object->path.lexically_normal(),
                                                              {"/lib/", "/lib64/", "/usr/lib/", "/usr/lib64/"});
     if (!is_system) {
-      Descriptor file(open(is_executable ? executable_link : get_loaded_path(directory_, object->path).c_str(),
-                           O_RDONLY | O_CLOEXEC));
+      const Path loaded_path = is_executable ? object->path : get_loaded_path(directory_, object->path);
+      Descriptor file(open(is_executable ? executable_link : loaded_path.c_str(), O_RDONLY | O_CLOEXEC));
       if (file.get() >= 0 && hash_file_range(file.get(), 0, mapping.header_size, 0) == mapping.header_hash) {
-        object->modification_time = get_modification_time(file);
+        object->initial_state = describe_file(file, loaded_path);
         object->file = std::move(file);
         unpinned_objects_.push_back(object);
       }
@@ -175,11 +184,18 @@ std::shared_ptr<ProgramIdentity> watch_process_identity(ProgramIdentity::Options
     sigemptyset(&lease_signals);
     sigaddset(&lease_signals, SIGURG);
     pthread_sigmask(SIG_BLOCK, &lease_signals, nullptr);
+    std::vector<CodeFile> reported_files;
+    const auto report_unleased_files = [&] {
+      if (const auto files = code->list_unleased_files(); std::exchange(reported_files, files) != files)
+        handlers.on_unleased_files(files);
+    };
     try {
       // Most programs load their plugins early, and later a wake-up would only interrupt a one-core node.
       for (auto pause = 10ms;; pause = std::min(pause + 1ms, 1000ms)) {
         identity->add_loaded_code();
+        report_unleased_files();
         code->pin_objects();
+        report_unleased_files();
         const timespec timeout{pause / 1s, Duration(pause % 1s).count()};
         sigtimedwait(&lease_signals, nullptr, &timeout);
       }

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "identity/code_file.hpp"
 #include "identity/program_identity.hpp"
 #include "platform/clock.hpp"
 #include "platform/descriptor.hpp"
@@ -27,12 +28,14 @@ class LoadedCode {
   /// Pins the objects that scan_objects() has found since the last call, except those of the system. The calling thread
   /// receives SIGURG when a writer waits for one of their leases.
   void pin_objects();
+  /// The files that a writer can change at any time, such as those of another user.
+  std::vector<CodeFile> list_unleased_files();
 
  private:
   struct Object {
     Path path;
     Descriptor file;  ///< Not open for a library of the system, or if the file was replaced before the scan.
-    Duration modification_time{};
+    CodeFile initial_state;
     std::atomic<bool> has_lease = false;
   };
 
@@ -47,6 +50,7 @@ class LoadedCode {
 struct CodeWatchHandlers {
   std::function<void(const std::string& message)> on_conflict;  ///< The code differs from the run's. Must not return.
   std::function<void(const Path& path)> on_overwrite;           ///< The process gets SIGKILL after it returns.
+  std::function<void(const std::vector<CodeFile>&)> on_unleased_files;  ///< Called whenever that list has changed.
 };
 
 /// Returns the identity of this process, and starts a thread that pins its code in `pin_directory` for as long as the

@@ -1,5 +1,6 @@
 #include "identity/pinned_code.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -137,7 +138,12 @@ PinnedCommand plan_pinned_command(const Path& directory, const Path& executable)
     }
   }
   if (!command.changed_paths.empty() && exists(directory / audit_library_name, error)) {
-    command.variables = {fmt::format("LD_AUDIT={}", (directory / audit_library_name).string()),
+    Path library = directory / audit_library_name;
+    if (library.native().find(':') != std::string::npos) {  // That separates the entries of LD_AUDIT.
+      command.audit_library = Descriptor(open(library.c_str(), O_PATH | O_CLOEXEC));
+      library = fmt::format("/proc/{}/fd/{}", getpid(), command.audit_library.get());
+    }
+    command.variables = {fmt::format("LD_AUDIT={}", library.string()),
                          fmt::format("{}={}", pin_directory_variable, directory.string())};
   }
   return command;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "identity/program_identity.hpp"
+#include "platform/descriptor.hpp"
 #include "platform/disk.hpp"
 
 namespace reprise {
@@ -33,6 +34,7 @@ struct PinnedCommand {
   std::vector<std::string> changed_paths;
   std::string executable;              ///< Replaces the file that the command names, if not empty.
   std::vector<std::string> variables;  ///< NAME=VALUE.
+  Descriptor audit_library;            ///< `variables` may name it, so it must stay open while the program runs.
 };
 PinnedCommand plan_pinned_command(const Path& directory, const Path& executable);
 

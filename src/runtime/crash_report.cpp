@@ -20,7 +20,7 @@
 #include "platform/descriptor.hpp"
 #include "supervision/agent_link_serialization.hpp"
 #include "supervision/line_stream.hpp"
-#include "supervision/program_streams.hpp"
+#include "supervision/process_link.hpp"
 
 namespace reprise {
 namespace {
@@ -31,7 +31,6 @@ constexpr std::size_t max_name_length = 100;
 constexpr unsigned symbol_timeout_seconds = 5;
 
 bool should_wait_for_debugger = false;
-bool has_agent = false;
 
 std::string demangle_name(const char* symbol) {
   char* name = abi::__cxa_demangle(symbol, nullptr, nullptr, nullptr);
@@ -74,7 +73,7 @@ void announce_waiting_process(pid_t pid) {
   const std::string message =
       fmt::format("the crashed program waits for a debugger; on {}, run: gdb -p {}", system.nodename, pid);
   write_all(STDERR_FILENO, "reprise: " + message + '\n');
-  if (has_agent) write_all(program_descriptors[link_stream], serialize_line(ProgramMessage(LongTask{message})));
+  if (get_link_descriptor() >= 0) write_all(get_link_descriptor(), serialize_line(ProgramMessage(LongTask{message})));
 }
 
 bool has_debugger() {
@@ -90,7 +89,6 @@ void prepare_crash_report() {
   void* frame = nullptr;
   backtrace(&frame, 1);
   should_wait_for_debugger = std::getenv(debugger_variable) != nullptr;
-  has_agent = std::getenv(agent_link_variable) != nullptr;
 }
 
 void write_crash_report(const void* fault_address) {

@@ -1,4 +1,4 @@
-// Binds a Runtime to its process: the inherited link to an agent, uncaught exceptions and fatal signals.
+// Binds a Runtime to its process: the link to an agent, uncaught exceptions and fatal signals.
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
@@ -13,6 +13,7 @@
 #include "execution/task_threads.hpp"
 #include "execution/task_watchdog.hpp"
 #include "execution/worker_thread.hpp"
+#include "files/agent_socket.hpp"
 #include "network/transport_factory.hpp"
 #include "output/local_outputs.hpp"
 #include "platform/cpu_quota.hpp"
@@ -61,12 +62,13 @@ NodeContext create_process_context() {
   register_task_thread();
   static bool has_joined = false;
   if (has_joined) throw Error("a program that is started by the reprise command can create only one Runtime");
-  if (std::getenv(agent_link_variable) != nullptr) {
+  if (const char* variable = std::getenv(agent_link_variable)) {
+    const std::string socket_name = variable;
     unsetenv(agent_link_variable);
     has_joined = true;
     const RuntimeScope scope;
     const bool has_file_server = install_file_hooks();
-    NodeContext context = join_run();
+    NodeContext context = join_run(socket_name);
     if (!has_file_server && context.options.node_index == 0) {
       std::fputs(
           "reprise: code outside tasks repeats its file operations on every node and in every recovery, because "

@@ -1,5 +1,6 @@
 #include "runtime/signal_handlers.hpp"
 
+#include <dlfcn.h>
 #include <ucontext.h>
 #include <unistd.h>
 
@@ -9,9 +10,9 @@
 #include <cstdlib>
 
 #include "execution/invocation.hpp"
+#include "files/agent_socket.hpp"
 #include "runtime/crash_report.hpp"
 #include "runtime/forked_child.hpp"
-#include "supervision/agent_link.hpp"
 #include "supervision/line_stream.hpp"
 
 namespace reprise {
@@ -86,12 +87,15 @@ void terminate_if_forked(int signal_number) {
   std::raise(signal_number);
 }
 
-/// The agent starts the program with SIGTERM ignored. Its child processes would inherit that, but not a handler. This
-/// runs before main(), which may start a process before it creates the Runtime.
+/// The program ignores SIGTERM. Its child processes would inherit SIG_IGN, but not a handler. This runs before main(),
+/// which may start a process before it creates the Runtime.
 [[gnu::constructor]] void replace_ignored_sigterm() {
+  if (std::getenv(agent_link_variable) == nullptr) return;
+  if (void* function = dlsym(RTLD_DEFAULT, "reprise_release_sigterm"))
+    reinterpret_cast<decltype(&reprise_release_sigterm)>(function)();
   struct sigaction action {};
   sigaction(SIGTERM, nullptr, &action);
-  if (std::getenv(agent_link_variable) == nullptr || action.sa_handler != SIG_IGN) return;
+  if (action.sa_handler != SIG_IGN && action.sa_handler != SIG_DFL) return;
   program_pid = getpid();
   action.sa_handler = terminate_if_forked;
   action.sa_flags = SA_RESTART;

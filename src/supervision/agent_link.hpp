@@ -9,12 +9,13 @@
 #include <vector>
 
 #include "checkpoint/storage.hpp"
+#include "identity/code_file.hpp"
 #include "stream/node_context.hpp"
 
 namespace reprise {
 
-/// Set in the environment of a program that has inherited the `program_descriptors` from its agent.
-inline constexpr const char* agent_link_variable = "REPRISE_AGENT_LINK";
+/// Follows the position in a mark if other processes pass the program's standard output on.
+inline constexpr std::string_view filtered_mark_suffix = " filtered";
 
 /// The first message from the agent, and the answer to a StandbyReady.
 struct ProgramConfig {
@@ -46,6 +47,7 @@ struct ProgramConfig {
   bool can_reject_checkpoint = false;            ///< The agents accept a CheckpointMismatch.
   bool is_checkpoint_interval_adaptive = false;  ///< The agent requests all automatic checkpoints.
   bool is_follower = false;  ///< The program has no rank. It follows the stream up to `resume_record`, and stands by.
+  int command_pid = 0;       ///< The process that the agent has started: the program, or its wrapper script.
 };
 
 /// The messages from the agent to a program with a rank.
@@ -111,6 +113,20 @@ struct CheckpointMismatch {
 struct CodeChange {
   std::string path;
 };
+/// The loaded files whose writers the program cannot hold back. The agent checks them before it accepts output.
+struct UnleasedCode {
+  std::vector<CodeFile> files;
+};
+/// Stands for the program's own exit, after which its wrapper script may continue. The agent's side of the link adds
+/// it.
+struct OwnExit {
+  int exit_status = 0;
+};
+/// Precedes a mark whose text has come through other processes, which may hold some of it back. The agent's side of the
+/// link adds it.
+struct FilteredOutput {
+  bool is_filtered = true;
+};
 /// The program waits for a ProgramConfig, whose checkpoint must not be before stream `position`.
 struct StandbyReady {
   std::uint64_t position = 0;
@@ -121,9 +137,10 @@ struct StandbyReady {
 struct LogText {
   std::string text;
 };
-using ProgramMessage = std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop,
-                                    UnreachablePeer, RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch,
-                                    StandbyReady, CheckpointCost, CodeChange, LogText>;
+using ProgramMessage =
+    std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
+                 RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost, CodeChange,
+                 UnleasedCode, OwnExit, FilteredOutput, LogText>;
 
 class AgentLink {
  public:
@@ -132,7 +149,7 @@ class AgentLink {
   virtual void send_message(const ProgramMessage& message) = 0;
   /// Tells the agent which part of standard output precedes the checkpoint at stream position `position`.
   virtual void mark_output(std::uint64_t position) = 0;
-  /// Ends the program with status 0, without unwinding.
+  /// Ends the program and its wrapper script without unwinding, after a ProgramStop or a CheckpointMismatch.
   [[noreturn]] virtual void exit_program() = 0;
   /// Blocks. It ends the delivery of commands.
   virtual ProgramConfig wait_for_config() = 0;

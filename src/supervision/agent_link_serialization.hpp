@@ -28,7 +28,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramConfig, options, secret, run_id, epoch
                                    peer_timeout, output_mark_prefix, invocation_id, is_changed_program_accepted,
                                    is_math_portable, pin_directory, kept_checkpoint_count, can_reject_checkpoint,
                                    is_checkpoint_interval_adaptive, is_follower, history_id, start_time,
-                                   run_time_origin)
+                                   run_time_origin, command_pid)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_stop_requested, checkpoint_request,
                                    is_demoted)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
@@ -36,6 +36,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeChange, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogText, text)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeFile, path, inode, modification_time)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnleasedCode, files)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnExit, exit_status)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FilteredOutput, is_filtered)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommitRequest, record)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointMismatch, message, position, last_request_position)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StorageStatus, message, activity)

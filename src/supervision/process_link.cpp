@@ -10,16 +10,19 @@
 #include <bit>
 #include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 #include <iostream>
 #include <mutex>
 #include <thread>
 
 #include "execution/task_watchdog.hpp"
+#include "files/agent_socket.hpp"
+#include "files/protocol.hpp"
 #include "identity/loaded_code.hpp"
 #include "supervision/agent_link_serialization.hpp"
 #include "supervision/line_stream.hpp"
-#include "supervision/program_streams.hpp"
+#include "supervision/output_filters.hpp"
 
 // glibc exports its list of open streams, but no header declares it.
 extern "C" {
@@ -32,6 +35,45 @@ namespace reprise {
 namespace {
 
 std::atomic<bool> is_stop_requested = false;
+int link_descriptor = -1;
+int output_descriptor = -1;  ///< The pipe from which the agent reads standard output, wherever descriptor 1 leads.
+
+/// The agents pass a message on in one frame.
+constexpr std::size_t max_failure_message_bytes = std::size_t{64} << 10;
+
+int receive_descriptor(const Descriptor& connection) {
+  char byte = 0;
+  iovec part{&byte, 1};
+  msghdr message{};
+  message.msg_iov = &part;
+  message.msg_iovlen = 1;
+  files::DescriptorMessage control;
+  control.prepare_receiving(message);
+  const ssize_t size = TEMP_FAILURE_RETRY(recvmsg(connection.get(), &message, MSG_CMSG_CLOEXEC));
+  if (size >= 0) errno = size == 0 ? ECONNRESET : EMFILE;
+  const Descriptor received(size > 0 ? files::DescriptorMessage::get_descriptor(message) : -1);
+  // The script may have closed a standard stream.
+  return received.get() < 0 ? -1 : fcntl(received.get(), F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
+}
+
+void connect_to_agent(const std::string& socket_name) {
+  const Descriptor connection(send_agent_request(socket_name, {AgentRequest::Kind::join}));
+  if (connection.get() >= 0) link_descriptor = receive_descriptor(connection);
+  if (link_descriptor >= 0) output_descriptor = receive_descriptor(connection);
+  if (output_descriptor >= 0) return;
+  write_all(STDERR_FILENO, fmt::format("reprise: the program cannot join the run: {}. It needs the user and the "
+                                       "network namespace of its agent\n",
+                                       std::strerror(errno)));
+  std::_Exit(1);
+}
+
+ProgramMessage truncate_message(ProgramFailure failure) {
+  if (const std::size_t size = failure.message.size(); size > max_failure_message_bytes) {
+    failure.message.resize(max_failure_message_bytes);
+    failure.message += fmt::format("... (the first {} of {} bytes)", max_failure_message_bytes, size);
+  }
+  return failure;
+}
 
 /// Reports a task that has run for 5 times `stall_interval`, and a task or the program's own code if it delays a stop
 /// for 10 times that.
@@ -83,31 +125,35 @@ ProgramMessage add_peak_rss(NodeReport report) {
   return file != nullptr;
 }
 
+/// Other threads open and close descriptors meanwhile, so this uses a path instead of the descriptor.
+std::pair<dev_t, ino_t> read_file_id(int descriptor) {
+  struct stat status {};
+  stat(fmt::format("/proc/self/fd/{}", descriptor).c_str(), &status);
+  return {status.st_dev, status.st_ino};
+}
+
 /// The program's descriptors of the standard output that the agent reads.
 std::vector<int> list_output_descriptors() {
-  // Other threads open and close descriptors meanwhile, so this uses their paths instead of the descriptors.
-  const auto get_file_id = [](int descriptor) {
-    struct stat status {};
-    stat(fmt::format("/proc/self/fd/{}", descriptor).c_str(), &status);
-    return std::pair(status.st_dev, status.st_ino);
-  };
-  const int runtime_descriptor = program_descriptors[output_stream];
-  const auto output_id = get_file_id(runtime_descriptor);
+  const auto output_id = read_file_id(output_descriptor);
   std::vector<int> descriptors;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int descriptor = std::stoi(entry.path().filename());
-    if (descriptor != runtime_descriptor && get_file_id(descriptor) == output_id) descriptors.push_back(descriptor);
+    if (descriptor != output_descriptor && read_file_id(descriptor) == output_id) descriptors.push_back(descriptor);
   }
   return descriptors;
 }
 
+bool is_output_redirected() { return read_file_id(STDOUT_FILENO) != read_file_id(output_descriptor); }
+
 std::shared_ptr<ProgramIdentity> create_identity(const ProgramConfig& config, const std::shared_ptr<AgentLink>& link) {
-  const CodeWatchHandlers handlers{.on_conflict =
-                                       [link](const std::string& message) {
-                                         link->send_message(ProgramFailure{message});
-                                         std::_Exit(1);
-                                       },
-                                   .on_overwrite = [link](const Path& path) { link->send_message(CodeChange{path}); }};
+  const CodeWatchHandlers handlers{
+      .on_conflict =
+          [link](const std::string& message) {
+            link->send_message(ProgramFailure{message});
+            std::_Exit(1);
+          },
+      .on_overwrite = [link](const Path& path) { link->send_message(CodeChange{path}); },
+      .on_unleased_files = [link](const std::vector<CodeFile>& files) { link->send_message(UnleasedCode{files}); }};
   return watch_process_identity({config.invocation_id, config.is_changed_program_accepted}, config.pin_directory,
                                 handlers);
 }
@@ -116,15 +162,22 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
  public:
   void send_message(const ProgramMessage& message) override {
     const auto* report = std::get_if<NodeReport>(&message);
-    const std::string line = report != nullptr ? serialize_line(add_peak_rss(*report)) : serialize_line(message);
+    const auto* failure = std::get_if<ProgramFailure>(&message);
+    const std::string line = report != nullptr    ? serialize_line(add_peak_rss(*report))
+                             : failure != nullptr ? serialize_line(truncate_message(*failure))
+                                                  : serialize_line(message);
     const std::scoped_lock lock(mutex_);
-    write_all(program_descriptors[link_stream], line);
+    write_all(link_descriptor, line);
   }
 
   void mark_output(std::uint64_t position) override {
     std::cout.flush();
     std::fflush(stdout);
-    write_all(program_descriptors[output_stream], config_.output_mark_prefix + std::to_string(position) + '\n');
+    // The mark would overtake the lines that are still in a filter.
+    const bool is_filtered = is_output_redirected();
+    if (is_filtered) filter_drainer_.drain_filters(config_.command_pid);
+    write_all(output_descriptor,
+              fmt::format("{}{}{}\n", config_.output_mark_prefix, position, is_filtered ? filtered_mark_suffix : ""));
   }
 
   [[noreturn]] void exit_program() override {
@@ -132,7 +185,9 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
     const int null_device = open("/dev/null", O_WRONLY | O_CLOEXEC);
     for (const int descriptor : list_output_descriptors()) dup2(null_device, descriptor);
     std::fflush(nullptr);
-    std::_Exit(0);
+    // No wrapper script can take this for a success. The agent knows the cause.
+    kill(getpid(), SIGKILL);
+    std::_Exit(1);
   }
 
   ProgramConfig wait_for_config() override {
@@ -176,17 +231,20 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
   }
 
   ProgramConfig config_;
-  LineReader reader_{program_descriptors[link_stream]};
+  LineReader reader_{link_descriptor};
   std::shared_ptr<ProgramTimer> timer_;
   std::mutex mutex_;
   std::unique_ptr<Thread> command_thread_;
+  FilterDrainer filter_drainer_;
   bool is_watching_tasks_ = false;
 };
 
 }  // namespace
 
-NodeContext join_run() {
-  for (const StreamIndex index : {link_stream, output_stream}) fcntl(program_descriptors[index], F_SETFD, FD_CLOEXEC);
+int get_link_descriptor() { return link_descriptor; }
+
+NodeContext join_run(const std::string& socket_name) {
+  connect_to_agent(socket_name);
   std::signal(SIGPIPE, [](int) {});
   std::fflush(stdout);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);

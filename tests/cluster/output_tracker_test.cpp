@@ -26,6 +26,22 @@ TEST(OutputTracker, ContinuesALineThatACheckpointInterrupted) {
   EXPECT_THAT(output.lines, ElementsAre("two\n"));
 }
 
+TEST(OutputTracker, BehindAFilterKeepsTheHigherOfItsOwnCountAndThatOfTheCheckpoint) {
+  OutputTracker ahead(OutputPosition{1, "b"});
+  ahead.append_text("a\nbb\nc", {});
+  EXPECT_THAT(ahead.take_lines({}).lines, ElementsAre());
+  ahead.add_mark(40, true);
+  ahead.append_text("c\n", {});
+  EXPECT_EQ(ahead.get_taken_line_count(), 1);
+  EXPECT_THAT(ahead.take_lines({}).lines, ElementsAre("bb\n", "cc\n"));
+
+  OutputTracker behind(OutputPosition{5, ""});
+  behind.append_text("a\n", {});
+  behind.add_mark(40, true);
+  behind.append_text("f\n", {});
+  EXPECT_EQ(behind.take_lines({}).first_index, 5);
+}
+
 TEST(PrintedLines, RepeatWhateverTheirText) {
   PrintedLines lines;
   lines.add_line(0, "took 9.5 s\n");

@@ -15,6 +15,9 @@ add_test(NAME Promises.CheckerRejectsCorruptedRecords
          COMMAND ${python} ${CMAKE_CURRENT_SOURCE_DIR}/checker_test.py ${PROJECT_BINARY_DIR})
 add_test(NAME Promises.HoldUnderTheLauncher COMMAND ${drive_faults} --mode launcher --workers 2 --loop-state)
 add_test(NAME Promises.HoldOnSeparateNetworks COMMAND ${drive_faults} --mode machines)
+add_test(NAME Promises.HoldBehindAPipelineUnderTheLauncher COMMAND ${drive_faults} --wrapper-script --seed 11)
+add_test(NAME Promises.HoldBehindAPipelineOnSeparateNetworks
+         COMMAND ${drive_faults} --wrapper-script --mode machines --standby follower --seed 12)
 set(drive_grid_faults ${drive_faults} --mode machines --grid --standby follower --output-location)
 add_test(NAME Promises.HoldWithMigrationAndSharedOutput COMMAND ${drive_grid_faults} shared --nodes 3 --seed 5)
 add_test(NAME Promises.HoldWithMigrationAndCoordinatorOutput

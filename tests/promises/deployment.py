@@ -13,6 +13,8 @@ from pathlib import Path
 from typing import Any
 
 STALL_TIMEOUT_SECONDS = 180
+# The script prints a line that the checker does not expect if it continues after an unfinished recorder.
+WRAPPER_SCRIPT = """set -o pipefail; "$@" | sed 's/^/x/' | cut -c 2- || echo "the script has seen the status $?" """
 
 
 def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
@@ -84,6 +86,7 @@ class Deployment:
         self.recorder = str(build_directory / "test-bin/promise_recorder")
         self.run_options = run_options
         self.recorder_options = recorder_options
+        self.has_wrapper_script = False
         self.record_directories = [directory / f"record-{index}" for index in range(node_count if network else 1)]
         self.observers: dict[int, subprocess.Popen[bytes]] = {}
         self.secret_path = directory / "secret"
@@ -102,10 +105,11 @@ class Deployment:
         wrapper = self.get_wrapper(index)
         command = ["node", *self.get_host_options(index)] if self.network else ["run", "--nodes", str(self.node_count)]
         record_directory = str(self.record_directories[index])
+        script = ["bash", "-c", WRAPPER_SCRIPT, "bash"] if self.has_wrapper_script else []
         self.observers[index] = subprocess.Popen(
             [*wrapper, sys.executable, "-B", str(Path(__file__).with_name("observe_command.py")), record_directory,
              self.reprise, *command, *self.run_options, *options, "--run-directory", str(self.get_run_directory(index)),
-             "--", self.recorder, "--record-directory", record_directory, *self.recorder_options])
+             "--", *script, self.recorder, "--record-directory", record_directory, *self.recorder_options])
 
     def start_all_commands(self, *options: str) -> None:
         for index in range(len(self.record_directories)):

@@ -210,6 +210,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--grid", action="store_true",
                         help=f"as for the recorder; the record must have {', '.join(FEATURES)}")
     parser.add_argument("--large-field", action="store_true", help="as for the recorder")
+    parser.add_argument("--wrapper-script", action="store_true", help="a shell starts the recorder in a pipeline")
     return parser.parse_args()
 
 
@@ -230,6 +231,7 @@ def main() -> int:
     recorder_options += ["--large-field"] if options.large_field else []
     deployment = Deployment(directory, options.build_directory.resolve(), options.nodes, network, run_options,
                             recorder_options + (["--loop-state"] if options.loop_state else []))
+    deployment.has_wrapper_script = options.wrapper_script
     if options.output_location == "shared":
         share_output_directory(deployment)
     try:

@@ -14,6 +14,8 @@
 #include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <mutex>
+#include <set>
 #include <system_error>
 
 #include "supervision/line_stream.hpp"
@@ -21,7 +23,14 @@
 namespace reprise::cluster {
 namespace {
 
-constexpr int first_scratch_descriptor = 210;  ///< Above every descriptor that a child inherits.
+std::mutex started_pids_mutex;
+std::set<pid_t> started_pids;  ///< Of every ChildProcess that is not reaped yet.
+
+[[noreturn]] void report_start_error(const char* command, int error_number) {
+  for (const char* part : {"reprise: cannot execute ", command, ": ", strerrordesc_np(error_number), "\n"})
+    write_all(STDERR_FILENO, part);
+  _exit(127);
+}
 
 std::vector<char*> get_pointers(std::vector<std::string>& strings) {
   std::vector<char*> pointers;
@@ -37,19 +46,16 @@ std::vector<char*> get_pointers(std::vector<std::string>& strings) {
   prctl(PR_SET_PDEATHSIG, options.parent_death_signal);
   prctl(PR_SET_TIMERSLACK, options.timer_slack.count());
   if (getppid() != parent) _exit(1);
-  for (auto& [source, target] : options.descriptors) source = fcntl(source, F_DUPFD_CLOEXEC, first_scratch_descriptor);
-  for (const auto& [source, target] : options.descriptors) dup2(source, target);
+  for (const auto& [source, target] : options.descriptors) {
+    if (dup2(source, target) < 0) report_start_error(arguments[0], errno);
+  }
   for (int signal_number = 1; signal_number < NSIG; ++signal_number) std::signal(signal_number, SIG_DFL);
   if (options.is_sigterm_ignored) std::signal(SIGTERM, SIG_IGN);
   sigset_t no_signals;
   sigemptyset(&no_signals);
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   execvpe(options.executable.empty() ? arguments[0] : options.executable.c_str(), arguments, variables);
-  const char* reason = strerrordesc_np(errno);
-  for (const char* part : {"reprise: cannot execute ", static_cast<const char*>(arguments[0]), ": ", reason, "\n"}) {
-    write_all(STDERR_FILENO, part);
-  }
-  _exit(127);
+  report_start_error(arguments[0], errno);
 }
 
 }  // namespace
@@ -70,7 +76,7 @@ std::optional<std::string> find_executable(const std::string& name) {
   return std::nullopt;
 }
 
-ChildProcess::ChildProcess(Options options) {
+ChildProcess::ChildProcess(Options options) : referenced_file_(options.referenced_file) {
   std::vector<std::string> variables = options.added_variables;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     const std::string_view name(*entry, std::strcspn(*entry, "=") + 1);
@@ -81,10 +87,20 @@ ChildProcess::ChildProcess(Options options) {
   }
   auto argument_pointers = get_pointers(options.arguments);
   auto variable_pointers = get_pointers(variables);
+  // The sources move above all targets, so that no dup2() of the child overwrites one.
+  int first_free_number = 0;
+  for (const auto& [source, target] : options.descriptors) first_free_number = std::max(first_free_number, target + 1);
+  std::vector<Descriptor> sources;
+  for (auto& [source, target] : options.descriptors) {
+    source = check_system_call(fcntl(source, F_DUPFD_CLOEXEC, first_free_number), "cannot start", options.arguments[0]);
+    sources.emplace_back(source);
+  }
   const pid_t parent = getpid();
+  const std::scoped_lock lock(started_pids_mutex);
   pid_ = check_system_call(fork(), "cannot start", options.arguments[0]);
   if (pid_ == 0) execute_child(options, parent, argument_pointers.data(), variable_pointers.data());
   setpgid(pid_, pid_);
+  started_pids.insert(pid_);
 }
 
 ChildProcess::~ChildProcess() { wait(); }
@@ -92,6 +108,17 @@ ChildProcess::~ChildProcess() { wait(); }
 std::vector<pid_t> list_child_processes() {
   std::ifstream children("/proc/self/task/" + std::to_string(getpid()) + "/children");
   return {std::istream_iterator<pid_t>(children), {}};
+}
+
+std::vector<pid_t> list_orphans() {
+  const std::scoped_lock lock(started_pids_mutex);
+  std::vector<pid_t> pids = list_child_processes();
+  std::erase_if(pids, [](pid_t pid) { return started_pids.contains(pid); });
+  return pids;
+}
+
+void reap_orphans() {
+  for (const pid_t pid : list_orphans()) waitpid(pid, nullptr, WNOHANG);
 }
 
 void ChildProcess::send_signal(int signal_number) const {
@@ -116,6 +143,8 @@ ProgramExit ChildProcess::wait() {
   TEMP_FAILURE_RETRY(wait4(pid_, &status, 0, &usage));
   exit_ = ProgramExit{WIFEXITED(status) ? WEXITSTATUS(status) : 0, WIFSIGNALED(status) ? WTERMSIG(status) : 0,
                       static_cast<std::uint64_t>(usage.ru_maxrss) * 1024};
+  const std::scoped_lock lock(started_pids_mutex);
+  started_pids.erase(pid_);
   return *exit_;
 }
 

@@ -21,6 +21,9 @@ std::optional<std::string> find_executable(const std::string& name);
 
 /// The children of the main thread.
 std::vector<pid_t> list_child_processes();
+/// Those of them that no ChildProcess has started, but that this process has inherited as a subreaper. Thread-safe.
+std::vector<pid_t> list_orphans();
+void reap_orphans();
 
 /// A child in a process group of its own. The destructor kills the group and reaps the child.
 class ChildProcess {
@@ -34,6 +37,7 @@ class ChildProcess {
     bool is_sigterm_ignored = false;
     Duration timer_slack{};    ///< How late the kernel may end the child's timeouts; 0 for the default.
     std::string executable{};  ///< If empty, the first argument is searched in PATH.
+    std::shared_ptr<Descriptor> referenced_file{};  ///< Stays open here until the child is destroyed.
   };
 
   /// If the program cannot be executed, the child says so on its standard error and exits with status 127.
@@ -53,6 +57,7 @@ class ChildProcess {
  private:
   [[nodiscard]] bool has_state(int state) const;
 
+  std::shared_ptr<Descriptor> referenced_file_;
   pid_t pid_ = 0;
   std::optional<ProgramExit> exit_;
 };

@@ -34,6 +34,7 @@ ChildProcess::Options prepare_program_command(const AgentConfig& agent, const st
   options.arguments = command;
   options.executable = std::move(pinned.executable);
   options.added_variables = std::move(pinned.variables);
+  options.referenced_file = std::make_shared<Descriptor>(std::move(pinned.audit_library));
   // OpenMP would bind the main thread to one core, and all workers would inherit that.
   options.added_variables.insert(options.added_variables.end(),
                                  {fmt::format("OMP_NUM_THREADS={}", agent.task_thread_count), "OMP_PROC_BIND=false"});

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <array>
@@ -14,11 +13,10 @@
 #include <thread>
 
 #include "cluster/codec.hpp"
-#include "cluster/system/child_process.hpp"
+#include "cluster/system/command_supervisor.hpp"
 #include "cluster/system/log_file.hpp"
 #include "platform/resolver.hpp"
 #include "supervision/line_stream.hpp"
-#include "supervision/program_streams.hpp"
 
 namespace reprise::cluster {
 namespace {
@@ -30,6 +28,8 @@ constexpr std::size_t max_mark_bytes = 128;
 constexpr Duration max_output_delay = std::chrono::milliseconds(250);
 constexpr std::size_t min_bulk_output_bytes = 4096;  ///< After a read of this size, the next one follows at once.
 constexpr int max_drain_read_count = 4;              ///< These reads empty a full pipe.
+
+enum StreamIndex : std::size_t { link_stream, output_stream, error_stream, stream_count };
 
 using StreamEnds = std::array<Descriptor, stream_count>;
 using StreamReaders = std::array<LineReader, stream_count>;
@@ -43,17 +43,10 @@ struct ProgramSettings {
 
 class SystemProgram final : public Program {
  public:
-  SystemProgram(std::unique_ptr<ChildProcess> process, StreamEnds streams, ProgramSettings settings)
-      : settings_(std::move(settings)), streams_(std::move(streams)), process_(std::move(process)) {
-    settings_.files->start_serving(process_->get_pid(),
+  SystemProgram(std::unique_ptr<CommandSupervisor> command, StreamEnds streams, ProgramSettings settings)
+      : settings_(std::move(settings)), streams_(std::move(streams)), command_(std::move(command)) {
+    settings_.files->start_serving(command_->get_pid(),
                                    [this](ProgramMessage message) { push_event(std::move(message)); });
-    auto [exit_notifier, exit_signaller] = create_pipe();
-    exit_notifier_ = std::move(exit_notifier);
-    waiter_ = std::thread([pid = process_->get_pid(), signaller = std::move(exit_signaller)] {
-      siginfo_t information{};
-      TEMP_FAILURE_RETRY(waitid(P_PID, pid, &information, WEXITED | WNOWAIT));
-      write_all(signaller.get(), "\n");
-    });
     for (const Descriptor& stream : streams_) fcntl(stream.get(), F_SETFL, O_NONBLOCK);
     reader_ = std::thread([this] { read_streams(); });
   }
@@ -64,8 +57,8 @@ class SystemProgram final : public Program {
       is_closing_ = true;
     }
     has_space_.notify_all();
-    process_->send_signal(SIGKILL);
-    waiter_.join();
+    command_->kill_command();
+    eventfd_write(send_notifier_.get(), 1);
     reader_.join();
   }
 
@@ -76,10 +69,12 @@ class SystemProgram final : public Program {
 
   void send_config(const ProgramConfig& config) override {
     ProgramConfig resolved_config = config;
+    resolved_config.command_pid = command_->get_pid();
     // The agent has cached the names, so the program never waits for a name server.
     for (Address& address : resolved_config.addresses) address.host = get_numeric_host(address.host);
     for (StoragePeer& peer : resolved_config.storage_peers) peer.address.host = get_numeric_host(peer.address.host);
     is_output_printed_ = config.options.node_index == 0 && !config.is_follower;
+    command_->set_rank_zero(is_output_printed_);
     is_output_logged_ = !config.is_follower;
     settings_.files->observe_config(config);
     send_message(resolved_config);
@@ -91,12 +86,12 @@ class SystemProgram final : public Program {
     ProgramEvent event = std::move(events_.front());
     events_.pop_front();
     has_space_.notify_all();
-    if (std::holds_alternative<ProgramExit>(event)) return process_->wait();
+    if (std::holds_alternative<ProgramExit>(event)) return command_->wait_for_exit();
     return event;
   }
 
-  int get_pid() override { return process_->get_pid(); }
-  bool is_suspended() override { return process_->is_suspended(); }
+  int get_pid() override { return command_->get_pid(); }
+  bool is_suspended() override { return command_->is_suspended(); }
 
  private:
   void send_message(const AgentMessage& message) {
@@ -134,6 +129,7 @@ class SystemProgram final : public Program {
       text.append(*line, 0, mark);
       if (mark == std::string::npos) continue;
       push_event(OutputText{std::exchange(text, {})});
+      if (line->find(filtered_mark_suffix, mark) != std::string::npos) push_event(FilteredOutput{});
       push_event(OutputMark{std::stoull(line->substr(mark + settings_.mark_prefix.size()))});
     }
     text += reader.take_bytes(is_output_printed_ ? max_mark_bytes : 0);
@@ -143,6 +139,11 @@ class SystemProgram final : public Program {
   void parse_messages(StreamReaders& readers) {
     while (const auto line = readers[link_stream].take_line()) {
       auto message = decode_line<ProgramMessage>(*line);
+      if (auto* code = std::get_if<UnleasedCode>(&message)) {
+        unleased_files_ = std::move(code->files);
+        continue;
+      }
+      command_->observe_message(message);
       if (!settings_.files->observe_message(message)) continue;
       for (int count = 0; count < max_drain_read_count && std::holds_alternative<ProgramFailure>(message); ++count) {
         for (const StreamIndex index : {output_stream, error_stream}) read_text(index, readers[index]);
@@ -151,10 +152,24 @@ class SystemProgram final : public Program {
     }
   }
 
+  /// A file's time changes before its content, so text that was read before a negative check is from the right code.
+  bool has_overwritten_code() {
+    if (is_code_overwritten_) return true;
+    const auto file = std::ranges::find_if(unleased_files_, &CodeFile::is_overwritten);
+    if (file == unleased_files_.end()) return false;
+    push_event(CodeChange{file->path});
+    kill(-command_->get_pid(), SIGKILL);
+    return is_code_overwritten_ = true;
+  }
+
   bool read_text(std::size_t index, LineReader& reader) {
     if (!reader.fill_buffer()) return false;
     if (index == error_stream) {
       push_event(ErrorText{reader.take_bytes()});
+      return true;
+    }
+    if (is_output_printed_ && has_overwritten_code()) {
+      reader.take_bytes();
       return true;
     }
     if (!is_output_printed_) {
@@ -180,50 +195,59 @@ class SystemProgram final : public Program {
     std::ranges::transform(streams_, descriptors.begin(), &Descriptor::get);
     StreamReaders readers{LineReader(descriptors[link_stream]), LineReader(descriptors[output_stream]),
                           LineReader(descriptors[error_stream])};
-    for (bool has_exited = false; !has_exited;) {
+    const auto drain_streams = [&] {
+      while (read_stream(link_stream, readers)) continue;
+      for (int count = 0; count < max_drain_read_count; ++count) read_stream(output_stream, readers);
+      // The program has ended, so its script may replace its libraries.
+      if (!has_overwritten_code()) unleased_files_.clear();
+    };
+    for (bool is_running = true; is_running && !is_closing_;) {
       const auto delay =
           std::chrono::ceil<std::chrono::milliseconds>(next_output_time_ - get_system_clock().get_time()).count();
-      std::array sources{pollfd{descriptors[link_stream], POLLIN, 0},
-                         pollfd{delay > 0 ? -1 : descriptors[output_stream], POLLIN, 0},
-                         pollfd{descriptors[error_stream], POLLIN, 0}, pollfd{send_notifier_.get(), POLLIN, 0},
-                         pollfd{exit_notifier_.get(), POLLIN, 0}};
+      std::vector sources{pollfd{descriptors[link_stream], POLLIN, 0},
+                          pollfd{delay > 0 ? -1 : descriptors[output_stream], POLLIN, 0},
+                          pollfd{descriptors[error_stream], POLLIN, 0}, pollfd{send_notifier_.get(), POLLIN, 0}};
+      int timeout = command_->prepare_poll(sources);
+      if (delay > 0 && (timeout < 0 || delay < timeout)) timeout = static_cast<int>(delay);
       {
         const std::scoped_lock lock(mutex_);
         if (!unsent_bytes_.empty()) transmit();
         if (!unsent_bytes_.empty()) sources[link_stream].events |= POLLOUT;
       }
-      if (poll(sources.data(), sources.size(), delay > 0 ? static_cast<int>(delay) : -1) < 0) continue;
+      if (poll(sources.data(), sources.size(), timeout) < 0) continue;
       for (std::size_t index = 0; index < stream_count; ++index) {
         const bool is_readable = (sources[index].revents & ~POLLOUT) != 0;
         if (is_readable && !read_stream(index, readers)) descriptors[index] = -1;
       }
       if (eventfd_t count = 0; sources[stream_count].revents != 0) eventfd_read(send_notifier_.get(), &count);
-      has_exited = sources.back().revents != 0;
+      is_running = command_->supervise_processes(drain_streams);
+      if (const auto exit = command_->take_own_exit()) push_event(*exit);
     }
-    kill(-process_->get_pid(), SIGKILL);  // A surviving descendant could write to the pipes forever.
+    command_->kill_processes();  // A surviving descendant could write to the pipes forever.
     settings_.files->stop_serving();
     for (std::size_t index = 0; index < stream_count; ++index) {
       while (read_stream(index, readers)) continue;
     }
     push_event(OutputText{readers[output_stream].take_bytes()});
+    if (!command_->get_error().empty()) push_event(ProgramFailure{command_->get_error()});
     push_event(ProgramExit{});
   }
 
   ProgramSettings settings_;
   StreamEnds streams_;
-  std::unique_ptr<ChildProcess> process_;
+  std::unique_ptr<CommandSupervisor> command_;
+  std::vector<CodeFile> unleased_files_;
+  bool is_code_overwritten_ = false;
   std::atomic<bool> is_output_printed_ = false;
   std::atomic<bool> is_output_logged_ = true;
   Duration output_delay_{0};
   Duration next_output_time_{0};
-  Descriptor exit_notifier_;
   Descriptor send_notifier_{eventfd(0, EFD_CLOEXEC)};
   std::mutex mutex_;
   std::condition_variable has_space_;
   std::string unsent_bytes_;
   std::deque<ProgramEvent> events_;
-  bool is_closing_ = false;
-  std::thread waiter_;
+  std::atomic<bool> is_closing_ = false;
   std::thread reader_;
 };
 
@@ -236,20 +260,21 @@ std::unique_ptr<Program> start_system_program(ChildProcess::Options options, con
   for (std::size_t index = 0; index < stream_count; ++index)
     std::tie(agent_ends[index], program_ends[index]) = index == link_stream ? create_socket_pair() : create_pipe();
   const Descriptor null_device = open_descriptor("/dev/null", O_RDWR);
-  options.descriptors = {{null_device.get(), STDIN_FILENO}, {program_ends[output_stream].get(), STDOUT_FILENO}};
-  for (std::size_t index = 0; index < stream_count; ++index)
-    options.descriptors.emplace_back(program_ends[index].get(), program_descriptors[index]);
+  options.descriptors = {{null_device.get(), STDIN_FILENO},
+                         {program_ends[output_stream].get(), STDOUT_FILENO},
+                         {program_ends[error_stream].get(), STDERR_FILENO}};
   // libgfortran buffers standard output where fflush() does not reach it, which would misplace output marks.
-  options.added_variables.insert(
-      options.added_variables.end(),
-      {std::string(agent_link_variable) + "=1", "GFORTRAN_UNBUFFERED_PRECONNECTED=y", "PYTHONUNBUFFERED=1"});
+  options.added_variables.insert(options.added_variables.end(),
+                                 {"GFORTRAN_UNBUFFERED_PRECONNECTED=y", "PYTHONUNBUFFERED=1"});
   // Otherwise the order of a Python set differs between nodes.
   if (std::getenv("PYTHONHASHSEED") == nullptr) options.added_variables.emplace_back("PYTHONHASHSEED=0");
   // A batch scheduler signals every process, and the program must live to write the final checkpoint.
   options.is_sigterm_ignored = true;
   std::ranges::move(files->get_variables(), std::back_inserter(options.added_variables));
   auto program = std::make_unique<SystemProgram>(
-      std::make_unique<ChildProcess>(std::move(options)), std::move(agent_ends),
+      std::make_unique<CommandSupervisor>(std::move(options), std::move(program_ends[link_stream]),
+                                          std::move(program_ends[output_stream])),
+      std::move(agent_ends),
       ProgramSettings{std::move(wake), std::move(log_path), config.output_mark_prefix, std::move(files)});
   ProgramConfig first_config = config;
   first_config.start_time = get_system_clock().get_time();

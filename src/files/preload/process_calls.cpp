@@ -14,6 +14,7 @@
 #include <cstdlib>
 
 #include "files/preload/server_calls.hpp"
+#include "files/preload/wrapper_process.hpp"
 
 using namespace reprise::files;
 
@@ -174,10 +175,22 @@ int execute_argument_list(const char* first_argument, va_list& list, const Execu
   return execute(arguments);
 }
 
-/// Returns `result`, which is that of a call that has waited for a child.
-int finish_waiting(int result) {
+/// Returns `wait_status`, which is the result of system() or pclose().
+int finish_shell_command(int wait_status) {
+  if (wait_status != -1) report_child_status(0, wait_status);
   follow_replacements_of_child();
-  return result;
+  return wait_status;
+}
+
+/// Returns `wait_for_child(address)`, which stores a status like wait(). `status` may be null.
+template <class Wait>
+pid_t reap_child(int* status, const Wait& wait_for_child) {
+  int own_status = 0;
+  const pid_t pid = wait_for_child(&own_status);
+  if (pid > 0) report_child_status(pid, own_status);
+  if (pid > 0 && status != nullptr) *status = own_status;
+  follow_replacements_of_child();
+  return pid;
 }
 
 struct ThreadStart {
@@ -257,18 +270,26 @@ vfork:
 )");
 #endif
 
-int system(const char* command) { return finish_waiting(run_shell_command(command, REPRISE_NEXT(system))); }
-int pclose(FILE* stream) { return finish_waiting(REPRISE_NEXT(pclose)(stream)); }
-pid_t wait(int* status) { return finish_waiting(REPRISE_NEXT(wait)(status)); }
-pid_t waitpid(pid_t pid, int* status, int flags) { return finish_waiting(REPRISE_NEXT(waitpid)(pid, status, flags)); }
+int system(const char* command) { return finish_shell_command(run_shell_command(command, REPRISE_NEXT(system))); }
+int pclose(FILE* stream) { return finish_shell_command(REPRISE_NEXT(pclose)(stream)); }
+pid_t wait(int* status) { return reap_child(status, REPRISE_NEXT(wait)); }
+pid_t waitpid(pid_t pid, int* status, int flags) {
+  return reap_child(status, [&](int* address) { return REPRISE_NEXT(waitpid)(pid, address, flags); });
+}
 int waitid(idtype_t type, id_t id, siginfo_t* status, int flags) {
-  return finish_waiting(REPRISE_NEXT(waitid)(type, id, status, flags));
+  const int result = REPRISE_NEXT(waitid)(type, id, status, flags);
+  if (result == 0 && status != nullptr && status->si_pid != 0 && status->si_code <= CLD_DUMPED) {
+    report_child_status(status->si_pid,
+                        status->si_code == CLD_EXITED ? W_EXITCODE(status->si_status, 0) : status->si_status);
+  }
+  follow_replacements_of_child();
+  return result;
 }
 pid_t wait3(int* status, int flags, rusage* usage) noexcept {
-  return finish_waiting(REPRISE_NEXT(wait3)(status, flags, usage));
+  return reap_child(status, [&](int* address) { return REPRISE_NEXT(wait3)(address, flags, usage); });
 }
 pid_t wait4(pid_t pid, int* status, int flags, rusage* usage) noexcept {
-  return finish_waiting(REPRISE_NEXT(wait4)(pid, status, flags, usage));
+  return reap_child(status, [&](int* address) { return REPRISE_NEXT(wait4)(pid, address, flags, usage); });
 }
 
 FILE* popen(const char* command, const char* mode) {

@@ -1,0 +1,297 @@
+#include "cluster/system/command_supervisor.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <random>
+
+#include "files/protocol.hpp"
+#include "supervision/output_filters.hpp"
+
+namespace reprise::cluster {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A parent without the preloaded library never reports the program's status.
+constexpr Duration status_timeout = 1s;
+/// After a failed command, the filters of its output get this time to pass on its last lines.
+constexpr Duration failed_command_wait_time = 1s;
+constexpr Duration reap_interval = 1s;
+constexpr int max_kill_round_count = 100;
+
+Duration get_time() { return get_system_clock().get_time(); }
+
+std::string generate_socket_name() {
+  std::random_device device;
+  return fmt::format("{}-{:08x}{:08x}", getpid(), device(), device());
+}
+
+Descriptor create_listener(const std::string& name) {
+  Descriptor listener(check_system_call(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0), "socket"));
+  sockaddr_un address{};
+  const socklen_t size = fill_socket_address(address, name);
+  check_system_call(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), size), "cannot bind", name);
+  check_system_call(listen(listener.get(), SOMAXCONN), "cannot listen at", name);
+  return listener;
+}
+
+/// The preloaded library passes the file server's variable to every descendant.
+std::string find_marker_variable(const ChildProcess::Options& options) {
+  const auto is_marker = [](const std::string& variable) {
+    return variable.starts_with(std::string(files::server_variable) + '=');
+  };
+  return *std::ranges::find_if(options.added_variables, is_marker);
+}
+
+ChildProcess start_command(ChildProcess::Options options, const std::string& socket_name) {
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // A background process then stays among the agent's descendants.
+  options.added_variables.push_back(fmt::format("{}={}", agent_link_variable, socket_name));
+  return ChildProcess(std::move(options));
+}
+
+Descriptor open_process(pid_t pid) { return Descriptor(static_cast<int>(syscall(SYS_pidfd_open, pid, 0))); }
+
+bool has_ended(const Descriptor& process, int timeout_milliseconds = 0) {
+  pollfd source{process.get(), POLLIN, 0};
+  return process.get() < 0 || TEMP_FAILURE_RETRY(poll(&source, 1, timeout_milliseconds)) > 0;
+}
+
+void send_descriptor(const Descriptor& connection, const Descriptor& descriptor) {
+  char byte = 0;
+  iovec part{&byte, 1};
+  msghdr message{};
+  message.msg_iov = &part;
+  message.msg_iovlen = 1;
+  files::DescriptorMessage control;
+  control.attach_descriptor(message, descriptor.get());
+  sendmsg(connection.get(), &message, MSG_NOSIGNAL);
+}
+
+bool is_crash_signal(int signal_number) {
+  return std::ranges::count(std::array{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}, signal_number) != 0;
+}
+
+}  // namespace
+
+CommandSupervisor::CommandSupervisor(ChildProcess::Options options, Descriptor link, Descriptor output)
+    : socket_name_(generate_socket_name()),
+      marker_variable_(find_marker_variable(options)),
+      listener_(create_listener(socket_name_)),
+      link_(std::move(link)),
+      output_(std::move(output)),
+      command_(start_command(std::move(options), socket_name_)),
+      command_handle_(open_process(command_.get_pid())) {
+  check_system_call(command_handle_.get(), "cannot watch the program with pidfd_open");
+}
+
+int CommandSupervisor::prepare_poll(std::vector<pollfd>& sources) const {
+  sources.push_back({listener_.get(), POLLIN, 0});
+  for (const auto& [connection, pid] : connections_) sources.push_back({connection.get(), POLLIN, 0});
+  if (!command_end_time_) sources.push_back({command_handle_.get(), POLLIN, 0});
+  if (is_program_running() && !status_deadline_) sources.push_back({program_handle_.get(), POLLIN, 0});
+  const bool is_waiting = is_program_running() ? status_deadline_.has_value() : command_end_time_.has_value();
+  return is_waiting ? static_cast<int>(BackgroundProcesses::scan_interval / 1ms) : -1;
+}
+
+bool CommandSupervisor::supervise_processes(const std::function<void()>& read_streams) {
+  // The senders continue when `reports` is destroyed.
+  const std::vector<ChildReport> reports = receive_requests();
+  if (!command_end_time_ && has_ended(command_handle_)) command_end_time_ = get_time();
+  if (is_program_running()) check_program_end(reports, read_streams);
+  const bool is_over = is_aborted_ || (command_end_time_ && !wait_for_background_processes());
+  if (is_over) kill_processes();
+  if (get_time() >= next_reap_time_) {
+    next_reap_time_ = get_time() + reap_interval;
+    reap_orphans();
+  }
+  return !is_over;
+}
+
+std::vector<CommandSupervisor::ChildReport> CommandSupervisor::receive_requests() {
+  while (true) {
+    Descriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
+    if (connection.get() < 0 && (errno == EMFILE || errno == ENFILE)) {
+      error_ = "the agent has too many open files to serve the program; raise `ulimit -n`";
+      is_aborted_ = true;
+    }
+    if (connection.get() < 0) break;
+    ucred peer{};
+    socklen_t size = sizeof peer;
+    if (getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == geteuid())
+      connections_.emplace_back(std::move(connection), peer.pid);
+  }
+  std::vector<ChildReport> reports;
+  for (auto& [connection, pid] : std::exchange(connections_, {})) {
+    AgentRequest request;
+    const ssize_t size = recv(connection.get(), &request, sizeof request, 0);
+    if (size < 0 && errno == EAGAIN) connections_.emplace_back(std::move(connection), pid);
+    if (size != sizeof request) continue;
+    if (request.kind == AgentRequest::Kind::join) admit_program(connection, pid);
+    reports.push_back({request, std::move(connection)});
+  }
+  return reports;
+}
+
+void CommandSupervisor::admit_program(const Descriptor& connection, pid_t pid) {
+  if (program_pid_ != 0) {
+    error_ = fmt::format(
+        "the command has started a second Reprise program, {}, but a run can create only one Runtime; give each "
+        "program a `reprise run` of its own",
+        read_process_status(pid).name);
+    is_aborted_ = true;
+    return;
+  }
+  program_pid_ = pid;
+  program_handle_ = open_process(pid);
+  inspect_program();
+  // A filter that the program has started itself needs the end of file when the program closes the pipe.
+  if (pid != get_pid() && list_filter_stages(pid, list_process_tree(pid)).empty()) {
+    for (const int number : {STDOUT_FILENO, STDERR_FILENO}) {
+      if (const auto stream = read_process_descriptor(pid, number); stream && S_ISFIFO(stream->mode))
+        held_pipes_.emplace_back(open(stream->link.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
+    }
+  }
+  send_descriptor(connection, std::exchange(link_, Descriptor()));
+  send_descriptor(connection, std::exchange(output_, Descriptor()));
+}
+
+void CommandSupervisor::inspect_program() {
+  background_processes_.exempt_open_files(program_pid_);
+  std::vector<pid_t> pids;
+  for (pid_t pid = program_pid_; pid > 1 && pid != getpid(); pid = read_process_status(pid).parent) pids.push_back(pid);
+  for (const FilterStage& stage : list_filter_stages(program_pid_, list_processes())) {
+    if (!S_ISFIFO(stage.input.mode)) continue;
+    std::ranges::copy(stage.readers, std::back_inserter(pids));
+    for (const pid_t reader : stage.readers) background_processes_.exempt_open_files(reader);
+  }
+  const std::scoped_lock lock(mutex_);
+  essential_pids_ = std::move(pids);
+}
+
+void CommandSupervisor::observe_message(const ProgramMessage& message) {
+  const auto* report = std::get_if<NodeReport>(&message);
+  const bool has_started = report != nullptr && report_.is_fast_forwarding && !report->is_fast_forwarding;
+  if (report != nullptr) report_ = *report;
+  // The program waits for the acknowledgement of its final checkpoint, so its files are still open at the request.
+  if (is_program_running() && (has_started || std::holds_alternative<CommitRequest>(message))) inspect_program();
+  has_failure_ |= std::holds_alternative<ProgramFailure>(message);
+  is_ended_by_runtime_ |= std::holds_alternative<ProgramStop>(message) ||
+                          std::holds_alternative<CheckpointMismatch>(message) ||
+                          std::holds_alternative<CodeChange>(message);
+}
+
+void CommandSupervisor::check_program_end(const std::vector<ChildReport>& reports,
+                                          const std::function<void()>& read_streams) {
+  const bool has_exited = has_ended(program_handle_);
+  std::optional<int> wait_status;
+  for (const auto& [request, connection] : reports) {
+    if (request.kind != AgentRequest::Kind::report_child) continue;
+    if (request.child_pid == program_pid_ || (request.child_pid == 0 && has_exited && !wait_status)) {
+      wait_status = request.wait_status;
+    } else if (WIFSIGNALED(request.wait_status) && WTERMSIG(request.wait_status) == SIGKILL &&
+               std::ranges::count(essential_pids_, request.child_pid) != 0) {
+      fault_signal_ = SIGKILL;
+      is_aborted_ = true;
+    }
+  }
+  if (!has_exited || is_aborted_) return;
+  if (const ProcessStatus status = read_process_status(program_pid_); status.state == 'Z') {
+    wait_status = status.wait_status;
+  }
+  if (!status_deadline_) status_deadline_ = get_time() + status_timeout;
+  if (wait_status || command_end_time_ || get_time() >= *status_deadline_) {
+    has_program_ended_ = true;
+    read_streams();
+    handle_program_end(wait_status);
+  }
+}
+
+void CommandSupervisor::handle_program_end(std::optional<int> wait_status) {
+  is_status_unknown_ = !wait_status;
+  const int signal_number = wait_status && WIFSIGNALED(*wait_status) ? WTERMSIG(*wait_status) : 0;
+  // A crash after the end of the Runtime, as in the destructor of a library, is left to the script.
+  if (!report_.is_final || !is_crash_signal(signal_number)) fault_signal_ = signal_number;
+  is_aborted_ = fault_signal_ != 0 || is_ended_by_runtime_ || (has_failure_ && report_.is_fast_forwarding);
+  if (is_aborted_) return;
+  held_pipes_.clear();
+  const std::scoped_lock lock(mutex_);
+  essential_pids_.clear();
+  own_exit_ = OwnExit{WEXITSTATUS(wait_status.value_or(0))};
+}
+
+bool CommandSupervisor::wait_for_background_processes() {
+  const int wait_status = read_process_status(get_pid()).wait_status;
+  if (WIFSIGNALED(wait_status)) return false;
+  if (is_program_running()) {
+    command_end_time_ = get_time();  // The script has started it in the background.
+    return wait_status == 0;
+  }
+  if (get_time() < next_scan_time_) return true;
+  next_scan_time_ = get_time() + BackgroundProcesses::scan_interval;
+  // The files of the other ranks are private copies.
+  const bool has_results = has_rank_zero_ && wait_status == 0;
+  const std::vector<pid_t> pids = list_processes();
+  if (!background_processes_.has_unfinished_work(pids, has_results)) return false;
+  if (get_time() - *command_end_time_ <
+      (wait_status == 0 ? BackgroundProcesses::max_wait_time : failed_command_wait_time))
+    return true;
+  if (const std::string writers = background_processes_.describe_writers(pids); has_results && !writers.empty()) {
+    error_ = fmt::format(
+        "background processes have not finished {} s after the end of the program, and are killed: {}. Wait for them, "
+        "or end them, before the program or its script exits",
+        BackgroundProcesses::max_wait_time.count(), writers);
+  }
+  return false;
+}
+
+std::vector<pid_t> CommandSupervisor::list_processes() const {
+  std::vector<pid_t> pids = list_process_tree(get_pid());
+  for (const pid_t orphan : list_orphans()) {
+    if (read_process_status(orphan).group == get_pid() || has_variable(orphan, marker_variable_))
+      std::ranges::copy(list_process_tree(orphan), std::back_inserter(pids));
+  }
+  // The main thread of a process may end before the others.
+  std::erase_if(pids, [](pid_t pid) { return has_ended(open_process(pid)); });
+  return pids;
+}
+
+void CommandSupervisor::kill_processes() {
+  for (int round = 0; round < max_kill_round_count; ++round) {
+    const std::vector<pid_t> pids = list_processes();
+    kill(-get_pid(), SIGKILL);
+    for (const pid_t pid : pids) kill(pid, SIGKILL);
+    if (pids.empty()) break;
+    get_system_clock().sleep_for(1ms);
+  }
+  syscall(SYS_pidfd_send_signal, program_handle_.get(), SIGKILL, nullptr, 0);
+  has_ended(program_handle_, -1);
+  listener_ = Descriptor();
+  connections_.clear();
+  held_pipes_.clear();
+  reap_orphans();
+}
+
+ProgramExit CommandSupervisor::wait_for_exit() {
+  ProgramExit exit = command_.wait();
+  if (is_ended_by_runtime_ || (is_aborted_ && fault_signal_ == 0)) return {0, 0, exit.peak_rss_bytes};
+  if (fault_signal_ != 0) return {0, fault_signal_, exit.peak_rss_bytes};
+  if (is_status_unknown_ && !report_.is_final && !has_failure_ && exit.signal_number == 0) {
+    // A shell exits with 128 plus the signal that has ended its last command.
+    if (const int number = exit.exit_status - 128; number == SIGKILL || is_crash_signal(number))
+      exit.signal_number = number;
+  }
+  return exit;
+}
+
+bool CommandSupervisor::is_suspended() const {
+  const std::scoped_lock lock(mutex_);
+  return command_.is_suspended() || std::ranges::any_of(essential_pids_, [&](pid_t pid) {
+           return pid != get_pid() && read_process_status(pid).state == 'T';
+         });
+}
+
+}  // namespace reprise::cluster

@@ -1,0 +1,126 @@
+// Filters SIGTERM in a wrapper script and its children. A batch scheduler sends it to every process, and these must
+// live until the final checkpoint. They cannot just ignore it: a shell passes that on to all its children, whatever
+// their traps, and `kill $!` would then have no effect. So a handler drops the signal unless its sender belongs to the
+// command, and sigaction() hides that handler.
+#include <fcntl.h>
+
+#include <charconv>
+#include <csignal>
+#include <cstdlib>
+
+#include "files/agent_socket.hpp"
+#include "files/preload/server_calls.hpp"
+#include "files/preload/wrapper_process.hpp"
+
+using namespace reprise::files;
+
+namespace {
+
+using Action = struct sigaction;
+
+enum class Filter : std::uint8_t { unknown, inactive, active };
+
+Filter filter = Filter::unknown;
+pid_t command_pid = 0;  ///< Set in the process that the agent has started, which drops every SIGTERM.
+/// The default action has a handler of its own, so a child of vfork() can select it without overwriting this.
+Action handler_action{};
+
+/// Returns -1 if `pid` has ended.
+pid_t read_parent_pid(pid_t pid) {
+  std::array<char, 128> text{};
+  stpcpy(std::to_chars(stpcpy(text.data(), "/proc/"), &text[32], pid).ptr, "/stat");
+  const long descriptor = syscall(SYS_openat, AT_FDCWD, text.data(), O_RDONLY | O_CLOEXEC);
+  const long size = syscall(SYS_read, descriptor, text.data(), text.size() - 1);
+  syscall(SYS_close, descriptor);
+  const char* name_end = size > 0 ? std::strrchr(text.data(), ')') : nullptr;
+  return name_end != nullptr ? static_cast<pid_t>(std::strtol(name_end + std::strlen(") S "), nullptr, 10)) : -1;
+}
+
+bool is_delivered(const siginfo_t& information) {
+  if (getpid() == command_pid) return false;
+  const int previous_error = errno;
+  // A sender that has already ended is a command such as pkill. That of a scheduler persists, or has another owner.
+  pid_t ancestor = information.si_pid;
+  while (ancestor > 1 && ancestor != get_agent_pid()) ancestor = read_parent_pid(ancestor);
+  errno = previous_error;
+  return ancestor == get_agent_pid() || (ancestor < 0 && information.si_uid == getuid());
+}
+
+void filter_default_action(int signal_number, siginfo_t* information, void* /*context*/) {
+  if (!is_delivered(*information)) return;
+  const Action default_action{};
+  REPRISE_NEXT(sigaction)(signal_number, &default_action, nullptr);
+  std::raise(signal_number);
+}
+
+void filter_handler(int signal_number, siginfo_t* information, void* context) {
+  if (!is_delivered(*information)) return;
+  if ((handler_action.sa_flags & SA_SIGINFO) != 0)
+    return handler_action.sa_sigaction(signal_number, information, context);
+  handler_action.sa_handler(signal_number);
+}
+
+Action get_visible_action() {
+  Action action{};
+  REPRISE_NEXT(sigaction)(SIGTERM, nullptr, &action);
+  if (action.sa_sigaction == filter_handler) return handler_action;
+  return action.sa_sigaction == filter_default_action ? Action{} : action;
+}
+
+int set_filtered_action(Action action) {
+  if (action.sa_handler == SIG_DFL) {
+    action.sa_sigaction = filter_default_action;
+    action.sa_flags = SA_SIGINFO | SA_RESTART;
+  } else if (action.sa_handler != SIG_IGN) {
+    handler_action = action;
+    action.sa_sigaction = filter_handler;
+    action.sa_flags |= SA_SIGINFO;
+  }
+  return REPRISE_NEXT(sigaction)(SIGTERM, &action, nullptr);
+}
+
+/// The constructor of another library may set an action before that of this one runs.
+[[gnu::constructor]] void start_filter() {
+  if (filter != Filter::unknown || environ == nullptr) return;
+  filter = get_agent_pid() != 0 ? Filter::active : Filter::inactive;
+  if (filter == Filter::inactive) return;
+  if (getppid() == get_agent_pid() && getpgrp() == getpid() && getsid(0) != getpid()) command_pid = getpid();
+  // The agent starts the command with SIGTERM ignored, in case it does not load this library.
+  set_filtered_action(command_pid != 0 ? Action{} : get_visible_action());
+}
+
+bool is_filtered(int signal_number) {
+  if (signal_number != SIGTERM) return false;
+  start_filter();
+  return filter == Filter::active;
+}
+
+}  // namespace
+
+extern "C" {
+
+void reprise_release_sigterm() {
+  if (!is_filtered(SIGTERM)) return;
+  filter = Filter::inactive;
+  Action action = get_visible_action();
+  if (action.sa_handler == SIG_DFL) action.sa_handler = SIG_IGN;
+  REPRISE_NEXT(sigaction)(SIGTERM, &action, nullptr);
+}
+
+int sigaction(int signal_number, const Action* action, Action* previous_action) noexcept {
+  if (!is_filtered(signal_number)) return REPRISE_NEXT(sigaction)(signal_number, action, previous_action);
+  const Action visible_action = get_visible_action();
+  if (action != nullptr && set_filtered_action(*action) != 0) return -1;
+  if (previous_action != nullptr) *previous_action = visible_action;
+  return 0;
+}
+
+sighandler_t signal(int signal_number, sighandler_t handler) noexcept {
+  if (!is_filtered(signal_number)) return REPRISE_NEXT(signal)(signal_number, handler);
+  Action action{};
+  action.sa_handler = handler;
+  action.sa_flags = SA_RESTART;
+  const Action visible_action = get_visible_action();
+  return set_filtered_action(action) == 0 ? visible_action.sa_handler : SIG_ERR;
+}
+}

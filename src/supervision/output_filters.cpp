@@ -1,0 +1,99 @@
+#include "supervision/output_filters.hpp"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <map>
+
+#include "platform/descriptor.hpp"
+
+namespace reprise {
+namespace {
+
+constexpr Duration scan_interval = std::chrono::milliseconds(2);
+/// A filter that is not blocked in read() may be between two child processes.
+constexpr int required_idle_scan_count = 4;
+
+struct FilterState {
+  int unread_bytes = 0;
+  bool is_busy = false;
+  bool is_all_reading = true;  ///< Every stage is blocked in read(), which proves that it is idle.
+};
+
+int count_unread_bytes(const ProcessDescriptor& input) {
+  if (!S_ISFIFO(input.mode)) return 0;
+  const Descriptor pipe(open(input.link.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  int byte_count = 0;
+  ioctl(pipe.get(), FIONREAD, &byte_count);
+  return byte_count;
+}
+
+/// An idle stage writes nothing more, so the order of the checks leaves no line unseen.
+FilterState read_filter_state(const std::vector<FilterStage>& stages) {
+  FilterState state;
+  for (const FilterStage& stage : stages) {
+    state.unread_bytes += count_unread_bytes(stage.input);
+    bool has_timer = false;
+    bool is_reading = false;
+    for (const pid_t reader : stage.readers) {
+      const ThreadActivity activity = read_thread_activity(reader);
+      state.is_busy |= activity.is_running;
+      has_timer |= activity.has_timer;
+      is_reading |= activity.is_reading_pipe;
+    }
+    // A process that follows a regular file sleeps between its reads.
+    state.is_busy |= state.unread_bytes != 0 || (has_timer && !is_reading && S_ISFIFO(stage.input.mode));
+    state.is_all_reading &= is_reading && stage.readers.size() == 1;
+  }
+  return state;
+}
+
+}  // namespace
+
+std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const pid_t> pids) {
+  std::map<pid_t, std::vector<ProcessDescriptor>> descriptors;
+  for (const pid_t pid : pids) {
+    if (pid != program_pid) descriptors[pid] = list_process_descriptors(pid);
+  }
+  std::vector<std::pair<dev_t, ino_t>> inputs;
+  const auto add_input = [&](const ProcessDescriptor& output) {
+    if (output.is_writable && (S_ISFIFO(output.mode) || S_ISREG(output.mode)) &&
+        std::ranges::count(inputs, output.file_id) == 0)
+      inputs.push_back(output.file_id);
+  };
+  if (const auto output = read_process_descriptor(program_pid, STDOUT_FILENO)) add_input(*output);
+  std::vector<FilterStage> stages;
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    FilterStage stage;
+    for (const auto& [pid, own_descriptors] : descriptors) {
+      const auto input = std::ranges::find_if(own_descriptors, [&](const ProcessDescriptor& descriptor) {
+        return descriptor.is_readable && descriptor.file_id == inputs[index];
+      });
+      if (input == own_descriptors.end()) continue;
+      stage.input = *input;
+      stage.readers.push_back(pid);
+      std::ranges::for_each(own_descriptors, add_input);
+    }
+    if (!stage.readers.empty()) stages.push_back(std::move(stage));
+  }
+  return stages;
+}
+
+void FilterDrainer::drain_filters(pid_t command_pid) {
+  Clock& clock = get_system_clock();
+  Duration progress_time = clock.get_time();
+  int unread_bytes = 0;
+  for (int idle_count = 0;; clock.sleep_for(scan_interval)) {
+    const FilterState state = read_filter_state(list_filter_stages(getpid(), list_process_tree(command_pid)));
+    idle_count = state.is_busy ? 0 : idle_count + 1;
+    if (idle_count >= (state.is_all_reading ? 1 : required_idle_scan_count)) break;
+    if (std::exchange(unread_bytes, state.unread_bytes) > state.unread_bytes) progress_time = clock.get_time();
+    if (clock.get_time() - progress_time < timeout_) continue;
+    timeout_ = std::max(timeout_ / 2, max_timeout / 32);
+    return;
+  }
+  timeout_ = max_timeout;
+}
+
+}  // namespace reprise

@@ -1,0 +1,33 @@
+// The processes through which a program's standard output passes, as in `./model | grep step | tee log`.
+#pragma once
+
+#include <span>
+
+#include "platform/clock.hpp"
+#include "supervision/process_tree.hpp"
+
+namespace reprise {
+
+/// One pipe or file, and its readers.
+struct FilterStage {
+  ProcessDescriptor input;  ///< In one of the readers.
+  std::vector<pid_t> readers;
+};
+
+/// The stages among `pids` behind the standard output of `program_pid`, in the order in which lines pass them.
+std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const pid_t> pids);
+
+/// Waits until the filters behind this process's standard output have passed on what it has written.
+class FilterDrainer {
+ public:
+  /// The filters are descendants of `command_pid`. One that stays busy without consuming input is not waited for.
+  void drain_filters(pid_t command_pid);
+
+ private:
+  static constexpr Duration max_timeout = std::chrono::seconds(2);
+
+  Duration timeout_ =
+      max_timeout;  ///< Shrinks while it expires, so that such a filter does not delay every checkpoint.
+};
+
+}  // namespace reprise
