@@ -1,7 +1,10 @@
 #include "execution/predicate.hpp"
 
 #include <array>
+#include <bit>
 #include <cmath>
+#include <limits>
+#include <utility>
 
 #include "data/float_environment.hpp"
 #include "stream/future_state.hpp"
@@ -22,6 +25,17 @@ double load_complex_magnitude(const std::string& value) {
   return std::hypot(double{real}, double{imaginary});
 }
 
+/// Rounds up, so that the comparison with a threshold is exact.
+template <class T>
+double load_magnitude(const std::string& value) {
+  const T integer = detail::load_value<T>(value.data());
+  const auto bits = static_cast<std::uint64_t>(integer);
+  const std::uint64_t magnitude = std::cmp_less(integer, 0) ? 0 - bits : bits;
+  const int shift = std::max(0, static_cast<int>(std::bit_width(magnitude)) - std::numeric_limits<double>::digits);
+  const std::uint64_t significand = magnitude >> shift;
+  return std::ldexp(static_cast<double>(significand + (significand << shift != magnitude ? 1 : 0)), shift);
+}
+
 /// The sign of the result is unspecified.
 double load_first_scalar(ScalarType scalar, const std::string& value) {
   const auto load = [&]<class T>(T) { return static_cast<double>(detail::load_value<T>(value.data())); };
@@ -33,11 +47,11 @@ double load_first_scalar(ScalarType scalar, const std::string& value) {
     case ScalarType::int32:
       return load(std::int32_t{});
     case ScalarType::int64:
-      return load(std::int64_t{});
+      return load_magnitude<std::int64_t>(value);
     case ScalarType::uint32:
       return load(std::uint32_t{});
     case ScalarType::uint64:
-      return load(std::uint64_t{});
+      return load_magnitude<std::uint64_t>(value);
     case ScalarType::int8:
       return load(std::int8_t{});
     case ScalarType::boolean:

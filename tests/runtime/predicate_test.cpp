@@ -52,6 +52,20 @@ TEST_P(PredicatedLaunch, ComparesTheMagnitudeWithTheThreshold) {
   });
 }
 
+TEST_P(PredicatedLaunch, ComparesA64BitIntegerExactly) {
+  run_program([](Node& node) {
+    const auto is_run = [&]<class T>(T value, double threshold) {
+      const Predicate predicate(node.runtime.launch<return_value<T>>(value), threshold);
+      return node.runtime.wait(node.runtime.launch_if<return_value<bool>>(predicate, true));
+    };
+    constexpr std::int64_t limit = std::int64_t{1} << 53;
+    EXPECT_THAT(
+        (std::vector{is_run(limit + 1, 0x1p53), is_run(-limit - 1, 0x1p53), is_run((Word{1} << 63) + 1, 0x1p63)}),
+        Each(true));
+    EXPECT_THAT((std::vector{is_run(limit, 0x1p53), is_run(INT64_MIN, 0x1p63), is_run(~Word{0}, 0x1p64)}), Each(false));
+  });
+}
+
 TEST_P(PredicatedLaunch, EmptyDefaultDoesNotCountInAReduction) {
   run_program([](Node& node) {
     Runtime& runtime = node.runtime;
