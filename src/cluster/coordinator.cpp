@@ -151,6 +151,17 @@ void Coordinator::check_end(const SubtreeState& total) {
   outcome_ = std::move(outcome);
 }
 
+// SIGTERM on a minority of the nodes, as at the shutdown of one machine, is a node failure if the others can recover.
+bool Coordinator::is_stop_requested(std::size_t terminating_active_count) const {
+  const std::size_t active_count = member_.get_active_nodes().size();
+  std::size_t terminating_count = terminating_active_count;
+  for (const auto& [id, child] : member_.get_children())
+    terminating_count += child.is_spare ? child.subtree.progress.terminating_count : 0;
+  const std::size_t remaining_count = active_count + state_.spares.size() - terminating_count;
+  return terminating_count > remaining_count ||
+         (2 * terminating_active_count > active_count && !node_.config.is_quorum(remaining_count, false));
+}
+
 void Coordinator::process_events() {
   if (member_.get_failure()) return;
   const SubtreeState total = member_.aggregate_subtree();
@@ -165,8 +176,7 @@ void Coordinator::process_events() {
     recovery_timer_.handle_progress(program_.get_node_report().task_position);
   }
   if (progress.is_all_standing_by) return hand_over();
-  // SIGTERM on a minority of the nodes, as at the shutdown of one machine, is a node failure.
-  if (!state_.is_stopping && 2 * progress.terminating_count > member_.get_active_nodes().size()) {
+  if (!state_.is_stopping && is_stop_requested(progress.terminating_count)) {
     node_.log("received SIGTERM; stopping after a final checkpoint");
     EpochState state = state_;
     state.is_stopping = true;

@@ -32,6 +32,7 @@ class Coordinator final : public RootObserver {
   void update_lagging_spares();
   /// Ends the epoch once all programs stand by.
   void hand_over();
+  [[nodiscard]] bool is_stop_requested(std::size_t terminating_active_count) const;
   void check_end(const SubtreeState& total);
 
   Node& node_;
