@@ -175,6 +175,11 @@ void add_node_command(CLI::App& app) {
   add_node_options(*command, *node);
   command->add_option("--run-directory", options->run_directory, "This node keeps its data in node-INDEX/ there")
       ->required();
+  command
+      ->add_option("--rejoin-timeout", options->rejoin_timeout_seconds,
+                   "Seconds for which a node that was paused or cut off waits while the machines of a majority run no "
+                   "agent [default: 3600]")
+      ->check(create_seconds_validator(0));
   add_run_options(*command, *options);
   command->callback([=] { run_node(*options, *node); });
 }

@@ -93,6 +93,7 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   agent.failure_timeout = options.failure_timeout_seconds ? to_duration(*options.failure_timeout_seconds)
                                                           : cluster::get_default_failure_timeout(nodes.size());
   if (options.startup_timeout_seconds) agent.startup_timeout = to_duration(*options.startup_timeout_seconds);
+  if (options.rejoin_timeout_seconds) agent.rejoin_timeout = to_duration(*options.rejoin_timeout_seconds);
 
   RuntimeOptions& runtime = agent.options;
   runtime.is_sequential = options.is_sequential;

@@ -37,6 +37,7 @@ struct RunOptions {
   std::string standby = "auto";
   std::optional<double> failure_timeout_seconds;
   std::optional<double> startup_timeout_seconds;
+  std::optional<double> rejoin_timeout_seconds;
   std::string report_path;
   bool is_quiet = false;
   std::vector<std::string> metadata_store_endpoints;

@@ -136,6 +136,8 @@ class Agent {
     }
     state_error_ = error;
     check_termination();
+    if (const auto* search = std::get_if<EpochSearch>(&state_); search != nullptr && config_.has_launcher)
+      is_done_ |= search->has_missed_outcome();
   }
 
   /// An agent that is terminated alone leaves as a failed node. Without an epoch there is nothing to checkpoint.

@@ -65,6 +65,8 @@ struct AgentConfig {
   std::uint32_t core_percent = 100;  ///< This node's share of its machine, in percent of one core. At least 1.
   /// If set, a quorum of newly started agents treats the others as lost after this time. See can_form_epoch().
   std::optional<Duration> startup_timeout;
+  /// An agent that was paused or cut off exits once a quorum has refused its connections for so long.
+  Duration rejoin_timeout = std::chrono::hours(1);
 
   /// The directory that holds the run's checkpoints. A copy of it has another path.
   [[nodiscard]] std::string get_location() const {

@@ -59,7 +59,6 @@ void Election::handle_response(NodeId peer, const ProbeResponse& response) {
     expected_nodes_.erase(response.failure->suspect);
   }
   for (const NodeId neighbour : response.silent_neighbours) expected_nodes_.erase(neighbour);
-  if (refusing_nodes_.erase(peer) != 0) refusal_time_.reset();
 }
 
 void Election::handle_promise(NodeId peer, const Promise& promise) {
@@ -68,19 +67,14 @@ void Election::handle_promise(NodeId peer, const Promise& promise) {
   progress_time_ = node_.get_time();
 }
 
-void Election::handle_lost_peer(NodeId peer, bool is_refused) {
+void Election::handle_lost_peer(NodeId peer) {
   expected_nodes_.erase(peer);
   awaited_promises_.erase(peer);
   responses_.erase(peer);
-  if (is_refused) refusing_nodes_.insert(peer);
-  if (!refusal_time_ && node_.config.is_quorum(refusing_nodes_.size(), refusing_nodes_.contains(0)))
-    refusal_time_ = node_.get_time();
 }
 
-std::optional<Duration> Election::get_refusal_duration() const {
-  const auto is_current = [](const auto& entry) { return entry.second.is_current; };
-  if (!refusal_time_ || !std::ranges::all_of(responses_, is_current)) return std::nullopt;
-  return node_.get_time() - *refusal_time_;
+bool Election::has_restarted_node() const {
+  return !std::ranges::all_of(responses_, [](const auto& entry) { return entry.second.is_current; });
 }
 
 void Election::handle_tick() {

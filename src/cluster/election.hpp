@@ -19,7 +19,7 @@ class Election {
 
   void send_probe(NodeId peer);
   void handle_message(NodeId peer, const Message& message);
-  void handle_lost_peer(NodeId peer, bool is_refused);
+  void handle_lost_peer(NodeId peer);
   /// Call once in each heartbeat interval.
   void handle_tick();
   /// Returns the plan once it is complete.
@@ -28,8 +28,8 @@ class Election {
   [[nodiscard]] bool is_probing() const { return stage_ == Stage::probing; }
   [[nodiscard]] bool is_lost() const { return stage_ == Stage::lost; }
   [[nodiscard]] bool is_viable() const;
-  /// For how long the machines of a quorum have refused connections, while no newly started agent has answered.
-  [[nodiscard]] std::optional<Duration> get_refusal_duration() const;
+  /// Whether a newly started agent has answered.
+  [[nodiscard]] bool has_restarted_node() const;
   [[nodiscard]] std::vector<NodeId> get_present_nodes() const;
 
  private:
@@ -58,9 +58,7 @@ class Election {
   ProbeResponses responses_;
   std::map<NodeId, std::uint32_t> answer_ticks_;
   std::set<NodeId> awaited_promises_;
-  std::set<NodeId> refusing_nodes_;
-  std::optional<Duration> refusal_time_;  ///< Since when `refusing_nodes_` have been a quorum.
-  std::string chosen_run_id_;             ///< See RunChoice::get_run_id().
+  std::string chosen_run_id_;  ///< See RunChoice::get_run_id().
   EpochProposal proposal_;
 };
 

@@ -1,8 +1,12 @@
 #include "cluster/epoch_search.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
 
+#include "checkpoint/agent_state_file.hpp"
+#include "cluster/codec.hpp"
 #include "cluster/member_tree.hpp"
 #include "cluster/shared_options.hpp"
 
@@ -11,12 +15,24 @@ namespace {
 
 /// Nodes below this id hold elections even while a candidate without a quorum probes them, since they may reach more.
 constexpr NodeId independent_candidate_count = 5;
-/// Agents that are being restarted are expected to listen again within this time.
-constexpr Duration max_restart_time = std::chrono::seconds(10);
 
 /// The root of a Succession plans at most one epoch in all its attempts, so one promise serves for all of them.
 bool is_same_succession(const SuccessionRequest& request, const SuccessionRequest& other) {
   return request.epoch == other.epoch && request.active_nodes[0] == other.active_nodes[0];
+}
+
+/// Whether `peer` has recorded the end of the program, in the last epoch of `node` or a later one. That is visible only
+/// if the nodes share the run directory.
+bool has_recorded_end(const Node& node, NodeId peer) {
+  try {
+    const Path directory = Path(node.config.directory).parent_path() / fmt::format("node-{}", peer);
+    const std::optional<std::string> body = storage::read_node_state_file(node.platform.get_disk(), directory);
+    if (!body) return false;
+    const RunHistory history = decode<NodeState>(*body).history;
+    return history.run_id == node.state.history.run_id && history.end_epoch >= node.state.last_epoch;
+  } catch (const std::exception&) {
+    return false;
+  }
 }
 
 }  // namespace
@@ -87,6 +103,7 @@ std::vector<NodeId> EpochSearch::get_present_nodes() const {
 }
 
 void EpochSearch::handle_message(NodeId peer, const Message& message) {
+  if (refusing_nodes_.erase(peer) != 0) refusal_time_.reset();
   if (const auto* redirect = std::get_if<Redirect>(&message)) return handle_redirect(*redirect);
   if (const auto* probe = std::get_if<Probe>(&message)) return handle_probe(peer, *probe);
   if (const auto* prepare = std::get_if<Prepare>(&message)) return handle_prepare(peer, *prepare);
@@ -96,7 +113,10 @@ void EpochSearch::handle_message(NodeId peer, const Message& message) {
 }
 
 void EpochSearch::handle_lost_peer(NodeId peer, bool is_refused) {
-  if (election_) election_->handle_lost_peer(peer, is_refused);
+  if (election_) election_->handle_lost_peer(peer);
+  if (is_refused) refusing_nodes_.insert(peer);
+  if (!refusal_time_ && config_.is_quorum(refusing_nodes_.size(), refusing_nodes_.contains(0)))
+    refusal_time_ = node_.get_time();
   if (succession_) succession_->handle_lost_peer(peer);
   // The probes of an election show whether the run has ended during the pause.
   if (is_refused && was_paused()) election_time_ = node_.get_time();
@@ -105,6 +125,10 @@ void EpochSearch::handle_lost_peer(NodeId peer, bool is_refused) {
 void EpochSearch::handle_tick() {
   if (election_) election_->handle_tick();
   if (succession_) succession_->handle_tick();
+  if (failure_ && refusal_time_) {
+    const NodeId peer = *std::next(refusing_nodes_.begin(), witness_index_++ % refusing_nodes_.size());
+    is_end_recorded_ |= has_recorded_end(node_, peer);
+  }
   send_join();
 }
 
@@ -212,12 +236,13 @@ bool EpochSearch::was_paused() const {
   return failure_ && node_.pause_end_time && *node_.pause_end_time > start_time_ - config_.failure_timeout;
 }
 
-// An agent that has seen the others' connections close waits for their restart instead.
+// An agent that has seen the others' connections close waits for their restart instead. Machines that have rebooted
+// refuse connections too, so the timeout must be long.
 bool EpochSearch::has_missed_outcome() const {
-  const auto refusal_duration = election_->get_refusal_duration();
-  if (!failure_ || !refusal_duration) return false;
+  if (!failure_ || !refusal_time_ || !election_ || election_->has_restarted_node()) return false;
   const bool was_isolated = was_paused() || failure_->kind == Failure::Kind::node_silent;
-  return node_.host.is_termination_requested() || (was_isolated && *refusal_duration >= max_restart_time);
+  return node_.host.is_termination_requested() || is_end_recorded_ ||
+         (was_isolated && node_.get_time() - *refusal_time_ >= config_.rejoin_timeout);
 }
 
 std::optional<EpochPlan> EpochSearch::advance_election() {
@@ -227,7 +252,7 @@ std::optional<EpochPlan> EpochSearch::advance_election() {
     election_.emplace(node_, Probe{failed_epoch, true}, expected_nodes_, start_time_);
   }
   if (!election_) return std::nullopt;
-  if (has_missed_outcome()) {
+  if (!config_.has_launcher && has_missed_outcome()) {
     return Outcome{state.last_epoch,
                    stopped_exit_status,
                    true,

@@ -31,6 +31,9 @@ class EpochSearch {
   /// When process_events() is due without an event.
   [[nodiscard]] Duration get_wake_time() const { return election_ || succession_ ? Duration::max() : election_time_; }
   [[nodiscard]] std::vector<NodeId> get_present_nodes() const;
+  /// Whether the other agents seem to have exited while this one was paused or cut off. With a launcher, which would
+  /// take an outcome for that of the run, process_events() returns none for this.
+  [[nodiscard]] bool has_missed_outcome() const;
 
  private:
   /// Delays grow with `order`, so that usually only one agent becomes a candidate.
@@ -48,8 +51,6 @@ class EpochSearch {
   std::optional<EpochPlan> advance_election();
   /// Whether this agent was paused shortly before it left its epoch, or since.
   [[nodiscard]] bool was_paused() const;
-  /// Whether the other agents have exited while this one was paused or cut off.
-  [[nodiscard]] bool has_missed_outcome() const;
 
   Node& node_;
   const AgentConfig& config_ = node_.config;
@@ -63,6 +64,10 @@ class EpochSearch {
   Duration election_time_ = start_time_;  ///< When this agent becomes a candidate.
   std::optional<Election> election_;
   std::optional<Succession> succession_;
+  std::set<NodeId> refusing_nodes_;
+  std::optional<Duration> refusal_time_;  ///< Since when `refusing_nodes_` have been a quorum.
+  std::size_t witness_index_ = 0;         ///< Into `refusing_nodes_`, whose states are read in turn.
+  bool is_end_recorded_ = false;
   NodeId promised_peer_ = 0;
   std::optional<SuccessionRequest> promised_request_;  ///< Set if the last promise was made in a Succession.
   std::optional<std::uint64_t> promise_version_;       ///< Set while a promise waits for the state file.

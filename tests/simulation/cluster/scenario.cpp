@@ -39,6 +39,7 @@ cluster::AgentConfig generate_config(Random& random, Schedule schedule) {
   config.checkpoint_interval = random.draw_duration(300ms, 8s);
   config.options.mean_fragment_length = 4 << random.draw_integer(4);
   config.options.window_size = 64 << random.draw_integer(4);
+  if (schedule == Schedule::shutdown) config.rejoin_timeout = 10s;
   if (schedule == Schedule::spare) {
     for (int node = node_count; node < node_count + 2; ++node)
       config.nodes.push_back({fmt::format("host{}", node), 7000});

@@ -1,7 +1,7 @@
 """Bug: Promise: F26 (no agent outlives the run: a node that returns after the end exits with 143 after 10 s of refused
 connections).
 
-Trigger: `reprise node` on 5 machines, default settings. Nodes 3 and 4 are cut off together, the others finish, and
+Trigger: `reprise node` on 5 machines, `--rejoin-timeout 10`. Nodes 3 and 4 are cut off together, the others finish, and
 the cut heals. The control cuts off one.
 
 The control cuts off one.
@@ -22,7 +22,7 @@ def check_exits(scenario: Scenario) -> Verdict:
     other_nodes = [node for node in range(NODE_COUNT) if node not in cut_nodes]
     machines = NetworkMachines(scenario, NODE_COUNT)
     for node in range(NODE_COUNT):
-        machines.start_node(node, [], command)
+        machines.start_node(node, ["--rejoin-timeout", "10"], command)
     require(poll_until(lambda: machines.get_acknowledged_position() > 0, 15), "no checkpoint")
     machines.set_cut(cut_nodes, other_nodes)
     require(
