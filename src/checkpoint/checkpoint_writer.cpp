@@ -15,7 +15,11 @@ namespace reprise::storage {
 namespace {
 
 constexpr std::size_t scrubbed_packs_per_checkpoint = 16;
-constexpr std::size_t max_reported_output_pack_count = 32768;  ///< A report must fit into one frame.
+/// A report is sent in pieces of this size, which fit into a frame, and a last one that is shorter.
+constexpr std::size_t report_piece_bytes = max_block_bytes;
+/// A manifest that retains more checkpoints is not kept itself, or their space would grow with the square of their
+/// count.
+constexpr std::size_t max_kept_retained_count = 4;
 
 std::string get_report_topic(std::uint32_t node_index) { return fmt::format("report-{}", node_index); }
 
@@ -56,7 +60,7 @@ CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position
   Report merged;
   merged.position = position;
   for (const std::uint32_t child : list_report_children(options_.node_index, options_.members.size())) {
-    const auto report = decode<Report>(store_.receive_message(get_report_topic(child)));
+    const auto report = receive_report(child);
     if (report.position != position) {
       throw Error(fmt::format("node {} saved stream position {} while node {} saved {}", child, report.position,
                               options_.node_index, position));
@@ -65,13 +69,23 @@ CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position
     append_all(merged.packs, report.packs);
     append_all(merged.shards, report.shards);
     append_all(merged.output_packs, report.output_packs);
-    merged.is_truncated |= report.is_truncated;
   }
   return merged;
 }
 
 void CheckpointWriter::send_report(const Report& report) {
-  store_.post_message(get_report_parent(options_.node_index), get_report_topic(options_.node_index), encode(report));
+  const std::string bytes = encode(report);
+  for (std::size_t offset = 0; offset <= bytes.size(); offset += report_piece_bytes) {
+    store_.post_message(get_report_parent(options_.node_index), get_report_topic(options_.node_index),
+                        std::string_view(bytes).substr(offset, report_piece_bytes));
+  }
+}
+
+CheckpointWriter::Report CheckpointWriter::receive_report(std::uint32_t child) {
+  std::string bytes;
+  for (std::size_t piece_count = 0; bytes.size() == piece_count * report_piece_bytes; ++piece_count)
+    bytes += store_.receive_message(get_report_topic(child));
+  return decode<Report>(bytes);
 }
 
 // A holder has the pack on its own disk, and already exchanges copies with the other holders.
@@ -87,27 +101,25 @@ void CheckpointWriter::repair_checkpoint(Manifest manifest) {
   if (is_root()) outputs_.resume_catalog(store_, manifest);
   // One attempt is enough: the next checkpoint rewrites the tiles, and waits for the inherited packs.
   Report own_report;
-  for (std::size_t index = 0; index < manifest.packs.size(); ++index) {
-    if (!is_repaired_here(manifest.packs[index])) continue;
-    own_report.is_complete &= store_.repair_copies(manifest.packs[index]).is_success;
-    own_report.packs.push_back(manifest.packs[index]);
+  for (Pack& pack : manifest.packs) {
+    if (!is_repaired_here(pack)) continue;
+    const std::vector<NodeId> previous_holders = pack.holders;
+    own_report.is_complete &= store_.repair_copies(pack).is_success;
+    if (!std::ranges::is_permutation(pack.holders, previous_holders)) own_report.packs.push_back(pack);
   }
   repair_output_packs(manifest, own_report);
   Report report = gather_reports(id_.position);
   report.is_complete &= own_report.is_complete;
   append_all(report.packs, own_report.packs);
   append_all(report.output_packs, own_report.output_packs);
-  if (!is_root()) {
-    report.is_truncated |= report.output_packs.size() > max_reported_output_pack_count;
-    report.output_packs.resize(std::min(report.output_packs.size(), max_reported_output_pack_count));
-    return send_report(report);
-  }
+  if (!is_root()) return send_report(report);
 
-  outputs_.update_packs(report.output_packs, report.is_complete && !report.is_truncated);
+  outputs_.update_packs(report.output_packs, report.is_complete);
   log_.resume_log(manifest);
+  insert_packs(inherited_packs_, manifest.packs);
   insert_packs(inherited_packs_, report.packs);
   are_inherited_packs_verified_ = report.is_complete;
-  manifest.packs = std::move(report.packs);
+  for (Pack& pack : manifest.packs) pack = inherited_packs_.at(pack.id);
   retention_.set_resumed_checkpoint(options_.resume_record.value(), manifest);
   remove_retained_checkpoints(manifest);
   if (report.is_complete) commit_manifest(std::move(manifest));
@@ -213,13 +225,35 @@ bool CheckpointWriter::may_lack_copies(const Pack& pack) const {
   return member_copy_count < store_.get_required_copy_count() || !are_inherited_packs_verified_;
 }
 
+void CheckpointWriter::repair_retained_packs(std::span<Pack* const> packs) {
+  std::vector<Pack*> older_packs;
+  for (Pack* pack : packs) {
+    // The loss of an older checkpoint must not hold up this one.
+    if (may_lack_copies(*pack)) replicator_.repair_surviving_pack(*pack);
+    // Most runs keep only the previous checkpoint, and only until the next one.
+    if (pack->id.epoch != options_.epoch || pack->position < committed_position_) older_packs.push_back(pack);
+  }
+  scrubber_.scrub_packs(older_packs);
+}
+
+void CheckpointWriter::write_own_manifest(Manifest& manifest) {
+  Manifest own_manifest = manifest;
+  remove_retained_checkpoints(own_manifest);
+  PackWriter writer(replicator_, id_.position);
+  ManifestLocation location;
+  location.manifest = writer.append_blob(encode(own_manifest));
+  location.packs = writer.finish_packs();
+  append_all(manifest.packs, location.packs);
+  manifest.own_location = nlohmann::json(location).dump();
+}
+
 bool CheckpointWriter::commit_manifest(Manifest manifest) {
-  // The loss of an older checkpoint must not hold up this one.
-  const auto repair_pack = [this](Pack& pack) {
-    if (may_lack_copies(pack)) replicator_.repair_surviving_pack(pack);
-  };
-  CommitRecord record{options_.epoch, id_, "", retention_.add_retained_checkpoints(id_, manifest, repair_pack)};
+  CommitRecord record{options_.epoch, id_, "",
+                      retention_.add_retained_checkpoints(
+                          id_, manifest, std::bind_front(&CheckpointWriter::repair_retained_packs, this))};
   are_inherited_packs_verified_ = true;
+  committed_position_ = id_.position;
+  if (manifest.retained.size() > max_kept_retained_count) write_own_manifest(manifest);
   PackWriter writer(replicator_, id_.position);
   ManifestLocation location;
   location.manifest = writer.append_blob(encode(manifest));

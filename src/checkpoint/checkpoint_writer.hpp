@@ -10,6 +10,7 @@
 #include "checkpoint/log_writer.hpp"
 #include "checkpoint/progress_meter.hpp"
 #include "checkpoint/retention.hpp"
+#include "checkpoint/retention_scrubber.hpp"
 #include "checkpoint/shard_writer.hpp"
 
 namespace reprise::storage {
@@ -43,12 +44,11 @@ class CheckpointWriter {
   struct Report {
     std::uint64_t position = 0;
     bool is_complete = true;  ///< Every pack has the required copies.
-    std::vector<Pack> packs;
+    std::vector<Pack> packs;  ///< In repair_checkpoint(), only those whose holders have changed.
     std::vector<Shard> shards;
     std::vector<Pack> output_packs;  ///< Those whose holders repair_checkpoint() has changed.
-    bool is_truncated = false;       ///< `output_packs` omits some of them.
     static auto get_fields(auto& self) {
-      return std::tie(self.position, self.is_complete, self.packs, self.shards, self.output_packs, self.is_truncated);
+      return std::tie(self.position, self.is_complete, self.packs, self.shards, self.output_packs);
     }
   };
 
@@ -56,9 +56,12 @@ class CheckpointWriter {
   [[nodiscard]] bool is_repaired_here(const Pack& pack) const;
   Report gather_reports(std::uint64_t position);
   void send_report(const Report& report);
+  Report receive_report(std::uint32_t child);
   void repair_output_packs(const Manifest& manifest, Report& report);
   void inherit_packs(const Manifest& manifest, Report& report);
   [[nodiscard]] bool may_lack_copies(const Pack& pack) const;
+  void repair_retained_packs(std::span<Pack* const> packs);
+  void write_own_manifest(Manifest& manifest);
   bool commit_manifest(Manifest manifest);
 
   Platform& platform_;
@@ -75,6 +78,8 @@ class CheckpointWriter {
   // Node 0 only.
   LogWriter log_;
   Retention retention_;
+  RetentionScrubber scrubber_{store_, replicator_};
+  std::uint64_t committed_position_ = 0;  ///< Of the last commit of this epoch.
   Blob covered_log_blocks_;
   LogGap covered_log_gap_;
   std::shared_ptr<const std::string> log_tail_;

@@ -150,9 +150,12 @@ struct Manifest {
   LogGap log_gap{};
   std::vector<RetainedCheckpoint> retained{};  ///< One for each of CommitRecord::retained.
   std::vector<PackId> own_packs{};  ///< If `retained` is not empty: the packs that this checkpoint itself references.
+  /// If `retained` is long: the ManifestLocation, as JSON text, of this manifest without it. Later checkpoints keep
+  /// that.
+  std::string own_location{};
   static auto get_fields(auto& self) {
     return std::tie(self.packs, self.shards, self.metadata, self.log, self.outputs, self.output_segments, self.log_gap,
-                    self.retained, self.own_packs);
+                    self.retained, self.own_packs, self.own_location);
   }
 };
 

@@ -1,12 +1,6 @@
 #include "checkpoint/pack_writer.hpp"
 
 namespace reprise::storage {
-namespace {
-
-/// A holder may read every pack of a request, and must do so within the request timeout.
-constexpr std::size_t max_verified_pack_count = 16;
-
-}  // namespace
 
 PendingPack PackReplicator::create_pack() {
   PendingPack pack{{options_.epoch, writer_index_, ++pack_count_},

@@ -15,6 +15,9 @@ struct PendingPack {
   std::unique_ptr<PackContent> content;
 };
 
+/// A holder may read every pack of a request, and must do so within the request timeout.
+inline constexpr std::size_t max_verified_pack_count = 16;
+
 /// Gives one node's new packs their ids and their copies.
 class PackReplicator {
  public:

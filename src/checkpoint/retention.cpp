@@ -28,8 +28,9 @@ std::vector<PackId> list_own_packs(const Manifest& manifest) {
 
 /// Describes the checkpoint whose `manifest` is at `record.manifest_location`.
 RetainedCheckpoint describe_checkpoint(const CommitRecord& record, const Manifest& manifest) {
-  RetainedCheckpoint checkpoint{record.manifest_location, list_own_packs(manifest)};
-  append_ids(checkpoint.packs, get_manifest_location(record).packs);
+  RetainedCheckpoint checkpoint{manifest.own_location.empty() ? record.manifest_location : manifest.own_location,
+                                list_own_packs(manifest)};
+  append_ids(checkpoint.packs, get_manifest_location({record.epoch, record.id, checkpoint.manifest_location}).packs);
   return checkpoint;
 }
 
@@ -64,8 +65,8 @@ std::set<std::size_t> Retention::find_fallbacks(const CheckpointId& id) const {
   return indices;
 }
 
-std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId& id, Manifest& manifest,
-                                                              const std::function<void(Pack&)>& repair_pack) {
+std::vector<CheckpointId> Retention::add_retained_checkpoints(
+    const CheckpointId& id, Manifest& manifest, const std::function<void(std::span<Pack* const>)>& repair_packs) {
   // A resumed checkpoint is committed again, and replaces itself.
   if (!entries_.empty() && entries_.front().id.position == id.position) entries_.erase(entries_.begin());
   // A longer run may not match a final checkpoint, so that does not count.
@@ -94,11 +95,10 @@ std::vector<CheckpointId> Retention::add_retained_checkpoints(const CheckpointId
   std::erase_if(packs_, [&](const auto& entry) { return !pack_ids.contains(entry.first); });
   if (!ids.empty()) append_ids(manifest.own_packs, manifest.packs);
   for (const Pack& pack : manifest.packs) pack_ids.erase(pack.id);
-  for (const PackId& pack_id : pack_ids) {
-    Pack& pack = packs_.at(pack_id);
-    if (repair_pack) repair_pack(pack);
-    manifest.packs.push_back(pack);
-  }
+  std::vector<Pack*> packs(pack_ids.size());
+  std::ranges::transform(pack_ids, packs.begin(), [this](const PackId& pack_id) { return &packs_.at(pack_id); });
+  if (repair_packs) repair_packs(packs);
+  for (const Pack* pack : packs) manifest.packs.push_back(*pack);
   return ids;
 }
 
@@ -133,6 +133,7 @@ void remove_retained_checkpoints(Manifest& manifest) {
   const std::set<PackId> own_ids(ids.begin(), ids.end());
   std::erase_if(manifest.packs, [&](const Pack& pack) { return !own_ids.contains(pack.id); });
   manifest.own_packs.clear();
+  manifest.own_location.clear();
   manifest.retained.clear();
 }
 

@@ -17,10 +17,10 @@ class Retention {
 
   /// Starts from the checkpoint that the epoch has resumed.
   void set_resumed_checkpoint(const CommitRecord& record, const Manifest& manifest);
-  /// Adds the checkpoints that the checkpoint `id` retains to its `manifest`, and returns their ids. `repair_pack`
-  /// may update the holders of each pack that only they reference.
-  std::vector<CheckpointId> add_retained_checkpoints(const CheckpointId& id, Manifest& manifest,
-                                                     const std::function<void(Pack&)>& repair_pack = {});
+  /// Adds the checkpoints that the checkpoint `id` retains to its `manifest`, and returns their ids. `repair_packs`
+  /// may update the holders of the packs that only they reference.
+  std::vector<CheckpointId> add_retained_checkpoints(
+      const CheckpointId& id, Manifest& manifest, const std::function<void(std::span<Pack* const>)>& repair_packs = {});
   /// Call with that manifest once it is committed.
   void add_checkpoint(const CommitRecord& record, const Manifest& manifest);
 

@@ -5,6 +5,9 @@
 namespace reprise::cluster {
 namespace {
 
+/// Of the unterminated lines at all retained checkpoints. A record must fit into a request to etcd, twice.
+constexpr std::size_t max_retained_line_bytes = std::size_t{128} << 10;
+
 /// A checkpoint that was resumed before its request has a position one less than that of its output.
 OutputPosition find_output(const Checkpoint& checkpoint, std::uint64_t position) {
   auto outputs = checkpoint.retained_outputs;
@@ -80,10 +83,16 @@ Checkpoint create_checkpoint(const std::optional<Checkpoint>& previous, std::str
   if (!previous) return checkpoint;
   const CommitRecord decoded = checkpoint.get_record();
   const std::uint64_t previous_position = previous->get_record().id.position;
+  std::size_t line_bytes = 0;
   for (const CheckpointId& id : decoded.retained) {
     const auto known = previous->retained_outputs.find(id.position);
     const bool is_known = known != previous->retained_outputs.end() && id.position != previous_position;
-    checkpoint.retained_outputs[id.position] = is_known ? known->second : find_output(*previous, id.position);
+    OutputPosition& retained_output = checkpoint.retained_outputs[id.position];
+    retained_output = is_known ? known->second : find_output(*previous, id.position);
+    // Output from an older checkpoint then begins with the rest of that line.
+    if (line_bytes + retained_output.partial_line.size() > max_retained_line_bytes)
+      retained_output.partial_line.clear();
+    line_bytes += retained_output.partial_line.size();
   }
   return checkpoint;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "checkpoint/replica_placement.hpp"
 #include "cluster/checkpoint_choice.hpp"
 #include "cluster/codec.hpp"
 
@@ -80,9 +81,22 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
   }
 }
 
+bool CheckpointCommitter::has_required_copies() const {
+  std::vector<StoragePeer> members;
+  for (const Member& member : member_.get_active_nodes()) members.push_back(node_.config.get_storage_peer(member.node));
+  std::vector<StoragePeer> holders = members;
+  for (const auto& [id, child] : member_.get_children()) {
+    if (!child.is_spare) continue;
+    members.push_back(node_.config.get_storage_peer(id));
+    if (child.subtree.progress.saved_sequence == state_.sequence) holders.push_back(members.back());
+  }
+  return storage::count_required_copies(holders) == storage::count_required_copies(members);
+}
+
 std::optional<EpochState> CheckpointCommitter::find_acknowledged_state(const SubtreeProgress& progress) const {
   if (state_.is_acknowledged || progress.saved_sequence != state_.sequence ||
-      !member_.has_quorum(&SubtreeProgress::saved_sequence, state_.sequence))
+      !member_.has_quorum(&SubtreeProgress::saved_sequence, state_.sequence) ||
+      (state_.checkpoint && !has_required_copies()))
     return std::nullopt;
   EpochState state = state_;
   state.is_acknowledged = true;

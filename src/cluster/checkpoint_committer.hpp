@@ -30,6 +30,8 @@ class CheckpointCommitter {
 
  private:
   void distribute_checkpoint();
+  /// Whether spares have saved the record where the active nodes are on fewer machines than a checkpoint's copies.
+  [[nodiscard]] bool has_required_copies() const;
 
   Node& node_;
   EpochMember& member_;

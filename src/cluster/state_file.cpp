@@ -66,7 +66,10 @@ void merge_shared_state(NodeState& state, NodeState shared) {
 /// Overwrites reserved space, so that a node whose disk has filled up can still save commit records.
 void overwrite_copy(Disk& disk, const Path& path, std::string text) {
   const auto file = disk.open_file(path, OpenMode::update);
-  if (file->get_size() < reserved_bytes) text.resize(std::max(text.size(), reserved_bytes), ' ');
+  // A backup by `cp -al` must keep its own record.
+  const bool is_linked = disk.get_status(path).link_count > 1;
+  if (is_linked || file->get_size() < reserved_bytes) text.resize(std::max(text.size(), reserved_bytes), ' ');
+  if (is_linked) return write_file_atomically(disk, path, text);
   file->write(0, text);
   file->sync();
   file->close();

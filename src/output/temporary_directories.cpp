@@ -15,7 +15,8 @@
 namespace reprise::output {
 namespace {
 
-/// Holds one file for each temporary directory, whose content is the path.
+/// Holds one file for each temporary directory, whose content is its path, a null character and the run directory.
+/// Version 0.4.0 wrote only the path.
 constexpr const char* list_directory_name = "temporary-directories";
 constexpr std::size_t max_listed_path_count = 256;
 constexpr int max_attempt_count = 1000;
@@ -28,6 +29,10 @@ std::string format_hash(const std::string& text) {
 std::optional<std::uint64_t> parse_epoch(const std::string& name) {
   if (!name.starts_with(".reprise-") || !name.ends_with(".tmp")) return std::nullopt;
   return std::strtoull(name.c_str() + name.rfind('-') + 1, nullptr, 10);
+}
+
+Path get_run_directory(Disk& disk, const Path& list_directory) {
+  return disk.resolve_path(list_directory.parent_path().parent_path());
 }
 
 bool is_missing_path_error(const std::system_error& error) {
@@ -62,7 +67,8 @@ void TemporaryDirectories::add_to_list(const Path& path) {
   if (listed_paths_.contains(path)) return;
   try {
     disk_.create_directory(list_directory_);
-    write_file(disk_, list_directory_ / format_hash(path), path.native());
+    write_file(disk_, list_directory_ / format_hash(path),
+               path.native() + '\0' + get_run_directory(disk_, list_directory_).native());
     listed_paths_.insert(path);
     unsynced_paths_.push_back(path);
   } catch (const std::system_error&) {  // A full disk must not stop the output to another disk.
@@ -158,8 +164,13 @@ void remove_listed_directories(Disk& disk, const Path& node_directory, std::uint
   }
   for (const std::string& name : names) {
     try {
-      const Path path = read_file(disk, list_directory / name);
-      if (parse_epoch(path.filename()).value_or(end_epoch) < end_epoch && remove_temporary_directory(disk, path)) {
+      const std::string entry = read_file(disk, list_directory / name);
+      const Path path = entry.substr(0, entry.find('\0'));
+      const Path owner = entry.substr(std::min(path.native().size() + 1, entry.size()));
+      // If the owner no longer exists, the run directory has been moved.
+      const bool is_copy = !owner.empty() && owner != get_run_directory(disk, list_directory) && disk.exists(owner);
+      if (is_copy ||
+          (parse_epoch(path.filename()).value_or(end_epoch) < end_epoch && remove_temporary_directory(disk, path))) {
         disk.remove(list_directory / name);
       }
     } catch (const std::system_error&) {  // The next call tries again.

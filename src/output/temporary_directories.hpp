@@ -56,7 +56,8 @@ class TemporaryDirectories {
 /// Once this has returned true, nothing that was staged in `path` can be published.
 bool remove_temporary_directory(Disk& disk, const Path& path);
 
-/// Removes the temporary directories that `node_directory` lists for epochs before `end_epoch`. Ignores failures.
+/// Removes the temporary directories that `node_directory` lists for epochs before `end_epoch`, unless it has the list
+/// from a run directory that it was copied from. Ignores failures.
 void remove_listed_directories(Disk& disk, const Path& node_directory, std::uint64_t end_epoch = ~std::uint64_t{0});
 
 }  // namespace reprise::output

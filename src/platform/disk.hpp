@@ -43,6 +43,7 @@ struct FileStatus {
   bool is_directory = false;
   std::uint32_t mode = 0;    ///< The permission bits.
   std::uint64_t device = 0;  ///< Identifies the file system within this machine.
+  std::uint64_t link_count = 1;
 };
 
 enum class OpenMode {

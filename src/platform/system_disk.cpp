@@ -108,7 +108,7 @@ class SystemDisk final : public Disk {
   FileStatus get_status(const Path& path) override {
     struct stat status {};
     check_system_call(::stat(path.c_str(), &status), "cannot stat", path.string());
-    return {S_ISDIR(status.st_mode), status.st_mode & 07777, status.st_dev};
+    return {S_ISDIR(status.st_mode), status.st_mode & 07777, status.st_dev, status.st_nlink};
   }
   void set_mode(const Path& path, std::uint32_t mode) override {
     std::filesystem::permissions(path, static_cast<std::filesystem::perms>(mode));

@@ -107,6 +107,17 @@ class ClientTest : public ::testing::Test {
   std::vector<std::unique_ptr<StorageServer>> servers;
 };
 
+TEST_F(ClientTest, AReportMayExceedOneFrame) {
+  options.members.resize(2);
+  const std::array clients{create_client(0), create_client(1)};
+  for (const auto& client : clients) client->begin_checkpoint({1, 1});
+  // Each tile is a range of its own in the report, which takes 11 bytes.
+  for (std::uint32_t index = 0; index < max_frame_bytes / 10; ++index)
+    clients[1]->save_tile({0, 100'000 + 2 * index}, "");
+  for (const auto& client : clients) client->finish_checkpoint("");
+  EXPECT_TRUE(wait_until([&] { return observer->get_record().has_value(); }));
+}
+
 class ClientLocationTest : public ClientTest, public ::testing::WithParamInterface<OutputLocation> {};
 INSTANTIATE_FOR_ALL_LOCATIONS(ClientLocationTest);
 

@@ -61,8 +61,6 @@ TEST_F(RunIdentityTest, AResumeOnFewerNodesDoesNotCollectTheDirectoryOfAnotherRu
 
 TEST_F(RunIdentityTest, NodesResumeInAnotherOrderOfTheirDisks) {
   ASSERT_TRUE(has_succeeded(run_nodes(separate_disks, {}, 20)));
-  // Rank 0 needs the original inputs, which its predecessor has kept.
-  ASSERT_TRUE(has_succeeded(run_shell("rm -rf disk-1/file-versions; mv disk-0/file-versions disk-1")));
   const CommandResult result = run_nodes({"disk-1", "disk-2", "disk-0"}, {"--resume"}, 40);
   EXPECT_EQ(result.standard_output, get_expected_output(20, 40)) << result;
 }
@@ -91,7 +89,8 @@ TEST_F(RunIdentityTest, AHardLinkBackupKeepsItsRecord) {
   ASSERT_TRUE(has_succeeded(run_launcher({"--nodes=2"}, 20)));
   ASSERT_TRUE(has_succeeded(run_shell("cp -al run backup")));
   const auto read_backup = [&] {
-    return run_shell("cksum backup/printed-lines backup/node-*/agent-state.*").standard_output;
+    return run_shell("cksum backup/file-versions/*/entries backup/printed-lines backup/node-*/agent-state.*")
+        .standard_output;
   };
   const std::string files = read_backup();
   ASSERT_TRUE(has_succeeded(run_launcher({"--nodes=2", "--resume"}, 40)));

@@ -4,8 +4,8 @@
 //   inodes/NUMBER    see get_inode_path()
 //   notes/NAME       symbolic links to numbers
 //   fence-EPOCH/     see RealFiles
-// Its home in the run directory also holds `location`, the path of the working directory, and in
-// `markers/` a symbolic link to each result of mark_directory().
+// Its home in the run directory also holds `location`, the paths of the working directory and of the home itself, in
+// `markers/` a symbolic link to each result of mark_directory(), and `is-copy` once it has been used at another path.
 #include "files/server/version_journal.hpp"
 
 #include <fcntl.h>
@@ -41,6 +41,7 @@ struct EntryHeader {
 constexpr std::size_t max_recent_epoch_count = 4;
 constexpr const char* entries_name = "entries";
 constexpr const char* location_name = "location";
+constexpr const char* copy_flag_name = "is-copy";
 constexpr const char* markers_name = "markers";
 constexpr const char* usage_note_name = "has-versions";
 
@@ -48,18 +49,74 @@ Path get_link_path(const Path& home_directory, const Path& working_directory) {
   return working_directory / fmt::format("{}files-{}", hidden_name_prefix, home_directory.filename().string());
 }
 
+/// Where a journal was last used.
+struct Location {
+  Path working_directory;
+  Path home_directory;  ///< Version 0.4.0 did not record it.
+};
+
+Location read_location(const Path& home_directory) {
+  Location location;
+  std::ifstream(home_directory / location_name) >> location.working_directory >> location.home_directory;
+  return location;
+}
+
+/// Whether `location` is that of another home, which still exists. Its links and markers are not this one's.
+bool is_location_of_original(const Location& location, const Path& home_directory) {
+  std::error_code error;
+  return exists(location.home_directory, error) && !equivalent(location.home_directory, home_directory, error);
+}
+
+/// The agents of a machine may replace one path at the same time.
+void replace_path(const Path& path, const std::function<void(const Path&)>& create) {
+  const Path temporary_path = fmt::format("{}.{:08x}", path.string(), std::random_device()());
+  create(temporary_path);
+  std::error_code error;
+  rename(temporary_path, path, error);
+  if (error) remove(temporary_path, error);
+}
+
+/// Notices that the case or the run directory has been copied or moved.
+void update_location(const Path& home_directory, const Path& working_directory) {
+  const Location location = read_location(home_directory);
+  if (location.working_directory == working_directory && location.home_directory == home_directory) return;
+  std::error_code error;
+  const bool is_same_case = location.working_directory == working_directory;
+  if (location.home_directory.empty() ? !location.working_directory.empty() && !is_same_case
+                                      : location.home_directory != home_directory) {
+    std::ofstream{home_directory / copy_flag_name};
+    if (is_location_of_original(location, home_directory)) {
+      remove_all(home_directory / markers_name, error);
+      // A journal that is in the working directory itself remains the original's.
+      if (is_same_case && !exists(home_directory / entries_name, error)) return;
+    }
+  }
+  replace_path(home_directory / location_name,
+               [&](const Path& path) { std::ofstream(path) << working_directory << ' ' << home_directory; });
+}
+
 /// Creation, unlike a look-up, is never answered from the cache of a network file system.
 void create_link(const Path& home_directory, const Path& working_directory) {
+  update_location(home_directory, working_directory);
   const Path link = get_link_path(home_directory, working_directory);
   std::error_code error;
-  if (exists(home_directory / entries_name, error) ||
-      read_file_id(home_directory).first == read_file_id(working_directory).first) {
-    create_symlink(home_directory, link, error);
-  } else {
+  const bool has_entries = exists(home_directory / entries_name, error);
+  if (!has_entries && read_file_id(home_directory).first != read_file_id(working_directory).first) {
     mkdir(link.c_str(), 0700);  // Other nodes may share the working directory, but not the run directory.
+    return;
   }
-  if (!exists(home_directory / location_name, error))
-    std::ofstream(home_directory / location_name) << working_directory;
+  create_symlink(home_directory, link, error);
+  // An interrupted run leaves its link. A run and its copy must not follow each other's.
+  const Path target = read_symlink(link, error);
+  if (has_entries && !error && target != home_directory &&
+      (exists(home_directory / copy_flag_name, error) || exists(target / copy_flag_name, error)))
+    replace_path(link, [&](const Path& path) { create_symlink(home_directory, path, error); });
+}
+
+/// Gives a journal its own file of entries, if `cp -al` has linked that.
+void separate_entries(const Path& path) {
+  if (hard_link_count(path) > 1)
+    write_file_atomically(get_system_disk(), path, read_file(get_system_disk(), path), OpenMode::replace_private);
 }
 
 std::vector<Path> list_paths(const Path& directory) {
@@ -263,6 +320,7 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
   read_new_entries({});
   if (writer_epoch_ > epoch) throw RetryRequest{};
   if (claimed_epoch_ == epoch) return;
+  separate_entries(directory_ / entries_name);
   // A power loss may have torn the last entry.
   if (file_size(directory_ / entries_name) > read_size_) resize_file(directory_ / entries_name, read_size_);
   append_entry({EntryType::claim, epoch, "", start_position});
@@ -291,6 +349,7 @@ void VersionJournal::append_entry(const nlohmann::json& entry) try {
   const std::string payload = encode_message_pack(entry);
   const EntryHeader header{payload.size(), XXH3_64bits(payload.data(), payload.size())};
   const std::string bytes = std::string(reinterpret_cast<const char*>(&header), sizeof header) + payload;
+  if (entry.at(1) >= writer_epoch_) separate_entries(directory_ / entries_name);
   const Descriptor file = open_path(directory_ / entries_name, O_WRONLY | O_APPEND);
   if (check_system_call(write(file.get(), bytes.data(), bytes.size()), "write") != std::ssize(bytes))
     throw_errno(ENOSPC);
@@ -406,9 +465,14 @@ void remove_journals(const Path& parent_directory, const Path& kept_home_directo
   std::error_code error;
   for (const Path& home_directory : list_paths(parent_directory)) {
     if (home_directory == kept_home_directory) continue;
-    remove_markers(home_directory);
-    if (Path working_directory; std::ifstream(home_directory / location_name) >> working_directory)
-      remove_all(get_link_path(home_directory, working_directory), error);
+    const Location location = read_location(home_directory);
+    if (!is_location_of_original(location, home_directory)) {
+      remove_markers(home_directory);
+      const Path link = get_link_path(home_directory, location.working_directory);
+      const bool is_of_other_home =
+          is_symlink(link, error) && exists(link, error) && !equivalent(link, home_directory, error);
+      if (!location.working_directory.empty() && !is_of_other_home) remove_all(link, error);
+    }
     remove_all(home_directory, error);
   }
 }
