@@ -18,6 +18,8 @@ namespace reprise::cli {
 
 OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, std::uint64_t command_hash)
     : copy_path_(directory / "stdout"), command_hash_(command_hash) {
+  std::error_code error;
+  if (const Path link = "/proc/self/fd/1"; is_regular_file(link, error)) output_path_ = read_symlink(link, error);
   if (!is_launcher) return;
   const Path path = directory / "printed-lines";
   const PrintRecord record = read_print_record(path);
@@ -25,8 +27,6 @@ OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, std::uint6
   branch_ = record.branch;
   state_file_ = get_system_disk().open_file(path, OpenMode::update);
   save_record(record);
-  std::error_code error;
-  if (const Path link = "/proc/self/fd/1"; is_regular_file(link, error)) output_path_ = read_symlink(link, error);
 
   sigset_t signals;
   sigemptyset(&signals);
@@ -37,21 +37,38 @@ OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, std::uint6
 void OutputPrinter::save_record(const PrintRecord& record, bool should_close) {
   try {
     state_file_->write(0, format_print_record(record));
-    if (should_close) state_file_->close();
+    if (!should_close) return;
+    state_file_->sync();  // A power loss must not bring back a higher count.
+    state_file_->close();
   } catch (const std::system_error& error) {
     if (!std::exchange(has_state_error_, true))
       print_error(fmt::format("reprise: {}; a resume may repeat or omit printed lines\n", error.what()));
   }
 }
 
-bool OutputPrinter::try_append_to_copy(const std::string& text) const {
+bool OutputPrinter::try_append_to_copy(const std::string& text) {
   try {
     cluster::append_to_file(copy_path_, text);
+    has_unsynced_copy_ = true;
     return true;
   } catch (const std::system_error& error) {
     cluster::report_log_error(error);
     return false;
   }
+}
+
+bool OutputPrinter::sync_output() {
+  try {
+    if (std::exchange(has_unsynced_copy_, false)) {
+      sync_file(get_system_disk(), copy_path_);
+      if (!std::exchange(is_directory_synced_, true)) get_system_disk().sync_directory(copy_path_.parent_path());
+    }
+  } catch (const std::system_error& error) {
+    cluster::report_log_error(error);
+  }
+  if (std::exchange(has_unsynced_file_, false) && fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL)
+    error_ = std::strerror(errno);
+  return error_.empty();
 }
 
 bool OutputPrinter::write_interruptibly(int descriptor, std::string_view text) const {
@@ -73,6 +90,7 @@ bool OutputPrinter::write_text(const std::string& text) {
   const bool is_written = write_interruptibly(STDOUT_FILENO, text);
   if (text.empty() || (!is_written && errno == EINTR)) return is_written;
   const int error_number = errno;
+  has_unsynced_file_ |= is_written && !output_path_.empty();
   // A run on separate machines outlives its terminal.
   const bool is_copied = (!state_file_ || (!is_written && has_terminal_)) && try_append_to_copy(text);
   if (!is_written && !is_copied) error_ = std::strerror(error_number);
@@ -81,7 +99,9 @@ bool OutputPrinter::write_text(const std::string& text) {
 
 bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
   if (!error_.empty()) return false;
-  if (!state_file_) return write_text(fmt::to_string(fmt::join(output.lines, "")));
+  // Without a launcher, other nodes save the count of printed lines as soon as this returns.
+  if (!state_file_) return write_text(fmt::to_string(fmt::join(output.lines, ""))) && sync_output();
+  if (output.lines.empty()) return sync_output();
   if (std::exchange(branch_, output.branch) != output.branch) printed_lines_ = {0, {}, command_hash_};
   // A pipe accepts PIPE_BUF bytes entirely or not at all, so the count is exact whenever the launcher ends.
   const auto& lines = output.lines;
@@ -90,22 +110,28 @@ bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
     for (; end < lines.size() && (text.empty() || text.size() + lines[end].size() <= PIPE_BUF); ++end) {
       if (!printed_lines_.is_repeat(output.first_index + end, lines[end])) text += lines[end];
     }
-    if (!text.empty() && !output_path_.empty()) {
-      const std::uint64_t line_count = printed_lines_.get_line_count();
-      save_record({line_count,
-                   branch_,
-                   {},
-                   describe_write(STDOUT_FILENO, output_path_, text, std::max(line_count, output.first_index + end))});
-    }
+    const auto save_line_count = [&](std::string_view next_text, std::uint64_t next_line_count) {
+      PrintRecord record{printed_lines_.get_line_count(), branch_};
+      if (!output_path_.empty())
+        record.pending_write =
+            describe_write(STDOUT_FILENO, output_path_, next_text, std::max(record.line_count, next_line_count));
+      save_record(record);
+    };
+    if (!text.empty() && !output_path_.empty()) save_line_count(text, output.first_index + end);
     if (!write_text(text)) return false;
     for (; begin < end; ++begin) printed_lines_.add_line(output.first_index + begin, lines[begin]);
-    if (!text.empty()) save_record({printed_lines_.get_line_count(), branch_});
+    if (!text.empty()) save_line_count({}, 0);
   }
   return true;
 }
 
 void OutputPrinter::finish(const cluster::Outcome& outcome) {
   if (!state_file_) return;
+  const bool had_error = !error_.empty();
+  if (!sync_output() && !had_error) {
+    print_error(fmt::format("reprise: cannot write to standard output: {}\n", error_));
+    return;  // The last record lets a resume check the file.
+  }
   // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
   if (outcome.exit_status == 0 && error_.empty()) return save_record({0, branch_}, true);
   // A command that has printed nothing, such as a refused one, leaves the record as it is.

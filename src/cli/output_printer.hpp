@@ -33,7 +33,9 @@ class OutputPrinter {
   /// Returns false after an error, with its cause in errno, which is EINTR for SIGINT.
   [[nodiscard]] bool write_interruptibly(int descriptor, std::string_view text) const;
   bool write_text(const std::string& text);
-  [[nodiscard]] bool try_append_to_copy(const std::string& text) const;
+  [[nodiscard]] bool try_append_to_copy(const std::string& text);
+  /// Makes the lines in regular files durable. Returns false if standard output has failed.
+  bool sync_output();
   /// A full disk must not end the run, so an error is only reported, once.
   void save_record(const PrintRecord& record, bool should_close = false);
 
@@ -45,6 +47,9 @@ class OutputPrinter {
   std::uint64_t command_hash_;
   std::uint64_t branch_ = 0;  ///< Of `printed_lines_`.
   std::string output_path_;   ///< Of standard output, if that is a regular file.
+  bool has_unsynced_file_ = false;
+  bool has_unsynced_copy_ = false;
+  bool is_directory_synced_ = false;
   bool is_interrupted_ = false;
   bool has_state_error_ = false;
   std::string error_;

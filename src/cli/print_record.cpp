@@ -56,7 +56,13 @@ PrintRecord read_print_record(const Path& path) {
   file >> record.branch >> record.last_lines.command_hash >> keyword;
   PendingWrite write;
   file >> write.offset >> write.size >> write.hash >> write.line_count >> std::quoted(write.path);
-  if (file && keyword == "write" && is_written(write)) record.line_count = write.line_count;
+  if (!file || keyword != "write") return record;
+  std::error_code error;
+  if (const std::uint64_t size = std::filesystem::file_size(write.path, error); !error && size < write.offset) {
+    record.line_count = 0;  // A power loss has cut the file. The lines before the last checkpoint were synced.
+  } else if (is_written(write)) {
+    record.line_count = write.line_count;
+  }
   return record;
 }
 

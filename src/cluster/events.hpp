@@ -5,6 +5,7 @@
 
 namespace reprise::cluster {
 
+/// Without lines, it asks a launcher to make the earlier ones durable.
 struct OutputLines {
   std::uint64_t first_index = 0;
   std::vector<std::string> lines;  ///< With their newlines.

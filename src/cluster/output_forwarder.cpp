@@ -84,6 +84,11 @@ std::optional<OutputPosition> OutputForwarder::print_until(std::optional<std::ui
   auto mark = commit_position ? tracker_.find_mark(*commit_position) : std::nullopt;
   const bool is_draining = mark && tracker_.get_taken_line_count() >= mark->line_count && node_.config.has_launcher;
   if (!is_draining) print_lines(was_blocked || commit_position);
+  if (mark && node_.config.has_launcher && synced_line_count_ < mark->line_count &&
+      tracker_.get_taken_line_count() >= mark->line_count) {
+    synced_line_count_ = mark->line_count;
+    node_.host.emit_event(OutputLines{});
+  }
   if (mark && !is_printed(mark->line_count)) mark.reset();
   if (is_draining ? mark.has_value() : was_blocked && !is_blocked()) node_.peers.wake();
   if (mark) mark->branch = member_.get_state().history.output_branch;

@@ -33,6 +33,7 @@ class OutputForwarder {
   bool is_filtered_ = false;  ///< Applies to the next mark.
   Duration reply_request_time_{0};
   std::uint64_t saved_line_count_ = 0;
+  std::uint64_t synced_line_count_ = 0;
 };
 
 }  // namespace reprise::cluster

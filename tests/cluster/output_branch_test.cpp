@@ -78,6 +78,8 @@ TEST(PrintRecord, CountsAnInterruptedWriteOnlyIfTheFileHasItsLines) {
   write_all(file.get(), "second\nanother process\n");
   EXPECT_EQ(cli::read_print_record(directory / "printed-lines").line_count, 2);
   EXPECT_EQ(cli::read_print_record(directory / "printed-lines").branch, 9);
+  std::filesystem::resize_file(path, 2);
+  EXPECT_EQ(cli::read_print_record(directory / "printed-lines").line_count, 0);
 }
 
 }  // namespace
