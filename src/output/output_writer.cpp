@@ -85,7 +85,7 @@ std::vector<OutputReport> OutputWriter::save_outputs(std::span<const StagedOutpu
     for (Pack& pack : report.record.packs) pack = get_pack(packs, pack.id);
   }
   for (const StagedOutput& output : outputs) {
-    if (output.location == Location::node_directory) context_.disk.remove(output.staging_path);
+    if (output.location == Location::node_directory) context_.disk.remove(output.staging_path.parent_path());
   }
   publish_locally(outputs);
   return reports;

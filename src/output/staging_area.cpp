@@ -17,6 +17,28 @@ namespace {
 using Location = StagedOutput::Location;
 
 constexpr Duration space_poll_interval = std::chrono::seconds(1);
+constexpr std::size_t max_pattern_count = 1024;
+
+/// Files whose paths differ only in their numbers usually have similar sizes.
+std::string remove_digits(std::string path) {
+  std::erase_if(path, [](char character) { return character >= '0' && character <= '9'; });
+  return path;
+}
+
+/// Whether this process has a writable descriptor of the file `path`.
+bool is_open_for_writing(const Path& path) {
+  namespace fs = std::filesystem;
+  std::error_code error;
+  if (!fs::exists(path, error)) return false;
+  const Path file = fs::canonical(path, error);
+  for (fs::directory_iterator link("/proc/self/fd", error), end; link != end; link.increment(error)) {
+    if (fs::read_symlink(*link, error) == file &&
+        (fs::symlink_status(*link, error).permissions() & fs::perms::owner_write) != fs::perms::none) {
+      return true;
+    }
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -32,22 +54,44 @@ StagingArea::~StagingArea() { context_.directories.remove_entry(fallback_directo
 
 std::string StagingArea::create_staging_path(std::uint64_t position, const std::string& final_path) {
   StagedOutput output{position, final_path};
-  select_location(output, largest_file_bytes_);
+  const auto [similar_bytes, largest_bytes] = estimate_size(final_path);
+  select_location(output, similar_bytes, largest_bytes);
   const std::scoped_lock lock(*monitor_);
   outputs_.insert_or_assign({position, output.staging_path}, output);
   return output.staging_path;
 }
 
-void StagingArea::select_location(StagedOutput& output, std::uint64_t expected_bytes) {
+std::pair<std::uint64_t, std::uint64_t> StagingArea::estimate_size(const std::string& final_path) {
+  const std::scoped_lock lock(*monitor_);
+  const auto size = sizes_by_pattern_.find(remove_digits(final_path));
+  return {size != sizes_by_pattern_.end() ? size->second : std::min(largest_file_bytes_, storage::reserved_disk_bytes),
+          largest_file_bytes_};
+}
+
+bool StagingArea::try_stage_in_node_directory(StagedOutput& output, std::uint64_t expected_bytes) {
+  const Path directory = select_node_directory(expected_bytes);
+  if (directory.empty()) return false;
+  const Path entry = directory / fmt::format("{}-{}", context_.options.epoch, output.position);
+  try {
+    context_.disk.create_directory(entry);
+  } catch (const std::system_error& error) {
+    if (!storage::is_out_of_space(error)) throw;
+    return false;
+  }
+  // A library may choose a format by the file's name, or store the name in the file.
+  output.staging_path = entry / (output.point_count != 0 ? "store" : Path(output.final_path).filename());
+  return true;
+}
+
+void StagingArea::select_location(StagedOutput& output, std::uint64_t required_bytes, std::uint64_t preferred_bytes) {
   StorageObserver& observer = *context_.options.observer;
+  const auto try_stage = [&](std::uint64_t size) {
+    return try_stage_beside_target(output, size) || try_stage_in_node_directory(output, size);
+  };
   try {
     bool has_waited = false;
-    for (; !try_stage_beside_target(output, expected_bytes); has_waited = true) {
-      if (const Path directory = select_node_directory(expected_bytes); !directory.empty()) {
-        output.staging_path = directory / fmt::format("{}-{}{}", context_.options.epoch, output.position,
-                                                      Path(output.final_path).extension().string());
-        break;
-      }
+    for (; !try_stage(preferred_bytes) && (required_bytes == preferred_bytes || !try_stage(required_bytes));
+         has_waited = true) {
       observer.report_storage_status(fmt::format("output file '{}' is waiting for free space in {}", output.final_path,
                                                  context_.options.staging_directory.string()));
       context_.platform.get_clock().sleep_for(space_poll_interval);
@@ -117,6 +161,11 @@ StagedOutput& StagingArea::get_file(std::uint64_t position) {
 
 void StagingArea::stage_output(std::uint64_t position) {
   StagedOutput& output = get_file(position);
+  // Whatever the program flushes later would not reach the copies.
+  if ((output.location != Location::shared_target || context_.location == OutputLocation::local) &&
+      is_open_for_writing(output.staging_path)) {
+    throw Error(fmt::format("it has not closed its output file '{}'", output.final_path));
+  }
   std::string cause;
   try {
     const std::uint64_t size = context_.disk.open_file(output.staging_path, OpenMode::read)->get_size();
@@ -125,7 +174,10 @@ void StagingArea::stage_output(std::uint64_t position) {
     const std::scoped_lock lock(*monitor_);
     output.size = size;
     output.mode = status.mode;
-    largest_file_bytes_ = std::max(largest_file_bytes_.load(), size);
+    largest_file_bytes_ = std::max(largest_file_bytes_, size);
+    if (sizes_by_pattern_.size() == max_pattern_count) sizes_by_pattern_.clear();
+    std::uint64_t& pattern_bytes = sizes_by_pattern_[remove_digits(output.final_path)];
+    pattern_bytes = std::max(pattern_bytes, size);
     return;
   } catch (const std::system_error& error) {
     cause = error.what();
@@ -151,7 +203,7 @@ void StagingArea::stage_directory_part(std::uint64_t position, const std::string
   StorageObserver& observer = *context_.options.observer;
   for (bool has_waited = false;; has_waited = true) {
     output = {position, final_path, part.point_count};
-    select_location(output, size);
+    select_location(output, size, size);
     std::optional<std::system_error> failure;
     try {
       write_directory_part(context_.disk, output.staging_path, part);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -51,7 +50,10 @@ class StagingArea {
 
  private:
   /// A failed write would end the run, so this avoids a disk that is nearly full, and blocks while all are full.
-  void select_location(StagedOutput& output, std::uint64_t expected_bytes);
+  void select_location(StagedOutput& output, std::uint64_t required_bytes, std::uint64_t preferred_bytes);
+  /// The size that the file probably needs, and that of the largest file so far.
+  std::pair<std::uint64_t, std::uint64_t> estimate_size(const std::string& final_path);
+  bool try_stage_in_node_directory(StagedOutput& output, std::uint64_t expected_bytes);
   bool try_stage_beside_target(StagedOutput& output, std::uint64_t expected_bytes);
   /// Returns an empty path if no directory has enough space.
   Path select_node_directory(std::uint64_t expected_bytes);
@@ -62,8 +64,9 @@ class StagingArea {
 
   OutputContext& context_;
   Path fallback_directory_;
-  std::atomic<std::uint64_t> largest_file_bytes_ = 0;
   std::unique_ptr<Monitor> monitor_;
+  std::uint64_t largest_file_bytes_ = 0;
+  std::map<std::string, std::uint64_t> sizes_by_pattern_;
   std::map<std::pair<std::uint64_t, Path>, StagedOutput> outputs_;  ///< By position and staging path.
   std::uint64_t taken_task_count_ = 0;
 };
