@@ -68,6 +68,7 @@ struct ThreadResources {
 };
 
 thread_local ThreadResources thread_resources;
+std::atomic<void (*)()> library_lock_hook = nullptr;
 
 std::mutex& get_library_mutex(std::string_view name) {
   static std::mutex table_mutex;
@@ -105,10 +106,13 @@ void lock_library(std::string_view name) {
         fmt::format("cannot lock the library \"{}\" while holding \"{}\", which could deadlock; use one name for both",
                     name, resources.lock_name));
   }
+  if (const auto hook = library_lock_hook.load(); hook != nullptr && active_task.type == nullptr) hook();
   resources.lock = std::unique_lock(get_library_mutex(name));
   resources.lock_name = name;
   if (active_task.type != nullptr) active_task.has_resources = true;
 }
+
+void set_library_lock_hook(void (*hook)()) { library_lock_hook = hook; }
 
 void unlock_library() { thread_resources.lock = {}; }
 

@@ -1,7 +1,10 @@
 #include "execution/task_watchdog.hpp"
 
+#include <pthread.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <list>
 #include <mutex>
 
@@ -12,6 +15,8 @@ namespace {
 
 struct WatchedThread {
   ActiveTask* task = &active_task;
+  pid_t id = gettid();
+  pthread_t handle = pthread_self();
   std::uint64_t sampled_start_count = 0;
   Duration first_sample_time{};
 };
@@ -48,6 +53,12 @@ T load_atomically(T& variable) {
   return std::atomic_ref(variable).load(std::memory_order_acquire);
 }
 
+RunningTask load_running_task(ActiveTask& active) {
+  return {load_atomically(active.type),
+          {load_atomically(active.site.file), load_atomically(active.site.line)},
+          load_atomically(active.point)};
+}
+
 }  // namespace
 
 void register_task_thread() { thread_local const Registration registration; }
@@ -63,15 +74,33 @@ std::optional<std::uint64_t> find_task_position(const ActiveTask* thread) {
   return std::nullopt;
 }
 
+std::vector<BlockedTask> list_blocked_tasks() {
+  ThreadRegistry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  std::vector<BlockedTask> tasks;
+  for (const WatchedThread& thread : registry.threads) {
+    const RunningTask task = load_running_task(*thread.task);
+    long system_call = -1;
+    std::ifstream("/proc/self/task/" + std::to_string(thread.id) + "/syscall") >> system_call;
+    clockid_t clock = 0;
+    timespec time{};
+    if (task.type == nullptr || system_call != SYS_futex || pthread_getcpuclockid(thread.handle, &clock) != 0 ||
+        clock_gettime(clock, &time) != 0) {
+      continue;
+    }
+    tasks.push_back({describe_running_task(task), thread.id,
+                     std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)});
+  }
+  return tasks;
+}
+
 std::optional<TaskSample> sample_longest_task(Duration now) {
   ThreadRegistry& registry = get_registry();
   const std::scoped_lock lock(registry.mutex);
   std::optional<TaskSample> longest;
   for (WatchedThread& thread : registry.threads) {
     ActiveTask& active = *thread.task;
-    const RunningTask task{load_atomically(active.type),
-                           {load_atomically(active.site.file), load_atomically(active.site.line)},
-                           load_atomically(active.point)};
+    const RunningTask task = load_running_task(active);
     const std::uint64_t start_count = load_atomically(active.start_count);
     if (std::exchange(thread.sampled_start_count, start_count) != start_count || task.type == nullptr) {
       thread.first_sample_time = now;

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "platform/clock.hpp"
 
@@ -13,6 +14,17 @@ void register_task_thread();
 struct ActiveTask;
 /// The position of the task that the registered `thread` is running, or with null that of any thread. Thread-safe.
 std::optional<std::uint64_t> find_task_position(const ActiveTask* thread);
+
+/// A task whose thread waits for a lock. Two samples are equal only if the thread has not run between them.
+struct BlockedTask {
+  std::string description;
+  int thread_id = 0;
+  Duration cpu_time{};
+
+  bool operator==(const BlockedTask&) const = default;
+};
+/// Thread-safe.
+std::vector<BlockedTask> list_blocked_tasks();
 
 struct TaskSample {
   std::string description;  ///< The task's name, call site and point.

@@ -100,6 +100,7 @@ enum class Operation : std::uint8_t {
   get_counters,
   report_position,  ///< Another thread is about to use the caller's position.
   report_published_outputs,
+  report_stalled_task,  ///< The issuing thread waits for outputs, and the task that the path describes for a lock.
   expect_records,  ///< `value` is the checkpoint's position, and `flags` is 1 if an earlier invocation has saved it.
   start_execution,
   take_new_records,

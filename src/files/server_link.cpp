@@ -20,6 +20,7 @@ std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 struct Reply {
   Descriptor file;
   std::uint64_t value = 0;
+  std::string text;
 };
 
 /// Returns null if the process has no server.
@@ -33,7 +34,7 @@ Reply send_request(const RequestHeader& request, const std::string& path) {
   ReceivedReply reply;
   get_interface()->call_server(request, path.c_str(), "", reply);
   if (reply.error != 0) throw std::system_error(reply.error, std::generic_category(), "a request to the file server");
-  return {Descriptor(reply.descriptor), reply.value};
+  return {Descriptor(reply.descriptor), reply.value, reply.text.data()};
 }
 
 Caller describe_caller() {
@@ -58,27 +59,31 @@ std::function<void(const PathDeclaration&)>& get_declaration_listener() {
   throw Error(fmt::format("cannot read the input file {}: {}", path, error.code().message()));
 }
 
-void send_declaration(const PathDeclaration& declaration, const Caller& caller) {
+/// Returns the text of the reply.
+std::string send_declaration(const PathDeclaration& declaration, const Caller& caller) {
   const bool is_input = declaration.kind == PathDeclaration::Kind::input_file;
   const int flags = declaration.kind == PathDeclaration::Kind::output_store ? O_DIRECTORY : 0;
   try {
-    send_request({is_input ? Operation::declare_input : Operation::declare_output,
-                  caller,
-                  {AT_FDCWD},
-                  flags,
-                  declaration.point_count},
-                 declaration.path);
+    return send_request({is_input ? Operation::declare_input : Operation::declare_output,
+                         caller,
+                         {AT_FDCWD},
+                         flags,
+                         declaration.point_count},
+                        declaration.path)
+        .text;
   } catch (const std::system_error& error) {  // The task reports an invalid path of its output.
     if (is_input) throw_unreadable_input(declaration.path, error);
+    return "";
   }
 }
 
-void declare_path(PathDeclaration::Kind kind, std::string_view path, std::uint64_t point_count) {
+std::string declare_path(PathDeclaration::Kind kind, std::string_view path, std::uint64_t point_count) {
   const Caller caller = describe_caller();
   const PathDeclaration declaration{kind, std::string(path), point_count, caller.position};
-  send_declaration(declaration, caller);
+  std::string text = send_declaration(declaration, caller);
   if (caller.scope != Scope::task && caller.position != max_position && get_declaration_listener())
     get_declaration_listener()(declaration);
+  return text;
 }
 
 const Counters& get_counters() {
@@ -109,13 +114,19 @@ void report_task_write(int descriptor) {
   if (get_interface() != nullptr) get_interface()->report_task_write(descriptor);
 }
 
-void declare_output(std::string_view path, std::uint64_t point_count, bool is_store) {
-  if (get_interface() == nullptr || path.empty() || path.size() >= PATH_MAX) return;
-  declare_path(is_store ? PathDeclaration::Kind::output_store : PathDeclaration::Kind::output_file, path, point_count);
+std::string declare_output(std::string_view path, std::uint64_t point_count, bool is_store) {
+  if (get_interface() == nullptr || path.empty() || path.size() >= PATH_MAX) return "";
+  return declare_path(is_store ? PathDeclaration::Kind::output_store : PathDeclaration::Kind::output_file, path,
+                      point_count);
 }
 
 void report_published_outputs() {
   if (get_interface() != nullptr) call_server({Operation::report_published_outputs});
+}
+
+void report_stalled_task(const std::string& task) try {
+  call_server({Operation::report_stalled_task}, task.substr(0, PATH_MAX - 1));
+} catch (const std::system_error&) {  // The agent is ending the process.
 }
 
 bool has_renamed_outputs() { return get_counters().has_renamed_outputs; }

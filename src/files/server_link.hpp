@@ -19,10 +19,13 @@ bool set_runtime_hooks(const RuntimeHooks& hooks);
 /// The running task writes to `descriptor`.
 void report_task_write(int descriptor);
 
-/// The next launch writes `path`. `point_count` is 0 unless it is an index launch.
-void declare_output(std::string_view path, std::uint64_t point_count, bool is_store);
+/// The next launch writes `path`. `point_count` is 0 unless it is an index launch. Returns the absolute path that the
+/// task must use instead, or an empty text.
+std::string declare_output(std::string_view path, std::uint64_t point_count, bool is_store);
 /// The outputs of all launches so far are published.
 void report_published_outputs();
+/// For any thread. `task` waits for a lock while the issuing thread waits for outputs, so the run needs a recovery.
+void report_stalled_task(const std::string& task);
 /// Whether code outside tasks has renamed an output. For any thread.
 bool has_renamed_outputs();
 

@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "engine/direct_read.hpp"
+#include "files/server_link.hpp"
 #include "runtime/backend.hpp"
 #include "runtime/process_lifecycle.hpp"
 #include "stream/combination.hpp"
@@ -276,9 +277,20 @@ class ParallelBackend final : public Backend {
       stream_.diagnostics.get_recorder().record_skipped_fragment(*occurrence.fragment);
     } else {
       stream_.pause_program_timer();
-      lifecycle_.call_interruptibly([&](EpochRuntime& epoch) { epoch.release_fragment(occurrence); });
+      const bool is_awaited = stream_.context.options.are_outputs_synchronous && occurrence.fragment->ends_with_output;
+      lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {
+        epoch.release_fragment(occurrence);
+        if (is_awaited) wait_for_publication(epoch);
+      });
     }
     if (stream_.registry.should_collect()) free_retired_keys();
+  }
+
+  /// Blocks on every node until node 0 has published the output of the launch that was just released.
+  [[gnu::noinline]] static void wait_for_publication(EpochRuntime& epoch) {
+    epoch.block_until([&] { return epoch.get_engine().are_outputs_published(); });
+    epoch.run_collective({.purpose = Collectives::Purpose::output, .ordinal = 1});
+    files::report_published_outputs();
   }
 
   /// No launch may be unreleased.

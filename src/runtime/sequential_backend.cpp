@@ -49,6 +49,10 @@ class SequentialBackend final : public Backend {
       if (launch.has_output()) stream_.confirm_outputs(stream_.position + totals.position_count);
     }
     stream_.add_launches(totals);
+    if (launch.has_output() && stream_.context.options.are_outputs_synchronous && !is_fast_forwarding()) {
+      wait_for_outputs(Duration::zero());
+      files::report_published_outputs();
+    }
     stream_.state.closures.clear();
     stream_.state.record_cursor = &record_;
     reset_arena();

@@ -31,6 +31,8 @@ struct RuntimeOptions {
   bool is_tracing = true;
   bool is_placement_static = false;  ///< Tiles stay in consecutive blocks.
   bool may_spin = false;             ///< Every worker has a core of its own, so short waits spin. May differ.
+  /// A launch with an output returns when that is published. The agents set this when a program needs it.
+  bool are_outputs_synchronous = false;
 
   std::uint32_t mean_fragment_length = 32;
   std::size_t trace_cache_bytes = std::size_t{96} << 20;

@@ -66,6 +66,10 @@ struct ProgramFailure {
   std::string message;
   bool is_from_own_task = false;  ///< A task of this node has thrown. The other nodes only repeat its message.
 };
+/// From the file server. The program can continue only with RuntimeOptions::are_outputs_synchronous.
+struct OutputConflict {
+  std::string message;
+};
 struct CommitRequest {
   std::string record;  ///< From encode_commit_record().
 };
@@ -140,7 +144,7 @@ struct LogText {
 using ProgramMessage =
     std::variant<NodeReport, ProgramFailure, CommitRequest, StorageStatus, Diagnostics, ProgramStop, UnreachablePeer,
                  RestoreTime, SnapshotEnd, LongTask, CheckpointMismatch, StandbyReady, CheckpointCost, CodeChange,
-                 UnleasedCode, OwnExit, FilteredOutput, LogText>;
+                 UnleasedCode, OwnExit, FilteredOutput, LogText, OutputConflict>;
 
 class AgentLink {
  public:

@@ -75,12 +75,13 @@ std::vector<std::string> ProgramFiles::get_variables() {
 }
 
 void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMessage)> add_message) {
-  server_->start_serving(program_pid, [=, this, add_message = std::move(add_message)](
-                                          const std::string& message, std::optional<std::uint64_t> position) {
-    if (position && can_reject_checkpoint_) {
-      add_message(CheckpointMismatch{"cannot resume, because " + message, *position, 0});
+  server_->start_serving(program_pid, [=, this, add_message = std::move(add_message)](const auto& failure) {
+    if (failure.is_output_conflict) {
+      add_message(OutputConflict{failure.message});
+    } else if (failure.position && can_reject_checkpoint_) {
+      add_message(CheckpointMismatch{"cannot resume, because " + failure.message, *failure.position, 0});
     } else {
-      add_message(ProgramFailure{message});
+      add_message(ProgramFailure{failure.message});
     }
     kill(-program_pid, SIGKILL);
   });
@@ -99,7 +100,8 @@ void ProgramFiles::observe_config(const ProgramConfig& config) {
   can_reject_checkpoint_ = config.can_reject_checkpoint;
   server_->set_role({config.epoch, config.options.node_index == 0 && !config.is_follower,
                      !record && !config.is_follower, record ? record->id.position : 0,
-                     config.is_changed_program_accepted, config.options.is_sequential});
+                     config.is_changed_program_accepted, config.options.is_sequential,
+                     config.options.are_outputs_synchronous});
 }
 
 void ProgramFiles::observe_command(const ProgramCommand& command) {
@@ -130,7 +132,7 @@ void prepare_program_files(const AgentConfig& agent) {
 
 std::vector<std::string> finish_program_files(const AgentConfig& agent, const Outcome& outcome) {
   const std::scoped_lock lock(final_server_mutex);
-  if (final_server && outcome.exit_status == 0 && outcome.epoch != 0) final_server->finish_run(outcome.epoch);
+  if (final_server && outcome.epoch != 0) final_server->finish_run(outcome.epoch, outcome.exit_status == 0);
   std::error_code ignored;
   std::vector messages{files::prune_backups(get_backup_directory(agent), fs::current_path(ignored))};
   if (const std::string path = final_server ? final_server->get_uncertain_path() : "";

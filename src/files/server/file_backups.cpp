@@ -37,6 +37,7 @@ void back_up_file(const FileView& view, const std::string& path, const std::stri
   mkdir(view.options.backup_directory.c_str(), 0700);  // The file may come from a private directory.
   fs::create_directories(backup.parent_path());
   (attributes.link_count == 1 ? link_or_copy_file : copy_file)(path, backup, name);
+  sync_regular_file(backup);
 } catch (const std::system_error& error) {
   throw Error(fmt::format("cannot keep {} before it is regenerated: {}", view.format_path(path), error.what()));
 }

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <cstddef>
+#include <random>
 
 #include "files/process_status.hpp"
 
@@ -63,11 +64,20 @@ FileReply create_for_task(const FileState& file, int flags, mode_t mode, const A
 }
 
 /// Throws RetryRequest for an unpublished output below `file`, which must not happen in the middle of a move.
-void resolve_tree(FileView& view, const FileState& file, const Access& access) {
+void resolve_tree(FileView& view, ViewEditor& editor, const FileState& file, const Access& access) {
+  editor.wait_for_linked_outputs(file, access);
   if (!file.is_directory()) return;
   if (file.is_remote) view.find_store_members(file, access);
   for (const auto& [name, kind] : view.list_directory(file, internal_access))
-    resolve_tree(view, view.resolve_entry(file, name, access), access);
+    resolve_tree(view, editor, view.resolve_entry(file, name, access), access);
+}
+
+/// Throws RetryRequest while an output is yet to be written or published below the real `directory`.
+void wait_for_outputs_below(FileView& view, const FileState& directory, const Access& access) {
+  if (!view.role.is_writer() || !access.caller.can_wait) return;
+  for (const auto& [path, change] : get_descendants(view.changes, directory.path)) {
+    if (change.source == FileSource::output && change.version > view.published_position) throw RetryRequest{};
+  }
 }
 
 /// The program learns the attributes of `file`. If it is an output, a repeat on another machine needs them too.
@@ -111,8 +121,7 @@ FileState FileCalls::find_existing_file(const std::string& path, bool should_fol
 
 std::string FileCalls::locate_directory(const FileState& directory) {
   if (view_.role.is_writer() && read_attributes(directory.path).is_directory()) return directory.path;
-  const bool is_read_only = access(directory.path.c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS);
-  return editor_.get_private_files().get_proxy(directory.path, is_read_only ? 0555 : directory.mode | S_IRWXU);
+  return editor_.get_proxy(directory);
 }
 
 /// The writer gets this error from the real call, and the other processes must get it too.
@@ -181,6 +190,20 @@ Descriptor FileCalls::open_content(const FileState& file, int flags) {
                                 : open_location(attributes_.locate_changed_file(file), flags);
 }
 
+Descriptor FileCalls::open_output(const FileState& file, int flags) {
+  Descriptor descriptor;
+  std::exception_ptr failure;
+  try {
+    descriptor = open_content(file, flags);
+  } catch (const std::system_error&) {
+    failure = std::current_exception();
+  }
+  // The writer may have removed or replaced the real file since it was resolved.
+  if (view_.journal.read_new_entries(file.first_path)) throw RetryRequest{};
+  if (failure) std::rethrow_exception(failure);
+  return descriptor;
+}
+
 FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, const Access& access) {
   const bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
   const bool is_writing = (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0;
@@ -199,6 +222,8 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.exists()) editor_.announce_task_read(file);
   if (!is_writing && needs_snapshot(file, access)) return {.descriptor = open_snapshot(file, flags, access)};
+  if (!is_writing && is_task(access) && file.source == FileSource::output)
+    return {.descriptor = open_output(view_.record_read(file, access), flags)};
   if (file.exists() && !is_writing)
     return reply_with_reader(Outcome::done, open_content(view_.record_read(file, access), flags), file, access);
 
@@ -351,6 +376,7 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   record_output_attributes(view_, file, access);
   if (!file.exists() && !is_direct(file)) throw_errno(ENOENT);
   if (is_direct(file) || (is_changing && is_task(access))) return reply_directly(file);
+  if (file.is_directory() && is_changing) wait_for_outputs_below(view_, file, access);
   if (file.is_directory()) return {.descriptor = open_path(locate_directory(file), O_PATH)};
   const bool is_version = file.is_versioned() && file.kind == FileKind::regular;
   if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file), O_PATH)};
@@ -368,6 +394,7 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
   if (!file.exists()) throw_errno(ENOENT);
   if (file.is_directory()) {
     const bool is_real = file.source == FileSource::original && read_attributes(file.path).is_directory();
+    if (is_real) editor_.get_private_files().add_entered_directory(file.path);
     return {.text = is_real ? file.path : locate_directory(file)};
   }
   if (file.source == FileSource::output) file = view_.require_content(file, access);
@@ -381,7 +408,7 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
   const bool has_placeholder = attributes_.find_placeholder(file) != nullptr;
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
   if (file.location == file.path && !has_placeholder)
-    return {.text = read_file_id(path) == read_file_id(file.path) && !access.has_earlier_directory ? "" : file.path};
+    return {.text = read_file_id(path) == read_file_id(file.path) && !access.has_other_directory ? "" : file.path};
   const std::string directory = editor_.get_private_files().allocate_location();
   fs::create_directory(directory);
   const std::string location = directory + '/' + get_file_name(path);
@@ -466,8 +493,9 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
     prepare_direct_change(destination);
     return reply_directly(source, destination);
   }
-  if (is_direct(source) || is_direct(destination)) throw_errno(EXDEV);
+  if (is_direct(source) || !are_on_same_mount(source.path, destination.path)) throw_errno(EXDEV);
   if ((flags & ~RENAME_NOREPLACE) != 0) throw_errno(EINVAL);
+  if (is_direct(destination)) return move_to_direct_path(source, destination.path, flags, access);
   if (flags != 0) view_.record_lookup(destination, access);
   if (flags != 0 && destination.exists()) throw_errno(EEXIST);
   if (source.path == destination.path || are_hard_links(view_, source, destination)) return {};
@@ -477,8 +505,24 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
   if (destination.is_directory() && !view_.list_directory(destination, access).empty()) throw_errno(ENOTEMPTY);
   check_directory_is_writable(source);
   check_directory_is_writable(destination);
-  resolve_tree(view_, source, access);
+  resolve_tree(view_, editor_, source, access);
   editor_.move_entry(source, destination, access);
+  return {};
+}
+
+FileReply FileCalls::move_to_direct_path(const FileState& source, const std::string& path, int flags,
+                                         const Access& access) {
+  if (source.is_directory()) throw_errno(EXDEV);
+  check_directory_is_writable(source);
+  const std::string location =
+      fmt::format("{}/{}new-{:x}", get_parent_path(path), hidden_name_prefix, std::random_device()());
+  copy_file(view_.record_read(source, access).location, location, view_.format_path(source.path));
+  if (renameat2(AT_FDCWD, location.c_str(), AT_FDCWD, path.c_str(), flags) != 0) {
+    const int error = errno;
+    unlink(location.c_str());
+    throw_errno(error);
+  }
+  editor_.remove_entry(source, access);
   return {};
 }
 
@@ -495,6 +539,7 @@ FileReply FileCalls::link_file(const std::string& old_path, const std::string& n
   view_.record_lookup(destination, access);
   if (destination.exists()) throw_errno(EEXIST);
   if (new_path.ends_with('/')) throw_errno(ENOENT);
+  if (!are_on_same_mount(source.path, destination.path)) throw_errno(EXDEV);
   if (source.is_directory()) throw_errno(EPERM);
   check_directory_is_writable(destination);
   editor_.link_entry(source, destination, access);

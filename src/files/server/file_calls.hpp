@@ -58,6 +58,9 @@ class FileCalls {
   void check_directory_is_writable(const FileState& file) const;
   Descriptor open_unread_file(const FileState& file, int flags, const Access& access);
   Descriptor open_content(const FileState& file, int flags);
+  FileReply move_to_direct_path(const FileState& source, const std::string& path, int flags, const Access& access);
+  /// For a task.
+  Descriptor open_output(const FileState& file, int flags);
   FileReply reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file, const Access& access);
   FileReply open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access);
   Descriptor open_copy(const FileState& file, int flags, const Access& access);

@@ -110,16 +110,16 @@ void FileServer::stop_serving() {
     editor_.install_remaining_copies();
     editor_.record_final_contents();
   } catch (const std::exception& error) {
-    handle_failure_(error.what(), std::nullopt);
+    handle_failure_({error.what()});
   } catch (const RetryRequest&) {  // A later epoch writes the files.
   }
   if (editor_.get_detached_copies().empty()) editor_.get_private_files().remove_files();
 }
 
-void FileServer::finish_run(std::uint64_t final_epoch) try {
+void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
   if (view_.role.is_writer() && view_.role.epoch == final_epoch) {
     copies_.restore_inodes();
-  } else if (view_.journal.is_created()) {
+  } else if (has_succeeded && view_.journal.is_created()) {
     back_up_abandoned_files(view_, final_epoch);
   }
 } catch (const RetryRequest&) {  // A later invocation writes the files.
@@ -154,7 +154,7 @@ bool FileServer::sync_journal() try {
   sync_entries();
   return true;
 } catch (const Error& error) {
-  handle_failure_(error.what(), std::nullopt);
+  handle_failure_({error.what()});
   return false;
 }
 
@@ -221,10 +221,11 @@ void FileServer::serve_connection(const Descriptor& connection) {
   } catch (const std::system_error& error) {
     error_number = error.code().value();
     if (is_machine_failure(error_number))
-      handle_failure_(fmt::format("a file call on '{}' has failed: {}", first_path, error.what()), std::nullopt);
+      handle_failure_({fmt::format("a file call on '{}' has failed: {}", first_path, error.what())});
   } catch (const std::exception& error) {
     const bool is_mismatch = !view_.role.is_executing && dynamic_cast<const ChangedInputError*>(&error) != nullptr;
-    handle_failure_(error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt);
+    handle_failure_({error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt,
+                     dynamic_cast<const OutputConflictError*>(&error) != nullptr});
     error_number = EIO;
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
@@ -258,6 +259,9 @@ std::string FileServer::get_absolute_path(const Request& request, std::size_t in
 
 std::string FileServer::read_directory_path(pid_t pid, int descriptor) {
   const std::string link = get_peer_descriptor_path(pid, descriptor);
+  if (descriptor == AT_FDCWD && !view_.role.is_writer()) {
+    if (const std::string* path = editor_.get_private_files().find_entered_directory(read_file_id(link))) return *path;
+  }
   std::error_code error;
   std::string directory = std::filesystem::read_symlink(link, error);
   if (error) throw_errno(EBADF);
@@ -298,11 +302,14 @@ void FileServer::prepare_context_change(ContextPart part, const Access& access) 
 FileReply FileServer::handle_request(Request request) {
   apply_next_role();
   Caller& caller = request.caller;
+  if (caller.can_wait) view_.issuing_pid = request.pid;
   update_position(caller);
   Access access{caller, request.pid, request.waited_milliseconds};
   if (const auto* context = contexts_.find_context(ContextPart::umask, access)) access.umask = context->umask;
-  if (const auto* context = contexts_.find_context(ContextPart::directory, access))
-    access.has_earlier_directory = context->directory != read_directory_path(request.pid, AT_FDCWD);
+  if (request.operation == Operation::locate && !request.paths[0].starts_with('/')) {
+    access.has_other_directory = read_file_id(get_absolute_path(request, 0)) !=
+                                 read_file_id(get_peer_descriptor_path(request.pid, AT_FDCWD) + '/' + request.paths[0]);
+  }
   const auto read_records = [&] {
     return read_bytes(open_path(get_peer_descriptor_path(request.pid, request.directories[0]), O_RDONLY));
   };
@@ -340,6 +347,8 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::report_published_outputs:
       view_.published_position = caller.position;
       return {};
+    case Operation::report_stalled_task:
+      throw OutputConflictError(request.paths[0] + " waits for a lock while a file call waits for an output");
     case Operation::expect_records:
       if (has_real_files_ && request.value > caller.position) throw Error(former_writer_message);
       view_.records.expect_records(read_records(), request.value, request.flags != 0);
@@ -420,15 +429,16 @@ FileReply FileServer::start_execution(const Request& request) try {
   if (has_real_files_ && !view_.role.has_rank_zero) throw Error(former_writer_message);
   // The new epoch restores the output files of its checkpoint, also those that the program has since removed or
   // renamed.
-  if (view_.role.has_rank_zero && editor_.has_changed_outputs() && !std::exchange(has_awaited_outputs_, true))
-    throw RetryRequest{};
+  const bool needs_outputs = editor_.has_changed_outputs() || view_.role.are_outputs_synchronous;
+  if (view_.role.has_rank_zero && needs_outputs && !std::exchange(has_awaited_outputs_, true)) throw RetryRequest{};
   if (view_.role.has_rank_zero && view_.records.is_resume()) editor_.verify_final_contents();
   if (view_.role.has_rank_zero && !view_.usages.empty()) {
     copies_.verify_prefixes();
     copies_.keep_inodes();
   }
   view_.role.is_executing = true;
-  view_.published_position = 0;  // The waits of a fast-forward do not cover the outputs that this epoch restores.
+  // The waits of a fast-forward do not cover the outputs that this epoch restores.
+  view_.published_position = view_.role.are_outputs_synchronous ? request.caller.position : 0;
   if (!view_.role.has_rank_zero || view_.usages.empty()) return {.descriptor = create_memory_file({})};
   outputs_.add_declared_outputs();
   is_installing_ = true;

@@ -15,8 +15,13 @@ namespace reprise::files {
 /// Serves the file calls of one program and its descendants, on a thread of its agent. Thread-safe.
 class FileServer {
  public:
-  /// Must end the program. `position` is set if an input has changed that the fast-forward first uses there.
-  using FailureHandler = std::function<void(const std::string& message, std::optional<std::uint64_t> position)>;
+  struct Failure {
+    std::string message;
+    std::optional<std::uint64_t> position{};  ///< Set if an input has changed that the fast-forward first uses there.
+    bool is_output_conflict = false;          ///< See OutputConflictError.
+  };
+  /// Must end the program.
+  using FailureHandler = std::function<void(const Failure& failure)>;
 
   explicit FileServer(ViewOptions options);
   ~FileServer() { stop_serving(); }
@@ -32,8 +37,8 @@ class FileServer {
   [[nodiscard]] const ViewRole& get_final_role() const { return view_.role; }
   /// See FileView::uncertain_path. Call this after stop_serving().
   [[nodiscard]] std::string get_uncertain_path() const { return view_.format_path(view_.uncertain_path); }
-  /// Call this after stop_serving(), once the programs of all nodes have succeeded in `final_epoch`. Throws Error.
-  void finish_run(std::uint64_t final_epoch);
+  /// Call this after stop_serving(), once the run has ended in `final_epoch`. Throws Error.
+  void finish_run(std::uint64_t final_epoch, bool has_succeeded);
   /// Must precede the commit of a checkpoint. Returns false, after a call of the FailureHandler, if that must not
   /// happen.
   [[nodiscard]] bool sync_journal();

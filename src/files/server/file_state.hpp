@@ -87,6 +87,11 @@ struct ChangedInputError : Error {
   using Error::Error;
 };
 
+/// Code needs an output in a way that is exact only with ViewRole::are_outputs_synchronous.
+struct OutputConflictError : Error {
+  using Error::Error;
+};
+
 /// Ends a request with an errno value.
 [[noreturn]] inline void throw_errno(int error) { throw std::system_error(error, std::generic_category()); }
 

@@ -47,14 +47,34 @@ const std::string* PrivateFiles::find_proxy(const std::string& path) const {
 }
 
 void PrivateFiles::rename_proxy(const std::string& old_path, const std::string& new_path) {
+  const auto directory = entered_directories_.extract(old_path);
   auto entry = proxies_.extract(old_path);
+  if (!entry.empty()) remove_proxy(new_path);
+  if (!directory.empty()) {
+    entered_directories_[new_path] = directory.mapped();
+    entered_paths_[directory.mapped()] = new_path;
+  }
   if (entry.empty()) return;
-  remove_proxy(new_path);
   paths_by_proxy_[entry.mapped()] = new_path;
   proxies_[new_path] = entry.mapped();
 }
 
+void PrivateFiles::add_entered_directory(const std::string& path) {
+  const FileId id = read_file_id(path);
+  if (const auto previous = entered_directories_.find(path); previous != entered_directories_.end())
+    entered_paths_.erase(previous->second);
+  entered_directories_[path] = id;
+  entered_paths_[id] = path;
+}
+
+const std::string* PrivateFiles::find_entered_directory(FileId id) const {
+  const auto path = entered_paths_.find(id);
+  return path == entered_paths_.end() ? nullptr : &path->second;
+}
+
 void PrivateFiles::remove_proxy(const std::string& path) {
+  if (const auto directory = entered_directories_.extract(path); !directory.empty())
+    entered_paths_.erase(directory.mapped());
   if (auto entry = proxies_.extract(path); !entry.empty()) {
     rmdir(entry.mapped().c_str());
     paths_by_proxy_.erase(entry.mapped());
@@ -166,6 +186,11 @@ void RealFiles::move_file(const std::string& location, const std::string& path) 
   rename(fenced_location.c_str(), location.c_str());
   check_epoch();
   throw_errno(error);
+}
+
+void RealFiles::move_copy(const std::string& location, const std::string& path) {
+  if (read_attributes(path).exists()) sync_regular_file(location);
+  move_file(location, path);
 }
 
 void RealFiles::remove_file(const std::string& path) {

@@ -26,6 +26,10 @@ class PrivateFiles {
   [[nodiscard]] const std::string* find_proxy(const std::string& path) const;
   void rename_proxy(const std::string& old_path, const std::string& new_path);
   void remove_proxy(const std::string& path);
+  /// A process enters the real directory `path`, which the writer may rename earlier or later than this view.
+  void add_entered_directory(const std::string& path);
+  /// Returns null unless the directory `id` was entered.
+  [[nodiscard]] const std::string* find_entered_directory(FileId id) const;
   /// Returns the path for which `location` is the proxy, or else `location`.
   [[nodiscard]] std::string translate_proxy(const std::string& location) const;
 
@@ -60,6 +64,8 @@ class PrivateFiles {
   std::uint64_t location_count_ = 0;
   std::map<std::string, std::string> proxies_;
   std::map<std::string, std::string> paths_by_proxy_;
+  std::map<std::string, FileId> entered_directories_;
+  std::map<FileId, std::string> entered_paths_;
   bool has_been_full_ = false;
 };
 
@@ -75,6 +81,8 @@ class RealFiles {
   std::string allocate_location(const std::string& path);
   /// Replaces whatever is at `path`.
   void move_file(const std::string& location, const std::string& path);
+  /// The same for a copy that this layer has made. A power loss must not leave an empty file in place of a durable one.
+  void move_copy(const std::string& location, const std::string& path);
   void remove_file(const std::string& path);
   void remove_tree(const std::string& path);
   void create_directory(const std::string& path, mode_t mode);

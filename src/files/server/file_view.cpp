@@ -5,6 +5,8 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <csignal>
+
 #include "files/server/file_backups.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/writer_notes.hpp"
@@ -15,8 +17,8 @@ namespace {
 constexpr int max_symlink_count = 40;
 /// Tasks of other nodes may have read a replaced original. One up to this size is kept in case they have.
 constexpr std::uint64_t max_unread_kept_bytes = std::uint64_t{16} << 20;
-/// For a thread or a process that cannot make the runtime publish an output file.
-constexpr std::uint64_t publication_timeout_milliseconds = 30'000;
+/// A thread or a process cannot make the runtime publish an output. After this time, it asks for synchronous outputs.
+constexpr std::uint64_t publication_timeout_milliseconds = 2000;
 constexpr std::uint64_t writer_timeout_milliseconds = 600'000;
 /// After this time, a journal that only an earlier epoch has claimed is assumed not to be shared with the writer.
 constexpr std::uint64_t claim_timeout_milliseconds = 30'000;
@@ -31,6 +33,13 @@ bool is_node_directory_name(std::string_view name) {
   return name.starts_with(prefix) && name != prefix &&
          name.find_first_not_of("0123456789", prefix.size()) == std::string_view::npos;
 }
+
+/// The runtime orders its own tasks after the publication.
+bool is_task_using_output(const FileState& file, const Access& access) {
+  return file.source == FileSource::output && access.caller.scope == Scope::task && !access.caller.is_internal;
+}
+
+bool is_running(pid_t pid) { return pid != 0 && kill(pid, 0) == 0; }
 
 std::uint32_t get_default_mode(FileKind kind) { return kind == FileKind::directory ? 0755 : 0644; }
 
@@ -203,6 +212,10 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
     }
   } else if (!file.location.empty()) {
     static_cast<FileAttributes&>(file) = read_attributes(file.location);
+  } else if (file.is_directory()) {
+    // The real path may still, or already, be a link to another directory.
+    file.is_complete = (directory.source == FileSource::program && directory.is_complete) ||
+                       read_attributes(file.path).kind == FileKind::symlink;
   }
   return file;
 }
@@ -229,7 +242,8 @@ const KeptVersion* FileView::find_kept_version(const FileState& file) const {
 void FileView::resolve_version(FileState& file, bool is_parent_complete, const Access& access) {
   // Only the writer knows the attributes of an output, since the real file may be another version.
   const bool needs_writer = file.source == FileSource::output && access.caller.scope == Scope::program;
-  if (needs_writer) journal.read_new_entries(file.first_path);
+  if (file.source == FileSource::output && access.caller.scope != Scope::runtime)
+    journal.read_new_entries(file.first_path);
   while (true) {
     if (const KeptVersion* kept = find_kept_version(file)) {
       // The entry of a temporary file may be gone when this process becomes the writer.
@@ -238,7 +252,8 @@ void FileView::resolve_version(FileState& file, bool is_parent_complete, const A
     }
     if (is_parent_complete) return;
     if (needs_writer) return resolve_output_for_program(file, access);
-    if (resolve_real_file(file, access)) return;
+    require_synchronous_outputs(file, access);
+    if (resolve_real_file(file, access)) return require_local_output(file, access);
   }
 }
 
@@ -287,6 +302,43 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
   return true;
 }
 
+// A task cannot wait for an output: it may occupy the only worker, or the thread that would confirm the output.
+void FileView::require_synchronous_outputs(const FileState& file, const Access& access) const {
+  if (is_task_using_output(file, access) && !role.are_outputs_synchronous && is_running(issuing_pid))
+    throw OutputConflictError(fmt::format("a task uses the output file {}", format_path(file.path)));
+}
+
+void FileView::require_local_output(const FileState& file, const Access& access) {
+  if (!is_task_using_output(file, access) || options.writer_notes == nullptr) return;
+  // The writer claims the journal at the launch of an output.
+  const std::uint64_t min_epoch = file.version > role.start_position ? role.epoch : 1;
+  const bool has_other_directory = !role.has_rank_zero && journal.get_writer_epoch() < min_epoch;
+  const bool is_left_over =
+      has_other_directory && !options.are_outputs_local && is_within(file.first_path, options.working_directory);
+  // A store has no other members than those of a visible directory.
+  const bool is_missing =
+      !file.exists() && changes.contains(file.path) && (has_other_directory || options.are_outputs_local);
+  if (!is_left_over && !is_missing) return;
+  throw Error(
+      fmt::format("a task uses the output file {}, which needs a working directory that all nodes share; use "
+                  "a field or a task's result instead",
+                  format_path(file.path)));
+}
+
+void FileView::require_publication(const FileState& file, const Access& access) {
+  if (file.version <= published_position) return;
+  if (access.caller.can_wait) throw RetryRequest{};
+  if (!is_running(issuing_pid)) return;  // A wrapper script examines what a failed program has left.
+  const Usage& usage = usages[file.first_path];
+  const bool is_first_output = usage.is_first_output && usage.output_version == file.version;
+  if (is_first_output && read_attributes(file.first_path).exists()) return;
+  if (role.are_outputs_synchronous ||
+      (is_first_output && access.waited_milliseconds < publication_timeout_milliseconds))
+    throw RetryRequest{};
+  throw OutputConflictError(
+      fmt::format("another thread or process of the program uses the output file {}", format_path(file.path)));
+}
+
 void FileView::resolve_output_for_program(FileState& file, const Access& access) {
   if (!role.is_writer()) {
     wait_for_writer(file, access);
@@ -296,11 +348,7 @@ void FileView::resolve_output_for_program(FileState& file, const Access& access)
     file.is_complete = file.is_remote = true;
     return;
   }
-  if (file.version > published_position &&
-      (access.caller.can_wait ||
-       (!read_attributes(file.first_path).exists() && access.waited_milliseconds < publication_timeout_milliseconds))) {
-    throw RetryRequest{};
-  }
+  require_publication(file, access);
   resolve_version(file, false, internal_access);
   keep_tree(file, {});
   file.is_complete = file.is_directory();
@@ -511,6 +559,8 @@ void FileView::record_lookup(const FileState& file, const Access& access) {
 
 FileState FileView::require_content(FileState file, const Access& access) {
   const bool is_program = access.caller.scope == Scope::program;
+  // Only then does the writer keep each version, for this task and for its repeats.
+  require_synchronous_outputs(file, access);
   if (file.is_versioned()) {
     Usage& usage = usages[file.first_path];
     usage.is_observed = usage.is_read = true;
@@ -568,8 +618,10 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
                        file.kind == FileKind::symlink;
 
   const bool is_replaced = retention.end_position != max_position;
-  const bool is_required = retention.needs_content || kept.is_permanent || (is_replaced && usage.is_read);
-  const bool is_useful = is_replaced && file.source == FileSource::original && file.size <= max_unread_kept_bytes;
+  const bool may_be_read = usage.is_read || (file.source == FileSource::output && role.are_outputs_synchronous);
+  const bool is_required = retention.needs_content || kept.is_permanent || (is_replaced && may_be_read);
+  const bool is_useful = is_replaced && (file.source == FileSource::original || retention.is_changed_by_program) &&
+                         file.size <= max_unread_kept_bytes;
   if (file.exists() && !file.is_directory() && kept.content_name.empty() && !file.location.empty() &&
       (is_required || is_useful)) {
     kept.content_name = journal.keep_content(file.location, format_path(file.path),

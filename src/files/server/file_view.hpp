@@ -29,8 +29,8 @@ struct Access {
   Caller caller{};  ///< With a position. Scope::runtime looks at files without recording or waiting.
   pid_t pid = 0;
   std::uint64_t waited_milliseconds = 0;
-  std::optional<mode_t> umask{};       ///< That of a task's launch, if its process may have another one.
-  bool has_earlier_directory = false;  ///< The process has left the working directory of the task's launch.
+  std::optional<mode_t> umask{};     ///< That of a task's launch, if its process may have another one.
+  bool has_other_directory = false;  ///< The kernel would resolve a relative path from another directory than the view.
 };
 
 inline constexpr Access internal_access{{Scope::runtime}};
@@ -67,6 +67,7 @@ class FileView {
     std::uint64_t listing_count = 0;
     std::uint64_t output_version = 0;  ///< Of the latest output with this path.
     std::uint64_t linked_version = 0;  ///< Of the latest output whose path follows this symbolic link.
+    bool is_first_output = false;      ///< Nothing had this path before that output, so a real file there is published.
     bool has_changed_attributes = false;
     bool is_observed = false;
     bool is_read = false;
@@ -92,6 +93,7 @@ class FileView {
   std::map<std::string, std::deque<TaskState>> states_for_tasks;  ///< By path, in the order of their changes.
   std::uint64_t oldest_task_position = max_position;              ///< At the latest request of the issuing thread.
   std::uint64_t published_position = 0;                           ///< The outputs up to this version are published.
+  pid_t issuing_pid = 0;                                          ///< Of the process that has the Runtime.
   std::uint64_t skipped_position = 0;  ///< The process has jumped here, and has not seen the launches before it.
   /// The last file of which the program has learned less or more than it does on rank 0, whose journal it lacks.
   std::string uncertain_path;
@@ -161,6 +163,12 @@ class FileView {
   void apply_kept_version(FileState& file, const KeptVersion& kept, const Access& access) const;
   /// Returns false if the journal has got an entry for the file meanwhile.
   bool resolve_real_file(FileState& file, const Access& access);
+  /// Throws OutputConflictError unless the earlier outputs were published when the task of `access` was launched.
+  void require_synchronous_outputs(const FileState& file, const Access& access) const;
+  /// Throws Error if the output `file`, which a task reads, is only on another machine.
+  void require_local_output(const FileState& file, const Access& access);
+  /// For the writer. Throws unless the program may use the real file of the output `file`.
+  void require_publication(const FileState& file, const Access& access);
   void resolve_output_for_program(FileState& file, const Access& access);
   /// For a process without the writer's journal. Throws RetryRequest if the writer has yet to look at the output
   /// `file`.

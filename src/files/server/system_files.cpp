@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 #include <sys/sendfile.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/xattr.h>
 
 #include <filesystem>
@@ -31,9 +32,16 @@ FileAttributes convert_status(const struct stat& status) {
           status.st_nlink};
 }
 
-void set_modification_time(const std::string& path, std::int64_t time) {
-  const std::array times{timespec{0, UTIME_OMIT}, convert_to_timespec(time)};
-  utimensat(AT_FDCWD, path.c_str(), times.data(), 0);
+/// Of the closest directory above `path` that exists.
+std::pair<std::uint64_t, std::uint64_t> read_mount(const std::string& path) {
+  const std::string directory = get_parent_path(path);
+  struct statx status {};
+  if (statx(AT_FDCWD, directory.empty() ? "/" : directory.c_str(), AT_SYMLINK_NOFOLLOW, STATX_TYPE | STATX_MNT_ID,
+            &status) == 0 &&
+      S_ISDIR(status.stx_mode)) {
+    return {status.stx_mnt_id, makedev(status.stx_dev_major, status.stx_dev_minor)};
+  }
+  return directory.empty() ? std::pair<std::uint64_t, std::uint64_t>() : read_mount(directory);
 }
 
 bool have_equal_start(const std::string& path, const std::string& other_path, std::uint64_t total_size) {
@@ -168,6 +176,27 @@ void overwrite_file(const std::string& source, const std::string& destination) {
   copy_range(input, 0, unknown_size, output, 0);
   check_system_call(ftruncate(output.get(), read_attributes(input).size), "cannot write", destination);
   check_system_call(fsync(output.get()), "cannot write", destination);
+}
+
+bool are_on_same_mount(const std::string& path, const std::string& other_path) {
+  return get_parent_path(path) == get_parent_path(other_path) || read_mount(path) == read_mount(other_path);
+}
+
+std::optional<std::int64_t> read_directory_time(const std::string& path) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return std::nullopt;
+  return status.st_mtim.tv_sec * nanoseconds_per_second + status.st_mtim.tv_nsec;
+}
+
+void set_modification_time(const std::string& path, std::int64_t time) {
+  const std::array times{timespec{0, UTIME_OMIT}, convert_to_timespec(time)};
+  utimensat(AT_FDCWD, path.c_str(), times.data(), 0);
+}
+
+void sync_regular_file(const std::string& path) {
+  if (read_attributes(path).kind != FileKind::regular) return;
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() >= 0 && fsync(file.get()) != 0 && errno != EINVAL) check_system_call(-1, "cannot sync", path);
 }
 
 bool is_irreplaceable(const std::string& path) {

@@ -1,5 +1,7 @@
 #include "files/server/task_outputs.hpp"
 
+#include <fmt/format.h>
+
 namespace reprise::files {
 namespace {
 
@@ -28,8 +30,9 @@ std::string TaskOutputs::resolve_program_links(const std::string& path, std::uin
 
 std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t point_count, bool is_store,
                                         const Access& access) {
-  const OutputDeclaration output{path, point_count, access.caller.position, is_store, access.caller.position};
+  OutputDeclaration output{path, point_count, access.caller.position, is_store, false, access.caller.position};
   const std::string first_path = format_point_path(path, point_count, 0);
+  check_enclosing_stores(output);
   bool is_visible = false;
   if (view_.role.is_writer()) {
     try {
@@ -37,10 +40,13 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
     } catch (const Error&) {  // A full disk matters only once a version must be kept.
     }
     is_visible = read_attributes(first_path).exists();
+    output.is_new_path = !is_visible && point_count == 0;
   }
+  is_visible |= view_.role.are_outputs_synchronous && view_.role.is_executing;
   if (view_.role.is_executing && !view_.usages.empty()) {
     const std::string directory = view_.resolve_path(get_parent_path(first_path), true, internal_access).path;
     const std::string resolved_path = directory + '/' + get_file_name(first_path);
+    editor_.keep_directory_time(directory);
     prepare_real_path(first_path, resolved_path, is_store, access);
     view_.announce_directories(resolved_path, access.caller.position);
     is_visible |= view_.usages.contains(resolved_path) || view_.changes.contains(resolved_path) ||
@@ -49,6 +55,7 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
   if (!is_visible && !declared_outputs_.empty() && declared_outputs_.back().path == path &&
       declared_outputs_.back().point_count == point_count) {
     declared_outputs_.back().position = output.position;
+    declared_outputs_.back().is_new_path = false;
   } else if (!is_visible) {
     declared_outputs_.push_back(output);
   } else {
@@ -56,6 +63,17 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
     add_output(output, view_.role.is_writer());
   }
   return resolve_program_links(path, point_count);
+}
+
+void TaskOutputs::check_enclosing_stores(const OutputDeclaration& output) {
+  if (!view_.role.is_executing || view_.role.are_outputs_synchronous) return;
+  std::string path = Path(output.path).lexically_normal();
+  if (path.ends_with('/')) path.pop_back();
+  for (std::string parent = get_parent_path(path); !parent.empty(); parent = get_parent_path(parent)) {
+    if (store_paths_.contains(parent))
+      throw OutputConflictError(fmt::format("the output {} is inside an earlier store", view_.format_path(path)));
+  }
+  if (output.is_store) store_paths_.insert(path);
 }
 
 void TaskOutputs::prepare_real_path(const std::string& path, const std::string& resolved_path, bool is_store,
@@ -128,9 +146,12 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     const bool is_loaded = std::ranges::any_of(member_usages, [](const auto& entry) { return entry.second.is_read; });
     const bool is_noticeable = file.source == FileSource::original &&
                                (file.kind == FileKind::regular || view_.is_listed(get_parent_path(file.path)));
-    if (should_keep_versions && (is_used || is_noticeable || file.first_path != file.path))
+    // The tasks of any node may have read it.
+    const bool is_task_input = view_.role.are_outputs_synchronous && file.source == FileSource::output;
+    if (should_keep_versions && (is_used || is_noticeable || is_task_input || file.first_path != file.path))
       view_.keep_tree(file, {output.position, output.position, is_loaded});
-    is_observed |= is_used;
+    is_observed |= is_noticeable && view_.is_listed(get_parent_path(file.path));
+    is_observed |= is_used || is_task_input;
 
     const std::uint64_t end_position = output.first_position + std::max<std::uint64_t>(output.point_count, 1);
     editor_.keep_before_output(file, end_position);
@@ -140,6 +161,7 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
     view_.usages[file.path] = {is_used || is_noticeable ? view_.usages[file.path].original_attributes : std::nullopt,
                                {}};
     view_.usages[file.path].output_version = output.position + 1;
+    view_.usages[file.path].is_first_output = output.is_new_path && file.source == FileSource::original;
     const auto members = get_descendants(view_.changes, file.path);
     view_.changes.erase(members.begin(), members.end());
     for (std::string directory = get_parent_path(file.path); !directory.empty();

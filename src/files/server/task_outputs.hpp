@@ -22,6 +22,7 @@ class TaskOutputs {
     std::uint64_t point_count;
     std::uint64_t position;
     bool is_store;
+    bool is_new_path;              ///< The writer has found no file there.
     std::uint64_t first_position;  ///< Of the consecutive launches with this path, of which this is the last.
   };
 
@@ -31,12 +32,15 @@ class TaskOutputs {
                          const Access& access);
   /// Returns an empty text unless `path` follows a symbolic link of the program.
   std::string resolve_program_links(const std::string& path, std::uint64_t point_count);
+  /// Throws OutputConflictError if `output` is inside a store, which may be yet to be published.
+  void check_enclosing_stores(const OutputDeclaration& output);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
 
   FileView& view_;
   ViewEditor& editor_;
   AttributeChanges& attributes_;
   std::vector<OutputDeclaration> declared_outputs_;
+  std::set<std::string> store_paths_;  ///< Of the stores that this process has declared while it executed.
   bool is_journal_private_ = false;
 };
 

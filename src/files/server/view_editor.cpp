@@ -1,5 +1,6 @@
 #include "files/server/view_editor.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
@@ -13,6 +14,7 @@ namespace {
 constexpr std::uint64_t max_copied_unread_bytes = std::uint64_t{64} << 20;
 
 constexpr const char* task_read_note_kind = "read";
+constexpr const char* directory_time_note_kind = "time";
 
 /// `change` is another name for the program's file `source`.
 void copy_origin(const FileView::Change& source, FileView::Change& change) {
@@ -108,13 +110,42 @@ void ViewEditor::keep_for_tasks(const FileState& file, std::uint64_t end_positio
   add_task_state({end_position, std::move(state)});
 }
 
-void ViewEditor::retire_entry(const FileState& file, const Access& access, Retirement retirement, bool is_temporary) {
-  const bool is_moved = retirement == Retirement::moved;
-  // The real link must lead the earlier outputs to their directories.
+void ViewEditor::wait_for_linked_outputs(const FileState& file, const Access& access) {
   if (file.kind == FileKind::symlink && view_.role.is_writer() && access.caller.can_wait &&
       view_.usages[file.path].linked_version > view_.published_position) {
     throw RetryRequest{};
   }
+}
+
+void ViewEditor::keep_directory_time(const std::string& directory) {
+  const bool is_first_change = !directory_times_.contains(directory) && !view_.changes.contains(directory);
+  // The processes that are behind this one must not see the real directory's next time.
+  if (const auto time = is_first_change && view_.role.is_executing ? read_directory_time(directory) : std::nullopt)
+    view_.journal.write_note(view_.get_note_name(directory_time_note_kind, directory + "/."), *time);
+  directory_times_[directory] = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+const std::string& ViewEditor::get_proxy(const FileState& directory) {
+  const std::string& path = directory.path;
+  if (const std::string* proxy = private_files_.find_proxy(path)) return *proxy;
+  const bool is_read_only = access(path.c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS);
+  const std::string& proxy = private_files_.get_proxy(path, is_read_only ? 0555 : directory.mode | S_IRWXU);
+  if (directory.source == FileSource::original && !is_read_only) chmod(proxy.c_str(), directory.mode | S_IRWXU);
+  if (const auto time = directory_times_.find(path); time != directory_times_.end()) {
+    set_modification_time(proxy, time->second);
+  } else if (directory.source == FileSource::original) {
+    // The note precedes the change, so it is read second.
+    const std::optional<std::int64_t> real_time = read_directory_time(path);
+    const auto first_time = view_.journal.read_note(view_.get_note_name(directory_time_note_kind, path + "/."));
+    if (first_time || real_time) set_modification_time(proxy, first_time.value_or(real_time.value_or(0)));
+  }
+  return proxy;
+}
+
+void ViewEditor::retire_entry(const FileState& file, const Access& access, Retirement retirement, bool is_temporary) {
+  const bool is_moved = retirement == Retirement::moved;
+  wait_for_linked_outputs(file, access);
+  keep_directory_time(get_parent_path(file.path));
   // A further link of a file that stays would be visible to the program.
   keep_for_tasks(
       file, access.caller.position,
@@ -137,8 +168,17 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
   // A power loss must not keep the change and lose the entry. While a directory is cleared, a repeat has the same
   // result either way, and the next checkpoint syncs the entries.
   const FileView::Usage& usage = view_.usages[file.first_path];
-  const bool is_clearing = file.exists() && !is_moved && !usage.is_read && view_.is_listed(get_parent_path(file.path));
-  if (usage.is_observed && !is_clearing && !is_temporary) view_.journal.prepare_sync()();
+  const std::string directory = get_parent_path(file.path);
+  const bool is_read = usage.is_read || (file.exists() && has_task_inputs(directory));
+  const bool is_listed = view_.is_listed(directory);
+  const bool is_clearing = file.exists() && retirement == Retirement::removed && !is_read && is_listed;
+  // An existing file that the program continues, renames or replaces by a copy is needed although it is not observed.
+  const bool is_needed = usage.is_observed || is_read || is_listed || file.exists();
+  if (is_needed && !is_clearing && !is_moving_directory_) view_.journal.prepare_sync()();
+}
+
+bool ViewEditor::has_task_inputs(const std::string& directory) {
+  return view_.journal.read_note(view_.get_note_name(task_read_note_kind, directory + "/.")).has_value();
 }
 
 void ViewEditor::set_change(const std::string& path, FileView::Change change) {
@@ -162,6 +202,7 @@ void ViewEditor::mark_removed(const FileState& file) {
   const bool is_temporary = view_.changes[path].is_temporary;
   set_change(path, {.was_original = was_original});
   private_files_.remove_proxy(path);
+  directory_times_.erase(path);
   if (!is_temporary) return;
   // A program may use a new temporary name in every step.
   forgotten_paths_.set(get_path_bit(path));
@@ -180,7 +221,7 @@ void ViewEditor::replace_file(const FileState& file, const Access& access, bool 
       is_writer ? real_files_.allocate_location(file.path) : private_files_.allocate_location();
   try {
     create(location);
-    if (is_writer) real_files_.move_file(location, file.path);
+    if (is_writer) real_files_.move_copy(location, file.path);
   } catch (const RetryRequest&) {
     unlink(location.c_str());
     throw;
@@ -214,9 +255,7 @@ Descriptor ViewEditor::adopt_original(const FileState& file, const Access& acces
   Descriptor descriptor = open_location(file, open_flags);  // Before the epoch is checked: see prepare_modification().
   const std::uint64_t position = access.caller.position;
   view_.keep_version(file, {.end_position = position, .expiry_position = position, .is_modified_in_place = true});
-  if (!is_read_from_copies &&
-      view_.journal.read_note(view_.get_note_name(task_read_note_kind, get_parent_path(file.path) + "/.")))
-    return Descriptor();
+  if (!is_read_from_copies && has_task_inputs(get_parent_path(file.path))) return Descriptor();
   retire_entry(file, access, Retirement::modified);
   view_.journal.mark_directory(file.path);
   set_change(file.path, {.kind = FileKind::regular, .location = file.path});
@@ -244,17 +283,18 @@ void ViewEditor::prepare_modification(const FileState& file, const Access& acces
 
 void ViewEditor::create_directory(const FileState& file, const Access& access, mode_t mode, bool is_temporary) {
   retire_entry(file, access, Retirement::removed, is_temporary);
-  if (view_.role.is_writer()) {
+  if (changes_real_entries()) {
     real_files_.create_directory(file.path, mode);
-  } else {
+  } else if (!view_.role.is_writer()) {
     private_files_.get_proxy(file.path, mode);
   }
   set_change(file.path, {.kind = FileKind::directory, .is_temporary = is_temporary});
 }
 
 void ViewEditor::remove_entry(const FileState& file, const Access& access) {
+  if (file.is_directory()) keep_directory_time(file.path);
   retire_entry(file, access);
-  if (view_.role.is_writer()) real_files_.remove_file(file.path);
+  if (changes_real_entries()) real_files_.remove_file(file.path);
   mark_removed(file);
 }
 
@@ -265,7 +305,7 @@ void ViewEditor::link_version(const FileState& source, const std::string& path) 
   }
   const std::string location = real_files_.allocate_location(path);
   link_or_copy_file(source.location, location, view_.format_path(path));
-  real_files_.move_file(location, path);
+  real_files_.move_copy(location, path);
 }
 
 void ViewEditor::restore_real_file(const FileState& file, mode_t mode) {
@@ -278,28 +318,65 @@ void ViewEditor::restore_real_file(const FileState& file, mode_t mode) {
   chmod(file.path.c_str(), mode);
 }
 
-// A directory moves entry by entry, since the real one may already hold the files of later launches.
+bool ViewEditor::matches_real_tree(const FileState& directory) {
+  if (!read_attributes(directory.path).is_directory()) return false;
+  std::map<std::string, FileKind> real_entries = read_directory(directory.path);
+  const std::string marker = view_.journal.get_marker_path(directory.path + '/');
+  real_entries.erase(get_file_name(marker));
+  if (real_entries != view_.list_directory(directory, internal_access)) return false;
+  return std::ranges::all_of(real_entries, [&](const auto& entry) {
+    const FileState file = view_.resolve_entry(directory, entry.first, internal_access);
+    if (file.is_directory()) return matches_real_tree(file);
+    return !file.is_versioned() || read_attributes(file.path) == file;
+  });
+}
+
 void ViewEditor::move_entry(const FileState& source, const FileState& destination, const Access& access) {
+  // A real directory that holds the files of later launches, or of a failed epoch, must stay.
+  if (!view_.role.is_writer() || !source.is_directory() || !matches_real_tree(source) ||
+      (read_attributes(destination.path).exists() && !(destination.exists() && matches_real_tree(destination)))) {
+    return move_tree(source, destination, access);
+  }
+  is_moving_directory_ = true;
+  const absl::Cleanup cleanup = [this] { is_moving_directory_ = false; };
+  try {
+    move_tree(source, destination, access);
+    view_.journal.prepare_sync()();
+    real_files_.move_file(source.path, destination.path);
+  } catch (const std::system_error& error) {
+    throw Error(fmt::format("cannot rename {} to {}: {}", view_.format_path(source.path),
+                            view_.format_path(destination.path), error.what()));
+  }
+}
+
+void ViewEditor::move_tree(const FileState& source, const FileState& destination, const Access& access) {
   if (!source.exists()) return;  // Its task was skipped.
   if (source.is_directory()) {
+    if (!view_.role.is_writer()) get_proxy(source);
+    const std::string* proxy = private_files_.find_proxy(source.path);
+    const std::optional<std::int64_t> time = proxy != nullptr ? read_directory_time(*proxy) : std::nullopt;
+    const FileAttributes real = read_attributes(source.path);
     if (!destination.exists()) create_directory(destination, access, source.mode | S_IRWXU, false);
     for (const auto& [name, kind] : view_.list_directory(source, access)) {
-      move_entry(view_.resolve_entry(source, name, access),
-                 view_.resolve_path(destination.path + '/' + name, false, internal_access), access);
+      move_tree(view_.resolve_entry(source, name, access),
+                view_.resolve_path(destination.path + '/' + name, false, internal_access), access);
     }
+    if (time) set_modification_time(*proxy, *time);
+    if (changes_real_entries() && real.is_directory()) chmod(destination.path.c_str(), real.mode);
+    if (is_moving_directory_) unlink(view_.journal.get_marker_path(source.path + '/').c_str());
     private_files_.rename_proxy(source.path, destination.path);
     return remove_entry(source, access);
   }
   if (source.source == FileSource::output) counters_.has_renamed_outputs = true;
   retire_entry(source, access, Retirement::moved);
   retire_entry(destination, access);
-  const bool is_writer = view_.role.is_writer();
+  const bool is_writer = changes_real_entries();
   if (source.is_versioned()) {
     if (is_writer) link_version(source, destination.path);
     if (is_writer) real_files_.remove_file(source.path);
     set_change(destination.path, {source.source, source.kind, "", source.first_path, source.version});
-  } else if (source.location == source.path && is_writer) {
-    real_files_.move_file(source.path, destination.path);
+  } else if (source.location == source.path && view_.role.is_writer()) {
+    if (is_writer) real_files_.move_file(source.path, destination.path);
     set_change(destination.path, {.kind = source.kind, .location = destination.path});
   } else {
     const std::string location = private_files_.allocate_location();
@@ -351,7 +428,7 @@ void ViewEditor::install_copy(const std::string& path, FileView::Change& change)
   const bool is_original = read_attributes(path) == view_.find_original(path);
   if (!is_original) back_up_file(view_, path, change.location);
   if (!is_original || change.copied_key != 0) copy_access_rights(path, location);
-  real_files_.move_file(location, path);
+  real_files_.move_copy(location, path);
 }
 
 void ViewEditor::install_version(const std::string& path) {
@@ -383,7 +460,9 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
   for (auto& [path, change] : view_.changes) {
     if (change.source == FileSource::program && change.kind == FileKind::directory) {
       const std::string* proxy = private_files_.find_proxy(path);
+      const bool is_new = !read_attributes(path).is_directory();
       real_files_.create_directory(path, proxy != nullptr ? read_attributes(*proxy).mode : 0777);
+      if (is_new && proxy != nullptr) chmod(path.c_str(), read_attributes(*proxy).mode | read_attributes(path).mode);
     } else if (!change.location.empty() && change.location != path) {
       install_copy(path, change);
       const FileId id = read_file_id(change.location);

@@ -36,6 +36,8 @@ class ViewEditor {
   /// A directory must be empty.
   void remove_entry(const FileState& file, const Access& access);
   void move_entry(const FileState& source, const FileState& destination, const Access& access);
+  /// Throws RetryRequest if the real symbolic link `file` must still lead an output to its directory.
+  void wait_for_linked_outputs(const FileState& file, const Access& access);
   void link_entry(const FileState& source, const FileState& destination, const Access& access);
 
   /// The last content of each file with Change::has_other_links that has lost its path, by content key.
@@ -54,6 +56,11 @@ class ViewEditor {
   void forget_absence(const std::string& path);
   /// The tasks before `position` have finished.
   void release_task_states(std::uint64_t position);
+
+  /// Call this before an entry of `directory` changes, in the view or by a task.
+  void keep_directory_time(const std::string& directory);
+  /// The proxy of `directory`, which is created with the mode and the time that it has in the view.
+  const std::string& get_proxy(const FileState& directory);
 
   /// Only changes the view.
   void set_change(const std::string& path, FileView::Change change);
@@ -89,6 +96,14 @@ class ViewEditor {
   [[nodiscard]] bool needs_task_state(const std::string& path, std::uint64_t end_position) const;
   void add_task_state(FileView::TaskState state);
   void keep_for_tasks(const FileState& file, std::uint64_t end_position, bool is_modified);
+  /// Whether the real `directory` has the entries of the view and no others, at any depth.
+  bool matches_real_tree(const FileState& directory);
+  /// Moves a file, or a directory entry by entry.
+  void move_tree(const FileState& source, const FileState& destination, const Access& access);
+  /// Whether a change of the view is accompanied by that of the real entry.
+  [[nodiscard]] bool changes_real_entries() const { return view_.role.is_writer() && !is_moving_directory_; }
+  /// Whether a task of any node has opened an original in `directory`.
+  bool has_task_inputs(const std::string& directory);
   void mark_removed(const FileState& file);
   /// Gives the original or output `source` the further path `path`.
   void link_version(const FileState& source, const std::string& path);
@@ -104,12 +119,14 @@ class ViewEditor {
   RealFiles real_files_{view_};
   std::deque<std::string> task_state_paths_;  ///< In the order of their TaskStates.
   std::map<std::uint64_t, std::string> detached_copies_;
-  std::map<FileId, std::string> installed_paths_;  ///< Of the copies with several links, during an installation.
-  std::bitset<path_bit_count> forgotten_paths_;    ///< A Bloom filter.
+  std::map<FileId, std::string> installed_paths_;        ///< Of the copies with several links, during an installation.
+  std::bitset<path_bit_count> forgotten_paths_;          ///< A Bloom filter.
+  std::map<std::string, std::int64_t> directory_times_;  ///< Of the changed directories that have no proxy.
   std::set<std::string> task_directories_;
   std::uint64_t end_position_ = 0;
   std::uint64_t change_count_ = 0;
   bool has_changed_outputs_ = false;
+  bool is_moving_directory_ = false;  ///< One rename of the real directory follows.
 };
 
 }  // namespace reprise::files

@@ -1,0 +1,27 @@
+# Another hard link got the content only when the run succeeded
+
+Cases: `known-1.4-hard-link-updated-late`. Found by a model tester of the part `known`.
+
+## How it showed
+
+After a stop, the other link of a log had only the old rows.
+
+## Cause
+
+The original inodes were updated only for status 0.
+
+## Fix
+
+They are updated at every end that the agent sees.
+
+## Test
+
+The case.
+
+## Cost
+
+None.
+
+## Rejected and left open
+
+Open: during the run, and after the agent is killed, the other link has the old content.
