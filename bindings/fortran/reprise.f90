@@ -417,6 +417,15 @@ contains
     times(:) = marks
   end subroutine
 
+  ! For standard_units.cpp.
+  integer(c_int) function open_unit(path, length) bind(c, name='reprise_fortran_open_unit')
+    integer(c_size_t), value :: length
+    character(kind=c_char), intent(in) :: path(length)
+    integer :: status
+    open (newunit=open_unit, file=transfer(path, repeat(' ', length)), action='write', iostat=status)
+    if (status /= 0) open_unit = 0
+  end function
+
   integer(c_size_t) function get_count(optional_count)
     integer, intent(in), optional :: optional_count
     get_count = 1

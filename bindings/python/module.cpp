@@ -217,6 +217,12 @@ void define_task_calls(RuntimeClass& type) {
       "As launch, with a point count before the arguments. Reduce or gather the result.");
 }
 
+bool are_loop_values_equal(std::string_view left, std::string_view right) {
+  const py::gil_scoped_acquire gil;
+  const py::object normalize = py::module_::import("reprise._values").attr("normalize_loop_state");
+  return normalize(py::bytes(left.data(), left.size())).equal(normalize(py::bytes(right.data(), right.size())));
+}
+
 void define_future_calls(RuntimeClass& type) {
   type.def(
       "wait",
@@ -258,6 +264,7 @@ void define_future_calls(RuntimeClass& type) {
            [](PythonRuntime&, const std::string& bytes, std::size_t counter_size, Futures futures,
               const py::function& get_types) -> py::object {
              detail::LoopState state{{}, bytes, {}, counter_size};
+             state.are_values_equal = are_loop_values_equal;
              const bool has_jumped = call_runtime([&](Runtime& runtime, CallSite site) {
                state.site = site;
                for (const PythonFuture* future : futures) state.futures.push_back(future->future);

@@ -375,6 +375,10 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
 void Resumer::check_initial_values(const detail::LoopState& state) const {
   const std::string_view saved = target_->initial_loop_values;
   if (saved.empty() || saved == initial_loop_values_) return;
+  const std::string_view future_positions = std::string_view(initial_loop_values_).substr(state.bytes.size());
+  if (state.are_values_equal != nullptr && saved.ends_with(future_positions) &&
+      state.are_values_equal(saved.substr(0, saved.size() - future_positions.size()), state.bytes))
+    return;
   const std::size_t offset = std::ranges::mismatch(saved, initial_loop_values_).in1 - saved.begin();
   const std::string call = fmt::format("register_loop_state at {}:{}", state.site.file, state.site.line);
   for (std::size_t index = 0; index < state.variables.size(); ++index) {

@@ -35,5 +35,15 @@ TEST(FortranArrays, LaunchRefusesAComponentThatTheCompilerPassesIncorrectly) {
   EXPECT_THAT(result.standard_error, HasSubstr("pass a copy"));
 }
 
+TEST(FortranStatements, TaskMayPrintWhileTheProgramWaitsInAStatement) {
+  for (const char* worker_count : {"1", "3"}) {
+    const RunResult result = run_scenario("print", {"--nodes", "1", "--workers", worker_count});
+    EXPECT_EQ(result.standard_output, "warning\nresult 7\n") << result;
+    EXPECT_THAT(result.standard_error, HasSubstr("warning\nresult 7\n"));
+  }
+  EXPECT_EQ(run_command({REPRISE_BINARY_DIRECTORY "/test-bin/array_program", "print"}).standard_output,
+            "warning\nresult 7\n");
+}
+
 }  // namespace
 }  // namespace reprise::testing

@@ -105,6 +105,25 @@ reprise run --run-directory run --resume -- $python model.py 2> errors || grep -
   EXPECT_EQ(output, "1\n");
 }
 
+TEST_F(Python, ResumeComparesLoopStateByValue) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > model.py <<'END'
+import sys, reprise
+runtime = reprise.Runtime()
+step, first, second = 0, *eval(sys.argv[1])
+while step < 5:
+    step, first, second = runtime.register_loop_state(step, first, second)
+    runtime.wait(runtime.request_checkpoint())
+    step += 1
+END
+reprise run --workers 1 --run-directory run -- $python model.py '[0.5] * 2'
+for values in '0.5, float("0.5")' '0.5, 0.25'; do
+  reprise run --workers 1 --run-directory run --resume -- $python model.py "$values" 2> errors && echo accepted ||
+    grep -c -m 1 register_loop_state errors
+done)script");
+  EXPECT_EQ(output, "accepted\n1\n");
+}
+
 TEST_F(Python, EmbeddedInterpreterEndsAsAScriptDoes) {
   const std::string output = run_script(R"script(
 cat > library.py <<'END'

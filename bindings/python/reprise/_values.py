@@ -1,6 +1,7 @@
 """Converts the values that a program passes to the runtime."""
 
 import gc
+import marshal
 import os
 import sys
 import time
@@ -78,6 +79,14 @@ def decode_value(encoded: Any, futures: list[Future] | None = None) -> Any:
         case "future", index if futures is not None:
             return futures[index]
     return encoded
+
+
+def normalize_loop_state(data: bytes) -> bytes:
+    """Rewrites a counter and its marshalled variables in a version that does not depend on the objects' identities."""
+    try:
+        return data[:8] + marshal.dumps(marshal.loads(data[8:]), 2)
+    except (EOFError, TypeError, ValueError):  # Another program has saved them.
+        return data
 
 
 def is_referenced(location: tuple[tuple[Any, ...], int]) -> bool:

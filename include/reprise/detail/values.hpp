@@ -102,6 +102,8 @@ struct LoopState {
   std::size_t byte_offset = 0;
   std::size_t future_offset = 0;
   std::vector<std::pair<std::size_t, std::size_t>> variables{};  ///< The range of each within `bytes`, for errors.
+  /// Compares two versions of `bytes`, if equal values can have different ones.
+  bool (*are_values_equal)(std::string_view, std::string_view) = nullptr;
 
   void end_variable() { variables.emplace_back(variables.empty() ? 0 : variables.back().second, bytes.size()); }
 

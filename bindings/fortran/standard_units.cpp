@@ -1,0 +1,154 @@
+// libgfortran locks a unit for a whole statement. In `print *, reprise_compute_checksum()` the program thus waits for
+// tasks while it holds the unit that they may print to. These functions replace those of libgfortran, and give a task
+// a substitute unit while the program is in a statement on standard output or standard error.
+#include <dlfcn.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+#include <thread>
+
+#include "execution/invocation.hpp"
+#include "supervision/line_stream.hpp"
+
+/// The first members of each of libgfortran's statements.
+struct FortranStatement {
+  std::int32_t flags;
+  std::int32_t unit;
+};
+
+/// Opens a unit for writing to `path`, and returns its number, or 0 after an error. It is in reprise.f90.
+extern "C" std::int32_t reprise_fortran_open_unit(const char* path, std::size_t length);
+
+namespace reprise::bindings {
+namespace {
+
+template <class Parameter>
+auto find_function(const char* name) {
+  return reinterpret_cast<void (*)(Parameter*)>(dlsym(RTLD_NEXT, name));
+}
+
+/// Resolved when the library is loaded: a later dlsym() would clear dlerror(), and wait for a running dlopen().
+struct FortranLibrary {
+  void (*start_write)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_write");
+  void (*finish_write)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_write_done");
+  void (*execute_flush)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_flush");
+  void (*flush_unit)(std::int32_t*) = find_function<std::int32_t>("_gfortran_flush_i4");
+};
+
+[[gnu::constructor]] const FortranLibrary& get_library() {
+  static const FortranLibrary library;
+  return library;
+}
+
+class StandardUnit {
+ public:
+  constexpr StandardUnit(std::int32_t number, int descriptor) : number_(number), descriptor_(descriptor) {}
+
+  [[nodiscard]] bool has_number(std::int32_t unit) const { return unit == number_ || unit == substitute_number_; }
+
+  /// Precedes a statement on `unit`, which it may replace. A task never waits for the program.
+  void begin_statement(std::int32_t& unit) {
+    if (unit != number_) return;
+    if (active_task.type == nullptr) {
+      ++program_statement_count_;
+      while (task_statement_count_ != 0) std::this_thread::yield();
+      return;
+    }
+    ++task_statement_count_;
+    if (program_statement_count_ == 0 || !open_substitute()) return;
+    --task_statement_count_;
+    unit = substitute_number_;
+  }
+
+  void end_statement(std::int32_t unit) {
+    if (unit == number_) {
+      --(active_task.type == nullptr ? program_statement_count_ : task_statement_count_);
+      return;
+    }
+    get_library().flush_unit(&unit);
+    const std::scoped_lock lock(mutex_);
+    std::array<char, 4096> text{};
+    for (ssize_t size = 0; (size = read(buffer_, text.data(), text.size())) > 0;)
+      write_all(descriptor_, {text.data(), static_cast<std::size_t>(size)});
+  }
+
+ private:
+  bool open_substitute() {
+    const std::scoped_lock lock(mutex_);
+    if (substitute_number_ != number_) return true;
+    if (buffer_ < 0) buffer_ = memfd_create("reprise-unit", MFD_CLOEXEC);
+    const std::string path = fmt::format("/proc/self/fd/{}", buffer_);
+    const std::int32_t unit = reprise_fortran_open_unit(path.data(), path.size());
+    if (unit != 0) substitute_number_ = unit;
+    return unit != 0;
+  }
+
+  std::int32_t number_;
+  int descriptor_;
+  std::atomic<int> program_statement_count_ = 0;
+  std::atomic<int> task_statement_count_ = 0;
+  std::mutex mutex_;
+  int buffer_ = -1;  ///< The file of the substitute, at the offset up to which it has been copied to `descriptor_`.
+  std::atomic<std::int32_t> substitute_number_ = number_;
+};
+
+constinit std::array standard_units{StandardUnit(6, STDOUT_FILENO), StandardUnit(0, STDERR_FILENO)};
+
+StandardUnit* find_standard_unit(std::int32_t unit) {
+  for (StandardUnit& standard_unit : standard_units) {
+    if (standard_unit.has_number(unit)) return &standard_unit;
+  }
+  return nullptr;
+}
+
+/// Calls `function` with `unit`, or with its substitute.
+template <class Function>
+void call_with_unit(std::int32_t unit, const Function& function) {
+  StandardUnit* standard_unit = find_standard_unit(unit);
+  if (standard_unit != nullptr) standard_unit->begin_statement(unit);
+  function(unit);
+  if (standard_unit != nullptr) standard_unit->end_statement(unit);
+}
+
+constexpr std::int32_t internal_unit_flag = 1 << 14;
+
+StandardUnit* find_written_unit(const FortranStatement& statement) {
+  return (statement.flags & internal_unit_flag) == 0 ? find_standard_unit(statement.unit) : nullptr;
+}
+
+}  // namespace
+}  // namespace reprise::bindings
+
+using namespace reprise::bindings;
+
+// NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
+extern "C" {
+
+void _gfortran_st_write(FortranStatement* statement) {
+  if (StandardUnit* unit = find_written_unit(*statement)) unit->begin_statement(statement->unit);
+  get_library().start_write(statement);
+}
+
+void _gfortran_st_write_done(FortranStatement* statement) {
+  const FortranStatement header = *statement;
+  get_library().finish_write(statement);
+  if (StandardUnit* unit = find_written_unit(header)) unit->end_statement(header.unit);
+}
+
+void _gfortran_st_flush(FortranStatement* statement) {
+  call_with_unit(statement->unit, [&](std::int32_t unit) {
+    statement->unit = unit;
+    get_library().execute_flush(statement);
+  });
+}
+
+void _gfortran_flush_i4(std::int32_t* number) {
+  if (number == nullptr) return get_library().flush_unit(nullptr);
+  call_with_unit(*number, [](std::int32_t unit) { get_library().flush_unit(&unit); });
+}
+}
+// NOLINTEND(*-identifier-naming,*-reserved-identifier)
