@@ -173,6 +173,10 @@ void reprise_declare_input_file(const char* path) {
 
 void reprise_register_loop_state(const reprise_value* variables, size_t variable_count) {
   call_runtime(__func__, [&](BindingState& state, CallSite site) {
+    // A jump overwrites the variables of the first call, so it can lead only to an iteration in which they fit.
+    std::vector<std::size_t> lengths(variable_count);
+    std::ranges::transform(std::span(variables, variable_count), lengths.begin(), &reprise_value::length);
+    if (state.loop_state_lengths.try_emplace({site.file, site.line}, lengths).first->second != lengths) return;
     LoopVariables saved = save_variables(state.futures, {variables, variable_count});
     const std::size_t byte_count = saved.bytes.size();
     const std::size_t future_count = saved.futures.size();

@@ -124,6 +124,15 @@ void reprise_initialize() {
   });
 }
 
+void reprise_wait_at_exit() try {
+  if (reprise::is_forked_child() || binding_state == nullptr || binding_state->frontend.is_closed() ||
+      !reprise::RuntimeScope::is_issuing_thread())
+    return;
+  binding_state->frontend.call_backend([](reprise::Backend& backend) { backend.wait_for_local_tasks(); });
+} catch (const std::exception& error) {
+  fail_during_exit(error.what());
+}
+
 void reprise_finish_at_exit() {
   if (reprise::is_forked_child()) return;
   check_exiting_thread();

@@ -1,6 +1,7 @@
 // reprise._reprise. _runtime.py adds the calls that need no speed.
 #include <pybind11/stl.h>
 
+#include "../c/process_exit.hpp"
 #include "file_writes.hpp"
 #include "tasks.hpp"
 
@@ -296,6 +297,7 @@ PYBIND11_MODULE(_reprise, module) {
   py::register_exception<Error>(module, "Error", PyExc_RuntimeError);
   module.def("start_runtime", &start_runtime);
   module.def("finish_runtime", &finish_runtime);
+  module.def("wait_for_local_tasks", &reprise_wait_at_exit);
   module.def(
       "declare_input_file", [](const std::string& path) { declare_input_file(path); },
       py::call_guard<py::gil_scoped_release>());

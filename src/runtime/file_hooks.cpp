@@ -78,6 +78,9 @@ bool install_file_hooks() {
   std::_Exit(1);
 }
 
+InterpreterLockRelease::InterpreterLockRelease() : lock_state_(release_interpreter_lock()) {}
+InterpreterLockRelease::~InterpreterLockRelease() { acquire_interpreter_lock(lock_state_); }
+
 void set_hooked_frontend(detail::Frontend* frontend) { hooked_frontend = frontend; }
 
 void detail::set_interpreter_lock(void* (*release_lock)(), void (*acquire_lock)(void*)) {

@@ -24,6 +24,18 @@ class RuntimeScope {
   static inline std::atomic<const int*> issuing_thread = nullptr;
 };
 
+/// While one exists, this thread does not hold the lock of an interpreter, which tasks may need. An extension module
+/// calls the runtime with that lock.
+class InterpreterLockRelease {
+ public:
+  InterpreterLockRelease();
+  InterpreterLockRelease(const InterpreterLockRelease&) = delete;
+  ~InterpreterLockRelease();
+
+ private:
+  void* lock_state_;
+};
+
 /// Call this before the runtime starts a thread. Returns false if the process has no file server.
 bool install_file_hooks();
 /// Sets the stream of the process's Runtime, or clears it with null.

@@ -21,6 +21,7 @@ Frontend::Frontend(IssueState& state, NodeContext context) : Stream(state, std::
 
 Frontend::~Frontend() {
   set_hooked_frontend(nullptr);
+  const InterpreterLockRelease release;
   const RuntimeScope scope;
   backend_.reset();
 }

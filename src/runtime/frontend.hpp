@@ -25,6 +25,7 @@ class Frontend : public Stream {
   template <class Function>
   auto call_backend(const Function& function) {
     check_usable();
+    const InterpreterLockRelease release;
     const RuntimeScope scope;
     try {
       return function(*backend_);

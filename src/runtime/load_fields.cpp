@@ -52,6 +52,8 @@ using storage::StoreView;
 constexpr Placement coordinator_placement{0, 1};
 
 constexpr const char* stamps_key = "stamps";
+/// An entry of StoreView::metadata. Reprise 0.4.0 has none, and its loads must be replayed with the same launches.
+constexpr const char* nan_replacement_key = "replaces-nan";
 
 /// Tells a chunk from another version of it on another machine. An array's stamps are sorted.
 struct ChunkStamp {
@@ -91,6 +93,7 @@ void read_store_view(const TaskContext& context) {
   StoreView view;
   try {
     view = {zarr::read_metadata(path), 0, ""};
+    view.metadata[nan_replacement_key] = "";
   } catch (const Error& error) {
     view.error = error.what();
   }
@@ -160,6 +163,7 @@ StoreView fetch_store_view(Runtime& runtime, detail::Frontend& frontend, std::st
 zarr::Store parse_store_view(const StoreView& view) {
   if (!view.error.empty()) throw Error(view.error);
   zarr::Store store = zarr::parse_metadata(view.metadata);
+  for (zarr::Array& array : store.arrays) array.is_nan_missing &= view.metadata.contains(nan_replacement_key);
   if (!view.is_legacy()) return store;
   for (zarr::Array& array : store.arrays) {
     if (array.data_type == "|b1" || array.data_type == "|i1") array.data_type = "|u1";
@@ -223,8 +227,15 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
     throw Error(fmt::format("\"{}\" has the dimensions ({}), but the field has ({})", field.name,
                             fmt::join(array.dimensions, ", "), fmt::join(field.dimensions, ", ")));
   }
-  for (const char* name : {"scale_factor", "add_offset"}) {
-    if (!array.attributes.contains(name)) continue;
+  const bool is_packed = array.attributes.contains("scale_factor") || array.attributes.contains("add_offset");
+  for (const auto& [name, default_value] : {std::pair("scale_factor", 1.0F), {"add_offset", 0.0F}}) {
+    if (!array.attributes.contains(name)) {
+      if (is_legacy || (!is_packed && !array.is_foreign) || !field.attributes.contains(name) ||
+          convert_to_float(field.attributes.at(name)) == default_value)
+        continue;
+      throw Error(fmt::format("\"{}\" has no attribute {}, but the field has {}", field.name, name,
+                              convert_to_float(field.attributes.at(name))));
+    }
     const float value = convert_to_float(array.attributes.at(name));
     if (field.attributes.contains(name) && (is_legacy || convert_to_float(field.attributes.at(name)) == value))
       continue;
@@ -240,6 +251,14 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
     throw Error(fmt::format("the order of \"{}\" has the element {} twice", field.name, std::next(overlap)->begin));
   }
   array.component_count = expected.component_count;
+  if (array.is_nan_missing && field.attributes.contains("_FillValue")) {
+    std::string nan = zarr::find_missing_marker({.name = array.name, .data_type = array.data_type}).value_or("");
+    if (nan != zarr::find_missing_marker(expected)) {
+      array.missing_values.push_back(nan);
+      nan.back() ^= '\x80';  // Arithmetic gives a NaN with the sign bit.
+      array.missing_values.push_back(nan);
+    }
+  }
   if (array.missing_values.empty()) return {array, {}};
   Replacement replacement{array.missing_values, zarr::find_missing_marker(expected).value_or("")};
   std::erase_if(replacement.missing_values,

@@ -6,6 +6,7 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <utility>
 
 #include "reprise/error.hpp"
 #include "zarr/chunk_keys.hpp"
@@ -96,11 +97,13 @@ json parse_object(const MetadataFiles& files, const std::string& name) {
   return object;
 }
 
-/// Values other than strings and numbers become JSON text.
+/// Values other than strings, floats and signed 64-bit integers become JSON text.
 Attributes parse_attributes(const json& object) {
   Attributes attributes;
   for (const auto& [name, value] : object.items()) {
-    if (value.is_number_integer()) {
+    if (value.is_number_unsigned() && !std::in_range<std::int64_t>(value.get<std::uint64_t>())) {
+      attributes[name] = value.dump();
+    } else if (value.is_number_integer()) {
       attributes[name] = value.get<std::int64_t>();
     } else if (value.is_number()) {
       attributes[name] = value.get<double>();
@@ -139,6 +142,7 @@ void parse_fill_values(Array& array, const json& fill_value, const json& attribu
     const std::optional<std::string> bytes = encode_scalar(array.data_type, marker);
     const bool is_nan = std::find(marker.begin(), marker.end(), "NaN") != marker.end();
     if (bytes && !is_nan) array.missing_values.push_back(*bytes);
+    array.is_nan_missing |= bytes && is_nan && array.data_type[1] == 'f';
   }
 }
 

@@ -33,6 +33,7 @@ struct Array {
   std::string compressor{};
   std::string fill_value{};  ///< The bytes of each scalar of a missing chunk, or empty if every chunk must exist.
   std::vector<std::string> missing_values{};  ///< The bytes of the numbers that xarray reads as NaN.
+  bool is_nan_missing = false;                ///< The store encodes missing values as NaN itself.
   bool is_column_major = false;
   char separator = '.';
   std::string unsupported_feature{};

@@ -74,6 +74,8 @@ program array_program
     call pass_absent_arguments()
   case ('launch_component')
     call reprise_launch(double_task, argument1=cells%level)
+  case ('growth')
+    call grow_loop_state()
   case ('print')
     call wait_in_statement(output_unit)
     call wait_in_statement(error_unit)
@@ -147,6 +149,20 @@ contains
     call reprise_launch(length_task, accesses, 1, argument3=2, result=future)
     call reprise_wait(future, lengths)
     print list, lengths
+  end subroutine
+
+  subroutine grow_loop_state()
+    integer, allocatable :: samples(:)
+    integer :: step
+    allocate (samples(0))
+    step = 1
+    do while (step <= 6)
+      call reprise_register_loop_state(step, samples)
+      if (step > 2) samples = [samples, step]
+      if (step == 5) call reprise_request_named_checkpoint('late')
+      step = step + 1
+    end do
+    write (error_unit, list) 'samples', samples
   end subroutine
 
   subroutine wait_in_statement(unit)

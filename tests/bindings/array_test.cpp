@@ -35,6 +35,14 @@ TEST(FortranArrays, LaunchRefusesAComponentThatTheCompilerPassesIncorrectly) {
   EXPECT_THAT(result.standard_error, HasSubstr("pass a copy"));
 }
 
+TEST(FortranArrays, LoopStateMayGrow) {
+  const TemporaryDirectory directory;
+  const Arguments options{"--nodes", "1", "--run-directory", directory / "run"};
+  ASSERT_EQ(run_scenario("growth", options).exit_status, 0);
+  const RunResult result = run_scenario("growth", concatenate(options, {"--resume-from", "late"}));
+  EXPECT_THAT(result.standard_error, HasSubstr("samples 3 4 5 6\n")) << result;
+}
+
 TEST(FortranStatements, TaskMayPrintWhileTheProgramWaitsInAStatement) {
   for (const char* worker_count : {"1", "3"}) {
     const RunResult result = run_scenario("print", {"--nodes", "1", "--workers", worker_count});

@@ -124,6 +124,44 @@ done)script");
   EXPECT_EQ(output, "accepted\n1\n");
 }
 
+TEST_F(Python, JumpRestoresAFloatCounterAndTheLayoutOfArrays) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > model.py <<'END'
+import sys, numpy, reprise
+runtime = reprise.Runtime()
+time, levels = 0, numpy.arange(6).reshape(2, 3).T
+alias, iteration_count = {"levels": levels}, 0
+while time < float(sys.argv[1]):
+    time, levels, alias = runtime.register_loop_state(time, levels, alias)
+    levels += 1
+    runtime.wait(runtime.request_checkpoint("step"))
+    time, iteration_count = time + 0.75, iteration_count + 1
+print(time, levels.ravel("K"), alias["levels"] is levels, iteration_count)
+END
+reprise run --workers 1 --run-directory run -- $python model.py 3
+reprise run --workers 1 --run-directory run --resume-from step -- $python model.py 4)script");
+  EXPECT_EQ(output, "3.0 [4 5 6 7 8 9] True 4\n4.5 [ 6  7  8  9 10 11] True 3\n");
+}
+
+TEST_F(Python, TasksFinishBeforeTheShutdownAndWhileAnExtensionWaits) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > model.py <<'END'
+import ctypes, time, reprise
+from concurrent.futures import ThreadPoolExecutor
+def print_number(number):
+    time.sleep(0.3)
+    print(ThreadPoolExecutor().submit(abs, number).result())
+runtime = reprise.Runtime()
+runtime.launch(print_number, -1)
+runtime.flush_launches()
+ctypes.PyDLL(reprise._reprise.__file__).reprise_compute_checksum()  # This call keeps the GIL.
+runtime.launch(print_number, -2)
+END
+timeout 60 reprise run --nodes 1 --workers 3 -- $python model.py
+timeout 60 $python model.py)script");
+  EXPECT_EQ(output, "1\n2\n1\n2\n");
+}
+
 TEST_F(Python, EmbeddedInterpreterEndsAsAScriptDoes) {
   const std::string output = run_script(R"script(
 cat > library.py <<'END'

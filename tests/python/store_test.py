@@ -3,6 +3,7 @@
 import json
 import tempfile
 import unittest
+from fractions import Fraction
 from pathlib import Path
 
 import numpy as np
@@ -51,6 +52,17 @@ class StoreTest(unittest.TestCase):
         self.runtime.finish()
         expected = xarray.Dataset({"height": ("cell", np.arange(4.0), {"units": "m"})}, attrs={"time": 1.5})
         xarray.testing.assert_identical(xarray.open_zarr(self.path, chunks=None), expected)
+
+    def test_attributes_are_exact_or_refused(self):
+        fields = {"level": self.runtime.create_field("field", self.tiles)}
+        for value in (np.array(2.75), np.array([2.75]), xarray.DataArray(2.75), np.longdouble(2.75), Fraction(11, 4)):
+            self.runtime.save_fields(self.path, fields, {"time": value})
+            self.assertEqual(self.runtime.load_fields(self.path, fields), {"time": 2.75})
+        for value in (2**64 - 59, np.uint64(2**64 - 59), np.datetime64(1, "ns"), np.ones(2), np.ma.masked, 1j):
+            with self.subTest(value), self.assertRaisesRegex((TypeError, ValueError), "the attribute time"):
+                self.runtime.save_fields(self.path, fields, {"time": value})
+        (self.path / ".zattrs").write_text(json.dumps({"seed": 2**64 - 59}))
+        self.assertEqual(self.runtime.load_fields(self.path, fields), {"seed": str(2**64 - 59)})
 
     def test_each_dtype_is_saved_with_its_type_and_fill_value(self):
         for dtype in DTYPES:
@@ -105,6 +117,8 @@ class StoreTest(unittest.TestCase):
     def test_packed_values_need_a_field_with_the_same_packing(self):
         self.write_dataset(np.arange(4.0), dtype="i2", scale_factor=np.float32(0.1), _FillValue=-999)
         self.assertEqual(self.load_array("i2", scale_factor=0.1).tolist(), [0, 10, 20, 30])
+        with self.assertRaisesRegex(reprise.Error, "no attribute add_offset, but the field has 273"):
+            self.load_array("i2", scale_factor=0.1, add_offset=273)
         for attributes in [{}, {"scale_factor": 0.01}]:
             with self.assertRaisesRegex(reprise.Error, "scale_factor = 0.1"):
                 self.load_array("i2", **attributes)
@@ -119,7 +133,7 @@ class StoreTest(unittest.TestCase):
 
     def test_encoded_missing_values_become_nan_or_the_fill_value_of_the_field(self):
         values = np.array([0, np.nan, 1, 2], "f4")
-        for encoding in [{"_FillValue": 9.96921e36}, {"_FillValue": None, "missing_value": -999.0}]:
+        for encoding in [{}, {"_FillValue": 9.96921e36}, {"_FillValue": None, "missing_value": -999.0}]:
             self.write_dataset(values, **encoding)
             np.testing.assert_array_equal(self.load_array("f4"), values)
             self.assertEqual(self.load_array("f4", _FillValue=-999).tolist(), [0, -999, 1, 2])

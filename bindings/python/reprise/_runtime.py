@@ -3,17 +3,22 @@
 import atexit
 import io
 import marshal
+import numbers
 import os
+import struct
 import sys
+import threading
 from collections.abc import Mapping, Sequence
+from decimal import Decimal
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike, DTypeLike
+from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _reprise
 from ._conversion import check_box_shape, convert_values
 from ._modules import declare_modules
+from ._loop_arrays import create_array_restorer, describe_arrays
 from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
 from ._values import SCALAR_DTYPES, decode_dtype, decode_value, encode_dtype, encode_value
 
@@ -33,8 +38,26 @@ class StoredField(NamedTuple):
     attributes: Attributes | None = None
 
 
+def convert_attribute(key: str, value: Any) -> str | bytes | int | float:
+    """Returns text, a 64-bit integer or a float. pybind11 would truncate any other number to an integer."""
+    if hasattr(value, "__array__"):
+        array = np.asanyarray(value)
+        if array.size == 1 and array.dtype.kind not in "MmV" and not np.any(getattr(array, "mask", False)):
+            value = array.item()
+    if isinstance(value, (str, bytes)):
+        return value
+    if isinstance(value, numbers.Integral):
+        if -2**63 <= int(value) < 2**63:
+            return int(value)
+        if float(value) != value:
+            raise ValueError(f"the attribute {key} is {value}, which exceeds a signed 64-bit integer; pass it as text")
+    if not isinstance(value, (numbers.Real, Decimal)) or isinstance(value, np.timedelta64):
+        raise TypeError(f"the attribute {key} is {value!r}, expected text or one real number")
+    return float(value)
+
+
 def convert_attributes(attributes: Attributes | None) -> dict[str, Any]:
-    return {key: value.item() if isinstance(value, np.generic) else value for key, value in (attributes or {}).items()}
+    return {key: convert_attribute(key, value) for key, value in (attributes or {}).items()}
 
 
 def convert_fields(fields: Mapping[str, Field | StoredField]) -> list[Any]:
@@ -62,6 +85,23 @@ def finish_at_exit() -> None:
             print(f"reprise: {error}", file=sys.stderr, flush=True)
         sys.stdout.flush()
         os._exit(1)
+
+
+def wait_before_shutdown() -> None:
+    """Lets the tasks finish while thread pools, temporary files and other libraries still work.
+
+    The interpreter calls threading._shutdown first when it ends. Every public hook runs after those of later imports.
+    """
+    shut_down = getattr(threading, "_shutdown")
+
+    def wait_and_shut_down() -> None:
+        _reprise.wait_for_local_tasks()
+        shut_down()
+
+    setattr(threading, "_shutdown", wait_and_shut_down)
+
+
+wait_before_shutdown()
 
 
 class Runtime(_reprise.Runtime):  # type: ignore[misc]
@@ -154,18 +194,21 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         """Blocks, reads the fields from a Zarr store, and returns its attributes."""
         return dict(self._load_fields(os.fsencode(path), convert_fields(fields)))
 
-    def register_loop_state(self, counter: int, *variables: Any) -> tuple[Any, ...]:
+    def register_loop_state(self, counter: int | float, *variables: Any) -> tuple[Any, ...]:
         """Returns its arguments, or at the first call of a resume, their values in a later iteration."""
-        if int(counter) != counter:
-            raise TypeError(f"the loop counter is {counter!r}, expected an integer")
         futures: list[Future] = []
-        encoded = encode_value(variables, futures)
+        arrays: list[NDArray[Any]] = []
+        encoded = encode_value(variables, futures, arrays)
         types = [(encode_dtype(future.dtype), future._is_list) for future in futures]
-        counter_bytes = int(counter).to_bytes(8, "little", signed=True)
+        counter_bytes = struct.pack("<q", int(counter)) if int(counter) == counter else struct.pack("<d", counter)
+        details = encode_value(int(counter) if isinstance(counter, int) else counter), describe_arrays(arrays)
         restored = self._exchange_loop_state(
-            counter_bytes + marshal.dumps((encoded, types)), len(counter_bytes), futures,
+            counter_bytes + marshal.dumps((encoded, types, details)), len(counter_bytes), futures,
             lambda data: [(decode_dtype(dtype), is_list) for dtype, is_list in marshal.loads(data[8:])[1]])
         if restored is None:
             return counter, *variables
         data, futures = restored
-        return int.from_bytes(data[:8], "little", signed=True), *decode_value(marshal.loads(data[8:])[0], futures)
+        encoded, _, *rest = marshal.loads(data[8:])
+        # Reprise 0.4.0 saved no details.
+        encoded_counter, layouts = rest[0] if rest else (struct.unpack_from("<q", data)[0], [])
+        return decode_value(encoded_counter), *decode_value(encoded, futures, create_array_restorer(layouts))

@@ -6,6 +6,7 @@ import os
 import sys
 import time
 from collections import deque
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -33,24 +34,27 @@ def decode_dtype(encoded: tuple[Any, tuple[int, ...]]) -> np.dtype[Any]:
     return np.dtype((descr_to_dtype(encoded[0]), encoded[1]))  # type: ignore[no-untyped-call]
 
 
-def encode_value(value: Any, futures: list[Future] | None = None) -> Any:
+def encode_value(value: Any, futures: list[Future] | None = None, arrays: list[Any] | None = None) -> Any:
     """Returns plain values and tuples, whose bytes are equal on all nodes, unlike those of a pickle.
 
-    Fields and futures are accepted only if futures is a list, to which the latter are appended.
+    Fields and futures are accepted only if futures is a list, to which the latter are appended. Arrays are appended to
+    arrays.
     """
     value_type = type(value)
     if value_type in PLAIN_TYPES:
         return value
     if value_type in SEQUENCE_TYPES.values():
-        return value_type.__name__, [encode_value(element, futures) for element in value]
+        return value_type.__name__, [encode_value(element, futures, arrays) for element in value]
     if value_type is deque:
-        return "deque", encode_value(list(value), futures), value.maxlen
+        return "deque", encode_value(list(value), futures, arrays), value.maxlen
     if value_type is dict:
-        return "dict", encode_value(list(value.items()), futures)
+        return "dict", encode_value(list(value.items()), futures, arrays)
     if isinstance(value, Path):
         return "path", os.fspath(value)
     if (value_type is np.ndarray or isinstance(value, np.generic)) and not value.dtype.hasobject:
         name = "array" if value_type is np.ndarray else "scalar"
+        if arrays is not None and name == "array":
+            arrays.append(value)
         return name, encode_dtype(value.dtype), value.shape, value.tobytes()
     if futures is not None and value_type is Field:
         return "field", value._handle, encode_dtype(value.dtype)
@@ -61,19 +65,20 @@ def encode_value(value: Any, futures: list[Future] | None = None) -> Any:
                     "needs an annotation such as reprise.Read")
 
 
-def decode_value(encoded: Any, futures: list[Future] | None = None) -> Any:
+def decode_value(encoded: Any, futures: list[Future] | None = None,
+                 restore_array: Callable[[Any], Any] = np.asarray) -> Any:
     match encoded:
         case "list" | "tuple" as name, elements:
-            return SEQUENCE_TYPES[name](decode_value(element, futures) for element in elements)
+            return SEQUENCE_TYPES[name](decode_value(element, futures, restore_array) for element in elements)
         case "deque", elements, maximum_length:
-            return deque(decode_value(elements, futures), maximum_length)
+            return deque(decode_value(elements, futures, restore_array), maximum_length)
         case "dict", items:
-            return dict(decode_value(items, futures))
+            return dict(decode_value(items, futures, restore_array))
         case "path", text:
             return Path(text)
         case "array" | "scalar" as name, dtype, shape, data:
             array = np.frombuffer(data, decode_dtype(dtype)).reshape(shape).copy()
-            return array if name == "array" else array[()]
+            return restore_array(array) if name == "array" else array[()]
         case "field", handle, dtype:
             return Field(*handle, decode_dtype(dtype))
         case "future", index if futures is not None:
@@ -84,7 +89,7 @@ def decode_value(encoded: Any, futures: list[Future] | None = None) -> Any:
 def normalize_loop_state(data: bytes) -> bytes:
     """Rewrites a counter and its marshalled variables in a version that does not depend on the objects' identities."""
     try:
-        return data[:8] + marshal.dumps(marshal.loads(data[8:]), 2)
+        return data[:8] + marshal.dumps(marshal.loads(data[8:])[:2], 2)
     except (EOFError, TypeError, ValueError):  # Another program has saved them.
         return data
 
