@@ -185,6 +185,17 @@ TEST(Forcing, NoteThatNamesAZoneInAnotherLanguageIsRefused) {
     EXPECT_EQ(parse_utc_dates(note + table)[0], "2024-01-01 00:00") << note;
 }
 
+TEST(Forcing, ZoneOfANoteAppliesToAnOriginAndMustFitTheOption) {
+  const std::string offsets = "\ntime (hours since 2024-03-01 00:00),level\n0,0\n1,1\n";
+  EXPECT_EQ(parse_utc_dates("Time zone: America/New_York" + offsets)[0], "2024-03-01 05:00");
+  EXPECT_THAT([&] { parse_records("All times are PST" + offsets); }, throws_input_error("mentions the time zone"));
+  const std::string dates = "\ntime,level\n2024-07-01,0\n2024-07-02,1\n";
+  for (const std::string& text : {"# All times are UTC" + dates, "# GMT" + offsets, "Clock of Europe/Oslo" + dates})
+    EXPECT_THAT([&] { parse_utc_dates(text, "America/New_York"); }, throws_input_error("but --time-zone is")) << text;
+  for (const char* note : {"# retrieved 2024-08-01 12:00 UTC", "# Times in UTC -5", "# From UTC to local time"})
+    EXPECT_EQ(parse_utc_dates(note + dates, "America/New_York")[0], "2024-07-01 04:00") << note;
+}
+
 TEST(Forcing, QuotedFieldMayHaveLineBreaks) {
   for (const char* text : {"time,\"Water\r\nlevel\r\n(m)\"\r\n0,0\r\n9,1\r\n",
                            "time,note,level\n0,\"calm,\n\n\"\"clear\"\"\",0\n9,\"2 boats\n3 buoys\",1\n",
@@ -320,6 +331,8 @@ TEST(Forcing, MalformedFileGivesLineAndCause) {
       {"date,time,AM/PM,level\n2024-01-01,1:00,AM,0\n2024-01-01,2:00,,1\n", "line 3: expected AM or PM"},
       {"time,level\n45352.0,0\n45352.25,1\n", "line 2: time 45352.0 may be a spreadsheet's serial date"},
       {"date,time,level\n45352,00:00,0\n45352,06:00,1\n", "line 2: date 45352 is a number"},
+      {"# Missing value: -9,9\ntime;level\n0;0,5\n9;-9,9\n", "line 4: level -9,9 is a fill value"},
+      {"# Missing value: -1,234\ntime,level (mm)\n0,0.5\n9,-1234\n", "line 4: level (mm) -1234 is a fill value"},
       {"time (ship),level\n2024-01-01,0\n2024-01-02,1\n", "unknown time zone \"ship\""},
       {"time,elevation\n2024-02-28,0\n2024-02-30,1\n", "line 3: time \"2024-02-30\" is not a date"},
       {"time,elevation\n01/02/2024,0\n01/03/2024,1\n", "line 2: the order of day and month"}};

@@ -32,11 +32,11 @@ class ForcingParser {
 
   ForcingFile parse_file() && {
     select_columns(table_);
-    fill_values_ = apply_notes(table_, !options_.time_zone.empty());
     std::vector<Entry> numbers;
     for (const Column& column : table_.columns)
       std::ranges::copy_if(column.entries, std::back_inserter(numbers), is_number, &Entry::text);
     decimal_separator_ = find_decimal_separator(numbers);
+    fill_values_ = apply_notes(table_, options_.time_zone, decimal_separator_);
     read_times();
     file_.has_elevation = table_.find_column(elevation) != nullptr;
     if (file_.has_elevation)

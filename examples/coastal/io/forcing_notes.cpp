@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <regex>
 
 #include "io/dates.hpp"
 #include "io/forcing_table.hpp"
@@ -18,6 +20,14 @@ std::vector<std::string> split_words(const std::string& text) {
   for (std::string& word : words) word.erase(word.find_last_not_of(".:") + 1);
   std::erase(words, "");
   return words;
+}
+
+/// Rewrites a comma between digits: as a point if the table has decimal commas, and as nothing before three digits.
+std::string join_digits(const std::string& text, char decimal_separator) {
+  static const std::regex decimal_comma(R"((\d),(?=\d))");
+  static const std::regex group_comma(R"((-\d{1,2}),(?=\d{3}\b))");
+  return decimal_separator == ',' ? std::regex_replace(text, decimal_comma, "$1.")
+                                  : std::regex_replace(text, group_comma, "$1");
 }
 
 bool mentions_other_zone(const std::string& previous_word, const std::string& word) {
@@ -77,11 +87,11 @@ constexpr auto other_conventions = std::to_array<std::pair<Quantity, std::string
 
 class NoteReader {
  public:
-  NoteReader(ForcingTable& table, bool has_local_zone)
+  NoteReader(ForcingTable& table, const std::string& local_zone)
       : table_(table),
         times_(*table.find_column(Quantity::time)),
         has_dates_(!is_number(times_.entries[0].text)),
-        has_local_zone_(has_local_zone) {}
+        local_zone_(local_zone) {}
 
   void apply_declaration(const Entry& note) {
     const std::size_t separator = note.text.find_first_of(":=,;\t");
@@ -94,6 +104,10 @@ class NoteReader {
       if (text.empty()) continue;
       if (key == "unit" || key == "units") declare_unit(note, text);
       if (contains_word("timezone tz utcoffset gmtoffset", key) && has_dates_) declare_zone(note, text);
+      if (contains_word("timezone tz utcoffset gmtoffset", key) && !has_dates_ && lacks_zone()) {
+        if (!is_zone_name(text)) table_.throw_error(note.line_number, "unknown time zone {}", quote_text(text));
+        times_.unit += ' ' + text;
+      }
     }
   }
 
@@ -109,7 +123,8 @@ class NoteReader {
           refuse_unit(note, word.substr(index + 1), false);
       }
       refuse_convention(note, word, phrase);
-      if (has_dates_ && times_.unit.empty() && !has_local_zone_ && !has_own_zone(times_.entries[0].text) &&
+      if (!local_zone_.empty() && lacks_zone()) refuse_contradicting_zone(note, words, &word - words.data());
+      if (local_zone_.empty() && lacks_zone() &&
           (mentions_other_zone(previous_word, word) || mentions_foreign_zone({words.data(), &word + 1}))) {
         table_.throw_error(note.line_number,
                            "the text mentions the time zone {}, but column {} has none; add it in brackets, or pass "
@@ -122,6 +137,46 @@ class NoteReader {
 
  private:
   [[nodiscard]] bool is_numeric(const Column& column) const { return &column != &times_ || !has_dates_; }
+
+  /// The first date, or the origin of times such as "hours since DATE". Empty for model time.
+  [[nodiscard]] std::string get_first_date() const {
+    constexpr std::string_view separator = " since ";
+    const std::size_t offset = times_.unit.find(separator);
+    if (has_dates_) return times_.entries[0].text;
+    return offset == std::string::npos ? "" : times_.unit.substr(offset + separator.size());
+  }
+
+  /// Whether the times are dates to which the default zone applies.
+  [[nodiscard]] bool lacks_zone() const {
+    const std::vector<std::string> words = absl::StrSplit(times_.unit, absl::ByAnyChar(" ,"));
+    return !get_first_date().empty() && !has_own_zone(get_first_date()) &&
+           (!has_dates_ || std::ranges::none_of(words, is_zone_name));
+  }
+
+  /// Refuses `words[index]` if it is a zone that --time-zone cannot stand for.
+  void refuse_contradicting_zone(const Entry& note, std::span<const std::string> words, std::size_t index) const {
+    std::string zone = words[index];
+    if (index + 1 < words.size() && is_complete_zone(zone + words[index + 1])) zone += words[index + 1];
+    const auto is_local = [](const std::string& word) {
+      return contains_word("local localtime", normalize_name(word));
+    };
+    // A zone after a time of day is that of the download.
+    if (zone.size() < 3 || !absl::ascii_isalpha(zone[0]) || !is_complete_zone(zone) ||
+        (index > 0 && absl::ascii_isdigit(words[index - 1][0])) || std::ranges::any_of(words, is_local))
+      return;
+    const auto convert_date = [&](const std::string& name) {
+      const std::vector<double> dates = parse_dates(std::array{Entry{note.line_number, get_first_date()}}, table_.name,
+                                                    {name, "", absl::StartsWithIgnoreCase(times_.unit, "dd")});
+      return dates.empty() ? 0 : dates[0];
+    };
+    // An offset often names a region whose clock is an hour ahead in summer.
+    const double tolerance = absl::StrContains(zone, '+') || absl::StrContains(zone, '-') ? 3600 : 0;
+    if (std::abs(convert_date(zone) - convert_date(local_zone_)) <= tolerance) return;
+    table_.throw_error(
+        note.line_number,
+        "the text mentions the time zone {}, but --time-zone is {}; name the zone of column {} in brackets",
+        quote_text(zone), local_zone_, quote_text(times_.title));
+  }
 
   void declare_unit(const Entry& note, const std::string& unit) {
     if (has_dates_ && is_zone_name(unit)) return declare_zone(note, unit);
@@ -190,19 +245,19 @@ class NoteReader {
   ForcingTable& table_;
   Column& times_;
   bool has_dates_;
-  bool has_local_zone_;
+  const std::string& local_zone_;
 };
 
 }  // namespace
 
-std::vector<double> apply_notes(ForcingTable& table, bool has_local_zone) {
-  NoteReader reader(table, has_local_zone);
+std::vector<double> apply_notes(ForcingTable& table, const std::string& local_zone, char decimal_separator) {
+  NoteReader reader(table, local_zone);
   for (const Entry& note : table.notes) reader.apply_declaration(note);
   std::vector<double> fill_values;
   bool needs_datum_warning = table.find_column(Quantity::elevation) != nullptr;
   for (const Entry& note : table.notes) {
     reader.refuse_mentions(note);
-    const std::vector<std::string> words = split_words(note.text);
+    const std::vector<std::string> words = split_words(join_digits(note.text, decimal_separator));
     const auto names_fill = [](const std::string& word) {
       return contains_word("missing missingvalue fill fillvalue nodata nodatavalue null", normalize_name(word));
     };

@@ -42,6 +42,6 @@ ForcingTable read_forcing_table(std::string_view text, const std::string& name);
 void select_columns(ForcingTable& table);
 /// Gives the columns the units and the time zone that the notes declare, and returns the declared fill values. Refuses
 /// a note that mentions a unit or a zone other than the default that would apply.
-std::vector<double> apply_notes(ForcingTable& table, bool has_local_zone);
+std::vector<double> apply_notes(ForcingTable& table, const std::string& local_zone, char decimal_separator);
 
 }  // namespace coastal::io
