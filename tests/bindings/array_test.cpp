@@ -37,9 +37,10 @@ TEST(FortranArrays, LaunchRefusesAComponentThatTheCompilerPassesIncorrectly) {
 
 TEST(FortranArrays, LoopStateMayGrow) {
   const TemporaryDirectory directory;
-  const Arguments options{"--nodes", "1", "--run-directory", directory / "run"};
+  Arguments options{"--nodes", "1", "--run-directory", directory / "run"};
   ASSERT_EQ(run_scenario("growth", options).exit_status, 0);
-  const RunResult result = run_scenario("growth", concatenate(options, {"--resume-from", "late"}));
+  options.insert(options.end(), {"--resume-from", "late"});
+  const RunResult result = run_scenario("growth", options);
   EXPECT_THAT(result.standard_error, HasSubstr("samples 3 4 5 6\n")) << result;
 }
 

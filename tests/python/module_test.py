@@ -98,6 +98,11 @@ class ModuleTest(unittest.TestCase):
             self.assertEqual(self.runtime.wait(self.runtime.launch(get_step)), step)
             self.assertEqual(len(self.runtime.wait(self.runtime.launch(get_zeros, step + 2))), step + 2)
         self.assertEqual(self.runtime.read(self.field[self.tiles[0]]).tolist(), [3, 3])
+        # The function is released once the fragment of its launch has retired, which no blocking call waits for.
+        for _ in range(1000):
+            if references[1]() is None:
+                break
+            self.runtime.compute_checksum()
         self.assertIsNone(references[1]())
 
     def test_functions_that_a_loop_defines_are_freed_and_keep_their_own_state(self):

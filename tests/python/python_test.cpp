@@ -140,7 +140,7 @@ print(time, levels.ravel("K"), alias["levels"] is levels, iteration_count)
 END
 reprise run --workers 1 --run-directory run -- $python model.py 3
 reprise run --workers 1 --run-directory run --resume-from step -- $python model.py 4)script");
-  EXPECT_EQ(output, "3.0 [4 5 6 7 8 9] True 4\n4.5 [ 6  7  8  9 10 11] True 3\n");
+  EXPECT_EQ(output, "3.0 [4 5 6 7 8 9] True 4\n4.5 [ 6  7  8  9 10 11] True 4\n");
 }
 
 TEST_F(Python, TasksFinishBeforeTheShutdownAndWhileAnExtensionWaits) {

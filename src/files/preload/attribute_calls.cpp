@@ -30,6 +30,11 @@ auto look_up_with(Function function, const char* path, Arguments... arguments) {
   return call_variant(Operation::look_up, 0, function, function, path, arguments...);
 }
 
+template <class Function, class... Arguments>
+int change_open_file(Function function, int descriptor, Arguments... arguments) {
+  return function(descriptor, arguments...);
+}
+
 /// Returns `result`, which is that of the call that has filled `status`.
 int translate_status(int result, struct stat* status, const FileStatus& expected = {}) {
   if (result != 0) return result;
@@ -143,6 +148,10 @@ ssize_t __readlink_chk(const char* path, char* buffer, size_t size, size_t buffe
   return readlink(path, buffer, std::min(size, buffer_size));
 }
 
+ssize_t __readlinkat_chk(int directory, const char* path, char* buffer, size_t size, size_t buffer_size) {
+  return readlinkat(directory, path, buffer, std::min(size, buffer_size));
+}
+
 char* realpath(const char* path, char* buffer) noexcept {
   const ServerCall reply(Operation::canonicalize, {AT_FDCWD, path});
   if (reply.get_result() != 0) return nullptr;
@@ -221,6 +230,32 @@ int lsetxattr(const char* path, const char* name, const void* value, size_t size
 int removexattr(const char* path, const char* name) noexcept {
   return call_variant(Operation::change_attributes, 0, REPRISE_NEXT(removexattr), REPRISE_NEXT(lremovexattr), path,
                       name);
+}
+int lremovexattr(const char* path, const char* name) noexcept {
+  return call_variant(Operation::change_attributes, AT_SYMLINK_NOFOLLOW, REPRISE_NEXT(removexattr),
+                      REPRISE_NEXT(lremovexattr), path, name);
+}
+
+int fchmod(int descriptor, mode_t mode) noexcept { return change_open_file(REPRISE_NEXT(fchmod), descriptor, mode); }
+int fchown(int descriptor, uid_t user, gid_t group) noexcept {
+  return change_open_file(REPRISE_NEXT(fchown), descriptor, user, group);
+}
+int futimens(int descriptor, const timespec times[2]) noexcept {
+  return change_open_file(REPRISE_NEXT(futimens), descriptor, times);
+}
+int futimes(int descriptor, const timeval times[2]) noexcept {
+  return change_open_file(REPRISE_NEXT(futimes), descriptor, times);
+}
+int futimesat(int directory, const char* path, const timeval times[2]) noexcept {
+  if (path == nullptr) return futimes(directory, times);
+  return call_on_file(Operation::change_attributes, {directory, path}, 0,
+                      [&](int parent, const char* file, int) { return REPRISE_NEXT(futimesat)(parent, file, times); });
+}
+int fsetxattr(int descriptor, const char* name, const void* value, size_t size, int flags) noexcept {
+  return change_open_file(REPRISE_NEXT(fsetxattr), descriptor, name, value, size, flags);
+}
+int fremovexattr(int descriptor, const char* name) noexcept {
+  return change_open_file(REPRISE_NEXT(fremovexattr), descriptor, name);
 }
 }
 // NOLINTEND(readability-identifier-naming)

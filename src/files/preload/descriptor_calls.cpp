@@ -1,7 +1,10 @@
 // Fortran opens its input files for reading and writing. Copying each of them would be far too slow, so the server
 // returns a deferred descriptor, which is read-only. These functions make the native call, and turn to the server only
 // for the first read from such a descriptor and after the first write has failed.
+#include <aio.h>
+#include <linux/fs.h>
 #include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
 #include <sys/syscall.h>
@@ -11,13 +14,14 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/write_reports.hpp"
 
 namespace reprise::files {
 namespace {
 
 /// A flag stays set if its descriptor is closed unread. The server then ignores the report.
-std::array<std::atomic<bool>, 4096> is_read_watched;
+DescriptorTable<bool> is_read_watched;
 
 /// Returns false, with errno unchanged, unless the server has replaced the file behind `descriptor`.
 bool update_deferred_descriptor(Operation operation, int descriptor) {
@@ -25,16 +29,19 @@ bool update_deferred_descriptor(Operation operation, int descriptor) {
   const auto flags = static_cast<int>(syscall(SYS_fcntl, descriptor, F_GETFL));
   errno = previous_error;
   if (flags < 0 || (flags & O_ACCMODE) != O_RDONLY) return false;
+  if (const DescriptorKind kind = get_descriptor_kind(descriptor); kind.is_known && !kind.is_deferred) return false;
   const ServerCall reply(operation, {descriptor}, flags);
   if (reply.descriptor < 0) return false;
+  follow_replacements();
+  if (!redirect_descriptor(descriptor, reply.descriptor)) return false;
   register_descriptor(descriptor, reply);
-  return redirect_descriptor(descriptor, reply.descriptor);
+  return true;
 }
 
 void report_first_read(int descriptor) {
   follow_replacements();
-  if (descriptor < 0 || descriptor >= std::ssize(is_read_watched) ||
-      !is_read_watched[descriptor].load(std::memory_order_relaxed)) [[likely]] {
+  if (!DescriptorTable<bool>::contains(descriptor) || !is_read_watched[descriptor].load(std::memory_order_relaxed))
+      [[likely]] {
     return;
   }
   is_read_watched[descriptor] = false;
@@ -73,10 +80,31 @@ std::uint64_t sum_sizes(const iovec* parts, int part_count) {
   return size;
 }
 
+/// The thread that carries out `request` makes calls that cannot be interposed.
+void prepare_request(const aiocb& request, int operation) {
+  if (operation == LIO_READ) report_first_read(request.aio_fildes);
+  if (operation != LIO_WRITE) return;
+  report_task_write(request.aio_fildes);
+  make_writable(request.aio_fildes);
+  prepare_write(request.aio_fildes, request.aio_offset, request.aio_nbytes);
+}
+
+/// Returns the result of `call`, which duplicates `descriptor` as `new_descriptor`, or as any if that is -1.
+template <class Call>
+int duplicate_descriptor(int descriptor, int new_descriptor, const Call& call) {
+  report_first_read(descriptor);
+  // Standard input stays deferred, also in children, as a descriptor of unknown kind.
+  const bool is_input = new_descriptor == STDIN_FILENO && get_descriptor_kind(descriptor).is_deferred;
+  if (!is_input) prepare_duplication(descriptor);
+  const int duplicate = call();
+  if (duplicate >= 0) set_descriptor_kind(duplicate, is_input ? DescriptorKind{} : get_descriptor_kind(descriptor));
+  return duplicate;
+}
+
 }  // namespace
 
 void watch_first_read(int descriptor, bool is_watched) {
-  if (descriptor >= 0 && descriptor < std::ssize(is_read_watched)) {
+  if (DescriptorTable<bool>::contains(descriptor)) {
     is_read_watched[descriptor] = is_watched;
   } else if (is_watched) {
     report_read(descriptor);
@@ -111,6 +139,25 @@ ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
 }
 REPRISE_ALIAS(pread64, pread);
 
+ssize_t __pread_chk(int descriptor, void* buffer, size_t size, off_t offset,  // NOLINT(*-identifier-naming)
+                    size_t buffer_size) {
+  if (size > buffer_size) std::abort();
+  return pread(descriptor, buffer, size, offset);
+}
+REPRISE_ALIAS(__pread64_chk, __pread_chk);
+
+ssize_t preadv(int descriptor, const iovec* parts, int part_count, off_t offset) {
+  report_first_read(descriptor);
+  return REPRISE_NEXT(preadv)(descriptor, parts, part_count, offset);
+}
+REPRISE_ALIAS(preadv64, preadv);
+
+ssize_t preadv2(int descriptor, const iovec* parts, int part_count, off_t offset, int flags) {
+  report_first_read(descriptor);
+  return REPRISE_NEXT(preadv2)(descriptor, parts, part_count, offset, flags);
+}
+REPRISE_ALIAS(preadv64v2, preadv2);
+
 ssize_t readv(int descriptor, const iovec* parts, int part_count) {
   report_first_read(descriptor);
   return REPRISE_NEXT(readv)(descriptor, parts, part_count);
@@ -135,6 +182,62 @@ ssize_t pwritev(int descriptor, const iovec* parts, int part_count, off_t offset
                      [&] { return REPRISE_NEXT(pwritev)(descriptor, parts, part_count, offset); });
 }
 REPRISE_ALIAS(pwritev64, pwritev);
+
+ssize_t pwritev2(int descriptor, const iovec* parts, int part_count, off_t offset, int flags) {
+  return write_range(descriptor, offset, sum_sizes(parts, part_count),
+                     [&] { return REPRISE_NEXT(pwritev2)(descriptor, parts, part_count, offset, flags); });
+}
+REPRISE_ALIAS(pwritev64v2, pwritev2);
+
+int aio_read(aiocb* request) noexcept {
+  prepare_request(*request, LIO_READ);
+  return REPRISE_NEXT(aio_read)(request);
+}
+REPRISE_ALIAS(aio_read64, aio_read);
+
+int aio_write(aiocb* request) noexcept {
+  prepare_request(*request, LIO_WRITE);
+  return REPRISE_NEXT(aio_write)(request);
+}
+REPRISE_ALIAS(aio_write64, aio_write);
+
+int lio_listio(int mode, aiocb* const requests[], int request_count, sigevent* event) noexcept {
+  for (int index = 0; index < request_count; ++index) {
+    if (requests[index] != nullptr) prepare_request(*requests[index], requests[index]->aio_lio_opcode);
+  }
+  return REPRISE_NEXT(lio_listio)(mode, requests, request_count, event);
+}
+REPRISE_ALIAS(lio_listio64, lio_listio);
+
+ssize_t splice(int source, off64_t* source_offset, int destination, off64_t* destination_offset, size_t size,
+               unsigned flags) {
+  report_first_read(source);
+  return change_range(
+      destination, destination_offset != nullptr ? *destination_offset : current_offset, size, EBADF,
+      [&] { return REPRISE_NEXT(splice)(source, source_offset, destination, destination_offset, size, flags); });
+}
+
+int ioctl(int descriptor, unsigned long request, ...) noexcept {
+  va_list arguments;
+  va_start(arguments, request);
+  void* argument = va_arg(arguments, void*);
+  va_end(arguments);
+  const auto call = [&] { return REPRISE_NEXT(ioctl)(descriptor, request, argument); };
+  if (request != FICLONE && request != FICLONERANGE) return call();
+  report_first_read(static_cast<int>(request == FICLONE ? reinterpret_cast<std::intptr_t>(argument)
+                                                        : static_cast<file_clone_range*>(argument)->src_fd));
+  return change_range(descriptor, 0, unknown_size, EBADF, call);
+}
+
+ssize_t sendmsg(int socket, const msghdr* message, int flags) {
+  for (cmsghdr* header = CMSG_FIRSTHDR(message); header != nullptr;
+       header = CMSG_NXTHDR(const_cast<msghdr*>(message), header)) {
+    if (header->cmsg_level != SOL_SOCKET || header->cmsg_type != SCM_RIGHTS) continue;
+    const auto* descriptors = reinterpret_cast<const int*>(CMSG_DATA(header));
+    std::for_each_n(descriptors, (header->cmsg_len - CMSG_LEN(0)) / sizeof(int), prepare_duplication);
+  }
+  return REPRISE_NEXT(sendmsg)(socket, message, flags);
+}
 
 ssize_t sendfile(int destination, int source, off_t* offset, size_t size) noexcept {
   report_first_read(source);
@@ -192,20 +295,27 @@ int fcntl(int descriptor, int command, ...) {
   // A lock belongs to the file, so the file must not be replaced afterwards.
   if (command == F_SETLK || command == F_SETLKW || command == F_OFD_SETLK || command == F_OFD_SETLKW)
     make_writable(descriptor);
-  if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) prepare_duplication(descriptor);
-  return REPRISE_NEXT(fcntl)(descriptor, command, argument);
+  const auto call = [&] { return REPRISE_NEXT(fcntl)(descriptor, command, argument); };
+  if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return duplicate_descriptor(descriptor, -1, call);
+  const int result = call();
+  const bool is_deferred_mode = command == F_GETFL && result >= 0 && (result & O_ACCMODE) == O_RDONLY &&
+                                get_descriptor_kind(descriptor).is_deferred;
+  return is_deferred_mode ? result | O_RDWR : result;
 }
 REPRISE_ALIAS(fcntl64, fcntl);
 
 int dup(int descriptor) noexcept {
-  prepare_duplication(descriptor);
-  return REPRISE_NEXT(dup)(descriptor);
+  return duplicate_descriptor(descriptor, -1, [&] { return REPRISE_NEXT(dup)(descriptor); });
 }
 
 int dup2(int descriptor, int new_descriptor) noexcept {
-  report_first_read(descriptor);
-  if (new_descriptor != STDIN_FILENO) prepare_duplication(descriptor);
-  return REPRISE_NEXT(dup2)(descriptor, new_descriptor);
+  return duplicate_descriptor(descriptor, new_descriptor,
+                              [&] { return REPRISE_NEXT(dup2)(descriptor, new_descriptor); });
+}
+
+int dup3(int descriptor, int new_descriptor, int flags) noexcept {
+  return duplicate_descriptor(descriptor, new_descriptor,
+                              [&] { return REPRISE_NEXT(dup3)(descriptor, new_descriptor, flags); });
 }
 
 void* mmap(void* address, size_t length, int protection, int flags, int descriptor, off_t offset) noexcept {

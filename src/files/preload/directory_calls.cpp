@@ -5,6 +5,7 @@
 #include <ftw.h>
 #include <glob.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <cstddef>
 #include <cstdio>
@@ -168,11 +169,13 @@ int closedir(DIR* stream) {
   return REPRISE_NEXT(closedir)(stream);
 }
 
-int scandir(const char* path, dirent*** result, int (*is_selected)(const dirent*),
-            int (*compare)(const dirent**, const dirent**)) {
-  if (!is_intercepting()) return REPRISE_NEXT(scandir)(path, result, is_selected, compare);
-  DIR* stream = opendir(path);
-  if (stream == nullptr) return -1;
+int scandirat(int directory, const char* path, dirent*** result, int (*is_selected)(const dirent*),
+              int (*compare)(const dirent**, const dirent**)) {
+  if (!is_intercepting()) return REPRISE_NEXT(scandirat)(directory, path, result, is_selected, compare);
+  const int descriptor = openat(directory, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return -1;
+  DIR* stream = fdopendir(descriptor);
+  if (stream == nullptr) std::abort();
   dirent** entries = nullptr;
   int entry_count = 0;
   while (const dirent* entry = readdir(stream)) {
@@ -190,7 +193,39 @@ int scandir(const char* path, dirent*** result, int (*is_selected)(const dirent*
   *result = entries;
   return entry_count;
 }
+REPRISE_ALIAS(scandirat64, scandirat);
+
+int scandir(const char* path, dirent*** result, int (*is_selected)(const dirent*),
+            int (*compare)(const dirent**, const dirent**)) {
+  if (!is_intercepting()) return REPRISE_NEXT(scandir)(path, result, is_selected, compare);
+  return scandirat(AT_FDCWD, path, result, is_selected, compare);
+}
 REPRISE_ALIAS(scandir64, scandir);
+
+// The descriptor's offset is that in the server's list.
+ssize_t getdents64(int descriptor, void* buffer, size_t size) noexcept {
+  const ServerCall reply(Operation::list_directory, {descriptor, "."});
+  if (reply.is_direct() || reply.error != 0) return syscall(SYS_getdents64, descriptor, buffer, size);
+  const off_t offset = lseek(descriptor, 0, SEEK_CUR);
+  std::size_t used_size = 0;
+  for (dirent64 record{};
+       pread(reply.descriptor, &record, sizeof record, offset + used_size) > 0 && record.d_reclen != 0;
+       used_size += record.d_reclen) {
+    if (record.d_reclen > size - used_size) {
+      if (used_size != 0) break;
+      errno = EINVAL;
+      return -1;
+    }
+    std::memcpy(static_cast<char*>(buffer) + used_size, &record, record.d_reclen);
+  }
+  return lseek(descriptor, offset + used_size, SEEK_SET) < 0 ? -1 : static_cast<ssize_t>(used_size);
+}
+
+ssize_t getdirentries(int descriptor, char* buffer, size_t size, off_t* offset) noexcept {
+  *offset = lseek(descriptor, 0, SEEK_CUR);
+  return getdents64(descriptor, buffer, size);
+}
+REPRISE_ALIAS(getdirentries64, getdirentries);
 
 int glob(const char* pattern, int flags, int (*handle_error)(const char*, int), glob_t* result) noexcept {
   if (is_intercepting() && (flags & GLOB_ALTDIRFUNC) == 0) {

@@ -1,5 +1,6 @@
 // The functions that add, remove or rename directory entries.
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
 
 #include <cstddef>
@@ -65,10 +66,27 @@ int symlinkat(const char* content, int directory, const char* path) noexcept {
 int symlink(const char* content, const char* path) noexcept { return symlinkat(content, AT_FDCWD, path); }
 
 // A FIFO or a socket is always real. The server creates its directory if that exists only in the process's view.
-int mkfifo(const char* path, mode_t mode) noexcept {
-  const ServerCall reply(Operation::make_special_file, {AT_FDCWD, path});
-  return REPRISE_NEXT(mkfifo)(reply.get_path(), mode);
+int mknodat(int directory, const char* path, mode_t mode, dev_t device) noexcept {
+  if ((mode & S_IFMT) == 0 || S_ISREG(mode)) {
+    const int descriptor = openat(directory, path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode & ~S_IFMT);
+    return descriptor < 0 ? -1 : close(descriptor);
+  }
+  const ServerCall reply(Operation::make_special_file, {directory, path});
+  return static_cast<int>(syscall(SYS_mknodat, directory, reply.get_path(), mode, device));
 }
+int mknod(const char* path, mode_t mode, dev_t device) noexcept { return mknodat(AT_FDCWD, path, mode, device); }
+int mkfifoat(int directory, const char* path, mode_t mode) noexcept {
+  return mknodat(directory, path, mode | S_IFIFO, 0);
+}
+int mkfifo(const char* path, mode_t mode) noexcept { return mkfifoat(AT_FDCWD, path, mode); }
+
+// Binaries that were built for glibc 2.32 or earlier call these.
+// NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
+int __xmknod(int /*version*/, const char* path, mode_t mode, dev_t* device) { return mknod(path, mode, *device); }
+int __xmknodat(int /*version*/, int directory, const char* path, mode_t mode, dev_t* device) {
+  return mknodat(directory, path, mode, *device);
+}
+// NOLINTEND(*-identifier-naming,*-reserved-identifier)
 
 int bind(int socket, const sockaddr* address, socklen_t size) noexcept {
   constexpr std::size_t path_offset = offsetof(sockaddr_un, sun_path);

@@ -13,19 +13,19 @@ using namespace reprise::files;
 
 namespace {
 
-/// Returns the reply's descriptor with the lowest free number, as open() does.
-int take_descriptor(const ServerCall& reply, int flags) {
+/// Returns the reply's descriptor, which has the lowest free number, as that of open() does.
+int take_descriptor(ServerCall& reply, int flags, const void* caller_address = nullptr) {
   if (reply.get_result() != 0) return -1;
-  const auto descriptor =
-      static_cast<int>(syscall(SYS_fcntl, reply.descriptor, (flags & O_CLOEXEC) != 0 ? F_DUPFD_CLOEXEC : F_DUPFD, 0));
+  const int descriptor = std::exchange(reply.descriptor, -1);
+  if ((flags & O_CLOEXEC) == 0) syscall(SYS_fcntl, descriptor, F_SETFD, 0);
   watch_first_read(descriptor, reply.outcome == Outcome::deferred);
   watch_task_writes(descriptor, !is_in_task());
-  register_descriptor(descriptor, reply);
+  register_descriptor(descriptor, reply, caller_address);
   return descriptor;
 }
 
 int open_file(PathAt target, int flags, mode_t mode) {
-  const ServerCall reply(Operation::open, target, flags, mode);
+  ServerCall reply(Operation::open, target, flags, mode);
   if (reply.is_direct()) return REPRISE_NEXT(openat)(target.directory, reply.get_path(), flags, mode);
   return take_descriptor(reply, flags);
 }
@@ -60,7 +60,7 @@ int parse_stream_mode(const char* mode) {
 }
 
 /// A stream reads and writes through calls that cannot be interposed, so its descriptor must not be deferred.
-int take_stream_descriptor(const ServerCall& reply, int flags) {
+int take_stream_descriptor(ServerCall& reply, int flags) {
   const int descriptor = take_descriptor(reply, flags);
   if (descriptor < 0) return -1;
   if (reply.outcome == Outcome::deferred) {
@@ -109,10 +109,13 @@ int open(const char* path, int flags, ...) {
   const mode_t mode = has_mode_argument(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
   if ((flags & O_ACCMODE) == O_RDONLY) record_python_source(path);
-  const ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, mode);
-  return reply.is_direct() ? REPRISE_NEXT(open)(reply.get_path(), flags, mode) : take_descriptor(reply, flags);
+  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, mode);
+  if (reply.is_direct()) return REPRISE_NEXT(open)(reply.get_path(), flags, mode);
+  return take_descriptor(reply, flags, __builtin_return_address(0));
 }
 REPRISE_ALIAS(open64, open);
+REPRISE_ALIAS(__open, open);
+REPRISE_ALIAS(__open64, open);
 REPRISE_ALIAS(__open_2, open);
 REPRISE_ALIAS(__open64_2, open);
 
@@ -122,7 +125,7 @@ REPRISE_ALIAS(creat64, creat);
 FILE* fopen(const char* path, const char* mode) {
   const int flags = parse_stream_mode(mode);
   if (flags < 0) return REPRISE_NEXT(fopen)(path, mode);
-  const ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, 0666);
+  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, 0666);
   if (reply.is_direct()) return REPRISE_NEXT(fopen)(reply.get_path(), mode);
   const int descriptor = take_stream_descriptor(reply, flags);
   if (descriptor < 0) return nullptr;
@@ -135,7 +138,7 @@ REPRISE_ALIAS(fopen64, fopen);
 FILE* freopen(const char* path, const char* mode, FILE* stream) {
   const int flags = parse_stream_mode(mode);
   if (flags < 0) return REPRISE_NEXT(freopen)(path, mode, stream);
-  const ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, 0666);
+  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, 0666);
   if (reply.is_direct()) return REPRISE_NEXT(freopen)(reply.get_path(), mode, stream);
   const int descriptor = take_stream_descriptor(reply, flags | O_CLOEXEC);
   std::array<char, 32> existing_file_mode{};
@@ -150,6 +153,7 @@ REPRISE_ALIAS(freopen64, freopen);
 int truncate(const char* path, off_t length) noexcept {
   const ServerCall reply(Operation::open, {AT_FDCWD, path}, O_WRONLY | (length == 0 ? O_TRUNC : 0));
   if (reply.is_direct()) return REPRISE_NEXT(truncate)(reply.get_path(), length);
+  follow_replacements();
   return reply.get_result() != 0 ? -1 : ftruncate(reply.descriptor, length);
 }
 REPRISE_ALIAS(truncate64, truncate);

@@ -1,7 +1,7 @@
 // The functions that start a thread or a process, or load code. A new thread or process inherits its creator's scope,
 // and a process keeps this library even if it gets another environment.
 #include <alloca.h>
-#include <link.h>
+#include <gnu/lib-names.h>
 #include <pthread.h>
 #include <spawn.h>
 #include <sys/stat.h>
@@ -13,7 +13,8 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "files/preload/server_calls.hpp"
+#include "files/preload/libc_symbols.hpp"
+#include "files/preload/spawn_actions.hpp"
 #include "files/preload/wrapper_process.hpp"
 
 using namespace reprise::files;
@@ -142,23 +143,55 @@ int start_program(const char* path, bool is_searched, char* const* arguments, ch
   return file == nullptr ? start(path, arguments, environment) : start_executable(file, arguments, environment, start);
 }
 
-/// Returns `run(command)`. The shell of system() and popen() is started by calls that cannot be interposed.
+/// Appends `text` as one word of the shell, which takes at most 4 times its length and 2 bytes.
+char* append_quoted(char* end, const char* text) {
+  *end++ = '\'';
+  for (; *text != '\0'; ++text) {
+    if (*text == '\'') end = stpcpy(end, "'\\'");
+    *end++ = *text;
+  }
+  return stpcpy(end, "'");
+}
+
+/// Returns `run(command)`. The shell of system() and popen() is started by calls that cannot be interposed, so another
+/// shell gives it the variables of this library if it would lack one.
 template <class Run>
 auto run_shell_command(const char* command, const Run& run) {
   prepare_child_process();
-  if (command == nullptr || !is_intercepting() || describe_caller().scope != Scope::task) return run(command);
-  // The shell itself must have the variable, since it opens the files of redirections.
-  auto* task_command = static_cast<char*>(std::malloc(4 * std::strlen(command) + 96));
-  if (task_command == nullptr) std::abort();
-  char* end = stpcpy(stpcpy(task_command, format_task_assignment().data()), " exec /bin/sh -c '");
-  for (; *command != '\0'; ++command) {
-    if (*command == '\'') end = stpcpy(end, "'\\'");
-    *end++ = *command;
-  }
-  stpcpy(end, "'");
-  const auto result = run(task_command);
-  std::free(task_command);
+  if (command == nullptr || !is_intercepting()) return run(command);
+  const bool is_task = describe_caller().scope == Scope::task;
+  const char* libraries = std::getenv(preload_variable);
+  const bool has_library = libraries != nullptr && std::strstr(libraries, preload_library_name) != nullptr;
+  const char* server = std::getenv(server_variable);
+  const bool has_server = server != nullptr && *server != '\0';
+  if (!is_task && has_library && has_server) return run(command);
+  auto* text = static_cast<char*>(std::malloc(4 * (std::strlen(command) + std::strlen(library_path)) + 320));
+  if (text == nullptr) std::abort();
+  char* end = text;
+  if (is_task) end = stpcpy(stpcpy(end, format_task_assignment().data()), " ");
+  if (!has_server) end = stpcpy(stpcpy(end, get_server_assignment()), " ");
+  if (!has_library) end = stpcpy(append_quoted(stpcpy(end, "LD_PRELOAD=$LD_PRELOAD:"), library_path), " ");
+  stpcpy(append_quoted(stpcpy(end, "exec /bin/sh -c "), command), " sh");
+  const auto result = run(text);
+  std::free(text);
   return result;
+}
+
+/// Returns the result of `spawn`, which is posix_spawn() or posix_spawnp().
+int spawn_program(decltype(&posix_spawn) spawn, bool is_searched, pid_t* pid, const char* path,
+                  const posix_spawn_file_actions_t* actions, const posix_spawnattr_t* attributes,
+                  char* const* arguments, char* const* variables) {
+  prepare_child_process();
+  const SpawnActions real_actions(actions);
+  if (real_actions.get_error() != 0) return real_actions.get_error();
+  // A relative path starts in the child's working directory.
+  const bool has_moved =
+      real_actions.get_directory() != AT_FDCWD && (!is_searched || std::strchr(path, '/') != nullptr);
+  const ServerCall absolute(Operation::get_working_directory, {real_actions.get_directory(), has_moved ? path : ""});
+  return start_program(has_moved ? absolute.get_path() : path, is_searched, arguments, variables,
+                       [&](const char* file, auto... lists) {
+                         return spawn(pid, file, real_actions.get_actions(), attributes, lists...);
+                       });
 }
 
 /// Returns `execute(arguments)`. Afterwards, `list` is past the null pointer that ends the arguments.
@@ -199,19 +232,6 @@ struct ThreadStart {
   ThreadOrigin origin;
 };
 
-/// Whether `function` starts the threads of an OpenMP library.
-bool is_openmp_function(void* (*function)(void*)) {
-  const auto is_in_openmp_library = [](dl_phdr_info* object, std::size_t, void* address) {
-    const auto is_in_segment = [&](const ElfW(Phdr) & segment) {
-      return reinterpret_cast<std::uintptr_t>(address) - object->dlpi_addr - segment.p_vaddr < segment.p_memsz;
-    };
-    const auto has_name = [&](const char* name) { return std::strstr(object->dlpi_name, name) != nullptr; };
-    return static_cast<int>(std::ranges::any_of(std::array{"/libgomp", "/libomp", "/libiomp"}, has_name) &&
-                            std::any_of(object->dlpi_phdr, object->dlpi_phdr + object->dlpi_phnum, is_in_segment));
-  };
-  return dl_iterate_phdr(is_in_openmp_library, reinterpret_cast<void*>(function)) != 0;
-}
-
 void* run_thread(void* memory) {
   const ThreadStart start = *static_cast<ThreadStart*>(memory);
   std::free(memory);
@@ -220,9 +240,12 @@ void* run_thread(void* memory) {
 }
 
 /// The result is valid until the thread's next call.
-[[gnu::noinline]] const char* locate_library(const char* path) {
+[[gnu::noinline]] const char* locate_library(const char* path, int flags) {
   [[gnu::tls_model("initial-exec")]] static thread_local char* located_path = nullptr;
-  if (path == nullptr || std::strchr(path, '/') == nullptr) return path;
+  if (path == nullptr) return path;
+  if (((flags & RTLD_DEEPBIND) != 0 || std::string_view(path).ends_with(LIBC_SO)) && is_intercepting())
+    redirect_libc_symbols();
+  if (std::strchr(path, '/') == nullptr) return path;
   const ServerCall reply(Operation::locate, {AT_FDCWD, path});
   if (reply.get_path() == path) return path;
   std::free(std::exchange(located_path, strdup(reply.get_path())));
@@ -235,7 +258,8 @@ extern "C" {
 
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*function)(void*),
                    void* argument) noexcept {
-  const ThreadOrigin origin = describe_new_thread(is_intercepting() && is_openmp_function(function));
+  const ThreadOrigin origin = describe_new_thread(
+      is_intercepting() && is_in_library(reinterpret_cast<void*>(function), {"/libgomp", "/libomp", "/libiomp"}));
   if (origin.scope == Scope::program && origin.owner == nullptr)
     return REPRISE_NEXT(pthread_create)(thread, attributes, function, argument);
   auto* start = static_cast<ThreadStart*>(std::malloc(sizeof(ThreadStart)));
@@ -247,12 +271,14 @@ int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*
 }
 
 pid_t fork() noexcept {
+  prepare_forked_descriptors();
   prepare_child_process();
   return REPRISE_NEXT(fork)();
 }
 
 #ifdef __x86_64__
 [[gnu::visibility("hidden"), gnu::used]] void* reprise_prepare_vfork() {
+  prepare_forked_descriptors();
   prepare_child_process();
   return reinterpret_cast<void*>(REPRISE_NEXT(vfork));
 }
@@ -298,30 +324,12 @@ FILE* popen(const char* command, const char* mode) {
 
 int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, char* const arguments[], char* const variables[]) {
-  prepare_child_process();
-  return start_program(path, false, arguments, variables, [&](const char* file, auto... lists) {
-    return REPRISE_NEXT(posix_spawn)(pid, file, actions, attributes, lists...);
-  });
+  return spawn_program(REPRISE_NEXT(posix_spawn), false, pid, path, actions, attributes, arguments, variables);
 }
 
 int posix_spawnp(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                  const posix_spawnattr_t* attributes, char* const arguments[], char* const variables[]) {
-  prepare_child_process();
-  return start_program(path, true, arguments, variables, [&](const char* file, auto... lists) {
-    return REPRISE_NEXT(posix_spawnp)(pid, file, actions, attributes, lists...);
-  });
-}
-
-// The child opens the file through an internal call, so the file is created in the view now.
-int posix_spawn_file_actions_addopen(posix_spawn_file_actions_t* actions, int descriptor, const char* path, int flags,
-                                     mode_t mode) noexcept {
-  const auto add_action = REPRISE_NEXT(posix_spawn_file_actions_addopen);
-  const ServerCall opened(Operation::open, {AT_FDCWD, path}, flags, mode);
-  if (opened.is_direct()) return add_action(actions, descriptor, opened.get_path(), flags, mode);
-  if (opened.error != 0) return add_action(actions, descriptor, "", flags, mode);
-  if (opened.outcome == Outcome::deferred) make_writable(opened.descriptor);
-  const ServerCall located(Operation::locate, {AT_FDCWD, path});
-  return add_action(actions, descriptor, located.get_path(), flags & ~O_EXCL, mode);
+  return spawn_program(REPRISE_NEXT(posix_spawnp), true, pid, path, actions, attributes, arguments, variables);
 }
 
 int execve(const char* path, char* const arguments[], char* const variables[]) noexcept {
@@ -330,6 +338,17 @@ int execve(const char* path, char* const arguments[], char* const variables[]) n
 
 int execvpe(const char* path, char* const arguments[], char* const variables[]) noexcept {
   return start_program(path, true, arguments, variables, REPRISE_NEXT(execvpe));
+}
+
+int execveat(int directory, const char* path, char* const arguments[], char* const variables[], int flags) noexcept {
+  const ServerCall absolute(Operation::get_working_directory, {directory, path});
+  return start_program(absolute.get_path(), false, arguments, variables, [&](const char* file, auto... lists) {
+    return static_cast<int>(syscall(SYS_execveat, directory, file, lists..., flags));
+  });
+}
+
+int fexecve(int descriptor, char* const arguments[], char* const variables[]) noexcept {
+  return execveat(descriptor, "", arguments, variables, AT_EMPTY_PATH);
 }
 
 int execv(const char* path, char* const arguments[]) noexcept { return execve(path, arguments, environ); }
@@ -361,5 +380,5 @@ int execle(const char* path, const char* argument, ...) noexcept {
 }
 
 // The C library takes the search path from the return address, so this must be a tail call.
-void* dlopen(const char* path, int flags) noexcept { return REPRISE_NEXT(dlopen)(locate_library(path), flags); }
+void* dlopen(const char* path, int flags) noexcept { return REPRISE_NEXT(dlopen)(locate_library(path, flags), flags); }
 }

@@ -4,7 +4,10 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
-#include "files/preload/server_calls.hpp"
+#include <bit>
+#include <new>
+
+#include "files/preload/descriptor_kinds.hpp"
 
 namespace reprise::files {
 namespace {
@@ -13,17 +16,28 @@ namespace {
 struct Replacement {
   FileId old_id;
   FileId new_id;
-  std::atomic<bool> is_complete;
+  const Replacement* previous;
 };
 
-constinit std::array<Replacement, 1024> replacements{};
-std::atomic<std::size_t> replacement_count;
+/// The list only grows, so it needs no lock.
+std::atomic<const Replacement*> last_replacement;
 
-/// A task keeps the version of its launch, so only the descriptors of code outside tasks follow a replacement.
-enum class DescriptorKind : std::uint8_t { unknown, task, program, deferred };
-std::array<std::atomic<DescriptorKind>, 4096> descriptor_kinds;
-/// A descriptor of unknown kind up to this number is assumed to come from a shell's redirection.
-constexpr int max_inherited_descriptor = 9;
+Replacement* allocate_replacement() {
+  constexpr std::size_t page_size = 4096;
+  static std::atomic<Replacement*> next_free;  // The last entry of a page stays unused.
+  Replacement* entry = next_free;
+  while (entry != nullptr &&
+         reinterpret_cast<std::uintptr_t>(entry) % page_size + 2 * sizeof(Replacement) < page_size) {
+    if (next_free.compare_exchange_weak(entry, entry + 1)) return entry;
+  }
+  const long page = syscall(SYS_mmap, nullptr, page_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0L);
+  if (page == -1) std::abort();
+  entry = std::bit_cast<Replacement*>(page);
+  next_free = entry + 1;
+  return entry;
+}
+
+bool is_closed_on_exec(int descriptor) { return syscall(SYS_fcntl, descriptor, F_GETFD) != 0; }
 
 bool is_reader_of(int descriptor, const ReplacedFile& file) {
   struct stat status {};
@@ -35,33 +49,29 @@ bool is_reader_of(int descriptor, const ReplacedFile& file) {
 /// Returns whether the replaced file was open.
 bool redirect_readers(const ServerCall& reply) {
   bool has_reader = false;
-  for (int reader = 0; reader < std::ssize(descriptor_kinds); ++reader) {
-    const DescriptorKind kind = descriptor_kinds[reader];
-    const bool is_inherited = kind == DescriptorKind::unknown;
-    if (kind == DescriptorKind::task || (is_inherited && reader > max_inherited_descriptor) ||
-        !is_reader_of(reader, reply.replaced_file)) {
-      continue;
-    }
-    const bool is_deferred = is_inherited ? reply.outcome == Outcome::deferred : kind == DescriptorKind::deferred;
+  visit_open_descriptors([&](int reader) {
+    if (!is_reader_of(reader, reply.replaced_file)) return;
+    const DescriptorKind kind = get_descriptor_kind(reader);
+    // A task keeps the version of its launch. A descriptor of unknown kind is the runtime's unless it is inherited.
+    if (kind.is_known ? kind.is_from_task : is_closed_on_exec(reader)) return;
+    const bool is_deferred = kind.is_known ? kind.is_deferred : reply.outcome == Outcome::deferred;
+    const long flags = syscall(SYS_fcntl, reader, F_GETFL) & (O_APPEND | O_NONBLOCK | O_SYNC);
     const auto copy = static_cast<int>(syscall(SYS_openat, AT_FDCWD, format_descriptor_path(reply.descriptor).data(),
-                                               (is_deferred ? O_RDWR : O_RDONLY) | O_CLOEXEC));
+                                               flags | (is_deferred ? O_RDWR : O_RDONLY) | O_CLOEXEC));
     has_reader |= redirect_descriptor(reader, copy);
     syscall(SYS_close, copy);
-  }
+    set_descriptor_kind(reader, {.is_known = true});
+  });
   return has_reader;
 }
 
 void add_replacement(FileId old_id, int new_descriptor) {
   const FileId new_id = read_file_id(new_descriptor);
-  const auto is_same = [&](const Replacement& other) {
-    return other.is_complete && other.old_id == old_id && other.new_id == new_id;
-  };
-  if (std::ranges::any_of(replacements, is_same)) return;
-  const std::size_t index = replacement_count++;
-  if (index >= replacements.size()) return;
-  replacements[index].old_id = old_id;
-  replacements[index].new_id = new_id;
-  replacements[index].is_complete = true;
+  for (const Replacement* other = last_replacement; other != nullptr; other = other->previous) {
+    if (other->old_id == old_id && other->new_id == new_id) return;
+  }
+  auto* replacement = new (allocate_replacement()) Replacement{old_id, new_id, last_replacement};
+  while (!last_replacement.compare_exchange_weak(replacement->previous, replacement)) continue;
 }
 
 void redirect_mappings(const ServerCall& reply) {
@@ -105,33 +115,36 @@ void follow_replacements_of_child() {
 }
 
 void prepare_duplication(int descriptor) {
-  if (descriptor < 0 || descriptor >= std::ssize(descriptor_kinds) ||
-      descriptor_kinds[descriptor] != DescriptorKind::deferred || describe_caller().scope != Scope::program) {
-    return;
-  }
-  descriptor_kinds[descriptor] = DescriptorKind::program;
+  if (!has_deferred_descriptors()) return;
+  const DescriptorKind kind = get_descriptor_kind(descriptor);
+  if (!kind.is_deferred || kind.is_from_task || describe_caller().scope != Scope::program) return;
   report_read(descriptor);
   make_writable(descriptor);
 }
 
 void prepare_inherited_descriptors() {
-  const int previous_error = errno;
-  for (int descriptor = 0; descriptor < std::ssize(descriptor_kinds); ++descriptor) {
-    if (descriptor_kinds[descriptor] == DescriptorKind::deferred && syscall(SYS_fcntl, descriptor, F_GETFD) == 0)
-      prepare_duplication(descriptor);
-  }
-  errno = previous_error;
+  if (!has_deferred_descriptors()) return;
+  visit_open_descriptors([](int descriptor) {
+    if (!is_closed_on_exec(descriptor)) prepare_duplication(descriptor);
+  });
+}
+
+void prepare_forked_descriptors() {
+  if (!has_deferred_descriptors()) return;
+  visit_open_descriptors([](int descriptor) {
+    if (!get_descriptor_kind(descriptor).is_from_library) prepare_duplication(descriptor);
+  });
 }
 
 bool redirect_descriptor(int descriptor, int source) {
   return source >= 0 && lseek(source, lseek(descriptor, 0, SEEK_CUR), SEEK_SET) >= 0 &&
-         dup3(source, descriptor, syscall(SYS_fcntl, descriptor, F_GETFD) == FD_CLOEXEC ? O_CLOEXEC : 0) >= 0;
+         syscall(SYS_dup3, source, descriptor, is_closed_on_exec(descriptor) ? O_CLOEXEC : 0) >= 0;
 }
 
-void register_descriptor(int descriptor, const ServerCall& reply) {
-  const DescriptorKind kind = reply.outcome == Outcome::deferred ? DescriptorKind::deferred : DescriptorKind::program;
-  if (descriptor >= 0 && descriptor < std::ssize(descriptor_kinds))
-    descriptor_kinds[descriptor] = describe_caller().scope == Scope::program ? kind : DescriptorKind::task;
+void register_descriptor(int descriptor, const ServerCall& reply, const void* caller_address) {
+  const bool is_deferred = reply.outcome == Outcome::deferred;
+  set_descriptor_kind(descriptor, {true, describe_caller().scope != Scope::program, is_deferred,
+                                   is_deferred && is_in_library(caller_address, {"/libgfortran", "/libhdf5"})});
   follow_replacements();
 }
 
@@ -140,10 +153,10 @@ void transfer_file_id(int old_descriptor, int new_descriptor) {
 }
 
 FileId translate_file_id(FileId id) {
-  if (replacement_count == 0 || !is_intercepting()) return id;
-  for (std::size_t index = std::min(replacement_count.load(), replacements.size()); index-- != 0;) {
-    const auto& [old_id, new_id, is_complete] = replacements[index];
-    if (is_complete && (id == old_id || id == new_id)) id = id == old_id ? new_id : old_id;
+  if (last_replacement == nullptr || !is_intercepting()) return id;
+  for (const Replacement* replacement = last_replacement; replacement != nullptr; replacement = replacement->previous) {
+    const auto& [old_id, new_id, previous] = *replacement;
+    if (id == old_id || id == new_id) id = id == old_id ? new_id : old_id;
   }
   return id;
 }

@@ -1,5 +1,6 @@
 #include "files/preload/server_calls.hpp"
 
+#include <link.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -69,6 +70,16 @@ int exchange_messages(int socket, RequestHeader& request, const char* path, cons
   return header.error;
 }
 
+/// Leaves the lowest free number to the reply's descriptor if `should_free_lowest`. A duplicate would not do for that:
+/// closing any descriptor of a file releases all record locks that the process has on it.
+int create_socket(bool should_free_lowest) {
+  const auto socket = static_cast<int>(syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  if (socket < 0 || !should_free_lowest) return socket;
+  const auto duplicate = static_cast<int>(syscall(SYS_fcntl, socket, F_DUPFD_CLOEXEC, 0));
+  syscall(SYS_close, socket);
+  return duplicate;
+}
+
 bool has_server() { return get_server_assignment() != nullptr; }
 void set_hooks(const RuntimeHooks* hooks) { runtime_hooks = hooks; }
 
@@ -104,7 +115,7 @@ void call_server(RequestHeader request, const char* path, const char* second_pat
   for (const std::uint64_t start_time = get_milliseconds();;) {
     reply.outcome = Outcome::done;
     reply.text[0] = '\0';
-    const auto socket = static_cast<int>(syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+    const int socket = create_socket(request.operation == Operation::open);
     reply.error = socket < 0 ? errno : exchange_messages(socket, request, path, second_path, reply);
     syscall(SYS_close, socket);
     if (reply.outcome != Outcome::retry) break;
@@ -166,6 +177,20 @@ bool is_intercepting() { return get_server_assignment() != nullptr && describe_c
 void prepare_child_process() {
   prepare_inherited_descriptors();
   if (is_intercepting() && describe_caller().can_wait) runtime_hooks.load()->wait_for_outputs(0);
+}
+
+bool is_in_library(const void* address, std::initializer_list<const char*> names) {
+  std::pair query(reinterpret_cast<std::uintptr_t>(address), names);
+  const auto is_match = [](dl_phdr_info* object, std::size_t, void* data) {
+    const auto* target = static_cast<decltype(query)*>(data);
+    const auto is_in_segment = [&](const ElfW(Phdr) & segment) {
+      return target->first - object->dlpi_addr - segment.p_vaddr < segment.p_memsz;
+    };
+    const auto has_name = [&](const char* name) { return std::strstr(object->dlpi_name, name) != nullptr; };
+    return static_cast<int>(std::ranges::any_of(target->second, has_name) &&
+                            std::any_of(object->dlpi_phdr, object->dlpi_phdr + object->dlpi_phnum, is_in_segment));
+  };
+  return dl_iterate_phdr(is_match, &query) != 0;
 }
 
 std::uint64_t get_milliseconds() {

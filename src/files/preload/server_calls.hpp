@@ -2,23 +2,15 @@
 // this code takes no lock and allocates no memory.
 #pragma once
 
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <initializer_list>
 #include <utility>
 
+#include "files/preload/next_symbol.hpp"
 #include "files/protocol.hpp"
-
-/// The definition of `function` that this library hides.
-#define REPRISE_NEXT(function)                                                        \
-  (__extension__({                                                                    \
-    static std::atomic<void*> address;                                                \
-    if (address.load(std::memory_order_relaxed) == nullptr)                           \
-      address.store(dlsym(RTLD_NEXT, #function), std::memory_order_relaxed);          \
-    reinterpret_cast<decltype(&::function)>(address.load(std::memory_order_relaxed)); \
-  }))
 
 /// Exports `function` also as `name`. The large-file variants have the same binary interface on 64-bit systems.
 #define REPRISE_ALIAS(name, function) asm(".globl " #name "\n.set " #name ", " #function)
@@ -60,6 +52,8 @@ std::size_t restore_launch_variables(const char** variables, std::size_t count, 
 
 /// See PreloadInterface.
 void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply);
+/// Whether `address` is in a library whose path contains one of `names`. It takes a lock.
+bool is_in_library(const void* address, std::initializer_list<const char*> names);
 std::uint64_t get_milliseconds();
 /// `descriptor` may be AT_FDCWD. Returns zeros if it is invalid.
 FileId read_file_id(int descriptor);
@@ -125,7 +119,8 @@ void report_task_write(int descriptor);
 /// Makes `descriptor` refer to the file of `source`, at the same offset. Returns false after an error.
 bool redirect_descriptor(int descriptor, int source);
 /// Call this for each `descriptor` that gets the file of `reply`.
-void register_descriptor(int descriptor, const ServerCall& reply);
+/// `caller_address` is that of the code that opens the file, if it is known.
+void register_descriptor(int descriptor, const ServerCall& reply, const void* caller_address = nullptr);
 /// Moves this process's descriptors and mappings of the files that any process has replaced to their copies. Call this
 /// wherever the process may have learned of a write. It preserves errno.
 void follow_replacements();
@@ -135,6 +130,8 @@ void follow_replacements_of_child();
 void prepare_duplication(int descriptor);
 /// Calls prepare_duplication() for the descriptors that a new program would inherit.
 void prepare_inherited_descriptors();
+/// The same for the further ones that the child of fork() or vfork() may use.
+void prepare_forked_descriptors();
 /// See PreloadInterface.
 void transfer_file_id(int old_descriptor, int new_descriptor);
 /// Returns the identity that the process must see: a copy keeps that of the file that it has replaced.

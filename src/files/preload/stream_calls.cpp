@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <fstream>
 
+#include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/write_reports.hpp"
 
 using namespace reprise::files;
@@ -21,16 +22,16 @@ namespace {
 /// The writes of tasks that are reported. A task may flush a Fortran unit, so only its statements count.
 enum class WatchedWrites : std::uint8_t { all, none, fortran_statements };
 /// By descriptor. An entry outlives its descriptor.
-std::array<std::atomic<WatchedWrites>, 4096> watched_writes;
+DescriptorTable<WatchedWrites> watched_writes;
 
 WatchedWrites get_watched_writes(int descriptor) {
   // Tasks may print diagnostics, wherever the program has redirected them.
   if (descriptor <= STDERR_FILENO) return WatchedWrites::none;
-  return descriptor < std::ssize(watched_writes) ? watched_writes[descriptor].load() : WatchedWrites::all;
+  return descriptor < descriptor_table_size ? watched_writes[descriptor].load() : WatchedWrites::all;
 }
 
 void set_watched_writes(int descriptor, WatchedWrites writes) {
-  if (descriptor >= 0 && descriptor < std::ssize(watched_writes)) watched_writes[descriptor] = writes;
+  if (DescriptorTable<WatchedWrites>::contains(descriptor)) watched_writes[descriptor] = writes;
 }
 
 void check_write(int descriptor) {
@@ -67,14 +68,14 @@ struct FortranLibrary {
   int (*get_descriptor)(std::int32_t* unit);
 };
 
-/// Returns the handle with which dlsym() finds the hidden definition of `symbol`. RTLD_NEXT does not find a library
-/// that was loaded with RTLD_LOCAL, as those of Python packages are. The handle stays open, so the result can be
+/// Returns the handle with which dlsym() finds the hidden definition of `symbol` in a library that the program has
+/// loaded itself, as Python does for its packages. The handle stays open, so the result can be
 /// cached.
 void* find_library(const char* symbol, void* caller_address) {
   Dl_info info{};
   link_map* object = nullptr;
-  if (dlsym(RTLD_NEXT, symbol) == nullptr)
-    dladdr1(caller_address, &info, reinterpret_cast<void**>(&object), RTLD_DL_LINKMAP);
+  dladdr1(caller_address, &info, reinterpret_cast<void**>(&object), RTLD_DL_LINKMAP);
+  if (dlsym(RTLD_NEXT, symbol) != nullptr) return RTLD_NEXT;
   // The caller may rely on a dependency of the object that has loaded it.
   for (; object != nullptr; object = object->l_prev) {
     void* handle = REPRISE_NEXT(dlopen)(object->l_name, RTLD_LAZY | RTLD_NOLOAD);
@@ -85,6 +86,11 @@ void* find_library(const char* symbol, void* caller_address) {
 
 /// A process may have several copies of libgfortran, each with its own units.
 FortranLibrary find_fortran_library(void* caller_address) {
+  if (void* start_write = NextSymbol<"_gfortran_st_write">::get_address()) {
+    return {reinterpret_cast<void (*)(FortranStatement*)>(start_write),
+            reinterpret_cast<void (*)(FortranStatement*)>(NextSymbol<"_gfortran_st_write_done">::get_address()),
+            reinterpret_cast<int (*)(std::int32_t*)>(NextSymbol<"_gfortran_fnum_i4">::get_address())};
+  }
   [[gnu::tls_model("initial-exec")]] static thread_local FortranLibrary library;
   [[gnu::tls_model("initial-exec")]] static thread_local std::uintptr_t cached_page;  // 0 for a global library.
   const std::uintptr_t page = reinterpret_cast<std::uintptr_t>(caller_address) / 4096;
@@ -145,6 +151,7 @@ int fprintf(FILE* stream, const char* format, ...) {
 
 int __vdprintf_chk(int descriptor, int level, const char* format, va_list arguments) {
   report_task_write(descriptor);
+  make_writable(descriptor);
   prepare_write(descriptor, current_offset, unknown_size);
   const int result = REPRISE_NEXT(__vdprintf_chk)(descriptor, level, format, arguments);
   if (result < 0) report_failed_write(descriptor, errno);
@@ -211,6 +218,7 @@ REPRISE_ALIAS(putc, fputc);
 std::streamsize reprise_write_file_buffer(std::filebuf* buffer, const char* text, std::streamsize size) {
   static std::atomic<void*> address;
   constexpr const char* symbol = "_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl";
+  if (address == nullptr) address = NextSymbol<"_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl">::get_address();
   // The virtual table identifies the library even after a tail call.
   if (address == nullptr) address = dlsym(find_library(symbol, *reinterpret_cast<void**>(buffer)), symbol);
   check_stream(FileBuffer::get_stream(*buffer));
@@ -220,7 +228,10 @@ REPRISE_ALIAS(_ZNSt13basic_filebufIcSt11char_traitsIcEE6xsputnEPKcl, reprise_wri
 
 void _gfortran_st_write(FortranStatement* statement) {
   const FortranLibrary library = find_fortran_library(__builtin_return_address(0));
-  if (fortran_write_depth++ == 0 && (statement->flags & internal_unit_flag) == 0 && library.get_descriptor != nullptr) {
+  // The look-up locks the unit, and the program may hold that of a standard stream while it waits for this task.
+  const bool is_diagnostic = (statement->unit == 0 || statement->unit == 6) && is_in_task();
+  if (fortran_write_depth++ == 0 && (statement->flags & internal_unit_flag) == 0 && !is_diagnostic &&
+      library.get_descriptor != nullptr) {
     const int descriptor = library.get_descriptor(&statement->unit);
     if (get_watched_writes(descriptor) != WatchedWrites::none) {
       set_watched_writes(descriptor, WatchedWrites::fortran_statements);
