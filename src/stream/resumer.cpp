@@ -52,7 +52,7 @@ void Resumer::start_fast_forward() {
   if (get_reader() == nullptr) return;
   if (const auto point = get_reader()->get_resume_point()) {
     load_target(*point);
-    if (loop_) previous_loop_mark_ = loop_mark_ = target_->loop;
+    if (loop_) adopt_target_mark();
     stream_.set_mode(StreamMode::follow);
   }
 }
@@ -94,6 +94,7 @@ CheckpointMetadata Resumer::create_metadata() const {
   metadata.legacy_end_position = stream_.legacy_end_position;
   metadata.measurements = {stream_.get_statistics(), stream_.report.migrations, {}, loop_time_marks_};
   stream_.time_marks.save_marks(metadata.measurements);
+  if (metadata.loop) metadata.loop->declarations = loop_->guard->get_declarations().list_skipped_declarations();
   if (loop_) metadata.measurements.time_since_loop_mark = stream_.get_program_time() - loop_->previous_mark_time;
   return metadata;
 }
@@ -321,36 +322,67 @@ bool Resumer::is_target_near_loop_mark() const {
 }
 
 bool Resumer::exchange_loop_state(detail::LoopState& state) {
-  const std::uint64_t live_digest = stream_.registry.get_live_digest();
-  const std::string_view counter = std::string_view(state.bytes).substr(0, state.counter_size);
-  const bool is_first_call = !loop_;
-  if (is_first_call) {
-    loop_ = {state.site, live_digest, get_stream_state(), std::string(counter)};
-    loop_->start_time = loop_->previous_mark_time = loop_->mark_time = stream_.get_program_time();
-    initial_loop_values_ = state.bytes;
-    for (const DynamicFuture& future : state.futures)
-      initial_loop_values_ += view_bytes(future.is_empty() ? 0 : future.get_header()->position + 1);
+  if (!loop_) {
+    start_loop(state);
     if (target_ && target_->loop) {
       if (!is_recovery_) check_initial_values(state);
-      previous_loop_mark_ = loop_mark_ = target_->loop;
-      jump_to(*loop_mark_, state);
+      const LoopMark& mark = *target_->loop;
+      jump_to(mark, state);
       has_jumped_ = true;
-      files::report_skipped_launches();
+      files::report_skipped_launches(mark.declarations);
       // The skipped iterations may have changed it.
-      if (loop_mark_->float_environment) apply_float_environment(*loop_mark_->float_environment);
+      if (mark.float_environment) apply_float_environment(*mark.float_environment);
+      adopt_target_mark();
       return true;
     }
+  } else if (state.site.line != loop_->site.line || std::strcmp(state.site.file, loop_->site.file) != 0) {
+    return false;  // A jump does not restore the variables of another loop.
+  } else if (state.bytes.compare(0, state.counter_size, loop_->first_counter) == 0) {
+    loop_->guard->set_lasting_obstacle("the loop counter has had its first value again");
   }
-  // A jump re-creates neither handles, nor files, nor another loop's variables. Without a mark here, a resume jumps to
-  // the previous one and fast-forwards from there.
-  if (state.site.line != loop_->site.line || std::strcmp(state.site.file, loop_->site.file) != 0) return false;
-  if (!is_first_call && counter == loop_->first_counter) loop_->is_skippable = false;
   // A program opens its log before the loop, or in the first iteration.
   if (++loop_->iteration_count <= 2 && stream_.context.supervisor &&
       stream_.context.supervisor->has_other_output_stream())
-    loop_->is_skippable = false;
-  if (stream_.layout.node_index != 0 || live_digest != loop_->live_digest || !loop_->is_skippable) return false;
-  if (loop_->write_detector.has_written()) return false;
+    loop_->guard->set_lasting_obstacle("the program has a second stream of standard output");
+  // Without a mark here, a resume jumps to an earlier one and fast-forwards from there.
+  if (stream_.layout.node_index == 0 && can_mark_loop()) mark_loop(state);
+  return false;
+}
+
+void Resumer::start_loop(const detail::LoopState& state) {
+  loop_ = {state.site, stream_.registry.get_live_digest(), get_stream_state(),
+           state.bytes.substr(0, state.counter_size)};
+  loop_->start_time = loop_->previous_mark_time = loop_->mark_time = stream_.get_program_time();
+  initial_loop_values_ = state.bytes;
+  for (const DynamicFuture& future : state.futures)
+    initial_loop_values_ += view_bytes(future.is_empty() ? 0 : future.get_header()->position + 1);
+}
+
+void Resumer::adopt_target_mark() {
+  loop_->guard->get_declarations().adopt_mark(target_->loop ? target_->loop->declarations
+                                                            : std::vector<files::PathDeclaration>());
+  previous_loop_mark_ = target_->loop;
+  if (previous_loop_mark_) previous_loop_mark_->declarations.reset();
+  loop_mark_ = previous_loop_mark_;
+}
+
+bool Resumer::can_mark_loop() {
+  // A promoted follower may be behind its checkpoint's mark, up to which the log is discarded.
+  if (loop_mark_ && loop_mark_->stream.position >= stream_.position) return false;
+  std::string obstacle = loop_->guard->find_lasting_obstacle();
+  if (obstacle.empty() && stream_.registry.get_live_digest() != loop_->live_digest)
+    obstacle = "the live fields or subsets differ from those at the start of the loop";
+  if (obstacle.empty()) obstacle = loop_->guard->find_temporary_obstacle();
+  if (!obstacle.empty() && stream_.context.supervisor && loop_->logged_obstacles.insert(obstacle).second) {
+    stream_.context.supervisor->log_message(
+        fmt::format("a resume fast-forwards instead of jumping to register_loop_state after {} tasks, because {}",
+                    stream_.report.task_position, obstacle));
+  }
+  return obstacle.empty();
+}
+
+void Resumer::mark_loop(const detail::LoopState& state) {
+  loop_->guard->get_declarations().add_mark();
   previous_loop_mark_ = std::move(loop_mark_);
   loop_->previous_mark_time = std::exchange(loop_->mark_time, stream_.get_program_time());
   stream_.skipped_time = loop_->previous_mark_time - loop_->start_time;
@@ -369,7 +401,6 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
     const FutureState& future = get_state(handle.get_header());
     saved = {future.position, future.point_count, future.type, future.is_list};
   }
-  return false;
 }
 
 void Resumer::check_initial_values(const detail::LoopState& state) const {

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
+#include <set>
 
+#include "files/loop_guard.hpp"
 #include "files/server_link.hpp"
 #include "reprise/detail/values.hpp"
 #include "stream/checkpoint_metadata.hpp"
@@ -68,15 +71,13 @@ class Resumer {
     std::uint64_t live_digest;
     StreamState first_call;
     std::string first_counter;
-    /// False once the counter has had its first value again, so that it does not identify an iteration, or if a buffer
-    /// that the runtime cannot flush may hold the standard output of skipped iterations.
-    bool is_skippable = true;
+    std::unique_ptr<files::LoopGuard> guard = std::make_unique<files::LoopGuard>();
+    std::set<std::string> logged_obstacles{};
     std::uint64_t iteration_count = 0;
     // The program times of the first call, of `previous_loop_mark_` and of `loop_mark_`.
     Duration start_time{0};
     Duration previous_mark_time{0};
     Duration mark_time{0};
-    files::LoopWriteDetector write_detector{};
   };
 
   [[nodiscard]] ResumeReader* get_reader() const;
@@ -92,6 +93,11 @@ class Resumer {
   void restore_futures();
   void restore_fields();
   void restore_measurements();
+  void start_loop(const detail::LoopState& state);
+  void adopt_target_mark();
+  /// Whether a jump can reach this call of register_loop_state. If not, logs why.
+  bool can_mark_loop();
+  void mark_loop(const detail::LoopState& state);
   void jump_to(const LoopMark& mark, detail::LoopState& state);
 
   Stream& stream_;

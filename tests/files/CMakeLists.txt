@@ -8,3 +8,8 @@ reprise_add_test(files_test SOURCES existing_files_test.cpp files_test.cpp repea
                  ${PROJECT_SOURCE_DIR}/src/cli/port_reservation.cpp
                  DEPENDS reprise_cli action_program launch_context_program LABEL sanitize PROCESSORS 2)
 target_link_libraries(files_test PRIVATE reprise_file_server)
+
+add_executable(loop_program loop_program.cpp)
+target_link_libraries(loop_program PRIVATE reprise::reprise)
+set_target_properties(loop_program PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/test-bin)
+reprise_add_test(loop_state_test SOURCES loop_state_test.cpp DEPENDS reprise_cli loop_program LABEL sanitize PROCESSORS 2)
