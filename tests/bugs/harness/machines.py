@@ -8,6 +8,7 @@ from typing import Any
 from .network import Network
 from .processes import Process, kill_all, run_checked, wait_until
 from .scenario import Scenario, list_loopback_hosts, read_status
+from .ssh import SshSetup
 
 
 def mount_disk(disk: Path, mount_point: Path, working_directory: Path) -> list[object]:
@@ -69,46 +70,24 @@ class LoopbackMachines:
 class SshHosts:
     """Hosts with an sshd each. Each sees its own disk at the path of the working directory."""
 
-    PORT = 14822
-    SETUP_SCRIPT = """cd "$1"; shift
-        mount --bind names /etc/hosts
-        mkdir /run/sshd
-        ip link add eth0 up type veth peer name eth1
-        for address in "$@"; do ip address add "$address/24" dev eth0; done
-        for key in host_key user_key; do ssh-keygen -q -t ed25519 -N '' -f $key; done
-        sed 's/^/* /' host_key.pub > known_hosts"""
-
     def __init__(self, scenario: Scenario, names: Sequence[str]) -> None:
         self.scenario = scenario
         self.disks = {name: scenario.create_directory(f"disk-{name}") for name in names}
         addresses = {name: f"192.0.2.{index + 1}" for index, name in enumerate(names)}
-        directory = scenario.create_directory("ssh/home").parent
-        entries = ["127.0.0.1 localhost", *(f"{address} {name}" for name, address in addresses.items())]
-        (directory / "names").write_text("\n".join(entries) + "\n")
-        run_checked("sh", "-ec", self.SETUP_SCRIPT, "sh", directory, *addresses.values())
-        (directory / "sshd_config").write_text(
-            f"Port {self.PORT}\nHostKey {directory}/host_key\nAuthorizedKeysFile {directory}/user_key.pub\n"
-            f"SetEnv HOME={directory}/home\nStrictModes no\nPidFile none\nPasswordAuthentication no\nUsePAM no\n"
-        )
-        self.config_path = directory / "ssh_config"
-        self.config_path.write_text(
-            f"Port {self.PORT}\nIdentityFile {directory}/user_key\nIdentitiesOnly yes\nIdentityAgent none\n"
-            f"UserKnownHostsFile {directory}/known_hosts\nKexAlgorithms curve25519-sha256\n"
-        )
+        self.ssh = SshSetup(scenario, addresses)
+        run_checked("ip", "link", "add", "eth0", "up", "type", "veth", "peer", "name", "eth1")
         for name, address in addresses.items():
-            options = ["-D", "-f", directory / "sshd_config", "-o", f"ListenAddress={address}"]
+            run_checked("ip", "address", "add", f"{address}/24", "dev", "eth0")
+            options = ["-D", "-f", self.ssh.server_config_path, "-o", f"ListenAddress={address}"]
             self.start_on_host(name, "/usr/sbin/sshd", *options)
-        wait_until(lambda: run_checked("ss", "-Hltn").count(f":{self.PORT}") == len(names), "the sshd servers")
+        wait_until(lambda: run_checked("ss", "-Hltn").count(":22 ") == len(names), "the sshd servers")
 
     def start_on_host(self, name: str, *arguments: object) -> Process:
         prefix = ["unshare", "--uts", "sh", "-ec", 'hostname "$0"; exec "$@"', name]
         return self.scenario.start_process([*prefix, *mount_disk(self.disks[name], Path.cwd(), Path.cwd()), *arguments])
 
-    def start_launcher(self, launcher_host: str, host_names: Sequence[str], *arguments: object) -> Process:
-        host_file = self.scenario.create_unique_path("hosts")
-        host_file.write_text("\n".join(host_names) + "\n")
-        options = ["--hostfile", host_file, "--ssh-config", self.config_path, "--run-directory", "run"]
-        return self.start_on_host(launcher_host, self.scenario.reprise, "run", *options, *arguments)
+    def start_launcher(self, launcher_host: str, host_names: list[str], *arguments: object) -> Process:
+        return self.start_on_host(launcher_host, *self.ssh.format_launcher(host_names), *arguments)
 
     def erase_disk(self, name: str) -> None:
         for path in self.disks[name].iterdir():

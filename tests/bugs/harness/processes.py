@@ -77,6 +77,7 @@ class Process:
             options = {"stdin": subprocess.DEVNULL, "stdout": output, "stderr": error, **options}
             self.child = subprocess.Popen(list(map(str, arguments)), start_new_session=True, **options)
         self.pid = self.child.pid
+        self.program = str(arguments[0])
         self.status: int | None = None
 
     @property
