@@ -4,8 +4,6 @@ Trigger: `reprise run --hostfile` with a shared run directory on 2 nodes. `--res
 network of nodes 0 and 1 is cut for more than 30 s.
 """
 
-import subprocess
-
 from harness.processes import require
 from harness.scenario import Scenario, run_scenario
 from harness.site import Site
@@ -25,9 +23,7 @@ def run_steps(scenario: Scenario) -> Verdict:
     for name in site.names[:2]:
         site.filter_packets(name, "iifname eth1")
     run = site.start_launcher("login", site.names, *options, "--resume", "--", model, "steps=200")
-    try:
-        run.process.wait(45)
-    except subprocess.TimeoutExpired:  # Waiting for the absent nodes is correct.
+    if run.poll(45) is None:  # Waiting for the absent nodes is correct.
         for name in site.names[:2]:
             site.remove_filter(name)
     run.wait_for_exit()
