@@ -47,7 +47,8 @@ class Backend {
   /// Of the released tasks that this node has not finished, or the largest value.
   virtual std::uint64_t get_oldest_task_position() { return ~std::uint64_t{0}; }
   /// Blocks for `min_duration`, and until the files of all earlier tasks are confirmed, and on node 0 also published.
-  virtual void wait_for_outputs(Duration min_duration) = 0;
+  /// With `should_drain`, it also blocks until this node's released tasks have finished.
+  virtual void wait_for_outputs(Duration min_duration, bool should_drain) = 0;
 
   virtual bool exchange_loop_state(detail::LoopState& state) = 0;
   /// Takes no stream position.

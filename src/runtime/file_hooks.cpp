@@ -7,12 +7,15 @@
 #include "files/server_link.hpp"
 #include "reprise/input_file.hpp"
 #include "runtime/frontend.hpp"
+#include "runtime/stall_detector.hpp"
 
 namespace reprise {
 namespace {
 
 std::atomic<pid_t> runtime_pid = 0;
 std::atomic<detail::Frontend*> hooked_frontend = nullptr;
+std::atomic<bool> has_outputs = false;
+std::atomic<bool> has_new_outputs = false;  ///< Since the last wait for outputs.
 void* (*release_interpreter_lock)() = []() -> void* { return nullptr; };
 void (*acquire_interpreter_lock)(void*) = [](void*) {};
 
@@ -38,19 +41,30 @@ files::Caller describe_caller() {
   return caller;
 }
 
-void wait_for_outputs(int min_milliseconds) try {
+void wait_for_outputs(int min_milliseconds, bool should_drain) try {
   detail::Frontend& frontend = *hooked_frontend;
   const std::chrono::milliseconds min_duration(min_milliseconds);
   void* const lock_state = release_interpreter_lock();
   if (frontend.is_closed()) {
     frontend.context.clock->sleep_for(min_duration);
   } else {
-    frontend.call_backend([&](Backend& backend) { backend.wait_for_outputs(min_duration); });
+    frontend.call_backend([&](Backend& backend) {
+      // The caller may hold a lock of a library or of an interpreter, which an output's task needs.
+      std::optional<StallDetector> detector;
+      if (has_new_outputs.exchange(false) && !frontend.context.options.are_outputs_synchronous)
+        detector.emplace(files::report_stalled_task);
+      backend.wait_for_outputs(min_duration, should_drain);
+    });
   }
   acquire_interpreter_lock(lock_state);
   files::report_published_outputs();
 } catch (const std::exception&) {
   std::_Exit(1);  // The agent has the message, and an exception cannot pass through the C library.
+}
+
+/// A file call under the lock then neither waits for a task that needs it, nor runs one in the middle of the library.
+void prepare_library_lock() {
+  if (has_outputs && describe_caller().can_wait) wait_for_outputs(0, true);
 }
 
 bool is_in_task() { return active_task.type != nullptr; }
@@ -62,13 +76,18 @@ files::Caller describe_thread(const void* thread) {
   return position ? files::Caller{.scope = files::Scope::task, .position = *position} : files::Caller{};
 }
 
-constexpr files::RuntimeHooks hooks{describe_caller, wait_for_outputs, is_in_task, get_thread, describe_thread};
+constexpr files::RuntimeHooks hooks{describe_caller,
+                                    [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); }, is_in_task,
+                                    get_thread, describe_thread};
 
 }  // namespace
 
 bool install_file_hooks() {
   runtime_pid = getpid();
-  if (files::set_runtime_hooks(hooks)) return true;
+  if (files::set_runtime_hooks(hooks)) {
+    set_library_lock_hook(prepare_library_lock);
+    return true;
+  }
   if (const char* paths = std::getenv(files::direct_paths_variable); paths != nullptr && std::strcmp(paths, "/") == 0)
     return false;
   fmt::print(stderr,
@@ -93,7 +112,9 @@ void detail::report_buffered_write(void* file, int (*get_descriptor)(void*)) {
 }
 
 void detail::IssueState::declare_output(const TaskType& task, std::string_view path, std::uint64_t point_count) {
-  if (active_task.type == nullptr) files::declare_output(path, point_count, task.is_internal);
+  if (active_task.type != nullptr) return;
+  has_outputs = has_new_outputs = true;
+  files::declare_output(path, point_count, task.is_internal);
 }
 
 }  // namespace reprise

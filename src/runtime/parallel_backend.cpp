@@ -180,7 +180,7 @@ class ParallelBackend final : public Backend {
                                 : get_epoch().get_executor().get_oldest_position();
   }
 
-  void wait_for_outputs(Duration min_duration) override {
+  void wait_for_outputs(Duration min_duration, bool should_drain) override {
     stream_.context.clock->sleep_for(min_duration);
     if (is_fast_forwarding()) return;
     // A node that waits for node 0 calls this repeatedly, and must serve the other nodes meanwhile.
@@ -188,8 +188,9 @@ class ParallelBackend final : public Backend {
     EpochRuntime& epoch = get_epoch();
     const Duration idle_time = epoch.get_executor().get_idle_time();
     epoch.block_until([&] {
-      const bool has_served = epoch.get_executor().is_drained() && epoch.get_executor().get_idle_time() != idle_time;
-      return (has_served || min_duration == Duration::zero()) && epoch.get_engine().are_outputs_published();
+      const bool has_served = min_duration == Duration::zero() || epoch.get_executor().get_idle_time() != idle_time;
+      return has_served && (!should_drain || epoch.get_executor().is_drained()) &&
+             epoch.get_engine().are_outputs_published();
     });
     if (stream_.layout.node_index == 0) return;
     // This thread may next block on a child process that waits for node 0, which may need the queued messages.

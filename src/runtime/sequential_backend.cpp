@@ -50,7 +50,7 @@ class SequentialBackend final : public Backend {
     }
     stream_.add_launches(totals);
     if (launch.has_output() && stream_.context.options.are_outputs_synchronous && !is_fast_forwarding()) {
-      wait_for_outputs(Duration::zero());
+      wait_for_outputs(Duration::zero(), false);
       files::report_published_outputs();
     }
     stream_.state.closures.clear();
@@ -82,7 +82,7 @@ class SequentialBackend final : public Backend {
     pass_candidate();
   }
 
-  void wait_for_outputs(Duration min_duration) override {
+  void wait_for_outputs(Duration min_duration, bool /*should_drain*/) override {
     stream_.context.clock->sleep_for(min_duration);
     OutputService& outputs = *stream_.context.outputs;
     while (!is_fast_forwarding() && !outputs.is_published(outputs.count_staged_tasks(stream_.position)))
