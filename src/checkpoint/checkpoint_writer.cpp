@@ -15,8 +15,6 @@ namespace reprise::storage {
 namespace {
 
 constexpr std::size_t scrubbed_packs_per_checkpoint = 16;
-/// A report is sent in pieces of this size, which fit into a frame, and a last one that is shorter.
-constexpr std::size_t report_piece_bytes = max_block_bytes;
 /// A manifest that retains more checkpoints is not kept itself, or their space would grow with the square of their
 /// count.
 constexpr std::size_t max_kept_retained_count = 4;
@@ -60,7 +58,7 @@ CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position
   Report merged;
   merged.position = position;
   for (const std::uint32_t child : list_report_children(options_.node_index, options_.members.size())) {
-    const auto report = receive_report(child);
+    const auto report = decode<Report>(store_.receive_message(get_report_topic(child)));
     if (report.position != position) {
       throw Error(fmt::format("node {} saved stream position {} while node {} saved {}", child, report.position,
                               options_.node_index, position));
@@ -74,18 +72,7 @@ CheckpointWriter::Report CheckpointWriter::gather_reports(std::uint64_t position
 }
 
 void CheckpointWriter::send_report(const Report& report) {
-  const std::string bytes = encode(report);
-  for (std::size_t offset = 0; offset <= bytes.size(); offset += report_piece_bytes) {
-    store_.post_message(get_report_parent(options_.node_index), get_report_topic(options_.node_index),
-                        std::string_view(bytes).substr(offset, report_piece_bytes));
-  }
-}
-
-CheckpointWriter::Report CheckpointWriter::receive_report(std::uint32_t child) {
-  std::string bytes;
-  for (std::size_t piece_count = 0; bytes.size() == piece_count * report_piece_bytes; ++piece_count)
-    bytes += store_.receive_message(get_report_topic(child));
-  return decode<Report>(bytes);
+  store_.post_message(get_report_parent(options_.node_index), get_report_topic(options_.node_index), encode(report));
 }
 
 // A holder has the pack on its own disk, and already exchanges copies with the other holders.

@@ -56,7 +56,6 @@ class CheckpointWriter {
   [[nodiscard]] bool is_repaired_here(const Pack& pack) const;
   Report gather_reports(std::uint64_t position);
   void send_report(const Report& report);
-  Report receive_report(std::uint32_t child);
   void repair_output_packs(const Manifest& manifest, Report& report);
   void inherit_packs(const Manifest& manifest, Report& report);
   [[nodiscard]] bool may_lack_copies(const Pack& pack) const;

@@ -21,6 +21,14 @@ constexpr Duration first_retry_pause = 10ms;
 constexpr Duration max_retry_pause = 2s;
 constexpr Duration liveness_query_timeout = 500ms;
 
+/// A message may exceed a frame, and several nodes may post to one topic.
+struct MessagePiece {
+  std::uint32_t sender = 0;
+  bool is_last = false;
+  std::string bytes;
+  static auto get_fields(auto& self) { return std::tie(self.sender, self.is_last, self.bytes); }
+};
+
 /// Returns the longest prefix of `blocks` that one request can read.
 std::span<const Block> get_first_batch(std::span<const Block> blocks) {
   std::size_t count = 1;
@@ -339,22 +347,33 @@ std::string ReplicatedStore::read_relayed_blob(const PackTable& packs, std::span
 }
 
 void ReplicatedStore::post_message(std::uint32_t node_index, const std::string& topic, std::string_view message) {
-  const Request request{.operation = Operation::post_message,
-                        .epoch = options_.epoch,
-                        .index = ++posted_message_count_,
-                        .topic = topic,
-                        .sender = options_.node_index};
   const StoragePeer& server = options_.members[node_index];
-  retry_until_success(fmt::format("a message to node {}", server.id),
-                      [&] { return channel_.call(server, request, message); });
+  do {
+    const Request request{.operation = Operation::post_message,
+                          .epoch = options_.epoch,
+                          .index = ++posted_message_count_,
+                          .topic = topic,
+                          .sender = options_.node_index};
+    const std::string_view bytes = message.substr(0, chunk_bytes);
+    message.remove_prefix(bytes.size());
+    const std::string piece = encode(MessagePiece{options_.node_index, message.empty(), std::string(bytes)});
+    retry_until_success(fmt::format("a message to node {}", server.id),
+                        [&] { return channel_.call(server, request, piece); });
+  } while (!message.empty());
 }
 
 std::string ReplicatedStore::receive_message(const std::string& topic) {
-  const Request request{.operation = Operation::receive_message,
-                        .epoch = options_.epoch,
-                        .index = received_message_counts_[topic]++,
-                        .topic = topic};
-  return retry_until_success("a message from another node", [&] { return channel_.call(get_self(), request); });
+  while (true) {
+    const Request request{.operation = Operation::receive_message,
+                          .epoch = options_.epoch,
+                          .index = received_message_counts_[topic]++,
+                          .topic = topic};
+    const auto piece = decode<MessagePiece>(
+        retry_until_success("a message from another node", [&] { return channel_.call(get_self(), request); }));
+    const auto message = partial_messages_.try_emplace({topic, piece.sender}).first;
+    message->second += piece.bytes;
+    if (piece.is_last) return std::move(partial_messages_.extract(message).mapped());
+  }
 }
 
 void ReplicatedStore::check_epoch() {

@@ -55,7 +55,7 @@ class ReplicatedStore {
   /// Like read_blob, for content that every node reads.
   std::string read_relayed_blob(const PackTable& packs, std::span<const Block> blocks);
 
-  /// Messages of one sender arrive in order and once. Only one thread of a node may post.
+  /// Messages of one sender arrive in order and once, whatever their size. Only one thread of a node may post.
   void post_message(std::uint32_t node_index, const std::string& topic, std::string_view message);
   std::string receive_message(const std::string& topic);
   /// Returns once a quorum of all nodes has confirmed that no newer epoch has begun. Older epochs then fail this check.
@@ -100,6 +100,7 @@ class ReplicatedStore {
   std::map<std::uint64_t, std::optional<std::uint64_t>> released_positions_;  ///< By epoch.
   std::uint64_t posted_message_count_ = 0;
   std::map<std::string, std::uint64_t> received_message_counts_;
+  std::map<std::pair<std::string, std::uint32_t>, std::string> partial_messages_;  ///< By topic and sender.
 };
 
 }  // namespace reprise::storage

@@ -3,11 +3,12 @@
 #include <gtest/gtest.h>
 
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "checkpoint/model_program.hpp"
 #include "checkpoint/output_locations.hpp"
-#include "checkpoint/storage_channel.hpp"
+#include "checkpoint/replicated_store.hpp"
 #include "reprise/error.hpp"
 #include "support/command.hpp"
 #include "support/temporary_directory.hpp"
@@ -229,6 +230,24 @@ TEST_F(ClientTest, UnconfirmedFileIsNotPublished) {
 TEST_F(ClientTest, EpochMustBeNewerThanTheCheckpoint) {
   options.resume_record = CommitRecord{options.epoch, {}, {}};
   EXPECT_THAT([&] { create_client(0); }, ThrowsMessage<Error>(HasSubstr("epoch 1 is not newer than epoch 1")));
+}
+
+TEST_F(ClientTest, ConcurrentMessagesMayExceedAFrame) {
+  const auto create_message = [](std::uint32_t sender) {
+    return std::string(sender * max_frame_bytes + 1, static_cast<char>('a' + sender));
+  };
+  std::vector<std::jthread> senders;
+  for (std::uint32_t sender = 1; sender <= 3; ++sender) {
+    senders.emplace_back([&, sender] {
+      StorageClientOptions sender_options = options;
+      sender_options.node_index = sender;
+      storage::ReplicatedStore(platform, sender_options).post_message(0, "topic", create_message(sender));
+    });
+  }
+  storage::ReplicatedStore receiver(platform, options);
+  std::set<std::string> messages;
+  for (int count = 0; count < 3; ++count) messages.insert(receiver.receive_message("topic"));
+  for (std::uint32_t sender = 1; sender <= 3; ++sender) EXPECT_TRUE(messages.contains(create_message(sender)));
 }
 
 TEST_F(ClientTest, ServerRefusesStaleCorruptAndUnauthenticatedWrites) {
