@@ -163,7 +163,9 @@ void Checker::check_record_copies(const std::string& record, const Epoch& epoch)
   }
   const bool has_all_active_nodes =
       std::ranges::all_of(epoch.active_nodes, [&](NodeId node) { return holders.contains(node); });
-  if (has_all_active_nodes && 2 * holders.size() >= machines_.size()) return;
+  const std::size_t required_count =
+      std::min(replication_factor, epoch.active_nodes.size() + spare_counts_[acknowledged_epoch_]);
+  if (has_all_active_nodes && 2 * holders.size() >= machines_.size() && holders.size() >= required_count) return;
   simulation_.report_failure(
       fmt::format("durability: position {} is acknowledged, but its record is synced only on nodes [{}]",
                   acknowledged_position_, fmt::join(holders, " ")));

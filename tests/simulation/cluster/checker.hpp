@@ -18,6 +18,8 @@ class Checker {
 
   void observe_program_start(const ProgramConfig& config);
   void observe_commit_request(const std::string& record);
+  /// Call it for each status of the coordinator of `epoch`.
+  void observe_spare_count(std::uint64_t epoch, std::size_t spare_count) { spare_counts_[epoch] = spare_count; }
   void observe_acknowledgement(std::uint64_t epoch, std::uint64_t position);
   /// A program of `epoch` has replaced `path` on the shared file system.
   void observe_publication(std::uint64_t epoch, const Path& path);
@@ -62,7 +64,8 @@ class Checker {
   WorkloadResult expected_;
   std::map<std::uint64_t, Epoch> epochs_;
   std::map<Path, std::uint64_t> publishing_epochs_;
-  std::uint64_t writing_epoch_ = 0;  ///< The last one that acknowledged a checkpoint of its own.
+  std::uint64_t writing_epoch_ = 0;                    ///< The last one that acknowledged a checkpoint of its own.
+  std::map<std::uint64_t, std::size_t> spare_counts_;  ///< By epoch.
   std::uint64_t acknowledged_epoch_ = 0;
   std::uint64_t acknowledged_position_ = 0;
   std::uint64_t printed_line_count_ = 0;

@@ -276,6 +276,8 @@ class SimulatedCluster::NodeHost final : public cluster::Host {
       cluster_.log(fmt::format("node {} logs: {}", node_, message->text));
     }
     if (const auto* status = std::get_if<cluster::RunStatus>(&event)) {
+      if (!status->active_nodes.empty() && status->active_nodes[0] == node_)
+        cluster_.checker_.observe_spare_count(status->epoch, status->spares.size());
       cluster_.nodes_[node_].status_message = status->message;
       cluster_.nodes_[node_].status_time = cluster_.simulation_.get_scheduler().get_time();
     }
