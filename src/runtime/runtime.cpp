@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <locale>
@@ -62,6 +63,24 @@ struct DynamicArguments : detail::ByteArguments {
   }
 };
 
+/// That of the latest Runtime of a program that runs without the reprise command.
+std::atomic<detail::Frontend*> unsupervised_frontend = nullptr;
+
+/// exit() does not destroy a local Runtime, so its pending tasks and output files would be lost with status 0.
+void finish_at_exit(int exit_status, void* /*argument*/) {
+  detail::Frontend* frontend = unsupervised_frontend;
+  if (exit_status != 0 || frontend == nullptr || is_forked_child() || frontend->is_closed()) return;
+  try {
+    if (RuntimeScope::is_active() || !RuntimeScope::is_issuing_thread())
+      throw Error("exit(0) was called inside a call of the runtime or on another thread, before Runtime::finish()");
+    frontend->finish();
+  } catch (const Error& error) {
+    std::fprintf(stderr, "reprise: %s\n", error.what());
+    std::fflush(nullptr);
+    std::_Exit(1);
+  }
+}
+
 }  // namespace
 
 std::string_view detail::IssueState::rebase_output_path(std::string_view path) {
@@ -69,13 +88,19 @@ std::string_view detail::IssueState::rebase_output_path(std::string_view path) {
   return result = rebase_path(path);
 }
 
-Runtime::Runtime() : Runtime((pin_base_directory(), create_process_context())) {}
+Runtime::Runtime() : Runtime((pin_base_directory(), create_process_context())) {
+  if (frontend_->context.supervisor) return;  // The agent reports an exit before the end of the runtime.
+  [[maybe_unused]] static const int registration = on_exit(finish_at_exit, nullptr);
+  unsupervised_frontend = frontend_.get();
+}
 
 Runtime::Runtime(NodeContext context) : frontend_(std::make_unique<detail::Frontend>(state_, std::move(context))) {
   runtime_owner_pid = getpid();
 }
 
 Runtime::~Runtime() {
+  detail::Frontend* own_frontend = frontend_.get();
+  unsupervised_frontend.compare_exchange_strong(own_frontend, nullptr);
   if (is_forked_child()) {
     std::ignore = frontend_.release();
     return;

@@ -125,6 +125,15 @@ void compute_after_finish(reprise::Runtime& runtime) {
   compute_forever();
 }
 
+void write_result(reprise::OutputFile file) { std::ofstream(file.staging_path) << "result"; }
+void print_result() { std::puts("result"); }
+
+void exit_with_pending_tasks(reprise::Runtime& runtime) {
+  runtime.launch<write_result>(fault_directory + "/result.txt");
+  runtime.launch<print_result>();
+  std::exit(0);
+}
+
 void fail_in_set_up(reprise::Runtime& runtime) {
   const auto tiles = runtime.create_partition(1, 1);
   runtime.launch<throw_error>(runtime.create_field<int>("depth", tiles)[tiles[0]]);
@@ -144,6 +153,7 @@ int main(int argument_count, char** arguments) {
                                                                  {"measurements", print_measurements},
                                                                  {"compute_in_loop", compute_in_loop},
                                                                  {"compute_after_finish", compute_after_finish},
+                                                                 {"exit", exit_with_pending_tasks},
                                                                  {"exception", fail_in_set_up}};
   fault_directory = arguments[2];
   has_loop_state = argument_count > 3;

@@ -38,6 +38,14 @@ TEST_P(StateOutsideTasks, SurvivesARecovery) {
   }
 }
 
+TEST(DirectStart, FinishesItsTasksAtExit) {
+  const TemporaryDirectory directory;
+  const CommandResult result = run_command({program, "exit", directory.get_path()});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, "result\n");
+  EXPECT_EQ(read_file(directory / "result.txt"), "result");
+}
+
 TEST(BufferedStandardOutput, SurvivesTheLossOfTheCoordinatorInALoopWithState) {
   for (const char* mode : {"c_stream", "file_stream"}) {
     EXPECT_EQ(run_program(concatenate(three_nodes, {"--spares", "1"}), mode, "agent-0", {"loop-state"}).standard_output,
