@@ -87,22 +87,22 @@ bool is_zero(std::span<const std::byte> bytes) {
   return std::ranges::all_of(bytes, [](std::byte byte) { return byte == std::byte{0}; });
 }
 
-/// Changes each nonzero scalar a little, so that it stays a plausible input.
-void perturb_element(ElementType type, std::span<std::byte> element) {
+/// Changes each nonzero scalar a little, so that it stays a plausible input. `bits` are inverted in one byte.
+void perturb_element(ElementType type, std::span<std::byte> element, std::byte bits) {
   const std::size_t size =
       type.scalar == ScalarType::none ? type.size : scalar_sizes.at(static_cast<std::size_t>(type.scalar));
   // The lowest bit of this byte is 2^-12 of a double and 2^-7 of a float.
   const std::size_t byte_index = type.scalar == ScalarType::float64 ? 5 : type.scalar == ScalarType::float32 ? 2 : 0;
   for (; !element.empty(); element = element.subspan(size)) {
     const std::span<std::byte> scalar = element.first(size);
-    if (!is_zero(scalar)) scalar[byte_index] ^= std::byte{1};
+    if (!is_zero(scalar)) scalar[byte_index] ^= bits;
   }
 }
 
 /// Perturbs the layer of a padded tile that a read beyond the given side gets: the outermost one of the opposite side.
 /// With `row`, only its cells that have this coordinate on the row axis.
 void perturb_wrapped_layer(const GridAccess& access, const TaskContext& context, std::size_t axis, bool is_upper_side,
-                           std::optional<std::int64_t> row = std::nullopt) {
+                           std::optional<std::int64_t> row = std::nullopt, std::byte bits = std::byte{1}) {
   Cell begin = access.shape.padded_begin;
   Cell end = access.shape.padded_end;
   if (!is_upper_side) begin[axis] = end[axis] - 1;
@@ -110,7 +110,7 @@ void perturb_wrapped_layer(const GridAccess& access, const TaskContext& context,
   for_each_cell(begin, end, [&](Cell cell) {
     if (row && cell[access.find_row_axis(axis)] != *row) return;
     if (is_zero(access.get_cell(context, cell))) access.copy_nearest_owned_cell(context, cell);
-    perturb_element(access.type.element, access.get_cell(context, cell));
+    perturb_element(access.type.element, access.get_cell(context, cell), bits);
   });
 }
 
@@ -318,12 +318,13 @@ void GridChecker::check_corners() const {
 // A read beyond one side of a padded tile gets the outermost layer of the opposite side, in the next row or plane. That
 // layer then influences the cells far from it, but unlike in a sweep or a sum over the tile, none in between.
 void GridChecker::check_ghost_width(std::size_t axis, bool is_upper_side) const {
+  std::byte perturbed_bits{1};
   const auto perturb_opposite_layer = [&](const GridAccess& access, const TaskContext& context) {
     // A tile that has a whole axis and no ghost cells may wrap around on purpose.
     if (axis + 1 >= access.shape.axis_count ||
         !(access.get_ghost_width(axis) == 0 ? access.is_split(axis) : access.shape.has_ghost_cells))
       return false;
-    perturb_wrapped_layer(access, context, axis, is_upper_side);
+    perturb_wrapped_layer(access, context, axis, is_upper_side, std::nullopt, perturbed_bits);
     return true;
   };
   const auto has_only_far_changes = [&](const GridAccess& input, const TaskContext& context) {
@@ -344,9 +345,15 @@ void GridChecker::check_ghost_width(std::size_t axis, bool is_upper_side) const 
     return has_only_far_changes(input, context) ||
            (!have_equal_plain_outputs(context, expected_) && has_wrapped_read(input, axis, is_upper_side));
   };
-  if (const GridAccess* access = find_misused_access(perturb_opposite_layer, has_symptom)) {
-    throw Error("it read " + describe_ghost_width(*access, axis));
+  // A task whose inputs decide which cells it assigns can show the symptom by chance, but hardly for every
+  // perturbation.
+  const GridAccess* access = nullptr;
+  for (const unsigned bits : {1, 3, 5, 7}) {
+    perturbed_bits = static_cast<std::byte>(bits);
+    access = find_misused_access(perturb_opposite_layer, has_symptom);
+    if (access == nullptr) return;
   }
+  throw Error("it read " + describe_ghost_width(*access, axis));
 }
 
 // A result does not show which cell has read the opposite layer. So the padded tiles get more layers, with copies of

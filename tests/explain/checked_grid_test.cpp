@@ -59,6 +59,13 @@ void divide_by_maximum(WriteGrid<double> output, ReadGrid<double> input, Cell /*
   for_each_cell(output, 1, [&](auto... cell) { output(cell...) = input(cell...) / maximum; });
 }
 
+/// A hash of the whole padded tile decides one cell of the last owned column.
+void mark_corner(WriteGrid<double> output, ReadGrid<double> input, Cell salt) {
+  Word hash = hash_value(0, salt);
+  for_each_cell(input, 1, [&](auto... cell) { hash = hash_value(hash, input(cell...)); });
+  output(output.get_end(0) - 1, output.get_begin(1), output.get_begin(2)) = static_cast<double>(hash >> 40 & 1);
+}
+
 /// Its loop extends by `shift` beyond the owned cells.
 void fill_cells(WriteGrid<double> output, ReadGrid<double> /*input*/, Cell shift) {
   for_each_cell(output, 0, [&](auto x, auto y, auto z) {
@@ -308,6 +315,11 @@ TEST(CheckedGrid, FindsAGhostWriteThatANeighbourNeeds) {
     expect_error<scatter_cells>({shift}, HasSubstr("assigned a ghost cell of its 1st access"));
     expect_error<scatter_fluxes>({shift}, HasSubstr("assigned a ghost cell of its 1st access"));
   }
+}
+
+TEST(CheckedGrid, AcceptsAFarChangeThatOnlySomePerturbationsCause) {
+  // Other salts still give the symptom for all perturbations in some tile.
+  for (const int salt : {2, 3, 7}) expect_error<mark_corner>({{salt, 0, 0}}, "");
 }
 
 TEST(CheckedGrid, AcceptsRedundantGhostWritesSweepsAndReductionsOverATile) {
