@@ -1,0 +1,24 @@
+# Long tasks delay a checkpoint and a stop by minutes
+
+Case: faults-long-tasks-delay-checkpoint-and-stop. Found by a model tester of the part `faults`.
+
+**Symptom.** With tasks of 200 ms, the first checkpoint took 100 s and a stop 183 s.
+
+**Cause.** A checkpoint starts where the foremost node's issuing is. The limit on operations in flight follows the past rate, so it admitted 1,024 long tasks at the start, and a whole
+window after any phase of short ones. A node with little work was also up to 12 launches over all tiles ahead, or 60 to 300 ms of short tasks.
+
+**Fix.** `LongTaskLimit` keeps a cost for each task type that is new or slow, and limits their sum in flight to one second. The skew limit's least interval is one tile count
+instead of four, and it returns to that interval at the first launch of a type. The case now stops within 15 s of SIGTERM.
+
+**Tried.** A slow start of the general limit handles only the first long phase. A floor of 4 operations for each worker would serialize nodes that exchange halos, so they keep 64.
+Charging time only to the oldest operation missed long tasks, because one batch of 64 ran before the next clock read.
+
+**The simulator's schedule `spare`** failed 10 of 400 seeds with migrations for the same reason: a random map puts all tiles on one node, a step takes 4 s, and the idle nodes were
+several steps ahead. With the shorter interval 1 of 200 fails (seed 128), where three fragments of skew and the floor of 64 operations still exceed its 14.5 s. Its limit is unchanged.
+
+**Tests.** `LongTasks.DoNotFillTheWindowAfterAPhaseOfShortOnes`, `LongTasks.DelayAStopLittleIfANodeHasNone`.
+
+**Cost.** A new type's first tasks are issued fewer at a time. Slow loops have up to four times as many collectives of the skew limit.
+
+**Limit.** The delay is still a few fragments, since boundaries may not depend on time. A known type whose tasks become long fills the window once, and a node without
+a share in a later long phase can issue past it.

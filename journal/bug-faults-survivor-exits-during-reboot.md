@@ -1,0 +1,15 @@
+# The survivor exits while the other machines reboot
+
+Cases: faults-survivor-exits-during-reboot, launchers-reject-ends-run. Found by a model tester of the part `faults`.
+
+**Symptom.** Two of three machines lost power. The third exited 10 s after their network was back, and their agents then waited for it. Under a launcher, an agent whose packets were
+rejected ended the whole run in the same way.
+
+**Cause.** Silence followed by refused connections was taken for the end of the run. A reboot looks the same.
+
+**Fix.** The agent exits early only on evidence: the outcome, or the state file of a refusing node in a shared run directory, which records the end. Otherwise it waits for
+`--rejoin-timeout`, one hour. With a launcher it then leaves without announcing an outcome.
+
+**Tests.** The cases. `ANodeThatReturnsAfterTheEndOfTheRunExits` is unchanged, and now covers the evidence. The simulator's schedule `shutdown` sets the timeout to the former 10 s.
+
+**Cost.** With separate disks, or without a final checkpoint, a node that returns after the end stays for an hour instead of 10 s, and so does an `srun` that waits for it.
