@@ -58,7 +58,7 @@ options=()
 checkpoint_directory=$run_directory
 while (($# > 0)) && [[ $1 != -- ]]; do
   case $1 in
-    --resume | --overwrite | --resume-from=*) ;;
+    --resume | --or-start-over | --overwrite | --resume-from=*) ;;
     --resume-from) shift ;;
     *) options+=("$1") ;;
   esac
@@ -69,15 +69,32 @@ while (($# > 0)) && [[ $1 != -- ]]; do
   shift
 done
 
-# This file lists the checkpoints that the job found at its first start. Slurm may requeue a job before that.
-start_file=$run_directory/slurm-job-$SLURM_JOB_ID.checkpoints
+# With --no-kill, Slurm does not requeue a job whose batch host has failed, so two other hosts watch for that.
+# shellcheck disable=SC2016  # Their shells expand the variables.
+watch_batch_host='while sleep 5; do
+  hosts=$(squeue --noheader --job="$SLURM_JOB_ID" --format=%N) && hosts=$(scontrol show hostnames "$hosts") &&
+    [[ -n $hosts ]] && ! grep -qxF "$1" <<<"$hosts" && scontrol requeue "$SLURM_JOB_ID" && break
+done'
+watcher_pids=()
+if [[ -n ${SLURM_JOB_NODELIST-} ]]; then
+  for host in $(scontrol show hostnames "$SLURM_JOB_NODELIST" | grep -vxF "$SLURMD_NODENAME" | tail -n 2); do
+    srun --nodelist="$host" --nodes=1 --ntasks=1 --overlap --mpi=none --job-name=reprise-watcher --quiet \
+      bash -c "$watch_batch_host" bash "$SLURMD_NODENAME" </dev/null &>/dev/null &
+    watcher_pids+=($!)
+  done
+fi
+trap '((${#watcher_pids[@]} == 0)) || kill "${watcher_pids[@]}" 2>/dev/null' EXIT
+
+# This file describes the run that the job found at its first start. Slurm may requeue a job before that.
+start_file=$run_directory/slurm-job-${SLURM_JOB_ID-}.start
 checkpoints=$(reprise checkpoints --json --run-directory "$checkpoint_directory" 2>/dev/null)
+found_run=${checkpoints:-$(cksum "$run_directory/node-0/agent-state.0" 2>/dev/null)}
 
 initial_checkpoint=
 if ((${SLURM_RESTART_COUNT:-0} == 0)) || [[ ! -e $start_file ]]; then
-  mkdir -p "$run_directory" && echo "$checkpoints" >"$start_file" && sync "$start_file" "$run_directory" || exit 1
+  mkdir -p "$run_directory" && echo "$found_run" >"$start_file" && sync "$start_file" "$run_directory" || exit 1
   run_launcher "${arguments[@]}"
-elif [[ -n $checkpoints && $checkpoints == "$(<"$start_file")" ]]; then
+elif [[ -n $found_run && $found_run == "$(<"$start_file")" ]]; then
   initial_checkpoint=$(read_checkpoint)
   run_launcher "${arguments[@]}"
 elif [[ -z $checkpoints ]] && ! read_status >/dev/null; then
@@ -87,7 +104,7 @@ else
   run_launcher "${options[@]}" --resume "$@"
   # The job starts over only if the nodes themselves have found no checkpoint, and none was ever reported.
   if ((exit_status == 1)) && [[ -z $checkpoints && $(read_status) == *", no checkpoint"$'\n'"cannot resume:"* ]]; then
-    run_launcher "${options[@]}" --overwrite "$@"
+    run_launcher "${options[@]}" --resume --or-start-over "$@"
   fi
 fi
 

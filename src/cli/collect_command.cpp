@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <future>
 #include <mutex>
 #include <set>
@@ -183,6 +184,26 @@ class Collector {
   bool is_complete_ = false;
 };
 
+/// Whether most node directories that this machine sees have the last checkpoint that the launcher has recorded. If
+/// not, they are copies from an earlier time.
+bool are_local_directories_current(const Path& run_directory) {
+  const auto status = nlohmann::json::parse(std::ifstream(run_directory / "status.json"), nullptr, false);
+  if (!status.is_object()) return true;
+  const std::uint64_t task_count = status.value("last_acknowledged_position", std::uint64_t{0});
+  const std::uint64_t epoch = status.value("epoch", std::uint64_t{0});
+  std::vector<NodeId> ids = list_node_directories(run_directory);
+  std::erase_if(ids, [count = read_recorded_hosts(run_directory).size()](NodeId id) { return id >= count; });
+  return 2 * std::ranges::count_if(ids,
+                                   [&](NodeId id) {
+                                     const StoredState state =
+                                         read_stored_state(get_system_disk(), get_node_directory(run_directory, id));
+                                     return state.last_epoch >= epoch &&
+                                            decode_commit_record(state.record).value_or(CommitRecord{}).id.task_count >=
+                                                task_count;
+                                   }) >
+         std::ssize(ids);
+}
+
 /// Returns the hosts of a launcher's run, unless this machine sees the directories of all its nodes.
 std::set<std::string> list_remote_hosts(const CollectOptions& options) {
   std::vector<std::string> entries = options.nodes.hosts;
@@ -190,9 +211,11 @@ std::set<std::string> list_remote_hosts(const CollectOptions& options) {
   std::set<std::string> hosts;
   for (const std::string& entry : entries) hosts.insert(parse_hosts({entry}, 1).front().host);
   if (!hosts.empty()) return hosts;
+  const bool is_current = are_local_directories_current(options.run_directory);
   NodeId id = 0;
   for (const std::string& host : read_recorded_hosts(options.run_directory)) {
-    if (!exists(get_node_directory(options.run_directory, id++)) && !is_loopback_host(host)) hosts.insert(host);
+    const bool is_visible = exists(get_node_directory(options.run_directory, id++)) && is_current;
+    if (!is_visible && !is_loopback_host(host)) hosts.insert(host);
   }
   return hosts;
 }

@@ -38,6 +38,10 @@ void add_checkpoint_options(CLI::App& command, RunOptions& options) {
           .add_option("--resume-from", options.resume_name, "Continue from this checkpoint; see reprise checkpoints")
           ->each([&options](const std::string&) { options.is_resume = true; });
   command
+      .add_flag("--or-start-over", options.may_start_over,
+                "If the run has no checkpoint yet, repeat it from its beginning, as a recovery does")
+      ->needs(resume);
+  command
       .add_option(
           "--keep-checkpoints", options.kept_checkpoint_count,
           "Keep this many of the newest checkpoints, besides named and final ones [default: 1, or as before a resume]")

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <unistd.h>
 
 #include <thread>
@@ -41,7 +42,7 @@ std::string select_host(const SetupRequest& request) {
 
 /// Checks the node directories on this host, which the launcher may not see. No node of this run has started yet.
 void check_node_directories(const SetupRequest& request) {
-  check_node_locks(request.run_directory);
+  check_node_locks(request.run_directory, request.is_resume);
   if (!request.is_resume && !request.is_overwrite && !list_node_directories(request.run_directory).empty()) {
     throw std::invalid_argument(request.run_directory +
                                 " holds an earlier run; pass --resume to continue it or --overwrite to delete it");
@@ -73,11 +74,18 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
                                  request.is_resume || request.is_overwrite)};
 }
 
-/// Runs until the launcher's stream ends, and then closes `agent_input`, which ends the agent.
-void handle_commands(LineReader& reader, Descriptor /*agent_input*/, Descriptor acknowledgements) {
-  while (const auto line = reader.read_line()) {
-    if (*line == stop_command) kill(getpid(), SIGTERM);
-    if (*line == output_acknowledgement) write_all(acknowledgements.get(), *line);
+/// Runs until the launcher's stream ends or is silent, and then closes `agent_input`, which ends the agent.
+void handle_commands(int launcher_input, LineReader& reader, Descriptor /*agent_input*/, Descriptor acknowledgements) {
+  pollfd source{launcher_input, POLLIN, 0};
+  // Silence is counted in steps, so that a pause of this host is not held against the launcher.
+  for (std::chrono::seconds silence{0}; silence < launcher_timeout; ++silence) {
+    while (const auto line = reader.take_line()) {
+      if (*line == stop_command) kill(getpid(), SIGTERM);
+      if (*line == output_acknowledgement) write_all(acknowledgements.get(), *line);
+    }
+    if (poll(&source, 1, 1000) <= 0) continue;
+    if (!reader.fill_buffer()) return;
+    silence = {};
   }
 }
 
@@ -107,7 +115,8 @@ void run_remote_agent() {
   prefetch_hosts(config.agent.nodes);
   auto [acknowledgements, acknowledgement_writer] = create_pipe();
   LineReader acknowledgement_reader(acknowledgements.get());
-  std::thread(handle_commands, std::ref(reader), std::move(agent_input_writer), std::move(acknowledgement_writer))
+  std::thread(handle_commands, launcher_input.get(), std::ref(reader), std::move(agent_input_writer),
+              std::move(acknowledgement_writer))
       .detach();
   cluster::run_agent_process(
       config,

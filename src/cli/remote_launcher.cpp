@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "checkpoint/temporary_files.hpp"
+#include "cli/heartbeat_sender.hpp"
 #include "cli/host_list.hpp"
 #include "cli/launcher.hpp"
 #include "cluster/codec.hpp"
@@ -64,6 +65,7 @@ class RemoteLauncher {
   void run() {
     Duration notice_time = get_time() + setup_notice_delay;
     std::optional<Duration> exit_time;
+    Duration event_time = get_time();
     while (!is_aborted_) {
       const bool is_ending = is_terminating_ || recorder_.get_outcome();
       for (NodeId id = 0; id < nodes_.size() && !is_ending; ++id) {
@@ -79,6 +81,9 @@ class RemoteLauncher {
       if (recorder_.has_output_failed()) abort_run(1, "");
       if (recorder_.get_outcome() && (!exit_time || has_events)) exit_time = get_time() + exit_timeout;
       if (exit_time && get_time() >= *exit_time) break;
+      // Agents without a quorum exit without an outcome, and srun does not notice that the others are cut off.
+      if (has_events || !is_terminating_) event_time = get_time();
+      if (get_time() - event_time >= get_stop_timeout()) break;
     }
     abort_run(cluster::stopped_exit_status, "stopped without a final checkpoint");
     disconnect_all();
@@ -89,6 +94,12 @@ class RemoteLauncher {
 
   [[nodiscard]] bool has_connections() const {
     return std::ranges::any_of(nodes_, [](const RemoteNode& node) { return node.connection != nullptr; });
+  }
+  /// Longer than a recovery is silent.
+  [[nodiscard]] Duration get_stop_timeout() const {
+    const std::chrono::duration<double> timeout(plan_.options.failure_timeout_seconds.value_or(0));
+    return 3 *
+           std::max(std::chrono::duration_cast<Duration>(timeout), cluster::get_default_failure_timeout(nodes_.size()));
   }
   [[nodiscard]] std::string describe(NodeId id) const { return fmt::format("node {} ({})", id, plan_.nodes[id].host); }
   void log(const std::string& text) { recorder_.record(cluster::LogMessage{text}); }
@@ -140,6 +151,7 @@ class RemoteLauncher {
     config.agent.is_restart = std::exchange(nodes_[id].is_restart, true);
     connection.configuration_time = get_time();
     send(id, cluster::encode_line(config));
+    heartbeats_.add_channel(connection.channel.get());
     if (is_terminating_) send(id, stop_command);
   }
 
@@ -162,6 +174,7 @@ class RemoteLauncher {
   void handle_disconnection(NodeId id) {
     RemoteNode& node = nodes_[id];
     const std::optional<Duration> configuration_time = node.connection->configuration_time;
+    heartbeats_.remove_channel(node.connection->channel.get());
     node.connection.reset();
     if (is_terminating_ || recorder_.get_outcome()) return;
     const bool was_stable = configuration_time && get_time() - *configuration_time >= stable_lifetime;
@@ -238,6 +251,7 @@ class RemoteLauncher {
   const std::string secret_ = generate_secret();
   const std::string command_id_ = storage::generate_token(get_system_platform());
   const Descriptor signals_ = block_signals({SIGTERM, SIGINT, SIGHUP, SIGPIPE});
+  HeartbeatSender heartbeats_;  ///< Its thread inherits the blocked signals.
   bool has_started_ = false;
   bool is_terminating_ = false;
   bool is_aborted_ = false;

@@ -1,9 +1,10 @@
 // The lines that a launcher exchanges with `reprise remote-agent` over the standard streams of ssh or srun.
 //
 // The launcher sends a SetupRequest, then a ProcessConfig (which holds the secret), then commands. The agent sends a
-// SetupReply, then events. It exits at the end of its standard input.
+// SetupReply, then events. It exits at the end of its standard input, and once that is silent for `launcher_timeout`.
 #pragma once
 
+#include <chrono>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,9 @@ namespace reprise::cli {
 inline constexpr std::string_view agent_line_prefix = "reprise-agent:";
 /// Has the effect of SIGTERM, which neither ssh nor srun forwards.
 inline constexpr std::string_view stop_command = "stop\n";
+inline constexpr std::string_view heartbeat_command = "heartbeat\n";
+/// An agent without its launcher can print nothing, and its lock would keep the next command from resuming.
+inline constexpr std::chrono::seconds launcher_timeout{15};
 
 struct SetupRequest {
   std::string version = REPRISE_VERSION;

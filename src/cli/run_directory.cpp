@@ -11,6 +11,7 @@
 
 #include "checkpoint/agent_state_file.hpp"
 #include "checkpoint/stored_state.hpp"
+#include "cli/remote_protocol.hpp"
 #include "cli/usage_error.hpp"
 #include "cluster/system/child_process.hpp"
 #include "files/server/version_journal.hpp"
@@ -207,11 +208,16 @@ bool is_directory_locked(const Path& directory, bool should_read_status) {
   return should_read_status && is_recorded_as_active(directory);
 }
 
-void check_node_locks(const Path& run_directory) {
+void check_node_locks(const Path& run_directory, bool should_wait) {
+  Clock& clock = get_system_clock();
+  const Duration deadline = clock.get_time() + (should_wait ? launcher_timeout * 5 / 4 : Duration::zero());
   for (const NodeId id : list_node_names(run_directory)) {
     const Path directory = get_node_directory(run_directory, id);
-    if (is_directory_locked(directory, false))
-      throw std::invalid_argument(directory.string() + " is in use by a run that is still active");
+    while (is_directory_locked(directory, false)) {
+      if (clock.get_time() >= deadline)
+        throw std::invalid_argument(directory.string() + " is in use by a run that is still active");
+      clock.sleep_for(std::chrono::milliseconds(100));
+    }
   }
 }
 
@@ -245,7 +251,7 @@ std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_compl
   std::vector<Descriptor> locks;
   locks.push_back(lock_directory(run_directory));
   if (has_separate_shared_directory(options)) locks.push_back(lock_directory(options.checkpoint_directory));
-  check_node_locks(run_directory);
+  check_node_locks(run_directory, options.is_resume);
   const std::vector<NodeId> ids = list_node_directories(run_directory);
   if (options.is_resume && !options.checkpoint_directory.empty() && has_other_run(options, ids)) {
     for (const char* name : {"status.json", "printed-lines"}) remove(run_directory / name);

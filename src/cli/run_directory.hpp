@@ -41,8 +41,9 @@ Descriptor lock_directory(const Path& directory, std::optional<NodeId> node = st
 bool is_final_state(std::string_view state);
 /// On a file system without locks, true only if `should_read_status` is set and status.json shows an active run.
 bool is_directory_locked(const Path& directory, bool should_read_status = true);
-/// Throws if a node in `run_directory` is running.
-void check_node_locks(const Path& run_directory);
+/// Throws if a node in `run_directory` is running. `should_wait`: agents that have lost their launcher get time to
+/// exit.
+void check_node_locks(const Path& run_directory, bool should_wait);
 /// Gives `directory` copies of its own of the files that a run changes in place, if `cp -al` has linked them.
 void separate_hard_links(const Path& directory);
 

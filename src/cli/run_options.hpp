@@ -27,6 +27,7 @@ struct RunOptions {
   std::string run_directory;
   std::string checkpoint_directory;
   bool is_resume = false;
+  bool may_start_over = false;
   std::string resume_name;
   std::optional<std::uint32_t> kept_checkpoint_count;
   bool is_changed_program_accepted = false;

@@ -3,6 +3,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "checkpoint/stored_state.hpp"
 #include "cli/commands.hpp"
 #include "cli/run_directory.hpp"
 
@@ -68,6 +69,21 @@ Json merge_node_statuses(const Path& run_directory) {
   return best;
 }
 
+/// A power loss may have emptied status.json, but not the agents' states. Returns null if there are none.
+Json recover_status(const Path& run_directory) {
+  std::vector<storage::StoredState> states;
+  for (const NodeId id : list_node_directories(run_directory))
+    states.push_back(storage::read_stored_state(get_system_disk(), get_node_directory(run_directory, id), id));
+  if (states.empty() || is_directory_locked(run_directory, false)) return nullptr;
+  const storage::StoredState state = storage::select_stored_state(states);
+  return {{"state", "interrupted"},
+          {"message", ""},
+          {"epoch", state.last_epoch},
+          {"last_acknowledged_position", decode_commit_record(state.record).value_or(CommitRecord{}).id.task_count},
+          {"etcd_nodes", Json::array()},
+          {"nodes", Json::array()}};
+}
+
 std::string format_cell(const Json& value) {
   if (value.is_null()) return "-";
   return value.is_string() ? value.get<std::string>() : value.dump();
@@ -81,6 +97,7 @@ int print_status(const std::string& run_directory, bool is_json) {
   if (Json merged = merge_node_statuses(run_directory);
       status.is_null() || (!merged.is_null() && (merged.at("epoch") == 0 || merged.at("epoch") >= status.at("epoch"))))
     status = std::move(merged);
+  if (status.is_null()) status = recover_status(run_directory);
   if (status.is_null()) throw std::invalid_argument(run_directory + " is not the directory of a run");
   if (is_json) {
     fmt::print("{}\n", status.dump());

@@ -43,7 +43,7 @@ class Agent {
     }
     node_.peers.linger();
     const auto* shutdown = std::get_if<Shutdown>(&state_);
-    return shutdown != nullptr ? shutdown->get_outcome() : Outcome{0, stopped_exit_status, true, "", {}, {}};
+    return shutdown != nullptr ? shutdown->get_outcome() : Outcome{0, stopped_exit_status, true, exit_message_, {}, {}};
   }
 
  private:
@@ -51,6 +51,12 @@ class Agent {
 
   void dispatch_message(NodeId peer, const Message& message) {
     if (auto* shutdown = std::get_if<Shutdown>(&state_)) return shutdown->handle_message(peer, message);
+    if (has_command_ended(message)) {
+      // An Outcome would end the agents of the user's next command too.
+      exit_message_ = "stopped, because the run has ended while this node could not reach the others";
+      is_done_ = true;
+      return;
+    }
     if (const auto* outcome = std::get_if<Outcome>(&message)) return handle_outcome(peer, *outcome);
     if (const auto* start = std::get_if<EpochStart>(&message)) return handle_start(peer, *start);
     if (const auto* notes = std::get_if<FileNotes>(&message)) return handle_file_notes(peer, *notes);
@@ -64,6 +70,16 @@ class Agent {
     // A message that ends the membership is then handled by the search too.
     if (Membership* membership = find_membership()) handle_member_message(*membership, peer, message);
     if (auto* search = std::get_if<EpochSearch>(&state_)) search->handle_message(peer, message);
+  }
+
+  /// Whether the sender of `message` has received an outcome that this agent has missed.
+  [[nodiscard]] bool has_command_ended(const Message& message) const {
+    const CommandEnd* end = nullptr;
+    if (const auto* join = std::get_if<Join>(&message)) end = &join->command_end;
+    if (const auto* probe = std::get_if<Probe>(&message)) end = &probe->command_end;
+    if (const auto* response = std::get_if<ProbeResponse>(&message)) end = &response->state.command_end;
+    return end != nullptr && node_.is_current && std::holds_alternative<EpochSearch>(state_) &&
+           end->command_id == node_.command_id && end->epoch >= node_.state.last_epoch;
   }
 
   void handle_file_notes(NodeId peer, const FileNotes& message) {
@@ -249,6 +265,7 @@ class Agent {
   Duration last_tick_time_ = node_.get_time();
   Duration tick_time_ = last_tick_time_;
   std::string state_error_;
+  std::string exit_message_;
   std::uint32_t termination_tick_count_ = 0;
   bool is_done_ = false;
 };

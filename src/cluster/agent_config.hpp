@@ -41,8 +41,9 @@ struct AgentConfig {
   bool is_local = false;                       ///< Every node counts as a machine of its own for checkpoint copies.
   bool has_launcher = false;                   ///< One process receives all agents' events and removes repeated output.
   bool is_resume = false;                      ///< The run must start from a checkpoint.
-  bool is_restart = false;                     ///< The launcher has restarted this agent within the run.
-  bool is_overwrite = false;  ///< A quorum of such agents replaces the run on their disks, unless it is in progress.
+  bool may_start_over = false;  ///< With `is_resume`: a run without a checkpoint is repeated, as in a recovery.
+  bool is_restart = false;      ///< The launcher has restarted this agent within the run.
+  bool is_overwrite = false;    ///< A quorum of such agents replaces the run on their disks, unless it is in progress.
   std::vector<std::string> overwritten_run_ids;  ///< The runs whose files the launcher has deleted.
   std::string command_id;  ///< A launcher gives all its agents one. Otherwise the first epoch chooses it.
   bool is_metadata_store_external = false;  ///< The site provides etcd, so the agents start no members.

@@ -24,20 +24,22 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_
                                                 peak_rss_bytes, has_followers, are_outputs_synchronous, output_branch,
                                                 parent_branch_line_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
-                                                printed_line_count, task_position, failed_run_lines, location)
+                                                printed_line_count, task_position, failed_run_lines, location,
+                                                command_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreMember, node, incarnation, name, is_founder, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time, mismatch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries, run_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress, command_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, command_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Redirect, coordinator)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Probe, failed_epoch, is_viable, command_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProbeResponse, incarnation, is_current, is_resume, is_restart, state, metadata_store,
                                    is_metadata_store_member_running, failure, silent_neighbours, shared_options,
-                                   run_time, is_overwrite, is_relocated, command_id)
+                                   run_time, is_overwrite, is_relocated, command_id, resume_name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Prepare, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SuccessionRequest, epoch, attempt, failure, active_nodes, spares, available_spares,
                                    removed_nodes, shared_options)
@@ -46,7 +48,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StateSummary, checkpoint, acknowledged_task_c
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SubtreePromise, epoch, attempt, is_refused, voters, suspects, summary)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Promise, epoch, response)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochState, epoch, sequence, checkpoint, is_acknowledged, history, metadata_store,
-                                   spares, is_stopping, join_count, lagging_spares, follower_sequence)
+                                   spares, is_stopping, join_count, lagging_spares, follower_sequence, is_restored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochStart, claim_token, active_nodes, printed_line_count, state, last_lines)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Heartbeat, epoch, time, is_periodic, is_reply_requested, printed_line_count,
                                    task_position, heartbeat_delay, run_time)
@@ -69,9 +71,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Progress, task_position, is_fast_forwarding, 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunStatus, epoch, state, message, last_acknowledged_position, active_nodes, pids,
                                    spares, metadata_store_nodes)
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, id, nodes, listen_host, target_active_count, secret, directory,
-                                   shared_directory, output_location, extra_directories, is_local, has_launcher,
-                                   is_resume, is_restart, is_overwrite, overwritten_run_ids, command_id,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, may_start_over, id, nodes, listen_host, target_active_count, secret,
+                                   directory, shared_directory, output_location, extra_directories, is_local,
+                                   has_launcher, is_resume, is_restart, is_overwrite, overwritten_run_ids, command_id,
                                    is_metadata_store_external, options, is_shared_memory_enabled, checkpoint_interval,
                                    failure_timeout, startup_timeout, is_changed_program_accepted, is_math_portable,
                                    has_fma, resume_name, kept_checkpoint_count, is_checkpoint_interval_adaptive,

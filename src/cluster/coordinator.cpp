@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "cluster/checkpoint_choice.hpp"
 #include "cluster/member_tree.hpp"
 
 namespace reprise::cluster {
@@ -75,6 +76,13 @@ void Coordinator::handle_tick() {
   update_lagging_spares();
 }
 
+void Coordinator::announce_restore() {
+  if (state_.sequence != 1 || state_.is_acknowledged || state_.is_restored || !is_checkpoint_choosable(state_)) return;
+  EpochState state = state_;
+  state.is_restored = true;
+  member_.apply_state(std::move(state));
+}
+
 void Coordinator::update_lagging_spares() {
   std::vector<NodeId> spares;
   for (const auto& [id, child] : member_.get_children()) {
@@ -144,7 +152,10 @@ void Coordinator::check_end(const SubtreeState& total) {
     outcome->is_stopped = state_.is_stopping;
     if (!state_.is_stopping) outcome->exit_status = 1;
   }
-  if (!outcome || !output_.flush()) return;
+  if (!outcome) return;
+  // Output waits for the first acknowledgement. A resume prints again what a stop before it has left.
+  const bool may_drop_output = outcome->is_stopped && is_recovering_ && state_.sequence == 1 && !state_.is_acknowledged;
+  if (!output_.flush() && !may_drop_output) return announce_restore();
   outcome->report = total.report;
   merge_reports(outcome->report, {.peak_rss_bytes = state_.history.peak_rss_bytes});
   outcome->recoveries = state_.history.recoveries;
@@ -171,6 +182,7 @@ void Coordinator::process_events() {
   if (const auto mark = output_.print_until(committer_.get_requested_position())) committer_.begin_commit(*mark);
   if (progress.is_all_running) {
     is_recovering_ = false;
+    announce_restore();
     if (!schedule_ && node_.config.is_checkpoint_interval_adaptive)
       schedule_.emplace(node_.get_time(), node_.failure_interval, member_.get_active_nodes().size());
     recovery_timer_.handle_progress(program_.get_node_report().task_position);

@@ -29,6 +29,8 @@ class Coordinator final : public RootObserver {
   [[nodiscard]] bool is_output_blocked() const override { return output_.is_blocked(); }
 
   void acknowledge_checkpoint(EpochState state);
+  /// Lets the nodes that keep a Node::fallback_state save the epoch's record.
+  void announce_restore();
   void update_lagging_spares();
   /// Ends the epoch once all programs stand by.
   void hand_over();

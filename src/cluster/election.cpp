@@ -39,7 +39,7 @@ std::vector<NodeId> Election::get_present_nodes() const {
 }
 
 void Election::send_probe(NodeId peer) {
-  if (is_probing()) node_.peers.send(peer, Probe{probe_.failed_epoch, is_viable()});
+  if (is_probing()) node_.peers.send(peer, Probe{probe_.failed_epoch, is_viable(), probe_.command_end});
 }
 
 void Election::handle_message(NodeId peer, const Message& message) {
@@ -87,7 +87,7 @@ void Election::handle_tick() {
     if (age > node_.config.get_heartbeats_per_timeout()) responses_.erase(peer);
     if (!responses_.contains(peer) || age >= node_.config.get_heartbeats_per_timeout() / 2) targets.push_back(peer);
   }
-  node_.peers.send(targets, Probe{probe_.failed_epoch, is_viable()});
+  node_.peers.send(targets, Probe{probe_.failed_epoch, is_viable(), probe_.command_end});
   if (node_.get_time() >= report_time_) report_missing_nodes();
 }
 

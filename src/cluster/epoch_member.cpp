@@ -140,7 +140,9 @@ void EpochMember::apply_state(EpochState state) {
   const EpochState previous = std::exchange(state_, std::move(state));
   node_.state.history = state_.history;
   if (state_.spares != previous.spares) update_storage_membership();
-  if (state_.sequence != previous.sequence) save_state();
+  const bool is_verified = node_.fallback_state && (state_.is_restored || state_.is_acknowledged);
+  if (is_verified) node_.fallback_state.reset();
+  if (state_.sequence != previous.sequence || is_verified) save_state();
   node_.apply_metadata_store_config(state_.metadata_store);
   const bool is_new = state_.sequence != previous.sequence || !previous.is_acknowledged;
   if (state_.is_acknowledged && is_new && state_.checkpoint) {
@@ -355,7 +357,7 @@ void EpochMember::report_to_parent(bool is_forced) {
 
 void EpochMember::process_events() {
   if (node_.state_file.is_saved(state_version_)) {
-    saved_sequence_ = state_.sequence;
+    if (!node_.fallback_state) saved_sequence_ = state_.sequence;
   } else if (const std::string error = node_.state_file.get_error(); !error.empty()) {
     fail(Failure::Kind::node_lost, node_.config.id, node_.describe(node_.config.id) + " cannot write: " + error);
   }

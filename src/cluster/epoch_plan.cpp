@@ -215,6 +215,18 @@ void choose_output_branch(const RunHistory& previous_history, bool is_rewound, E
   history.parent_branch_line_count = is_rewound ? std::exchange(start.printed_line_count, 0) : 0;
 }
 
+/// Returns the `--resume-from` with which a quorum has started, if the agents that are still running had another one.
+std::optional<std::string> find_new_resume_name(const AgentConfig& config, const ProbeResponses& promises) {
+  const auto entry = std::ranges::find_if(
+      promises, [](const auto& other) { return !other.second.is_current && !other.second.resume_name.empty(); });
+  if (entry == promises.end() || !has_any(promises, &ProbeResponse::is_current)) return std::nullopt;
+  const std::string& name = entry->second.resume_name;
+  const bool is_new = !has_any(promises, [&](const ProbeResponse& other) {
+    return other.is_current && other.resume_name == name;
+  }) && has_quorum(config, promises, [&](const ProbeResponse& other) { return other.resume_name == name; });
+  return is_new ? std::optional(name) : std::nullopt;
+}
+
 QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& promises) {
   const RunChoice run = choose_run(config, promises);
   QuorumState quorum;
@@ -319,7 +331,7 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
 
   const bool is_in_progress = quorum.has_current_node || quorum.is_restart;
   const bool is_resume = quorum.is_resume;
-  if (is_resume && !state.checkpoint && !quorum.has_current_node) {
+  if (is_resume && !state.checkpoint && !quorum.has_current_node && !config.may_start_over) {
     return create_failure_outcome(0, "cannot resume: the run directory holds no acknowledged checkpoint");
   }
   if (!is_in_progress && !is_resume && state.checkpoint) {
@@ -348,8 +360,14 @@ EpochPlan plan_epoch_state(const AgentConfig& config, const EpochProposal& propo
 
 EpochPlan plan_epoch(const AgentConfig& config, const EpochProposal& proposal, const ProbeResponses& promises) {
   if (const auto message = find_option_conflict(promises)) return create_failure_outcome(0, *message);
-  const QuorumState quorum = summarize_promises(config, promises);
-  EpochPlan plan = plan_epoch_state(config, proposal, quorum);
+  QuorumState quorum = summarize_promises(config, promises);
+  AgentConfig command_config = config;
+  if (auto name = find_new_resume_name(config, promises)) {
+    command_config.resume_name = *std::move(name);
+    quorum.has_current_node = quorum.is_restart = false;
+    quorum.summary.failure.reset();
+  }
+  EpochPlan plan = plan_epoch_state(command_config, proposal, quorum);
   if (auto* start = std::get_if<EpochStart>(&plan)) assign_roles(config, promises, quorum.last_epoch, *start);
   return plan;
 }

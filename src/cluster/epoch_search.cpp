@@ -95,7 +95,8 @@ ProbeResponse EpochSearch::create_response() const {
           node_.get_run_time(),
           config_.is_overwrite,
           !node_.state.location.empty() && node_.state.location != config_.get_location(),
-          node_.command_id};
+          node_.command_id,
+          config_.resume_name};
 }
 
 std::vector<NodeId> EpochSearch::get_present_nodes() const {
@@ -136,7 +137,7 @@ void EpochSearch::send_join() {
   if (!node_.state_file.get_error().empty() || node_.get_time() < std::max(promise_expiry_time_, probe_expiry_time_))
     return;
   const Duration search_time = node_.get_time() - start_time_;
-  const Join join{node_.incarnation, node_.state.promised_epoch, node_.is_run_in_progress()};
+  const Join join{node_.incarnation, node_.state.promised_epoch, node_.is_run_in_progress(), node_.state.command_end};
   if (first_parent_ && !join.is_in_progress && search_time < config_.failure_timeout * 3 / 4)
     return node_.peers.send(*first_parent_, join);
   std::set<NodeId> targets{coordinator_id_};
@@ -249,7 +250,7 @@ std::optional<EpochPlan> EpochSearch::advance_election() {
   const NodeState& state = node_.state;
   if (!election_ && node_.get_time() >= election_time_) {
     const std::uint64_t failed_epoch = state.rank || state.last_epoch == 0 ? state.last_epoch : state.last_epoch - 1;
-    election_.emplace(node_, Probe{failed_epoch, true}, expected_nodes_, start_time_);
+    election_.emplace(node_, Probe{failed_epoch, true, state.command_end}, expected_nodes_, start_time_);
   }
   if (!election_) return std::nullopt;
   if (!config_.has_launcher && has_missed_outcome()) {

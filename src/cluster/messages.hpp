@@ -91,6 +91,12 @@ inline std::string get_metadata_id(const std::string& run_id, const std::string&
   return copy_id.empty() ? run_id : run_id + '-' + copy_id;
 }
 
+/// A command's outcome that its coordinator has announced. It tells an agent that has missed it to exit.
+struct CommandEnd {
+  std::string command_id;
+  std::uint64_t epoch = 0;
+};
+
 /// An agent's durable state.
 struct NodeState {
   std::uint64_t promised_epoch = 0;   ///< The agent takes no part in lower epochs.
@@ -102,6 +108,7 @@ struct NodeState {
   std::uint64_t task_position = 0;
   LineHashes failed_run_lines{};  ///< The last lines that this agent has printed, if the run did not complete.
   std::string location{};         ///< The AgentConfig::get_location() of `last_epoch`. Empty up to version 0.4.0.
+  CommandEnd command_end{};       ///< The last one that this agent has received without a launcher.
 
   [[nodiscard]] StateIdentity get_identity(NodeId node = 0) const {
     return {node, &history, checkpoint ? &checkpoint->lineage : nullptr, last_epoch};
@@ -178,6 +185,7 @@ struct Join {
   std::uint64_t incarnation = 0;
   std::uint64_t promised_epoch = 0;
   bool is_in_progress = false;  ///< If not, an agent that knows better answers with RunInProgress.
+  CommandEnd command_end{};
 };
 /// Tells a newly started agent that it has restarted within a run, which it then continues without `--resume`.
 struct RunInProgress {
@@ -190,6 +198,7 @@ struct Redirect {
 struct Probe {
   std::uint64_t failed_epoch = 0;  ///< The sender knows that this epoch and all lower ones have ended.
   bool is_viable = true;           ///< False once the sender has failed to reach enough nodes for a failure timeout.
+  CommandEnd command_end{};
 };
 /// The answer to a Probe.
 struct ProbeResponse {
@@ -207,6 +216,7 @@ struct ProbeResponse {
   bool is_overwrite = false;
   bool is_relocated = false;  ///< `state` was saved at another path, so its directory may be a copy.
   std::string command_id{};   ///< With `is_restart`, the command within which the agent has started, if it is known.
+  std::string resume_name{};  ///< See AgentConfig.
 };
 struct Prepare {
   std::uint64_t epoch = 0;
@@ -267,6 +277,8 @@ struct EpochState {
   std::uint64_t join_count = 0;  ///< Requests to join. A member that reports this value was in the epoch after them.
   std::vector<NodeId> lagging_spares{};  ///< Those whose StandbyState is `lagging`.
   std::uint64_t follower_sequence = 0;   ///< The `sequence` at which the FollowerSchedule last set a target, or 0.
+  bool is_restored =
+      false;  ///< The programs have loaded `checkpoint` before its acknowledgement. See Node::fallback_state.
 
   [[nodiscard]] StateIdentity get_identity() const {
     return {0, &history, checkpoint ? &checkpoint->lineage : nullptr, epoch};

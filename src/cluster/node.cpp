@@ -8,6 +8,7 @@
 
 #include "checkpoint/agent_state_file.hpp"
 #include "checkpoint/release_marker.hpp"
+#include "cluster/checkpoint_choice.hpp"
 #include "cluster/other_runs.hpp"
 
 namespace reprise::cluster {
@@ -37,6 +38,8 @@ Node::Node(Platform& platform, const AgentConfig& config, Host& host)
       peers(platform, config, credentials),
       state_file(platform, config, [this] { peers.wake(); }),
       metadata_store_driver(platform, config, host, [this] { peers.wake(); }) {
+  if (config.is_resume && !config.is_restart && config.shared_directory.empty())
+    fallback_state = load_own_state(platform.get_disk(), config);
   start_storage_server();
   host.set_wake_function([this] { peers.wake(); });
 }
@@ -61,6 +64,11 @@ void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
   Disk& disk = platform.get_disk();
   clear_other_run(disk, config, host, epoch, is_coordinator, state);
   state.location = config.get_location();
+  if (fallback_state && !(fallback_state->checkpoint && fallback_state->history.run_id == epoch.history.run_id &&
+                          is_checkpoint_choosable(epoch) &&
+                          is_newer(epoch.checkpoint->get_record(), fallback_state->checkpoint->get_record()) &&
+                          !epoch.is_acknowledged && !epoch.is_restored))
+    fallback_state.reset();
   if (std::exchange(adopted_run_id_, epoch.history.run_id) == epoch.history.run_id) return;
 
   auto directories = list_extra_directories_of_run(disk, config, epoch.get_identity());
@@ -72,6 +80,11 @@ void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
   if (is_coordinator || config.shared_directory.empty()) remove_markers(get_pack_directory(config));
   if (config.is_local && !is_coordinator) return;
   for (const std::string& directory : directories) remove_markers(Path(directory) / storage::pack_directory_name);
+}
+
+std::uint64_t Node::save_state() {
+  if (fallback_state) fallback_state->promised_epoch = state.promised_epoch;
+  return state_file.save_state(fallback_state ? *fallback_state : state);
 }
 
 std::uint64_t Node::generate_random_number() const {

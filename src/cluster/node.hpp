@@ -35,7 +35,7 @@ class Node {
   void log(std::string text) { host.emit_event(LogMessage{std::move(text)}); }
   /// Call before each epoch. Removes what the node's state and directories hold of other runs.
   void adopt_run(const EpochState& epoch, bool is_coordinator);
-  std::uint64_t save_state() { return state_file.save_state(state); }
+  std::uint64_t save_state();
   /// Raises `state.printed_line_count` to the count of `printed_lines`, unless an emitted event is still pending.
   void confirm_printed_lines();
 
@@ -56,6 +56,9 @@ class Node {
   const Credentials credentials;
   const std::uint64_t incarnation;
   NodeState state;
+  /// The state with which `--resume` has found this node. It stays on disk until the files of a newer record have been
+  /// found, since that may come from the one disk on which a backup was not restored.
+  std::optional<NodeState> fallback_state;
   bool is_current = false;                     ///< See ProbeResponse::is_current.
   bool is_restart = config.is_restart;         ///< This agent has started within a run, which then needs no `--resume`.
   std::string command_id = config.command_id;  ///< Of the command that is in progress, if this agent knows it.

@@ -27,6 +27,7 @@ void Shutdown::record_outcome() {
   if (record_program_end(outcome_, node_.state)) node_.save_state();
   node_.host.emit_event(outcome_);
   if (node_.config.has_launcher || !node_.is_current) return;
+  if (!outcome_.run_id.empty()) node_.state.command_end = {node_.command_id, outcome_.epoch};
   // After a completed run, a longer run that resumes from its last checkpoint prints different lines.
   if (outcome_.exit_status == 0) node_.state.printed_line_count = 0;
   if (outcome_.exit_status == 0) {

@@ -82,11 +82,18 @@ void keep_newer(std::optional<Checkpoint>& checkpoint, const std::optional<Check
   if (!checkpoint || is_newer(candidate->get_record(), checkpoint->get_record())) checkpoint = candidate;
 }
 
+NodeState load_own_state(Disk& disk, const AgentConfig& config) {
+  return read_state(disk, config, config.directory, storage::read_node_state_file);
+}
+
 NodeState load_state(Disk& disk, const AgentConfig& config) {
-  NodeState state = read_state(disk, config, config.directory, storage::read_node_state_file);
+  NodeState state = load_own_state(disk, config);
   // The nodes of a local run all have the same extra directories.
-  for (const std::string& directory :
-       config.is_local&& config.id != 0 ? std::vector<std::string>() : config.extra_directories) {
+  std::vector<std::string> directories;
+  if (!config.is_local || config.id == 0) directories = config.extra_directories;
+  // A resume on fewer nodes collects the packs of the others, without a quorum of them. Node 0 is in every run.
+  if (config.is_resume && config.id != 0) directories.push_back(Path(config.directory).parent_path() / "node-0");
+  for (const std::string& directory : directories) {
     NodeState other = read_state(disk, config, directory, storage::read_node_state_file);
     if (other.last_epoch != 0) merge_extra_state(state, std::move(other));
   }

@@ -12,6 +12,9 @@ namespace reprise::cluster {
 /// Replaces `checkpoint` with `candidate` if that is newer.
 void keep_newer(std::optional<Checkpoint>& checkpoint, const std::optional<Checkpoint>& candidate);
 
+/// The state in `config.directory` alone. See load_state().
+NodeState load_own_state(Disk& disk, const AgentConfig& config);
+
 /// Returns the newest state of one run among the directories of `config`. A shared directory decides which run that is.
 /// A missing or corrupt file counts as an empty state. Throws Error if a file is unreadable, unless
 /// `config.is_restart`.

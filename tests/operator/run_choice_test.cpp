@@ -126,6 +126,15 @@ TEST_F(RunChoiceTest, ARestartBeforeTheFirstEpochLeavesTheCommandToBeCarriedOut)
   EXPECT_EQ(plan_state().history.first_epoch, 20);
 }
 
+TEST_F(RunChoiceTest, AnAgentOfTheKilledCommandDoesNotCancelResumeFrom) {
+  set_states(0, 5, old_run);
+  responses[4].is_current = true;
+  for (NodeId id = 0; id < 4; ++id) responses[id].resume_name = "task-0";
+  EXPECT_EQ(plan_state().history.first_epoch, 20);
+  responses[4].resume_name = "task-0";
+  EXPECT_EQ(plan_state().history.first_epoch, 0);
+}
+
 TEST_F(RunChoiceTest, TheRecordInEtcdCountsOnlyIfTheDisksMayLackIt) {
   config.is_metadata_store_external = true;
   set_states(0, 5, old_run);

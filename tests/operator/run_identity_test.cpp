@@ -99,6 +99,36 @@ TEST_F(RunIdentityTest, AHardLinkBackupKeepsItsRecord) {
               AllOf(HasSubstr("step-20"), Not(HasSubstr("step-40"))));
 }
 
+TEST_F(RunIdentityTest, ARestoredBackupSurvivesAResumeWithOneDiskThatWasNotRestored) {
+  const Arguments disks{"disk-0", "disk-1", "disk-2", "disk-3", "disk-4"};
+  ASSERT_TRUE(has_succeeded(run_nodes(disks, {}, 20)));
+  ASSERT_TRUE(has_succeeded(run_shell("mkdir backup; cp -a disk-* log.txt output backup")));
+  ASSERT_TRUE(has_succeeded(run_nodes(disks, {"--resume"}, 60)));
+  ASSERT_TRUE(has_succeeded(run_shell("for index in 0 2 3 4; do rm -r disk-$index; cp -a backup/disk-$index .; done")));
+  {
+    std::list<BackgroundCommand> nodes = start_nodes(disks, {"--resume"}, 80);
+    ASSERT_TRUE(wait_until([&] {
+      return std::ranges::any_of(nodes, [](const BackgroundCommand& node) {
+        return node.read_standard_error().find("intact copy") != std::string::npos;
+      });
+    }));
+    for (const BackgroundCommand& node : nodes) kill(node.get_pid(), SIGTERM);
+    for (BackgroundCommand& node : nodes) EXPECT_EQ(node.wait().exit_status, 143);
+  }
+  ASSERT_TRUE(has_succeeded(run_shell("rm -r disk-1 output; cp -a backup/disk-1 backup/log.txt backup/output .")));
+  EXPECT_THAT(run_subcommand({"checkpoints", "--run-directory=disk-0"}).standard_output, HasSubstr("step-20"));
+  const CommandResult result = run_nodes(disks, {"--resume"}, 40);
+  EXPECT_EQ(result.standard_output, get_expected_output(20, 40)) << result;
+}
+
+TEST_F(RunIdentityTest, StatusSurvivesTheLossOfItsFile) {
+  ASSERT_TRUE(has_succeeded(run_launcher({"--nodes=2"}, 20)));
+  const nlohmann::json position = read_status(case_directory / "run").at("last_acknowledged_position");
+  write_file(case_directory / "run/status.json", "");
+  EXPECT_EQ(read_status(case_directory / "run").at("state"), "interrupted");
+  EXPECT_EQ(read_status(case_directory / "run").at("last_acknowledged_position"), position);
+}
+
 TEST_F(RunIdentityTest, AnUnreadableStateIsNotTakenForNone) {
   ASSERT_TRUE(has_succeeded(run_launcher({}, 20)));
   // Unlike a mode, a loop of links also keeps root from reading.

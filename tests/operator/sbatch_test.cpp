@@ -11,6 +11,7 @@ class SbatchTest : public CaseDirectoryTest {
   /// Returns the program's output.
   [[nodiscard]] std::string run_job(int restart_count, const Arguments& options, int step_count) const {
     const Arguments command{"env",
+                            "-uSLURM_JOB_NODELIST",
                             "PATH=" + get_program_path("") + ":" + std::getenv("PATH"),
                             "SLURM_JOB_ID=1",
                             "SLURM_RESTART_COUNT=" + std::to_string(restart_count),

@@ -244,12 +244,22 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
     outcome.exit_status = 1;
     host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + ": " + error.what()});
   }
-  remove_etcd_files(config.agent.directory);
-  clean_up_outputs(get_system_disk(), config.agent, outcome);
-  clean_up_program_files(config.agent);
+  // The threads of `host` run until the process ends, so no exception may destroy it.
+  try {
+    remove_etcd_files(config.agent.directory);
+    clean_up_outputs(get_system_disk(), config.agent, outcome);
+    clean_up_program_files(config.agent);
+  } catch (const std::exception& error) {
+    host.emit_event(LogMessage{"node " + std::to_string(config.agent.id) + " cannot clean up: " + error.what()});
+  }
   host.flush_events();
   host.wait_for_deletion();
-  std::_Exit(get_exit_status(outcome));
+  try {
+    std::_Exit(get_exit_status(outcome));
+  } catch (const std::exception& error) {
+    std::fprintf(stderr, "reprise: %s\n", error.what());
+    std::_Exit(std::max(outcome.exit_status, 1));
+  }
 }
 
 }  // namespace reprise::cluster

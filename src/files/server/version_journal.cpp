@@ -84,7 +84,7 @@ void update_location(const Path& home_directory, const Path& working_directory) 
   const bool is_same_case = location.working_directory == working_directory;
   if (location.home_directory.empty() ? !location.working_directory.empty() && !is_same_case
                                       : location.home_directory != home_directory) {
-    std::ofstream{home_directory / copy_flag_name};
+    std::ofstream(home_directory / copy_flag_name).close();
     if (is_location_of_original(location, home_directory)) {
       remove_all(home_directory / markers_name, error);
       // A journal that is in the working directory itself remains the original's.
