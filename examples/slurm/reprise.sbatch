@@ -17,6 +17,9 @@ run_directory=${1:?usage: sbatch reprise.sbatch RUN_DIRECTORY [OPTION...] -- PRO
 shift
 launcher_pid=
 is_time_limit_near=false
+# The id of the last task of a job array names the whole array.
+job=${SLURM_ARRAY_JOB_ID:+${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID}
+job=${job:-${SLURM_JOB_ID-}}
 
 # shellcheck disable=SC2317  # The traps call it.
 stop_launcher() {
@@ -72,21 +75,21 @@ done
 # With --no-kill, Slurm does not requeue a job whose batch host has failed, so two other hosts watch for that.
 # shellcheck disable=SC2016  # Their shells expand the variables.
 watch_batch_host='while sleep 5; do
-  hosts=$(squeue --noheader --job="$SLURM_JOB_ID" --format=%N) && hosts=$(scontrol show hostnames "$hosts") &&
-    [[ -n $hosts ]] && ! grep -qxF "$1" <<<"$hosts" && scontrol requeue "$SLURM_JOB_ID" && break
+  hosts=$(squeue --noheader --job="$2" --format=%N) && hosts=$(scontrol show hostnames "$hosts") &&
+    [[ -n $hosts ]] && ! grep -qxF "$1" <<<"$hosts" && scontrol requeue "$2" && break
 done'
 watcher_pids=()
 if [[ -n ${SLURM_JOB_NODELIST-} ]]; then
   for host in $(scontrol show hostnames "$SLURM_JOB_NODELIST" | grep -vxF "$SLURMD_NODENAME" | tail -n 2); do
     srun --nodelist="$host" --nodes=1 --ntasks=1 --overlap --mpi=none --job-name=reprise-watcher --quiet \
-      bash -c "$watch_batch_host" bash "$SLURMD_NODENAME" </dev/null &>/dev/null &
+      bash -c "$watch_batch_host" bash "$SLURMD_NODENAME" "$job" </dev/null &>/dev/null &
     watcher_pids+=($!)
   done
 fi
 trap '((${#watcher_pids[@]} == 0)) || kill "${watcher_pids[@]}" 2>/dev/null' EXIT
 
 # This file describes the run that the job found at its first start. Slurm may requeue a job before that.
-start_file=$run_directory/slurm-job-${SLURM_JOB_ID-}.start
+start_file=$run_directory/slurm-job-$job.start
 checkpoints=$(reprise checkpoints --json --run-directory "$checkpoint_directory" 2>/dev/null)
 found_run=${checkpoints:-$(cksum "$run_directory/node-0/agent-state.0" 2>/dev/null)}
 
@@ -110,7 +113,7 @@ fi
 
 if $is_time_limit_near && ((exit_status == 143)); then
   if [[ $(read_checkpoint) != "$initial_checkpoint" ]]; then
-    scontrol requeue "$SLURM_JOB_ID"
+    scontrol requeue "$job"
   else
     echo "The job is not requeued, because it saved no new checkpoint within its time limit." >&2
   fi

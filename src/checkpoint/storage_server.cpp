@@ -128,6 +128,8 @@ class Server final : public StorageServer {
       case Operation::check_release:
         return encode(find_released_position(request.pack.id.epoch));
       case Operation::check_epoch:
+        // A restarted server has forgotten the epochs that it has confirmed.
+        if (get_peers()->empty()) throw std::runtime_error("the node has not joined the run yet");
         return "";
       case Operation::write_chunk:
         write_chunk(connection, request, request.is_compressed ? std::string_view(decompress_data(data)) : data);

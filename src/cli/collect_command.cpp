@@ -43,6 +43,12 @@ void call_concurrently(std::size_t count, const std::function<void(std::size_t)>
   for (auto& thread : threads) thread.get();
 }
 
+/// A member of the launcher's status, or 0 if this machine has none.
+std::uint64_t read_status_value(const Path& run_directory, const char* name) {
+  const auto status = nlohmann::json::parse(std::ifstream(run_directory / "status.json"), nullptr, false);
+  return status.is_object() ? status.value(name, std::uint64_t{0}) : 0;
+}
+
 struct Machine {
   std::string name;
   std::unique_ptr<CopySource> source;
@@ -125,6 +131,12 @@ class Collector {
     const StoredState run = select_stored_state(states);
     record_ = decode_commit_record(run.record);
     if (!record_) throw std::invalid_argument(run_directory_.string() + " holds no acknowledged checkpoint");
+    const std::uint64_t task_count = read_status_value(run_directory_, "last_acknowledged_position");
+    if (record_->id.task_count < task_count && std::ranges::any_of(machines_, &Machine::is_skipped)) {
+      throw std::runtime_error(fmt::format(
+          "the machines that have answered know only the checkpoint at task {}, but the run has reached task {}",
+          record_->id.task_count, task_count));
+    }
 
     const std::vector<std::string> answers =
         query_machines({.kind = CopyRequest::Kind::describe, .run = serialize(run)});
@@ -162,7 +174,12 @@ class Collector {
 
   void restore_output(const OutputRecord& record) const {
     const output::BlockReader reader = std::bind_front(&Collector::read_blocks, this);
-    if (output::has_content(disk_, record.path, record, reader)) return;
+    if (output::has_content(disk_, record.path, record, reader)) {
+      // Its copies are about to be removed.
+      const Path path = disk_.resolve_path(record.path);
+      record.is_directory() ? output::sync_all_members(disk_, path) : sync_file(disk_, path);
+      return disk_.sync_directory(path.parent_path());
+    }
     output::back_up_output(disk_, output::resolve_output_path(disk_, record.path, record.is_directory()),
                            run_directory_ / "replaced-outputs" / std::to_string(record_->epoch));
     output::publish_atomically(record.path, record.is_directory(), [&](const Path& staging_path) {
@@ -187,10 +204,8 @@ class Collector {
 /// Whether most node directories that this machine sees have the last checkpoint that the launcher has recorded. If
 /// not, they are copies from an earlier time.
 bool are_local_directories_current(const Path& run_directory) {
-  const auto status = nlohmann::json::parse(std::ifstream(run_directory / "status.json"), nullptr, false);
-  if (!status.is_object()) return true;
-  const std::uint64_t task_count = status.value("last_acknowledged_position", std::uint64_t{0});
-  const std::uint64_t epoch = status.value("epoch", std::uint64_t{0});
+  const std::uint64_t task_count = read_status_value(run_directory, "last_acknowledged_position");
+  const std::uint64_t epoch = read_status_value(run_directory, "epoch");
   std::vector<NodeId> ids = list_node_directories(run_directory);
   std::erase_if(ids, [count = read_recorded_hosts(run_directory).size()](NodeId id) { return id >= count; });
   return 2 * std::ranges::count_if(ids,

@@ -46,18 +46,19 @@ class LocalSource final : public CopySource {
  private:
   const std::vector<StoredState>& read_states() {
     states_.clear();
-    const auto add_state = [&](const Path& directory, StoredState state) {
-      if (is_directory_locked(directory) || is_directory_locked(location_.run_directory))
+    const auto check_lock = [&](const Path& directory) {
+      if (is_directory_locked(directory))
         throw std::invalid_argument(location_.run_directory + " is in use by a run that is still active");
-      states_.push_back(std::move(state));
     };
+    check_lock(location_.run_directory);
     for (const NodeId id : list_node_directories(location_.run_directory)) {
       const Path directory = get_node_directory(location_.run_directory, id);
-      add_state(directory, read_stored_state(disk_, directory, id));
+      check_lock(directory);
+      states_.push_back(read_stored_state(disk_, directory, id));
     }
     if (const Path directory = location_.checkpoint_directory; !directory.empty()) {
-      StoredState state = read_shared_state(disk_, directory);
-      if (state.is_shared) add_state(directory, std::move(state));
+      check_lock(directory);
+      if (StoredState state = read_shared_state(disk_, directory); state.is_shared) states_.push_back(std::move(state));
     }
     return states_;
   }

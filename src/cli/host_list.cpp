@@ -1,5 +1,4 @@
 #include "cli/host_list.hpp"
-#include "cli/usage_error.hpp"
 
 #include <fmt/format.h>
 
@@ -36,15 +35,16 @@ std::vector<Address> parse_hosts(const std::vector<std::string>& entries, std::u
   for (const std::string& entry : entries) {
     std::smatch match;
     if (entry.size() > max_entry_length || !std::regex_match(entry, match, pattern)) {
-      throw UsageError(fmt::format("invalid host \"{}\": expected HOST, HOST:PORT or [IPV6]:PORT", entry));
+      throw std::invalid_argument(fmt::format("invalid host \"{}\": expected HOST, HOST:PORT or [IPV6]:PORT", entry));
     }
     const std::string host = match.str(1) + match.str(2) + match.str(4);
     const std::uint32_t port =
         match[3].matched ? std::stoul(match.str(3)) : default_port + cluster::ports_per_node * block_counts[host]++;
     for (std::uint32_t next = port; next < port + cluster::ports_per_node; ++next) {
       if (next == 0 || next > 65535 || !used_ports.insert({host, static_cast<std::uint16_t>(next)}).second) {
-        throw UsageError(fmt::format("host \"{}\" needs {} ports from {}, but port {} is invalid or repeated", entry,
-                                     cluster::ports_per_node, port, next));
+        throw std::invalid_argument(
+            fmt::format("host \"{}\" needs {} ports from {}, but port {} is invalid or repeated", entry,
+                        cluster::ports_per_node, port, next));
       }
     }
     nodes.push_back({host, static_cast<std::uint16_t>(port)});

@@ -51,6 +51,14 @@ std::size_t count_core_sharers(std::size_t colocated_count, bool has_launcher) {
   return (colocated_count * core_count + job_core_count - 1) / job_core_count;
 }
 
+/// Unlike a host file, `--hosts` is part of the command line.
+void check_host_list(const RunOptions& options, const NodeOptions& node_options) try {
+  if (!node_options.hosts.empty())
+    check_spare_count(options, parse_hosts(node_options.hosts, node_options.port.value_or(default_port)).size());
+} catch (const std::invalid_argument& error) {
+  throw UsageError(error.what());
+}
+
 }  // namespace
 
 std::string read_secret(const std::string& path) {
@@ -70,6 +78,7 @@ std::string read_secret(const std::string& path) {
 }
 
 void run_node(const RunOptions& options, const NodeOptions& node_options) {
+  check_host_list(options, node_options);
   const NodeLayout layout = discover_nodes(node_options);
   const NodeId id = layout.index;
   const std::vector<Address>& nodes = layout.nodes;

@@ -20,8 +20,6 @@
 namespace reprise::cli {
 namespace {
 
-constexpr std::uint16_t default_port = 7400;
-
 #ifdef REPRISE_HAS_PMIX
 /// Connects to the PMIx server of mpirun or srun. It disconnects before the run starts, because they treat the death of
 /// a connected process as the failure of the whole job.

@@ -6,6 +6,8 @@
 
 namespace reprise::cli {
 
+inline constexpr std::uint16_t default_port = 7400;
+
 struct NodeLayout {
   NodeId index = 0;
   std::vector<Address> nodes;

@@ -91,7 +91,9 @@ std::vector<Path> discard_earlier_run(const cluster::AgentConfig& agent, const R
     }
   }
   for (const Path directory : agent.extra_directories) {
-    if (!run.has_overwritten(read_run_id(directory)) || is_directory_locked(directory, false)) continue;
+    const std::string run_id = read_run_id(directory);
+    const bool is_overwritten = agent.is_overwrite ? run_id != run.run_id : run.has_overwritten(run_id);
+    if (!is_overwritten || !is_node_directory(directory) || is_directory_locked(directory, false)) continue;
     output::remove_listed_directories(disk, directory);
     discard_path(directory, trash_directories[0]);
   }

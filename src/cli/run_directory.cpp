@@ -43,15 +43,6 @@ std::vector<NodeId> list_node_names(const Path& run_directory) {
   return ids;
 }
 
-/// The user may have a directory called `node-N` too.
-bool is_node_directory(const Path& directory) {
-  const std::array names{storage::state_copy_names[0], storage::state_copy_names[1], lock_file_name,
-                         storage::pack_directory_name, "program.log"};
-  std::error_code error;
-  return std::ranges::any_of(names, [&](const char* name) { return exists(directory / name, error) || error; }) ||
-         (is_directory(directory, error) && fs::is_empty(directory, error));
-}
-
 std::vector<Path> list_shared_files(const Path& shared_directory) {
   std::vector<Path> paths;
   for (const char* name :
@@ -136,6 +127,14 @@ bool is_recorded_as_active(const Path& directory) {
 bool is_final_state(std::string_view state) { return state == "finished" || state == "failed" || state == "stopped"; }
 
 Path get_node_directory(const Path& run_directory, NodeId id) { return run_directory / fmt::format("node-{}", id); }
+
+bool is_node_directory(const Path& directory) {
+  const std::array names{storage::state_copy_names[0], storage::state_copy_names[1], lock_file_name,
+                         storage::pack_directory_name, "program.log"};
+  std::error_code error;
+  return std::ranges::any_of(names, [&](const char* name) { return exists(directory / name, error) || error; }) ||
+         (is_directory(directory, error) && fs::is_empty(directory, error));
+}
 
 std::vector<Path> list_run_files(const Path& run_directory) {
   std::vector<Path> paths;

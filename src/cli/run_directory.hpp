@@ -21,6 +21,8 @@ inline constexpr std::array launcher_file_names{"status.json", "reprise.log", "r
 /// The entries that a run creates in its run directory, apart from a shared checkpoint directory's and the lock file.
 std::vector<Path> list_run_files(const Path& run_directory);
 Path get_node_directory(const Path& run_directory, NodeId id);
+/// The user may have a directory called `node-N` too.
+bool is_node_directory(const Path& directory);
 /// The nodes that have a directory, in ascending order.
 std::vector<NodeId> list_node_directories(const Path& run_directory);
 /// The directories that node `id` serves besides its own: those that no node of the run has, and after `--resume` any

@@ -127,7 +127,7 @@ void check_environment(const RunOptions& options) {
 
 void check_spare_count(const RunOptions& options, std::size_t host_count) {
   if (options.spare_count >= host_count) {
-    throw UsageError(
+    throw std::invalid_argument(
         fmt::format("--spares {} leaves none of the {} hosts to run the program", options.spare_count, host_count));
   }
 }

@@ -14,6 +14,7 @@ inline std::map<std::string, std::uint64_t> list_shared_options(const AgentConfi
           {"--tracing", options.is_tracing},
           {"--placement", options.is_placement_static},
           {"--profile", options.is_profiling},
+          {"--output-location", static_cast<std::uint64_t>(config.output_location)},
           {"--checkpoint-directory", !config.shared_directory.empty()},
           {"--option mean_fragment_length", options.mean_fragment_length},
           {"--option trace_cache_bytes", options.trace_cache_bytes},

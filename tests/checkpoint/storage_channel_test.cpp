@@ -41,6 +41,20 @@ CallResult call_silent_server(bool is_link_blocked) {
   return result;
 }
 
+TEST(StorageChannelTest, AServerConfirmsNoEpochBeforeItHasJoinedOne) {
+  Platform& platform = get_system_platform();
+  const Credentials credentials{"secret", "run", "", 0, any_node};
+  auto listener = platform.get_network().listen({"127.0.0.1", 0});
+  StoragePeer peer;
+  peer.address = {"127.0.0.1", listener->get_port()};
+  const auto server = create_storage_server(platform, std::move(listener), {0, credentials, "/missing", false, {}});
+  storage::StorageChannel channel(platform, credentials, request_timeout);
+  const storage::Request request{.operation = storage::Operation::check_epoch, .epoch = 1};
+  EXPECT_FALSE(channel.call(peer, request).is_success);
+  server->set_membership(1, {peer});
+  EXPECT_TRUE(channel.call(peer, request).is_success);
+}
+
 TEST(StorageChannelTest, RequestToUnreachableMachineFailsBeforeTheRequestTimeout) {
   const CallResult result = call_silent_server(true);
   EXPECT_FALSE(result.reply.is_success);

@@ -121,6 +121,12 @@ TEST_F(RunIdentityTest, ARestoredBackupSurvivesAResumeWithOneDiskThatWasNotResto
   EXPECT_EQ(result.standard_output, get_expected_output(20, 40)) << result;
 }
 
+TEST_F(RunIdentityTest, AnInvalidListOfHostsIsAnInvalidCommandLine) {
+  EXPECT_EQ(run_nodes({"run"}, {"--spares=1"}, 20).exit_status, 2);
+  EXPECT_EQ(run_nodes({"run"}, {"--hosts=a b"}, 20).exit_status, 2);
+  EXPECT_EQ(run_subcommand(add_program({"node", "--hosts=localhost", "--index=1"}, 20)).exit_status, 2);
+}
+
 TEST_F(RunIdentityTest, StatusSurvivesTheLossOfItsFile) {
   ASSERT_TRUE(has_succeeded(run_launcher({"--nodes=2"}, 20)));
   const nlohmann::json position = read_status(case_directory / "run").at("last_acknowledged_position");
