@@ -186,6 +186,10 @@ void define_store_calls(py::module_& module, RuntimeClass& type) {
         named_field.dimensions = dimensions;
         named_field.shape = shape;
         named_field.attributes = attributes;
+        if (const py::dtype& dtype = field.type->base_dtype; dtype.attr("byteorder").cast<char>() == '>') {
+          named_field.scalar = ValueType::get(dtype.attr("newbyteorder")()).element.stored_scalar;
+          named_field.is_big_endian = named_field.scalar != ScalarType::none;
+        }
         return named_field;
       }));
   using Fields = const std::vector<NamedField>&;

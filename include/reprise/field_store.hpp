@@ -40,6 +40,7 @@ struct NamedField {
   std::vector<std::size_t> shape;  ///< Arranges the elements in row-major order. The default is one dimension.
   /// For elements that are structures: the type of all their members. The default is bytes.
   ScalarType scalar = ScalarType::none;
+  bool is_big_endian = false;       ///< The byte order of `scalar` in the field, and in the array.
   std::vector<ElementRange> order;  ///< The array is the concatenation of these. The default is the whole field.
 };
 

@@ -255,7 +255,7 @@ MatchedArray match_array(const detail::Frontend& frontend, const zarr::Store& st
     std::string nan = zarr::find_missing_marker({.name = array.name, .data_type = array.data_type}).value_or("");
     if (nan != zarr::find_missing_marker(expected)) {
       array.missing_values.push_back(nan);
-      nan.back() ^= '\x80';  // Arithmetic gives a NaN with the sign bit.
+      (array.data_type[0] == '>' ? nan.front() : nan.back()) ^= '\x80';  // Arithmetic gives a NaN with the sign bit.
       array.missing_values.push_back(nan);
     }
   }

@@ -25,10 +25,10 @@ struct SaveArguments {
 
 namespace {
 
-void list_store_files(const TaskContext& context) {
+void list_files(const TaskContext& context, std::string_view encoded_arguments) {
   auto& part = *static_cast<DirectoryPart*>(context.user_data);
-  const auto arguments = std::make_shared<storage::SaveArguments>(
-      storage::decode<storage::SaveArguments>(view_elements(context.get_arguments())));
+  const auto arguments =
+      std::make_shared<storage::SaveArguments>(storage::decode<storage::SaveArguments>(encoded_arguments));
   part.owner = arguments;
   part.point_count = arguments->point_count;
   if (context.point == 0) {
@@ -44,7 +44,25 @@ void list_store_files(const TaskContext& context) {
   }
 }
 
+void list_store_files(const TaskContext& context) { list_files(context, view_elements(context.get_arguments())); }
+void list_files_of_closure(const TaskContext& context) {
+  list_files(context, *static_cast<const std::string*>(context.get_closure()));
+}
+
 constexpr TaskType save_task = define_internal_task("save_fields", list_store_files);
+constexpr TaskType closure_save_task = define_internal_task("save_fields", list_files_of_closure);
+
+/// The arguments with which Reprise 0.4.0 saved `fields`: it took big-endian numbers for bytes.
+std::string encode_untyped_arguments(const detail::Frontend& frontend, const std::vector<NamedField>& fields,
+                                     zarr::Store store, std::uint64_t point_count) {
+  storage::SaveArguments arguments{point_count, {}, {}};
+  for (std::size_t index = 0; index < fields.size(); ++index) {
+    if (fields[index].is_big_endian) store.arrays[index] = describe_untyped_field(frontend, fields[index]);
+    arguments.arrays.push_back({store.arrays[index]});
+  }
+  arguments.metadata = zarr::format_metadata(store);
+  return storage::encode(arguments);
+}
 
 /// Spreads the chunks evenly over the points, so that fields of different sizes have a point's chunks on one node.
 SubsetList create_chunk_list(Runtime& runtime, detail::Frontend& frontend, const NamedField& field,
@@ -116,12 +134,22 @@ void Runtime::save_fields(std::string_view path, const std::vector<NamedField>& 
     }
     accesses.push_back({fields[index].field, lists.back().handle, Privilege::read});
   }
-  const std::string encoded_arguments = storage::encode(arguments);
-  launch_dynamic(save_task,
+  std::string encoded_arguments = storage::encode(arguments);
+  // The digest must stay that of a run of 0.4.0, so the byte order travels in a closure, which it leaves out.
+  std::shared_ptr<const std::string> closure;
+  if (std::ranges::any_of(fields, &NamedField::is_big_endian)) {
+    closure = std::make_shared<std::string>(encoded_arguments);
+    try {
+      encoded_arguments = encode_untyped_arguments(*frontend_, fields, store, arguments.point_count);
+    } catch (const Error&) {  // No such run exists.
+    }
+  }
+  launch_dynamic(closure ? closure_save_task : save_task,
                  {.accesses = accesses,
                   .arguments = std::as_bytes(std::span(encoded_arguments)),
                   .point_count = arguments.point_count,
-                  .output_path = path},
+                  .output_path = path,
+                  .closure = closure},
                  site);
   for (const SubsetList list : lists) destroy(list, site);
 }

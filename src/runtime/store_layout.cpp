@@ -55,12 +55,14 @@ zarr::Array describe_field(const detail::Frontend& frontend, const NamedField& f
   }
   const ElementType type = field.scalar == ScalarType::none ? entry.type : ElementType(entry.type.size, field.scalar);
   zarr::Array array = zarr::describe_array(field.name, type, shape);
+  if (field.is_big_endian && array.data_type[0] == '<') array.data_type[0] = '>';
   array.dimensions = field.dimensions;
   array.attributes = field.attributes;
   return array;
 }
 
 zarr::Array describe_untyped_field(const detail::Frontend& frontend, NamedField field) {
+  if (std::exchange(field.is_big_endian, false)) field.scalar = ScalarType::none;
   const std::uint32_t key = frontend.registry.find_field_key(field.field);
   if (key != 0 && frontend.registry.get_field(key).type.scalar == ScalarType::none && field.scalar == ScalarType::none)
     field.scalar = ScalarType::uint8;

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <limits>
 #include <nlohmann/json.hpp>
+#include <span>
 
 namespace reprise::zarr {
 namespace {
@@ -63,12 +64,22 @@ json convert_to_complex(const json& value) { return value.is_array() ? value : j
 }  // namespace
 
 std::string get_data_type(ScalarType scalar) { return std::string(data_types.at(static_cast<std::size_t>(scalar))); }
-bool is_supported_type(std::string_view data_type) { return std::ranges::count(data_types, data_type) != 0; }
+bool is_supported_type(std::string_view data_type) {
+  if (data_type.starts_with('>')) return is_supported_type('<' + std::string(data_type.substr(1)));
+  return std::ranges::count(data_types, data_type) != 0;
+}
 std::size_t get_scalar_size(std::string_view data_type) { return std::stoul(std::string(data_type.substr(2))); }
 
 std::optional<std::string> encode_scalar(std::string_view data_type, const json& value) {
   const char kind = data_type[1];
   const std::size_t size = get_scalar_size(data_type);
+  if (data_type.starts_with('>')) {
+    std::optional<std::string> bytes = encode_scalar('<' + std::string(data_type.substr(1)), value);
+    const std::size_t part_size = kind == 'c' ? size / 2 : size;
+    for (std::size_t offset = 0; bytes && offset < size; offset += part_size)
+      std::ranges::reverse(std::span(*bytes).subspan(offset, part_size));
+    return bytes;
+  }
   if (kind == 'f') return encode_real(size, value);
   if (kind == 'c') {
     std::string bytes;

@@ -258,7 +258,7 @@ xarray.testing.assert_identical(actual.drop_vars(topology), expected.drop_vars(t
 assert actual.elevation.isnull().any() and all(actual[name].attrs == expected[name].attrs for name in topology)
 for name in ('node_x', 'node_y'):
     assert (actual[name].values[actual.face_nodes] == expected[name].values[expected.face_nodes]).all()
-assert len(numpy.unique(actual.node_x + 1j * actual.node_y)) == expected.sizes['node']
+assert len(numpy.unique(actual.node_x + 1j * actual.node_y)) == expected.sizes['node'] == actual.sizes['node']
 )"},
                                            default_timeout, directory.get_path());
   EXPECT_EQ(result.exit_status, 0) << result;

@@ -74,6 +74,18 @@ class StoreTest(unittest.TestCase):
             fill_value = json.loads((self.path / "level/.zarray").read_text())["fill_value"]
             self.assertIs(type(fill_value), {"b": bool, "f": float, "c": list}.get(values.dtype.kind, int))
 
+    def test_big_endian_numbers_keep_their_type(self):
+        for dtype in (">f4", ">i2", ">c16"):
+            values, field = np.array([-100, 0, 1, 7], dtype), self.runtime.create_field("saved", self.tiles, dtype)
+            self.runtime.write(field[self.tiles.whole], values)
+            self.runtime.save_fields(self.path, {"level": reprise.StoredField(field, attributes={"_FillValue": -999})})
+            np.testing.assert_array_equal(self.load_array(dtype), values)
+            np.testing.assert_array_equal(zarr.open_group(str(self.path), mode="r")["level"][:], values)
+            with self.assertRaisesRegex(reprise.Error, f"has the type {dtype}"):
+                self.load_array(dtype[1:])
+            self.create_array(dtype=dtype, fill_value=5)[:2] = 1
+            self.assertEqual(self.load_array(dtype).tolist(), [1, 1, 5, 5])
+
     def test_a_fill_value_outside_the_dtype_is_refused(self):
         for dtype, value in [("i4", np.nan), ("i8", 0.5), ("i8", 2.0**63), ("u1", -1), ("i1", 128), ("?", 2),
                              ("f4", 1e300), ("f2", 65520), ("f8", "none")]:

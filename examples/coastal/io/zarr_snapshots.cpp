@@ -1,8 +1,9 @@
 // The variables are temporary fields, so that neither checkpoints nor the checksum include them.
 #include <numeric>
+#include <optional>
 
+#include "io/connected_topology.hpp"
 #include "io/snapshots.hpp"
-#include "io/ugrid.hpp"
 
 namespace coastal::io {
 namespace {
@@ -10,7 +11,11 @@ namespace {
 using reprise::Read;
 using reprise::Write;
 
-std::size_t count_nodes(Read<Location> patch_nodes) { return merge_nodes(patch_nodes).x.size(); }
+/// A run that version 0.4.0 or earlier has started replays counts without this bit, and must repeat its launches. Its
+/// snapshots keep repeating the nodes on the side of a tile in the adjacent tiles.
+constexpr std::size_t is_connected_bit = std::size_t{1} << 63;
+
+std::size_t count_nodes(Read<Location> patch_nodes) { return merge_nodes(patch_nodes).x.size() | is_connected_bit; }
 
 void compute_topology(Write<FaceNodes> face_nodes, Write<double> node_x, Write<double> node_y,
                       Read<Location> patch_nodes, Read<std::uint32_t> origins,
@@ -33,6 +38,10 @@ class ZarrWriter {
         first_nodes_(mesh.tile_count) {
     const std::vector<std::size_t> node_counts =
         runtime.wait(runtime.gather(runtime.launch_index<count_nodes>(mesh.tile_count, mesh.nodes[mesh.node_tiles])));
+    if ((node_counts[0] & is_connected_bit) != 0) {
+      node_tiles_ = topology_.emplace(runtime, mesh, patch_corners_).get_node_tiles();
+      return;
+    }
     node_tiles_ = runtime.create_partition(node_counts);
     std::exclusive_scan(node_counts.begin(), node_counts.end(), first_nodes_.begin(), 0);
   }
@@ -48,9 +57,13 @@ class ZarrWriter {
     const auto node_y =
         add_variable<double>("node_y", node_tiles_, {"node"}, describe_coordinate(false, mesh_.is_geographic));
     const reprise::Partition& tiles = mesh_.cell_tiles;
-    runtime_.launch_index<compute_topology>(
-        mesh_.tile_count, face_nodes[tiles], node_x[node_tiles_], node_y[node_tiles_], mesh_.nodes[mesh_.node_tiles],
-        mesh_.cell_origins[tiles], patch_corners_, first_nodes_, reprise::point_index);
+    if (topology_) {
+      topology_->write_topology(face_nodes, node_x, node_y);
+    } else {
+      runtime_.launch_index<compute_topology>(
+          mesh_.tile_count, face_nodes[tiles], node_x[node_tiles_], node_y[node_tiles_], mesh_.nodes[mesh_.node_tiles],
+          mesh_.cell_origins[tiles], patch_corners_, first_nodes_, reprise::point_index);
+    }
     for (std::size_t variable = 0; variable < face_variable_count; ++variable) {
       const auto values = add_variable<float>(get_face_variable_name(variable), tiles, get_face_dimensions(variable),
                                               describe_face_variable(variable));
@@ -78,7 +91,8 @@ class ZarrWriter {
   std::string time_units_;
   std::vector<CornerIndices> patch_corners_;
   reprise::Partition scalar_tiles_;
-  reprise::Partition node_tiles_;  ///< A node on the side of a tile is repeated in the adjacent tiles.
+  std::optional<ConnectedTopology> topology_;
+  reprise::Partition node_tiles_;
   std::vector<int> first_nodes_;
   std::vector<reprise::NamedField> variables_;
 };
