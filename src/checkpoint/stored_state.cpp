@@ -11,6 +11,7 @@ StoredState decode_state(const std::optional<std::string>& body) {
   if (!body) return state;
   const nlohmann::json fields = decode_message_pack(*body);
   state.run = fields.at("history");
+  state.promised_epoch = fields.at("promised_epoch");
   state.last_epoch = fields.at("last_epoch");
   if (const nlohmann::json& checkpoint = fields.at("checkpoint"); !checkpoint.is_null()) {
     state.record = checkpoint.at("record");

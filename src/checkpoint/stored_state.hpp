@@ -14,10 +14,11 @@ struct StoredState {
   std::optional<Lineage> lineage;
   std::string record;  ///< From encode_commit_record(), or empty.
   std::uint64_t last_epoch = 0;
+  std::uint64_t promised_epoch = 0;
 
   [[nodiscard]] StateIdentity get_identity() const { return {node, &run, lineage ? &*lineage : nullptr, last_epoch}; }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredState, node, is_shared, run, lineage, record, last_epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredState, node, is_shared, run, lineage, record, last_epoch, promised_epoch)
 
 /// The state in the directory of `node`. Its run id is empty if there is none. Throws Error if it is unreadable.
 StoredState read_stored_state(Disk& disk, const Path& node_directory, std::uint32_t node = 0);

@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <mutex>
 #include <thread>
 
 #include "cli/launcher.hpp"
@@ -21,7 +22,19 @@
 namespace reprise::cli {
 namespace {
 
-void send_line(const std::string& line) { write_all(STDOUT_FILENO, std::string(agent_line_prefix) + line); }
+std::recursive_mutex output_mutex;
+
+void send_line(std::string_view line) {
+  const std::scoped_lock lock(output_mutex);
+  write_all(STDOUT_FILENO, std::string(agent_line_prefix).append(line));
+}
+
+/// Does not block. If the stream is busy or full, the launcher has other lines to read.
+void echo_heartbeat() {
+  const std::unique_lock lock(output_mutex, std::try_to_lock);
+  pollfd output{STDOUT_FILENO, POLLOUT, 0};
+  if (lock && poll(&output, 1, 0) > 0) send_line(heartbeat_command);
+}
 
 std::string receive_line(LineReader& reader) {
   auto line = reader.read_line();
@@ -80,6 +93,7 @@ void handle_commands(int launcher_input, LineReader& reader, Descriptor /*agent_
   // Silence is counted in steps, so that a pause of this host is not held against the launcher.
   for (std::chrono::seconds silence{0}; silence < launcher_timeout; ++silence) {
     while (const auto line = reader.take_line()) {
+      if (*line == heartbeat_command) echo_heartbeat();
       if (*line == stop_command) kill(getpid(), SIGTERM);
       if (*line == output_acknowledgement) write_all(acknowledgements.get(), *line);
     }

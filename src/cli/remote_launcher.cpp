@@ -26,6 +26,8 @@ constexpr Duration first_retry_delay = std::chrono::milliseconds(125);
 constexpr std::uint32_t max_retry_delay_exponent = 8;
 /// A busy sshd refuses connections at random, so one failure means little.
 constexpr std::uint32_t max_failure_count = 5;
+/// For so long, a launcher that reaches none of its hosts may be the one that is cut off.
+constexpr Duration max_isolation_time = std::chrono::minutes(5);
 constexpr int poll_timeout_ms = 100;
 
 Duration get_time() { return get_system_clock().get_time(); }
@@ -48,6 +50,8 @@ struct Connection {
   cluster::ChildProcess process;
   std::optional<SetupReply> reply;
   std::optional<Duration> configuration_time;
+  bool has_answered = false;
+  Duration silence{0};  ///< Without the time in which the launcher was blocked or paused.
 };
 
 struct RemoteNode {
@@ -155,11 +159,15 @@ class RemoteLauncher {
     if (is_terminating_) send(id, stop_command);
   }
 
-  void handle_line(NodeId id, std::string_view line) {
+  /// Returns whether `line` is more than a heartbeat.
+  bool handle_line(NodeId id, std::string_view line) {
     const std::size_t prefix_offset = line.find(agent_line_prefix);
-    if (prefix_offset == std::string_view::npos) return;
+    if (prefix_offset == std::string_view::npos) return false;
     line.remove_prefix(prefix_offset + agent_line_prefix.size());
     Connection& connection = *nodes_[id].connection;
+    connection.has_answered = true;
+    answer_time_ = get_time();
+    if (line == heartbeat_command) return false;
     if (connection.reply) {
       if (recorder_.record(cluster::decode_line<cluster::Event>(line))) send(id, output_acknowledgement);
     } else if (auto reply = deserialize_line<SetupReply>(line); reply.error.empty()) {
@@ -169,11 +177,13 @@ class RemoteLauncher {
       const std::string message = describe(id) + ": " + reply.error;
       has_started_ ? log(message) : abort_run(1, message);
     }
+    return true;
   }
 
   void handle_disconnection(NodeId id) {
     RemoteNode& node = nodes_[id];
     const std::optional<Duration> configuration_time = node.connection->configuration_time;
+    const bool may_be_isolated = !node.connection->has_answered && get_time() - answer_time_ < max_isolation_time;
     heartbeats_.remove_channel(node.connection->channel.get());
     node.connection.reset();
     if (is_terminating_ || recorder_.get_outcome()) return;
@@ -188,7 +198,7 @@ class RemoteLauncher {
     if (!has_started_ && has_failed(node)) {
       abort_run(1, fmt::format("cannot start {}: {} attempts to run {} there have failed", describe(id),
                                max_failure_count, executable_));
-    } else if (std::ranges::all_of(nodes_, has_failed)) {
+    } else if (!may_be_isolated && std::ranges::all_of(nodes_, has_failed)) {
       abort_run(1, fmt::format("every node has failed {} times in a row", max_failure_count));
     }
   }
@@ -205,7 +215,7 @@ class RemoteLauncher {
     }
   }
 
-  /// Returns whether a connection had input.
+  /// Returns whether an agent had events.
   bool handle_events() {
     std::vector<pollfd> sources;
     sources.reserve(nodes_.size() + 1);
@@ -213,16 +223,25 @@ class RemoteLauncher {
       sources.push_back({node.connection ? node.connection->channel.get() : -1, POLLIN, 0});
     }
     sources.push_back({signals_.get(), POLLIN, 0});
+    const Duration start_time = get_time();
     poll(sources.data(), sources.size(), poll_timeout_ms);
+    const Duration wait_time = std::min<Duration>(get_time() - start_time, std::chrono::milliseconds(poll_timeout_ms));
     handle_signals();
     bool has_events = false;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
-      if (sources[id].revents == 0) continue;
-      has_events = true;
-      LineReader& reader = nodes_[id].connection->reader;
+      Connection* connection = nodes_[id].connection.get();
+      if (sources[id].revents == 0) {
+        // The agent has exited by then, and srun would never notice.
+        if (connection != nullptr && connection->configuration_time &&
+            (connection->silence += wait_time) > launcher_timeout)
+          handle_disconnection(id);
+        continue;
+      }
+      connection->silence = {};
+      LineReader& reader = connection->reader;
       const bool is_open = reader.fill_buffer();
       try {
-        while (const auto line = reader.take_line()) handle_line(id, *line);
+        while (const auto line = reader.take_line()) has_events |= handle_line(id, *line);
       } catch (const std::exception& error) {
         abort_run(1, fmt::format("cannot handle a message from {}: {}", describe(id), error.what()));
       }
@@ -251,7 +270,8 @@ class RemoteLauncher {
   const std::string secret_ = generate_secret();
   const std::string command_id_ = storage::generate_token(get_system_platform());
   const Descriptor signals_ = block_signals({SIGTERM, SIGINT, SIGHUP, SIGPIPE});
-  HeartbeatSender heartbeats_;  ///< Its thread inherits the blocked signals.
+  HeartbeatSender heartbeats_;         ///< Its thread inherits the blocked signals.
+  Duration answer_time_ = get_time();  ///< Of the last line from any agent.
   bool has_started_ = false;
   bool is_terminating_ = false;
   bool is_aborted_ = false;

@@ -16,6 +16,7 @@ namespace reprise::cli {
 inline constexpr std::string_view agent_line_prefix = "reprise-agent:";
 /// Has the effect of SIGTERM, which neither ssh nor srun forwards.
 inline constexpr std::string_view stop_command = "stop\n";
+/// The agent echoes it.
 inline constexpr std::string_view heartbeat_command = "heartbeat\n";
 /// An agent without its launcher can print nothing, and its lock would keep the next command from resuming.
 inline constexpr std::chrono::seconds launcher_timeout{15};

@@ -47,10 +47,20 @@ void discard_shared_checkpoints(const Path& shared_directory) {
 }
 
 /// An unreadable state must not prevent its deletion.
-std::string read_run_id(const Path& node_directory) try {
-  return storage::read_stored_state(get_system_disk(), node_directory).run.run_id;
+storage::StoredState read_state(const Path& node_directory) try {
+  return storage::read_stored_state(get_system_disk(), node_directory);
 } catch (const Error&) {
-  return "";
+  return {};
+}
+
+/// Whether one of `agent.extra_directories` is left over from an overwritten run.
+bool is_overwritten(const cluster::AgentConfig& agent, const cluster::RunHistory& run, const Path& directory) {
+  const storage::StoredState state = read_state(directory);
+  // Some file systems show a lock only on the machine that holds it.
+  const bool is_joining = state.promised_epoch > state.last_epoch && state.promised_epoch >= run.first_epoch;
+  if (is_joining || state.run.run_id == run.run_id) return false;
+  return (agent.is_overwrite || run.has_overwritten(state.run.run_id)) && is_node_directory(directory) &&
+         !is_directory_locked(directory, false);
 }
 
 }  // namespace
@@ -58,7 +68,7 @@ std::string read_run_id(const Path& node_directory) try {
 void delete_earlier_run(RunOptions& options) {
   const Path run_directory = options.run_directory;
   for (const NodeId id : list_node_directories(run_directory)) {
-    const std::string run_id = read_run_id(get_node_directory(run_directory, id));
+    const std::string run_id = read_state(get_node_directory(run_directory, id)).run.run_id;
     if (!run_id.empty() && std::ranges::count(options.overwritten_run_ids, run_id) == 0)
       options.overwritten_run_ids.push_back(run_id);
   }
@@ -74,16 +84,19 @@ void delete_earlier_run(RunOptions& options) {
   for (const Path& path : list_run_files(run_directory)) remove_all(path);
 }
 
-std::vector<Path> discard_earlier_run(const cluster::AgentConfig& agent, const RunIdentity& run, bool is_first) {
+std::vector<Path> discard_earlier_run(const cluster::AgentConfig& agent, const cluster::RunHistory& run,
+                                      bool is_first) {
   Disk& disk = get_system_disk();
   const Path node_directory = agent.directory;
   const Path run_directory = node_directory.parent_path();
+  create_directories(disk, node_directory);
   std::vector<Path> trash_directories{node_directory / trash_directory_name};
   if (is_first && !agent.shared_directory.empty()) {
     discard_shared_checkpoints(agent.shared_directory);
     trash_directories.push_back(Path(agent.shared_directory) / trash_directory_name);
   }
-  if (!agent.has_launcher) {
+  // Without an earlier run, files of these names are the user's.
+  if (!agent.has_launcher && !run.overwritten_run_ids.empty()) {
     for (const char* name : launcher_file_names) disk.remove(run_directory / name);
     if (is_first) {
       files::remove_journals(run_directory / files::journal_directory_name);
@@ -91,9 +104,7 @@ std::vector<Path> discard_earlier_run(const cluster::AgentConfig& agent, const R
     }
   }
   for (const Path directory : agent.extra_directories) {
-    const std::string run_id = read_run_id(directory);
-    const bool is_overwritten = agent.is_overwrite ? run_id != run.run_id : run.has_overwritten(run_id);
-    if (!is_overwritten || !is_node_directory(directory) || is_directory_locked(directory, false)) continue;
+    if (!is_overwritten(agent, run, directory)) continue;
     output::remove_listed_directories(disk, directory);
     discard_path(directory, trash_directories[0]);
   }

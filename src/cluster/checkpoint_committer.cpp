@@ -81,6 +81,7 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
   }
 }
 
+// Like the data, the record must survive the loss of two disks.
 bool CheckpointCommitter::has_required_copies() const {
   std::vector<StoragePeer> members;
   for (const Member& member : member_.get_active_nodes()) members.push_back(node_.config.get_storage_peer(member.node));
@@ -96,14 +97,8 @@ bool CheckpointCommitter::has_required_copies() const {
 std::optional<EpochState> CheckpointCommitter::find_acknowledged_state(const SubtreeProgress& progress) const {
   if (state_.is_acknowledged || progress.saved_sequence != state_.sequence ||
       !member_.has_quorum(&SubtreeProgress::saved_sequence, state_.sequence) ||
-      (state_.checkpoint && !has_required_copies()))
+      !has_required_copies())
     return std::nullopt;
-  // Like the data, the record must survive the loss of two disks, so spares make up for missing active nodes.
-  std::size_t copy_count = member_.get_active_nodes().size();
-  const std::size_t required_count = std::min(storage::replication_factor, copy_count + state_.spares.size());
-  for (const auto& [id, child] : member_.get_children())
-    copy_count += child.is_spare && child.subtree.progress.saved_sequence >= state_.sequence ? 1 : 0;
-  if (copy_count < required_count) return std::nullopt;
   EpochState state = state_;
   state.is_acknowledged = true;
   if (state.checkpoint) state.history.acknowledged_task_count = get_chosen_record(state).id.task_count;

@@ -116,7 +116,7 @@ class Host {
   virtual bool is_termination_requested() = 0;
   /// Deletes the files of the run that `run` has overwritten from the node's directory, except for the agent's state.
   /// With `is_first`, no other node is in `run` yet, and the files that all nodes share are deleted too.
-  virtual void delete_earlier_run(const RunIdentity& /*run*/, bool /*is_first*/) {}
+  virtual void delete_earlier_run(const RunHistory& /*run*/, bool /*is_first*/) {}
   /// The encoded files::WriterNotes that this agent's program has published since the last call, or an empty string.
   virtual std::string take_file_notes() { return ""; }
   /// Adds a result of the coordinator's take_file_notes().

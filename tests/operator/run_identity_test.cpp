@@ -174,6 +174,12 @@ TEST_F(RunIdentityTest, OverwriteKeepsTheFilesOfTheUser) {
   EXPECT_EQ(run_shell("cat run/node-7/a saved/diagnostics/a saved/checkpoints/a").standard_output, "1\n1\n1\n");
 }
 
+TEST_F(RunIdentityTest, ANodeWithOverwriteDeletesNothingWhereNoRunHasBeen) {
+  ASSERT_TRUE(has_succeeded(run_shell("mkdir -p run/diagnostics; echo 1 | tee run/diagnostics/a run/reprise.log")));
+  ASSERT_TRUE(has_succeeded(run_nodes({"run"}, {"--overwrite"}, 20)));
+  EXPECT_EQ(run_shell("cat run/diagnostics/a run/reprise.log").standard_output, "1\n1\n");
+}
+
 TEST_F(RunIdentityTest, NodesOverwriteALargerRunOfALauncherCompletely) {
   ASSERT_TRUE(has_succeeded(run_launcher({"--nodes=4"}, 60)));
   write_inputs("5");

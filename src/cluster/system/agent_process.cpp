@@ -113,7 +113,7 @@ class SystemHost final : public Host {
 
   bool is_termination_requested() override { return is_termination_requested_; }
 
-  void delete_earlier_run(const RunIdentity& run, bool is_first) override {
+  void delete_earlier_run(const RunHistory& run, bool is_first) override {
     wait_for_deletion();
     deletion_ = std::async(std::launch::async, [directories = delete_earlier_run_(config_.agent, run, is_first)] {
       std::error_code ignored;  // The files only take up space.
@@ -163,6 +163,8 @@ class SystemHost final : public Host {
       is_termination_requested_ = true;
       wake_agent();
     }
+    // This blocks the agent, which would take the next line for a failure of its program and begin a recovery.
+    const std::scoped_lock lock(mutex_);
     // Direct children die with this process, but their descendants do not.
     for (const pid_t pid : list_child_processes()) kill(-pid, SIGKILL);
     remove_etcd_files(config_.agent.directory);

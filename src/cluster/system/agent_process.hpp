@@ -8,7 +8,7 @@
 namespace reprise::cluster {
 
 /// Begins Host::delete_earlier_run(), and returns the directories that are left to remove.
-using RunDeleter = std::function<std::vector<Path>(const AgentConfig& agent, const RunIdentity& run, bool is_first)>;
+using RunDeleter = std::function<std::vector<Path>(const AgentConfig& agent, const RunHistory& run, bool is_first)>;
 
 /// Runs this process as an agent with real child processes, and exits with the run's status. SIGTERM requests a stop.
 /// SIGINT ends the agent at once, and so does the end of standard input if it has a launcher. `deliver_event` is called
