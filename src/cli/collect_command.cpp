@@ -77,6 +77,8 @@ class Collector {
     insert_packs(packs_, manifest.packs);
     std::vector<OutputRecord> files;
     std::vector<OutputRecord> stores;
+    // etcd or a skipped machine may hold a later record, whose further files are not collected.
+    CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
     for (auto& segment : output::read_catalog(manifest, std::bind_front(&Collector::read_blob, this))) {
       for (OutputRecord& record : segment) {
         const ReleasePoint origin = record.packs.empty()
@@ -84,18 +86,15 @@ class Collector {
                                         : ReleasePoint{record.packs.front().id.epoch, record.packs.front().position};
         if (origin <= released_) continue;
         insert_packs(packs_, record.packs);
-        byte_count_ += record.size;
-        (record.is_directory() ? stores : files).push_back(std::move(record));
+        std::ranges::move(output::expand_links(record, std::bind_front(&Collector::read_blocks, this)),
+                          std::back_inserter(files));
+        if (record.is_directory()) release.paths.push_back(record.path);
+        if (record.end_position == 0 && !record.is_program_file) (record.is_directory() ? stores : files).push_back(std::move(record));
       }
     }
+    for (const OutputRecord& store : stores) restore_output(store);  // The program may have moved a file into one.
     call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
-    // etcd or a skipped machine may hold a later record, whose further files are not collected.
-    CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
-    for (const OutputRecord& store : stores) {
-      restore_output(store);
-      release.paths.push_back(store.path);
-    }
-    fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(), byte_count_,
+    fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(), byte_count_.load(),
                record_->id.task_count);
     // A minority of the machines may not know the newest checkpoint.
     if (2 * answer_count_ > machines_.size()) call_all(release);
@@ -172,7 +171,8 @@ class Collector {
     return content;
   }
 
-  void restore_output(const OutputRecord& record) const {
+  void restore_output(const OutputRecord& record) {
+    byte_count_ += record.size;
     const output::BlockReader reader = std::bind_front(&Collector::read_blocks, this);
     if (output::has_content(disk_, record.path, record, reader)) {
       // Its copies are about to be removed.
@@ -197,7 +197,7 @@ class Collector {
   ReleasePoint released_;
   std::map<std::string, std::vector<std::size_t>> holders_;  ///< The machines that have each file name.
   PackTable packs_;
-  std::uint64_t byte_count_ = 0;
+  std::atomic<std::uint64_t> byte_count_ = 0;
   bool is_complete_ = false;
 };
 

@@ -110,7 +110,14 @@ enum class Operation : std::uint8_t {
   get_last_used_path,  ///< See Counters::path_call_count.
   is_open_in_agent,    ///< Of the file of `directories[0]`.
   skip_to_position,    ///< For a loop mark that lacks the declarations of the skipped iterations.
-  finish_hashing
+  finish_hashing,
+
+  // From the output service of rank 0. See OutputHistory and OutputRequests.
+  list_output_changes,
+  take_output_changes,
+  report_output_service,  ///< `flags` is 1 when it starts to serve requests, and 0 when it stops.
+  get_requested_output,
+  report_delivered_output
 };
 
 /// Followed by two paths, each with its NUL.
@@ -177,7 +184,8 @@ struct Counters {
   std::atomic<std::uint64_t> generation;
   /// The position of the issuing thread at its latest request, or 0 if it had no unfinished task.
   std::atomic<std::uint64_t> position_with_tasks;
-  std::atomic<bool> has_renamed_outputs;
+  std::atomic<bool> has_output_changes;  ///< See Operation::take_output_changes.
+  std::atomic<bool> has_output_request;  ///< See Operation::get_requested_output.
 };
 
 struct RuntimeHooks {

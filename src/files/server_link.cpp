@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <vector>
 
+#include "checkpoint/structure_codec.hpp"
 #include "files/memory_file.hpp"
 #include "reprise/input_file.hpp"
 
@@ -129,7 +130,23 @@ void report_stalled_task(const std::string& task) try {
 } catch (const std::system_error&) {  // The agent is ending the process.
 }
 
-bool has_renamed_outputs() { return get_counters().has_renamed_outputs; }
+std::vector<OutputChange> take_output_changes(bool is_first_call) {
+  if (is_first_call ? !has_server() : !get_counters().has_output_changes) return {};
+  const Operation operation = is_first_call ? Operation::list_output_changes : Operation::take_output_changes;
+  return storage::decode<std::vector<OutputChange>>(read_bytes(send_request({operation, {Scope::runtime}}, "").file));
+}
+
+void report_output_service(bool is_started) try {
+  send_request({Operation::report_output_service, {Scope::runtime}, {}, is_started ? 1 : 0}, "");
+} catch (const std::system_error&) {  // The agent is ending the process.
+}
+
+std::optional<std::string> get_requested_output() {
+  if (!get_counters().has_output_request) return std::nullopt;
+  return send_request({Operation::get_requested_output, {Scope::runtime}}, "").text;
+}
+
+void report_delivered_output() { send_request({Operation::report_delivered_output, {Scope::runtime}}, ""); }
 
 void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume) {
   if (get_interface() == nullptr) return;

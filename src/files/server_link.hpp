@@ -6,7 +6,9 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
+#include "files/output_change.hpp"
 #include "files/path_declarations.hpp"
 #include "files/protocol.hpp"
 
@@ -26,8 +28,15 @@ std::string declare_output(std::string_view path, std::uint64_t point_count, boo
 void report_published_outputs();
 /// For any thread. `task` waits for a lock while the issuing thread waits for outputs, so the run needs a recovery.
 void report_stalled_task(const std::string& task);
-/// Whether code outside tasks has renamed an output. For any thread.
-bool has_renamed_outputs();
+
+// For any thread of rank 0.
+/// What code outside tasks has done to outputs: the latest change of each path, or all changes since the last call.
+std::vector<OutputChange> take_output_changes(bool is_first_call);
+/// Calls wait for the delivery of outputs only between the start and the end of a service.
+void report_output_service(bool is_started);
+/// The path of an output that a call needs on this machine. The call waits for report_delivered_output().
+std::optional<std::string> get_requested_output();
+void report_delivered_output();
 
 /// `records` are those of the checkpoint at `position`, which an earlier invocation has saved if `is_resume`.
 void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume);

@@ -4,6 +4,8 @@
 #include <mutex>
 #include <set>
 
+#include "files/protocol.hpp"
+
 namespace reprise::output {
 namespace {
 
@@ -31,7 +33,19 @@ std::vector<OutputRecord> convert_entries(const std::vector<OutputEntry>& entrie
   return records;
 }
 
+std::vector<Pack> take_copies(OutputCatalog::Version& version) {
+  version.has_copies = false;
+  return std::exchange(version.record, {.path = "", .end_position = version.record.end_position}).packs;
+}
+
 }  // namespace
+
+OutputRecord OutputCatalog::Version::get_record() const {
+  OutputRecord full_record = record;
+  full_record.replaced_members.assign(replaced_members.begin(), replaced_members.end());
+  for (const auto& [path, link] : links) full_record.links.push_back(link);
+  return full_record;
+}
 
 std::vector<std::vector<OutputRecord>> read_catalog(const Manifest& manifest,
                                                     const std::function<std::string(const Blob&)>& read_blob) {
@@ -53,25 +67,115 @@ OutputCatalog::OutputCatalog(Platform& platform, const StorageClientOptions& opt
       scrub_time_(clock_.get_time()) {}
 
 OutputCatalog::VersionPointer OutputCatalog::add_version(const Path& target, OutputRecord record, bool has_copies) {
+  const std::scoped_lock lock(*monitor_);
+  return insert_version(target, std::move(record), has_copies);
+}
+
+OutputCatalog::VersionPointer OutputCatalog::insert_version(const Path& target, OutputRecord record, bool has_copies) {
   const std::uint64_t position = record.position;
   auto version = std::make_shared<Version>(Version{target, position, {}, has_copies});
+  version->is_changed = record.end_position != 0 || !record.replaced_members.empty() || !record.links.empty();
+  record.replaced_members.clear();
+  record.links.clear();
+  if (record.end_position >= written_position_) record.end_position = 0;
   if (has_copies) version->record = std::move(record);
-  const std::scoped_lock lock(*monitor_);
-  histories_[target].versions[position] = version;
+  if (const VersionPointer program_file = std::exchange(histories_[target].versions[position], version))
+    take_copies(*program_file);
   new_versions_.push_back(version);
   return version;
+}
+
+std::pair<OutputCatalog::VersionPointer, std::string> OutputCatalog::find_source(const Path& path,
+                                                                                 std::uint64_t position) {
+  VersionPointer source;
+  for (Path prefix = path; prefix.has_relative_path(); prefix = prefix.parent_path()) {
+    const auto history = histories_.find(prefix);
+    if (history == histories_.end()) continue;
+    const auto next = history->second.versions.lower_bound(position);
+    if (next != history->second.versions.begin() && (!source || std::prev(next)->first > source->position))
+      source = std::prev(next)->second;
+  }
+  if (!source || !source->has_copies) return {};
+  if (source->target == path) return {source, ""};
+  if (!source->record.is_directory()) return {};
+  return {source, path.lexically_relative(source->target)};
+}
+
+void OutputCatalog::record_change(const VersionPointer& version, std::uint64_t position) {
+  version->is_changed = true;
+  version->change_position = std::max(version->change_position, position);
+  if (!version->has_path()) unnamed_versions_.insert(version);
+}
+
+void OutputCatalog::remove_link(const Path& path, std::uint64_t position) {
+  const auto link = links_.find(path);
+  if (link == links_.end() || link->second.position > position) return;
+  link->second.version->links.erase(path);
+  record_change(link->second.version, position);
+  links_.erase(link);
+}
+
+std::vector<OutputRecord> OutputCatalog::apply_changes(std::span<const files::OutputChange> changes) {
+  const std::scoped_lock lock(*monitor_);
+  std::map<VersionPointer, std::vector<OutputLink>> restorations;
+  for (const files::OutputChange& change : changes) {
+    if (change.is_launch) {
+      if (change.location.empty()) {
+        insert_version(change.path, {.path = change.short_path, .position = change.position, .is_program_file = true},
+                       true);
+      } else if (const VersionPointer last = find_source(change.path, UINT64_MAX).first;
+                 last && last->record.is_program_file && last->record.end_position == 0) {
+        restorations[last].push_back({change.location, ""});
+      }
+      continue;
+    }
+    remove_link(change.path, change.position);
+    if (const auto [version, name] = find_source(change.path, change.position);
+        version && version->record.end_position == 0) {
+      if (name.empty()) {
+        version->record.end_position = change.position;
+        version->replaced_members.clear();
+      } else {
+        version->replaced_members.insert(name);
+      }
+      record_change(version, change.position);
+    }
+    const auto [source, name] = find_source(change.source_path, change.source_position);
+    if (!source || source->record.is_program_file) continue;
+    links_[change.path] = {source, change.position};
+    source->links[change.path] = {change.short_path, name};
+    source->was_linked = true;
+    record_change(source, change.position);
+    if (!change.location.empty()) restorations[source].push_back({change.location, name});
+  }
+  std::vector<OutputRecord> records;
+  for (auto& [version, links] : restorations) records.emplace_back(version->record).links = std::move(links);
+  return records;
+}
+
+OutputCatalog::VersionPointer OutputCatalog::find_last_version(const Path& target) {
+  const std::scoped_lock lock(*monitor_);
+  const auto history = histories_.find(target);
+  return history != histories_.end() ? history->second.versions.rbegin()->second : nullptr;
+}
+
+bool OutputCatalog::is_published(const Version& version) {
+  const std::scoped_lock lock(*monitor_);
+  const auto history = histories_.find(version.target);
+  return history != histories_.end() && history->second.published_position == version.position;
 }
 
 bool OutputCatalog::has_later_version(const Version& version) {
   const std::scoped_lock lock(*monitor_);
   const auto history = histories_.find(version.target);
-  return history == histories_.end() || history->second.versions.rbegin()->first > version.position;
+  return history == histories_.end() || history->second.versions.rbegin()->first > version.position ||
+         version.record.end_position != 0;
 }
 
 std::optional<OutputRecord> OutputCatalog::get_current_record(const Version& version) {
   if (has_later_version(version)) return std::nullopt;
   const std::scoped_lock lock(*monitor_);
-  return version.has_copies ? std::optional(version.record) : std::nullopt;
+  return version.has_copies && !version.record.is_program_file ? std::optional(version.get_record()) : std::nullopt;
 }
 
 bool OutputCatalog::begin_publication(const Version& version) {
@@ -93,20 +197,31 @@ void OutputCatalog::set_delivery(Version& version, const DeliveryMark& mark) {
 
 void OutputCatalog::release_copies(Version& version) {
   const std::scoped_lock lock(*monitor_);
-  version.has_copies = false;
-  version.record = {};
+  take_copies(version);
+}
+
+bool OutputCatalog::is_needed(const Version& version, std::uint64_t end_position) const {
+  return version.position < written_position_ ||
+         (version.position < checkpoint_position_ && end_position >= checkpoint_position_);
 }
 
 std::vector<Pack> OutputCatalog::release_superseded_copies(const Version& version) {
   const std::scoped_lock lock(*monitor_);
+  std::vector<Pack> packs;
+  const auto release_version = [&](Version& released) { std::ranges::move(take_copies(released), std::back_inserter(packs)); };
+  // A checkpoint that begins later follows `version`, whose task has finished.
+  std::erase_if(unnamed_versions_, [&](const VersionPointer& unnamed) {
+    if (unnamed->change_position > version.position) return false;
+    if (!unnamed->has_path() && !is_needed(*unnamed, unnamed->change_position)) release_version(*unnamed);
+    return true;
+  });
   const auto history = histories_.find(version.target);
-  if (history == histories_.end() || history->second.versions.size() < 2) return {};
+  if (history == histories_.end() || history->second.versions.size() < 2) return packs;
   const auto& versions = history->second.versions;
   const auto entry = versions.find(std::min(version.position, std::next(versions.rbegin())->first));
-  if (entry == versions.end() || entry->first < written_position_) return {};
-  if (entry->first < checkpoint_position_ && std::next(entry)->first >= checkpoint_position_) return {};
-  entry->second->has_copies = false;
-  return std::exchange(entry->second->record, {}).packs;
+  if (entry != versions.end() && !entry->second->was_linked && !is_needed(*entry->second, std::next(entry)->first))
+    release_version(*entry->second);
+  return packs;
 }
 
 std::vector<OutputCatalog::VersionPointer> OutputCatalog::sample_delivered_versions(std::size_t count) {
@@ -115,7 +230,7 @@ std::vector<OutputCatalog::VersionPointer> OutputCatalog::sample_delivered_versi
   auto history = histories_.lower_bound(sample_cursor_);
   for (; history != histories_.end() && count != 0; ++history, --count) {
     const auto& [position, version] = *history->second.versions.rbegin();
-    if (!version->record.delivery.disk_token.empty()) versions.push_back(version);
+    if (!version->record.delivery.disk_token.empty() && version->links.empty()) versions.push_back(version);
   }
   sample_cursor_ = history == histories_.end() ? Path() : history->first;
   return versions;
@@ -173,7 +288,8 @@ void OutputCatalog::replace_packs(const PackTable& packs) {
 void OutputCatalog::forget_version(const Version& version) {
   const auto history = histories_.find(version.target);
   if (history == histories_.end()) return;
-  history->second.versions.erase(version.position);
+  const auto entry = history->second.versions.find(version.position);
+  if (entry != history->second.versions.end() && entry->second.get() == &version) history->second.versions.erase(entry);
   if (history->second.versions.empty()) histories_.erase(history);
 }
 
@@ -184,10 +300,20 @@ std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_new_versions(std:
   std::vector<VersionPointer> versions(new_versions_.begin(), first_later);
   new_versions_.erase(new_versions_.begin(), first_later);
   for (const VersionPointer& version : versions) {
+    std::vector<Path> link_paths;
+    for (auto link = links_.lower_bound(version->target);
+         link != links_.end() && files::is_within(link->first.native(), version->target.native()); ++link) {
+      link_paths.push_back(link->first);
+    }
+    for (const Path& path : link_paths) remove_link(path, version->position);
+
     auto& history = histories_.at(version->target).versions;
-    for (; history.begin()->first < version->position; history.erase(history.begin())) {
-      history.begin()->second->has_copies = false;
-      history.begin()->second->record = {};
+    const auto entry = history.find(version->position);
+    if (entry == history.begin()) continue;
+    Version& previous = *std::prev(entry)->second;
+    if (previous.has_copies && previous.record.end_position == 0) {
+      previous.record.end_position = version->position;
+      previous.is_changed = true;
     }
   }
   return versions;
@@ -255,6 +381,12 @@ std::vector<OutputSegment> OutputCatalog::write_segments(std::uint64_t position,
                                                          PackReplicator& replicator, PackWriter& writer) {
   std::unique_lock lock(*monitor_);
   if (auto versions = take_new_versions(position); !versions.empty()) segments_.push_back({{}, std::move(versions)});
+  for (const Segment& segment : segments_) {
+    // A fast-forward may reach this checkpoint before the program's changes at its position.
+    for (const VersionPointer& version : segment.versions) {
+      if (!version->has_path() && version->change_position < position) take_copies(*version);
+    }
+  }
   PackTable packs = select_packs_to_verify(store.get_required_copy_count());
   lock.unlock();
   for (auto& [id, pack] : packs) replicator.repair_pack(pack);
@@ -271,7 +403,7 @@ std::vector<OutputSegment> OutputCatalog::write_segments(std::uint64_t position,
       segment.versions.push_back(*version);
       if (!(*version)->has_copies) continue;
       (*version)->is_changed = false;
-      append_encoded(records, (*version)->record);
+      append_encoded(records, (*version)->get_record());
       ++record_count;
       insert_packs(segment_packs, (*version)->record.packs);
     }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "checkpoint/pack_writer.hpp"
+#include "files/output_change.hpp"
 #include "output/output_record.hpp"
 
 namespace reprise::output {
@@ -17,6 +18,7 @@ std::vector<std::vector<storage::OutputRecord>> read_catalog(
 
 /// Node 0's list of the versions of output files. It orders the versions of each path, and stores in every checkpoint
 /// those that still have copies. The stored list consists of segments, of which only the changed ones are rewritten.
+/// It also follows the removals, renames and links of code outside tasks: a version keeps its copies while it has a path.
 /// Thread-safe, but only one thread may call the functions for checkpoints.
 class OutputCatalog {
  public:
@@ -27,23 +29,39 @@ class OutputCatalog {
     storage::OutputRecord record;
     bool has_copies = true;
     bool is_changed = false;  ///< Since its segment was written.
+
+    // `record` has no replaced members and no links, but get_record() adds these.
+    std::set<std::string> replaced_members{};
+    std::map<Path, storage::OutputLink> links{};
+    std::uint64_t change_position = 0;  ///< Where it last gained or lost a path.
+    bool was_linked = false;
+
+    [[nodiscard]] storage::OutputRecord get_record() const;
+    [[nodiscard]] bool has_path() const { return record.end_position == 0 || !links.empty(); }
   };
   using VersionPointer = std::shared_ptr<Version>;
 
   /// `options` must outlive this object.
   OutputCatalog(Platform& platform, const StorageClientOptions& options);
 
+  /// The program's changes in a resumed `record` are dropped, since the fast-forward has made them again.
   VersionPointer add_version(const Path& target, storage::OutputRecord record, bool has_copies);
-  /// Returns nothing if the version has no copies, or its path has a later version.
+  /// Returns the records of the versions that `changes` need restored, each with links to those locations.
+  std::vector<storage::OutputRecord> apply_changes(std::span<const files::OutputChange> changes);
+  /// Returns null if `target` has no version.
+  VersionPointer find_last_version(const Path& target);
+  /// Returns nothing if the version has no copies, or has lost its path.
   std::optional<storage::OutputRecord> get_current_record(const Version& version);
+  /// Also true if the program has removed or replaced `version`.
   bool has_later_version(const Version& version);
   /// Returns false if a later version of the path is published. Otherwise notes `version` as published.
   bool begin_publication(const Version& version);
+  bool is_published(const Version& version);
   void set_delivery(Version& version, const storage::DeliveryMark& mark);
   /// The next checkpoint no longer references the copies of `version`.
   void release_copies(Version& version);
   /// Releases the copies of `version` if its path has a later one, and otherwise those of its predecessor, unless a
-  /// checkpoint needs them. Returns their packs.
+  /// checkpoint needs them. Does the same for the earlier versions that have lost all paths. Returns their packs.
   std::vector<storage::Pack> release_superseded_copies(const Version& version);
   /// Returns up to `count` delivered versions that have copies, and others at the next call.
   std::vector<VersionPointer> sample_delivered_versions(std::size_t count);
@@ -64,13 +82,26 @@ class OutputCatalog {
  private:
   struct PathHistory {
     std::map<std::uint64_t, VersionPointer> versions;  ///< By position.
-    std::uint64_t published_position = 0;
+    std::optional<std::uint64_t> published_position;
   };
   struct Segment {
     storage::OutputSegment stored;
     std::vector<VersionPointer> versions;
   };
 
+  struct Link {
+    VersionPointer version;
+    std::uint64_t position = 0;
+  };
+
+  VersionPointer insert_version(const Path& target, storage::OutputRecord record, bool has_copies);
+  /// Returns the last version before `position` that is or contains `path`, or null, and the name of that member.
+  std::pair<VersionPointer, std::string> find_source(const Path& path, std::uint64_t position);
+  /// Removes the link at `path` unless it is later than `position`.
+  void remove_link(const Path& path, std::uint64_t position);
+  void record_change(const VersionPointer& version, std::uint64_t position);
+  /// Whether a checkpoint that has begun needs `version`, which has a path until `end_position`.
+  [[nodiscard]] bool is_needed(const Version& version, std::uint64_t end_position) const;
   /// Returns the versions before `position` that no segment has yet, and forgets those that they supersede.
   std::vector<VersionPointer> take_new_versions(std::uint64_t position);
   storage::PackTable select_packs_to_verify(std::size_t required_copy_count);
@@ -88,6 +119,8 @@ class OutputCatalog {
   std::uint64_t checkpoint_position_ = written_position_;  ///< Of the last checkpoint to begin.
   std::map<Path, PathHistory> histories_;
   std::vector<VersionPointer> new_versions_;
+  std::map<Path, Link> links_;
+  std::set<VersionPointer> unnamed_versions_;  ///< They have lost all paths, but not yet their copies.
   std::vector<Segment> segments_;
   std::set<storage::PackId> unverified_packs_;  ///< Resumed packs whose holders may be outdated.
   std::size_t scrub_cursor_ = 0;

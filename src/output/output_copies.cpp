@@ -1,6 +1,7 @@
 #include "output/output_copies.hpp"
 
 #include <algorithm>
+#include <map>
 #include <system_error>
 
 #include "output/output_files.hpp"
@@ -86,13 +87,39 @@ std::uint64_t restore_piece(Disk& disk, const OutputRecord& record, std::size_t 
   return members.size();
 }
 
+std::vector<OutputRecord> expand_links(const OutputRecord& record, const BlockReader& read_blocks) {
+  if (record.links.empty()) return {};
+  std::map<std::string, Blob> contents;
+  if (!record.is_directory()) contents[""] = record.content;
+  for (const Blob& part : record.parts) {
+    for (MemberEntry& member : read_members(part, read_blocks)) contents[member.name] = std::move(member.content);
+  }
+  std::vector<OutputRecord> files;
+  for (const OutputLink& link : record.links) {
+    if (const auto content = contents.find(link.member_name); content != contents.end())
+      files.push_back({link.path, record.position, get_total_size(content->second), record.mode, 0, content->second});
+  }
+  return files;
+}
+
 bool has_content(Disk& disk, const Path& path, const OutputRecord& record, const BlockReader& read_blocks) {
   if (!record.is_directory()) return has_blocks(disk, path, record.content);
   return std::ranges::all_of(record.parts, [&](const Blob& part) {
     return std::ranges::all_of(read_members(part, read_blocks), [&](const MemberEntry& member) {
-      return has_blocks(disk, path / member.name, member.content);
+      return std::ranges::binary_search(record.replaced_members, member.name) ||
+             has_blocks(disk, path / member.name, member.content);
     });
   });
+}
+
+void copy_content(Disk& disk, const Path& source, const Path& target, OpenMode mode) {
+  const auto source_file = disk.open_file(source, OpenMode::read);
+  const auto target_file = disk.open_file(target, mode);
+  for (std::uint64_t offset = 0; offset < source_file->get_size(); offset += max_block_bytes) {
+    target_file->write(offset, source_file->read(offset, max_block_bytes));
+  }
+  target_file->sync();
+  target_file->close();
 }
 
 void back_up_output(Disk& disk, const Path& path, const Path& backup_directory) {
@@ -102,14 +129,8 @@ void back_up_output(Disk& disk, const Path& path, const Path& backup_directory) 
     return;
   }
   const Path backup_path = backup_directory / path.relative_path();
-  const auto source = disk.open_file(path, OpenMode::read);
   create_directories(disk, backup_path.parent_path());
-  const auto backup = disk.open_file(backup_path, OpenMode::replace_private);
-  for (std::uint64_t offset = 0; offset < source->get_size(); offset += max_block_bytes) {
-    backup->write(offset, source->read(offset, max_block_bytes));
-  }
-  backup->sync();
-  backup->close();
+  copy_content(disk, path, backup_path, OpenMode::replace_private);
   disk.sync_directory(backup_path.parent_path());
 }
 

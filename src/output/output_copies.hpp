@@ -21,8 +21,13 @@ inline std::size_t count_pieces(const storage::OutputRecord& record) {
 /// them.
 std::uint64_t restore_piece(Disk& disk, const storage::OutputRecord& record, std::size_t piece_index, const Path& path,
                             const BlockReader& read_blocks);
-/// Whether `path` is readable and has the content of `record`. A directory may have further files.
+/// Returns the record of a file for each of `record.links`.
+std::vector<storage::OutputRecord> expand_links(const storage::OutputRecord& record, const BlockReader& read_blocks);
+/// Whether `path` is readable and has the content of `record`. A directory may have further files, and may differ in
+/// `record.replaced_members`.
 bool has_content(Disk& disk, const Path& path, const storage::OutputRecord& record, const BlockReader& read_blocks);
+/// Writes the file `target`, and syncs it.
+void copy_content(Disk& disk, const Path& source, const Path& target, OpenMode mode);
 /// Copies the file or directory `path` into `backup_directory`, under its own ancestors. Does nothing if it is missing.
 void back_up_output(Disk& disk, const Path& path, const Path& backup_directory);
 

@@ -20,8 +20,7 @@ using namespace storage;
 /// Up to this many nodes, a confirmation for each batch is cheap, so no temporary directory stays between batches.
 constexpr std::size_t max_small_node_count = 16;
 constexpr std::size_t max_marker_count = 16;
-/// A restart compares the content of a delivered output up to this size, and only the size of a larger file.
-constexpr std::uint64_t max_compared_bytes = std::uint64_t{1} << 20;
+constexpr Duration request_poll_interval = std::chrono::milliseconds(5);
 constexpr std::size_t removal_checks_per_checkpoint = 64;
 
 /// Ends the delivery of a version whose copies a checkpoint may have deleted.
@@ -52,12 +51,23 @@ OutputPublisher::OutputPublisher(OutputContext& context)
       catalog_(context.platform, context.options),
       superseded_packs_(context.options.members.size()),
       progress_(context.platform, *context.options.observer, "delivering output files"),
+      change_monitor_(context.platform.create_monitor()),
       rename_monitor_(context.platform.create_monitor()),
       fence_(context),
       sync_monitor_(context.platform.create_monitor()),
       log_(context.platform, context.node_directory),
       monitor_(context.platform.create_monitor()),
-      pool_(context) {}
+      pool_(context) {
+  if (context.location != OutputLocation::local || !files::has_server()) return;
+  files::report_output_service(true);
+  request_thread_.emplace(context.platform, context.handle_failure).submit_job([this] { serve_requests(); });
+}
+
+void OutputPublisher::cancel() {
+  is_cancelled_ = true;
+  if (request_thread_) files::report_output_service(false);
+  pool_.cancel();
+}
 
 void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& manifest) {
   PackTable packs;
@@ -68,6 +78,7 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
     std::ranges::transform(records, std::back_inserter(marks), &OutputRecord::delivery);
   log_.resume_log(marks);
 
+  std::vector<VersionPointer> copied_versions;
   for (std::size_t index = 0; index < segments.size(); ++index) {
     // After a resume from an older checkpoint, the tasks that follow it write their files again.
     const bool is_reduced = std::erase_if(segments[index], [&](const OutputRecord& record) {
@@ -79,17 +90,50 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
       const bool has_copies = record.packs.empty() || !store.is_released(record.packs.front());
       const Path target = context_.disk.resolve_path(record.path);
       versions.push_back(catalog_.add_version(target, std::move(record), has_copies));
-      if (!has_copies || context_.location == OutputLocation::local) continue;
-      pool_.submit_job([this, version = versions.back()](ReplicatedStore& store) { verify_version(store, version); });
+      if (has_copies && context_.location != OutputLocation::local) copied_versions.push_back(versions.back());
     }
     if (index < manifest.output_segments.size() && !is_reduced)
       catalog_.add_segment(manifest.output_segments[index], versions);
   }
+  apply_program_changes(true);
+  for (const VersionPointer& version : copied_versions)
+    pool_.submit_job([this, version](ReplicatedStore& store) { verify_version(store, version); });
   has_catalog_ = true;
   if (is_awaited_.exchange(false)) context_.options.wake_runtime();
 }
 
+void OutputPublisher::apply_program_changes(bool is_first_call) {
+  const std::scoped_lock lock(*change_monitor_);
+  for (OutputRecord& record : catalog_.apply_changes(files::take_output_changes(is_first_call)))
+    pool_.submit_job([this, record = std::move(record)](ReplicatedStore& store) { restore_links(store, record); });
+}
+
+void OutputPublisher::restore_links(ReplicatedStore& store, const OutputRecord& record) {
+  PackTable packs;
+  insert_packs(packs, record.packs);
+  const BlockReader read_blocks = [&](const Blob& blob, const std::function<void(std::string_view)>& consume) {
+    store.read_blocks(packs, blob, consume, [] {});
+  };
+  for (const OutputRecord& file : expand_links(record, read_blocks))
+    retry_while_full(store, record.path, [&] { restore_piece(context_.disk, file, 0, file.path, read_blocks); });
+}
+
+void OutputPublisher::serve_requests() {
+  for (; !is_cancelled_; context_.platform.get_clock().sleep_for(request_poll_interval)) {
+    const std::optional<std::string> path = has_catalog_ ? files::get_requested_output() : std::nullopt;
+    if (!path) continue;
+    apply_program_changes();
+    if (const VersionPointer version = catalog_.find_last_version(*path); version && !catalog_.is_published(*version)) {
+      pool_.submit_job([this, version](ReplicatedStore& store) { verify_version(store, version); });
+      pool_.finish_jobs();
+      remove_markers(0);
+    }
+    if (!is_cancelled_) files::report_delivered_output();
+  }
+}
+
 void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointer& version) {
+  apply_program_changes();
   std::optional<OutputRecord> record = catalog_.get_current_record(*version);
   if (!record) return;
   Disk& disk = context_.disk;
@@ -99,8 +143,6 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
   retry_while_full(store, record->path, [&] {
     if (!disk.exists(target)) {
       is_intact = is_delivered;  // The user has removed it.
-    } else if (is_delivered && record->size > max_compared_bytes) {
-      is_intact = record->is_directory() || disk.open_file(target, OpenMode::read)->get_size() == record->size;
     } else {
       if (!is_delivered) {
         const std::scoped_lock lock(*rename_monitor_);
@@ -116,6 +158,7 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
       }
     }
   });
+  apply_program_changes();
   if (catalog_.has_later_version(*version)) return;
   if (is_intact) {
     // An older epoch may have crashed before syncing its rename.
@@ -137,6 +180,7 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
 }
 
 void OutputPublisher::add_reports(ReplicatedStore& store, std::vector<OutputReport> reports) {
+  apply_program_changes();  // A later version must not supersede one that the program has renamed.
   superseded_packs_.add_references(reports, catalog_.get_written_position());
   const bool has_staged_files = std::ranges::any_of(reports, &OutputReport::is_staged);
   for (OutputReport& report : reports) {
@@ -273,7 +317,8 @@ void OutputPublisher::rename_version(ReplicatedStore& store, const VersionPointe
 void OutputPublisher::add_unsynced_version(const VersionPointer& version, bool should_keep_copies) {
   const std::scoped_lock lock(*monitor_);
   unsynced_directories_.insert(version->target.parent_path());
-  unsynced_versions_.emplace_back(version, should_keep_copies);
+  // Under OutputLocation::local, `reprise collect` needs the copies wherever the file is.
+  if (context_.location != OutputLocation::local) unsynced_versions_.emplace_back(version, should_keep_copies);
 }
 
 // Until a checkpoint or the end of the run, a rename that a power loss undoes is repeated by the recovery.
@@ -301,7 +346,7 @@ void OutputPublisher::sync_outputs() {
 
 // A program that uses its outputs may have removed one after this checkpoint, so its copies stay until the next one.
 void OutputPublisher::release_removed_files() {
-  if (files::has_renamed_outputs()) return;  // Another machine would restore the missing file, and rename it again.
+  apply_program_changes();
   const auto is_removed = [this](const VersionPointer& version) {
     try {
       return !context_.disk.exists(version->target) && !catalog_.has_later_version(*version);

@@ -36,7 +36,7 @@ class OutputPublisher {
   Duration take_delivery_cpu_time() { return pool_.take_cpu_time(); }
   OutputCatalog& get_catalog() { return catalog_; }
   /// Must be called before the destructor.
-  void cancel() { pool_.cancel(); }
+  void cancel();
 
  private:
   using VersionPointer = OutputCatalog::VersionPointer;
@@ -51,6 +51,12 @@ class OutputPublisher {
   };
 
   void add_output(storage::ReplicatedStore& store, storage::OutputReport report);
+  /// Passes the changes of code outside tasks to the catalog: those since the last call, or all.
+  void apply_program_changes(bool is_first_call = false);
+  /// Writes the files of `record.links`.
+  void restore_links(storage::ReplicatedStore& store, const storage::OutputRecord& record);
+  /// Under OutputLocation::local, delivers the outputs that the program or its tasks use on this machine.
+  void serve_requests();
   void verify_version(storage::ReplicatedStore& store, const VersionPointer& version);
   void start_delivery(const VersionPointer& version, storage::OutputRecord record);
   void add_progress(Delivery& delivery, std::uint64_t byte_count);
@@ -82,6 +88,9 @@ class OutputPublisher {
   std::atomic<bool> is_awaited_ = false;
   std::atomic<bool> has_catalog_ = !context_.options.resume_record;
 
+  std::atomic<bool> is_cancelled_ = false;
+
+  std::unique_ptr<Monitor> change_monitor_;  ///< Keeps the program's changes in order.
   std::unique_ptr<Monitor> rename_monitor_;  ///< Guards fence_, and is held from a version's last check to its rename.
   OutputFence fence_;
 
@@ -94,6 +103,7 @@ class OutputPublisher {
   std::vector<std::pair<VersionPointer, bool>> unsynced_versions_;  ///< With whether their copies are kept.
 
   DeliveryPool pool_;
+  std::optional<storage::JobQueue> request_thread_;
 };
 
 }  // namespace reprise::output

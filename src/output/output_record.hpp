@@ -22,6 +22,13 @@ struct DeliveryMark {
   static auto get_fields(auto& self) { return std::tie(self.disk_token, self.sequence); }
 };
 
+/// A path that code outside tasks has given to an output file, or to a file of an output directory.
+struct OutputLink {
+  std::string path;
+  std::string member_name;  ///< Empty for an output file.
+  static auto get_fields(auto& self) { return std::tie(self.path, self.member_name); }
+};
+
 /// One version of an output file or directory.
 struct OutputRecord {
   std::string path;
@@ -33,11 +40,18 @@ struct OutputRecord {
   std::vector<Blob> parts{};      ///< Of a directory. Each is an encoded std::vector<MemberEntry>.
   std::vector<Pack> packs{};      ///< Every pack that a block of this version is in.
   DeliveryMark delivery{};
+  std::uint64_t end_position = 0;               ///< Where the version has lost `path`, or 0.
+  std::vector<std::string> replaced_members{};  ///< The program has removed or changed them. Sorted.
+  std::vector<OutputLink> links{};
+  /// It has no content: the program has written `path`, and the launch at `position` has not replaced that file.
+  bool is_program_file = false;
+
+  static constexpr std::size_t required_field_count = 9;
 
   [[nodiscard]] bool is_directory() const { return point_count != 0; }
   static auto get_fields(auto& self) {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
-                    self.packs, self.delivery);
+                    self.packs, self.delivery, self.end_position, self.replaced_members, self.links, self.is_program_file);
   }
 };
 

@@ -8,6 +8,7 @@
 
 #include "checkpoint/replicated_store.hpp"
 #include "checkpoint/temporary_files.hpp"
+#include "output/output_copies.hpp"
 #include "output/output_files.hpp"
 #include "reprise/error.hpp"
 
@@ -85,16 +86,19 @@ bool StagingArea::try_stage_in_node_directory(StagedOutput& output, std::uint64_
 
 void StagingArea::select_location(StagedOutput& output, std::uint64_t required_bytes, std::uint64_t preferred_bytes) {
   StorageObserver& observer = *context_.options.observer;
+  // Nothing delivers a local output from the node's directory. A file leaves it once its size is known.
+  const bool needs_target = context_.location == OutputLocation::local && output.point_count != 0;
   const auto try_stage = [&](std::uint64_t size) {
-    return try_stage_beside_target(output, size) || try_stage_in_node_directory(output, size);
+    if (needs_target) return try_stage_beside_target(output, size);
+    return try_stage_beside_target(output, size + storage::reserved_disk_bytes) ||
+           try_stage_in_node_directory(output, size);
   };
   try {
     bool has_waited = false;
     for (; !try_stage(preferred_bytes) && (required_bytes == preferred_bytes || !try_stage(required_bytes));
          has_waited = true) {
-      observer.report_storage_status(fmt::format("output file '{}' is waiting for free space in {}", output.final_path,
-                                                 context_.options.staging_directory.string()));
-      context_.platform.get_clock().sleep_for(space_poll_interval);
+      wait_for_space(output, needs_target ? context_.disk.resolve_path(output.final_path).parent_path()
+                                          : context_.options.staging_directory);
     }
     if (has_waited) observer.report_storage_status("");
   } catch (const std::system_error& error) {
@@ -102,14 +106,54 @@ void StagingArea::select_location(StagedOutput& output, std::uint64_t required_b
   }
 }
 
-bool StagingArea::try_stage_beside_target(StagedOutput& output, std::uint64_t expected_bytes) {
+void StagingArea::wait_for_space(const StagedOutput& output, const Path& directory) {
+  context_.options.observer->report_storage_status(
+      fmt::format("output file '{}' is waiting for free space in {}", output.final_path, directory.string()));
+  context_.platform.get_clock().sleep_for(space_poll_interval);
+}
+
+void StagingArea::move_beside_target(StagedOutput& output) {
+  Disk& disk = context_.disk;
+  StagedOutput moved = output;
+  const auto try_copy = [&] {
+    try {
+      if (!try_stage_beside_target(moved, output.size)) return false;
+      copy_content(disk, output.staging_path, moved.staging_path, OpenMode::replace);
+      if (output.mode != disk.get_default_mode()) disk.set_mode(moved.staging_path, output.mode);
+      return true;
+    } catch (const std::system_error& error) {
+      if (!storage::is_out_of_space(error)) throw;
+      if (moved.staging_path != output.staging_path) disk.remove(moved.staging_path);
+      return false;
+    }
+  };
+  // A rename within the disk needs no space.
+  const auto try_rename = [&] {
+    try {
+      if (!try_stage_beside_target(moved, 0)) return false;
+      disk.rename(output.staging_path, moved.staging_path);
+      return true;
+    } catch (const std::system_error&) {
+      return false;
+    }
+  };
+  bool has_waited = false;
+  for (; !try_rename() && !try_copy(); has_waited = true)
+    wait_for_space(output, disk.resolve_path(output.final_path).parent_path());
+  if (has_waited) context_.options.observer->report_storage_status("");
+  disk.remove(output.staging_path.parent_path());
+  const std::scoped_lock lock(*monitor_);
+  output = std::move(moved);
+}
+
+bool StagingArea::try_stage_beside_target(StagedOutput& output, std::uint64_t min_free_bytes) {
   if (context_.location == OutputLocation::coordinator) return false;
   const Path target = resolve_output_path(context_.disk, output.final_path, output.point_count != 0);
   const bool is_shared = context_.is_shared(output.final_path, target);
   if (!is_shared && context_.location != OutputLocation::local) return false;
   Path directory = target.parent_path();
   while (!context_.disk.exists(directory)) directory = directory.parent_path();
-  if (context_.disk.get_free_bytes(directory) < expected_bytes + storage::reserved_disk_bytes) return false;
+  if (context_.disk.get_free_bytes(directory) < min_free_bytes) return false;
 
   const bool is_own_part = !is_shared && output.point_count != 0;
   const Path staging_path = context_.directories.get_staging_path(
@@ -171,13 +215,16 @@ void StagingArea::stage_output(std::uint64_t position) {
     const std::uint64_t size = context_.disk.open_file(output.staging_path, OpenMode::read)->get_size();
     const FileStatus status = context_.disk.get_status(output.staging_path);
     if (status.is_directory) throw std::system_error(std::make_error_code(std::errc::is_a_directory));
-    const std::scoped_lock lock(*monitor_);
+    std::unique_lock lock(*monitor_);
     output.size = size;
     output.mode = status.mode;
     largest_file_bytes_ = std::max(largest_file_bytes_, size);
     if (sizes_by_pattern_.size() == max_pattern_count) sizes_by_pattern_.clear();
     std::uint64_t& pattern_bytes = sizes_by_pattern_[remove_digits(output.final_path)];
     pattern_bytes = std::max(pattern_bytes, size);
+    lock.unlock();
+    if (context_.location == OutputLocation::local && output.location == Location::node_directory)
+      move_beside_target(output);
     return;
   } catch (const std::system_error& error) {
     cause = error.what();

@@ -54,7 +54,10 @@ class StagingArea {
   /// The size that the file probably needs, and that of the largest file so far.
   std::pair<std::uint64_t, std::uint64_t> estimate_size(const std::string& final_path);
   bool try_stage_in_node_directory(StagedOutput& output, std::uint64_t expected_bytes);
-  bool try_stage_beside_target(StagedOutput& output, std::uint64_t expected_bytes);
+  bool try_stage_beside_target(StagedOutput& output, std::uint64_t min_free_bytes);
+  /// Moves the written `output` out of the node's directory. Blocks until its final path's disk has space.
+  void move_beside_target(StagedOutput& output);
+  void wait_for_space(const StagedOutput& output, const Path& directory);
   /// Returns an empty path if no directory has enough space.
   Path select_node_directory(std::uint64_t expected_bytes);
   /// Creates `directory` if necessary.

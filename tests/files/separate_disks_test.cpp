@@ -142,7 +142,7 @@ TEST_F(SeparateDisksTest, ALookupOfAnOutputThatOnlyAnotherMachineCanSeeFailsTheR
   start_machines({"save:state", "sh:cat state/.zgroup"});
   expect_failure(wait_for_machines(), "code outside tasks reads the output file state/.zgroup");
   output_location = "local";
-  start_machines({"output:a", "size:a"}, {"--overwrite"});
+  start_machines({"skipped:a", "size:a"}, {"--overwrite"});
   expect_failure(wait_for_machines(), "code outside tasks looks up a");
 }
 
@@ -271,9 +271,37 @@ TEST_F(SeparateDisksTest, ARepeatFindsAnOutputInADirectoryThatTheRunHadNotFound)
 }
 
 TEST_F(SeparateDisksTest, ARenamedOutputDoesNotGetTheContentOfALaterOne) {
-  expect_failure(run_and_lose_coordinator({"output:new", "sh:mv new a", "output:new", "checkpoint:", gate}),
-                 "the program renames new to a");
-  EXPECT_EQ(run_shell("ls ?/a"), "0/a\n");
+  const CommandResult result =
+      run_and_lose_coordinator({"output:new", "sh:mv new a", "output:new", "checkpoint:", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/a [12]/new"), "0\n2\n");
+}
+
+TEST_F(SeparateDisksTest, ANewCoordinatorGetsTheResultOfEveryChangeToOutputs) {
+  const CommandResult result = run_and_lose_coordinator(
+      {"output:a", "output:b", "output:gone", "output:c", "output:d", "save:store", "save:edited", "checkpoint:",
+       "sh:mv a t; mv b a; mv t b; rm gone; ln c link; mv d t; mv t d; mv store moved; rm edited/.zattrs", "output:c",
+       "save:store", "checkpoint:", "sh:mv b e", "checkpoint:", gate, "load:moved", "load:store"});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, "loaded 1\nloaded 3\n");
+  EXPECT_EQ(run_shell("cd $(dirname [12]/e); cat a e c link d; ls -d b t gone edited/.zattrs edited/.zgroup 2>&-; true"),
+            "1\n0\n9\n3\n4\nedited/.zgroup\n");
+}
+
+TEST_F(SeparateDisksTest, ANewCoordinatorInstallsTheProgramsFileOnlyIfAllItsTasksWereSkipped) {
+  const CommandResult result = run_and_lose_coordinator(
+      {"sh:echo x | tee a b >c", "skipped:a", "skipped:b", "output:b", "skipped:b", "output:c", "checkpoint:", gate});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/a [12]/b [12]/c"), "x\n3\n5\n");
+}
+
+TEST_F(SeparateDisksTest, TheCoordinatorFetchesTheLocalOutputsThatTheProgramUses) {
+  output_location = "local";
+  run_shell("echo an earlier job | tee 0/a 1/a > 2/a");
+  start_machines({"output:a", "size:a", "save:store", "load:store", "save:store", "load:store", "output:b", "size:b"});
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(result.standard_output, "2\nloaded 1\nloaded 2\n2\n");
 }
 
 TEST_F(SeparateDisksTest, ARenamedOutputSurvivesTheLossOfTheCoordinator) {

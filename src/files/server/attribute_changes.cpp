@@ -48,6 +48,7 @@ std::string AttributeChanges::prepare_change(const FileState& file) {
   const std::uint64_t key = view_.get_content_key(file);
   const FileAttributes attributes = get_attributes(file);
   view_.usages[file.first_path].has_changed_attributes = true;
+  has_changed_outputs_ |= file.source == FileSource::output;
   if (!view_.role.is_writer() || file.location.empty())
     return editor_.get_private_files().get_placeholder(key, attributes, true);
   editor_.get_real_files().check_epoch();

@@ -20,6 +20,7 @@ class AttributeChanges {
   std::string prepare_change(const FileState& file);
   /// Applies the changes of a fast-forward to the real files.
   void install_changes();
+  [[nodiscard]] bool has_changed_outputs() const { return has_changed_outputs_; }
 
  private:
   [[nodiscard]] const FileAttributes* find_first_attributes(const FileState& file) const;
@@ -27,6 +28,7 @@ class AttributeChanges {
   FileView& view_;
   ViewEditor& editor_;
   std::set<std::uint64_t> real_keys_;  ///< The content keys of the real files that this process has changed.
+  bool has_changed_outputs_ = false;
 };
 
 }  // namespace reprise::files

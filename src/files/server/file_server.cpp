@@ -10,6 +10,7 @@
 #include <random>
 
 #include "files/process_status.hpp"
+#include "checkpoint/structure_codec.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/writer_notes.hpp"
 
@@ -375,6 +376,19 @@ FileReply FileServer::handle_request(Request request) {
       outputs_.add_declared_outputs();
       editor_.skip_to_position(caller.position);
       return {};
+    case Operation::list_output_changes:
+      if (!view_.changes.empty()) outputs_.add_declared_outputs();
+      return {.descriptor = create_memory_file(storage::encode(editor_.get_output_history().list_changes()))};
+    case Operation::take_output_changes:
+      return {.descriptor = create_memory_file(storage::encode(editor_.get_output_history().take_new_changes()))};
+    case Operation::report_output_service:
+      view_.output_requests.report_service(request.pid, request.flags != 0);
+      return {};
+    case Operation::get_requested_output:
+      return {.text = view_.output_requests.get_requested_path()};
+    case Operation::report_delivered_output:
+      view_.output_requests.finish_request();
+      return {};
     case Operation::finish_hashing:
       view_.records.wait_for_hashing();
       return {};
@@ -427,9 +441,10 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
 
 FileReply FileServer::start_execution(const Request& request) try {
   if (has_real_files_ && !view_.role.has_rank_zero) throw Error(former_writer_message);
-  // The new epoch restores the output files of its checkpoint, also those that the program has since removed or
-  // renamed.
-  const bool needs_outputs = editor_.has_changed_outputs() || view_.role.are_outputs_synchronous;
+  if (view_.role.has_rank_zero && !view_.changes.empty()) outputs_.add_declared_outputs();
+  // The installation needs the outputs that the new epoch restores.
+  const bool needs_outputs = !editor_.get_output_history().is_empty() || attributes_.has_changed_outputs() ||
+                             view_.role.are_outputs_synchronous;
   if (view_.role.has_rank_zero && needs_outputs && !std::exchange(has_awaited_outputs_, true)) throw RetryRequest{};
   if (view_.role.has_rank_zero && view_.records.is_resume()) editor_.verify_final_contents();
   if (view_.role.has_rank_zero && !view_.usages.empty()) {

@@ -72,7 +72,8 @@ FileView::FileView(ViewOptions view_options, Counters& counters)
       journal(options.journal_parent_directory, options.history_id, options.working_directory,
               std::bind_front(&FileView::remove_temporary_file, this)),
       records(journal, role, options.working_directory, counters.record_count,
-              std::bind_front(&FileView::find_original, this)) {}
+              std::bind_front(&FileView::find_original, this)),
+      output_requests(counters) {}
 
 std::string FileView::get_note_name(std::string_view kind, const std::string& path) const {
   const std::string name = format_path(path);
@@ -253,6 +254,7 @@ void FileView::resolve_version(FileState& file, bool is_parent_complete, const A
     if (is_parent_complete) return;
     if (needs_writer) return resolve_output_for_program(file, access);
     require_synchronous_outputs(file, access);
+    require_delivery(file, access);
     if (resolve_real_file(file, access)) return require_local_output(file, access);
   }
 }
@@ -339,6 +341,14 @@ void FileView::require_publication(const FileState& file, const Access& access) 
       fmt::format("another thread or process of the program uses the output file {}", format_path(file.path)));
 }
 
+void FileView::require_delivery(const FileState& file, const Access& access) {
+  // The members of a store come with it.
+  if (options.are_outputs_local && role.is_writer() && file.source == FileSource::output &&
+      access.caller.scope != Scope::runtime && changes.contains(file.path) && file.path == file.first_path) {
+    output_requests.require_delivery(file);
+  }
+}
+
 void FileView::resolve_output_for_program(FileState& file, const Access& access) {
   if (!role.is_writer()) {
     wait_for_writer(file, access);
@@ -349,6 +359,7 @@ void FileView::resolve_output_for_program(FileState& file, const Access& access)
     return;
   }
   require_publication(file, access);
+  require_delivery(file, access);
   resolve_version(file, false, internal_access);
   keep_tree(file, {});
   file.is_complete = file.is_directory();

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "files/server/input_records.hpp"
+#include "files/server/output_requests.hpp"
 
 namespace reprise::files {
 
@@ -88,6 +89,7 @@ class FileView {
   ViewRole role;
   VersionJournal journal;
   InputRecords records;
+  OutputRequests output_requests;
   std::map<std::string, Change> changes;
   std::map<std::string, Usage> usages;
   std::map<std::string, std::deque<TaskState>> states_for_tasks;  ///< By path, in the order of their changes.
@@ -169,6 +171,8 @@ class FileView {
   void require_local_output(const FileState& file, const Access& access);
   /// For the writer. Throws unless the program may use the real file of the output `file`.
   void require_publication(const FileState& file, const Access& access);
+  /// Throws RetryRequest until the writer's machine has the published output `file`.
+  void require_delivery(const FileState& file, const Access& access);
   void resolve_output_for_program(FileState& file, const Access& access);
   /// For a process without the writer's journal. Throws RetryRequest if the writer has yet to look at the output
   /// `file`.

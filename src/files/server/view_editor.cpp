@@ -152,7 +152,6 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
       retirement == Retirement::modified || (file.source == FileSource::program && (is_moved || file.link_count > 1)));
   if (!is_moved) detach_copy(file.path);
   end_position_ = access.caller.position + 1;
-  has_changed_outputs_ |= file.source == FileSource::output;
   if (!view_.role.is_writer()) return;
   // An earlier writer has been here.
   if ((file.source == FileSource::original || !file.exists()) && view_.journal.get_versions().contains(file.path) &&
@@ -183,13 +182,14 @@ bool ViewEditor::has_task_inputs(const std::string& directory) {
 
 void ViewEditor::set_change(const std::string& path, FileView::Change change) {
   FileView::Change& entry = view_.changes[path];
-  if (!entry.location.empty() && entry.location != path) unlink(entry.location.c_str());
   const bool is_declaration = change.source == FileSource::output && change.first_path == path;
   change.end_position = is_declaration || change.kind == FileKind::directory ? entry.end_position : end_position_;
   if (!is_declaration || !entry.location.empty()) {
     ++change_count_;
     ++counters_.write_access_count;
   }
+  output_history_.record_change(path, entry, change, end_position_ - 1);
+  if (!entry.location.empty() && entry.location != path) unlink(entry.location.c_str());
   entry = std::move(change);
   // Python, for one, lists a directory again only if its time has changed.
   if (const std::string* proxy = private_files_.find_proxy(get_parent_path(path)))
@@ -367,7 +367,6 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     private_files_.rename_proxy(source.path, destination.path);
     return remove_entry(source, access);
   }
-  if (source.source == FileSource::output) counters_.has_renamed_outputs = true;
   retire_entry(source, access, Retirement::moved);
   retire_entry(destination, access);
   const bool is_writer = changes_real_entries();
@@ -433,10 +432,13 @@ void ViewEditor::install_copy(const std::string& path, FileView::Change& change)
 
 void ViewEditor::install_version(const std::string& path) {
   FileState source = view_.resolve_path(path, false, internal_access);
-  // A machine without the journal gets only the latest output of each path, and only while the checkpoint has its
-  // copies.
+  const std::string restored_location = output_history_.take_restored_file(path);
+  const absl::Cleanup cleanup = [&] { unlink(restored_location.c_str()); };
+  const bool is_restored = !restored_location.empty() && !has_kept_content(source);
+  if (is_restored) static_cast<FileAttributes&>(source) = read_attributes(source.location = restored_location);
+  // Without the journal and the copies, a machine has at most the latest output of each path.
   bool is_available = source.exists();
-  if (source.source == FileSource::output && !source.is_kept) {
+  if (source.source == FileSource::output && !source.is_kept && !is_restored) {
     for (std::string prefix = source.first_path; !prefix.empty(); prefix = get_parent_path(prefix))
       is_available &= view_.usages[prefix].output_version <= source.version;
   }
@@ -475,10 +477,11 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
         if (is_stale(file)) reopened_files.emplace_back(file.descriptor, path);
       }
       unlink(std::exchange(change.location, path).c_str());
-    } else if (!change.first_path.empty() && change.first_path != path) {
+    } else if (!change.first_path.empty() && (change.first_path != path || output_history_.has_link(path))) {
       install_version(path);
     }
   }
+  output_history_.install_hidden_files(std::bind_front(&ViewEditor::install_copy, this));
   for (auto entry = view_.changes.rbegin(); entry != view_.changes.rend(); ++entry) {
     const auto& [path, change] = *entry;
     if (change.source != FileSource::program || change.kind != FileKind::absent) continue;

@@ -6,6 +6,7 @@
 #include "files/server/content_history.hpp"
 #include "files/server/file_storage.hpp"
 #include "files/server/file_view.hpp"
+#include "files/server/output_history.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -18,6 +19,7 @@ class ViewEditor {
 
   PrivateFiles& get_private_files() { return private_files_; }
   ContentHistory& get_content_history() { return content_history_; }
+  OutputHistory& get_output_history() { return output_history_; }
   RealFiles& get_real_files() { return real_files_; }
   /// Grows with each change, and each opening for one, that a repeat of the program must make again.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
@@ -66,8 +68,6 @@ class ViewEditor {
   void set_change(const std::string& path, FileView::Change change);
   /// The highest FileView::Change::end_position.
   [[nodiscard]] std::uint64_t get_end_position() const { return end_position_; }
-  /// Whether the program has replaced, removed or renamed an output.
-  [[nodiscard]] bool has_changed_outputs() const { return has_changed_outputs_; }
   /// The program jumps over launches, whose outputs may replace files that it has removed.
   void skip_to_position(std::uint64_t position);
 
@@ -116,6 +116,7 @@ class ViewEditor {
   Counters& counters_;
   PrivateFiles private_files_{view_.options.private_directory};
   ContentHistory content_history_{private_files_};
+  OutputHistory output_history_{view_, private_files_, counters_};
   RealFiles real_files_{view_};
   std::deque<std::string> task_state_paths_;  ///< In the order of their TaskStates.
   std::map<std::uint64_t, std::string> detached_copies_;
@@ -125,7 +126,6 @@ class ViewEditor {
   std::set<std::string> task_directories_;
   std::uint64_t end_position_ = 0;
   std::uint64_t change_count_ = 0;
-  bool has_changed_outputs_ = false;
   bool is_moving_directory_ = false;  ///< One rename of the real directory follows.
 };
 

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "files/output_change.hpp"
+#include "files/server/file_storage.hpp"
+#include "files/server/file_view.hpp"
+
+namespace reprise::files {
+
+/// Whether the journal has the content of the resolved `file`.
+inline bool has_kept_content(const FileState& file) {
+  return file.is_kept && !file.location.empty() && file.location != file.first_path;
+}
+
+/// What code outside tasks has done to outputs, for the catalog of their copies. The catalog of a new epoch starts from
+/// list_changes(), so that it agrees with the view, and then follows take_new_changes().
+class OutputHistory {
+ public:
+  OutputHistory(FileView& view, PrivateFiles& private_files, Counters& counters)
+      : view_(view), private_files_(private_files), counters_(counters) {}
+
+  /// `change` replaces `previous` at `path`, for a launch or for the program at `position`. This may take over the
+  /// private copy of `previous`.
+  void record_change(const std::string& path, FileView::Change& previous, const FileView::Change& change,
+                     std::uint64_t position);
+  [[nodiscard]] bool is_empty() const { return entries_.empty() && hidden_files_.empty(); }
+  /// Whether the program has given an output the name `path`.
+  [[nodiscard]] bool has_link(const std::string& path) const;
+  /// The latest change of each path. A link whose content this machine lacks has a location.
+  std::vector<OutputChange> list_changes();
+  /// The writer's changes since the last call of either function, in program order.
+  std::vector<OutputChange> take_new_changes();
+  /// Returns the file that the catalog has restored for the link `path`, or an empty text. The caller removes it.
+  std::string take_restored_file(const std::string& path);
+  /// Passes the program's files that launches have replaced in the view, but whose tasks were all skipped, to `install`.
+  void install_hidden_files(const std::function<void(const std::string& path, FileView::Change& change)>& install);
+
+ private:
+  struct Entry {
+    OutputChange change;
+    std::uint64_t source_version = 0;
+  };
+  /// A version that has other paths than that of its launch.
+  struct Source {
+    std::uint64_t position = 0;  ///< Of its first link.
+    std::size_t link_count = 0;
+  };
+
+  struct HiddenFile {
+    FileView::Change change;
+    std::string marker_location{};  ///< See OutputChange::is_launch.
+  };
+
+  void record_launch(const std::string& path, FileView::Change& previous, std::uint64_t position);
+  void add_new_change(OutputChange change);
+  [[nodiscard]] bool holds_output(const std::string& path) const;
+  [[nodiscard]] bool needs_restoration(const Entry& link);
+  void remove_link(Entry& entry);
+
+  FileView& view_;
+  PrivateFiles& private_files_;
+  Counters& counters_;
+  std::map<std::string, Entry> entries_;                             ///< By path.
+  std::map<std::pair<std::string, std::uint64_t>, Source> sources_;  ///< By first path and version.
+  std::map<std::string, HiddenFile> hidden_files_;  ///< By path.
+  std::vector<OutputChange> new_changes_;
+};
+
+}  // namespace reprise::files

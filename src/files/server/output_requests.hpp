@@ -1,0 +1,43 @@
+#pragma once
+
+#include <csignal>
+#include <map>
+
+#include "files/server/file_state.hpp"
+
+namespace reprise::files {
+
+/// With `--output-location local`, rank 0's machine may lack an output or have an older version of it. The writer has
+/// its runtime deliver each version that it uses, one at a time.
+class OutputRequests {
+ public:
+  explicit OutputRequests(Counters& counters) : counters_(counters) {}
+
+  /// Throws RetryRequest until the published output `file` is on this machine, or the runtime has ended.
+  void require_delivery(const FileState& file) {
+    if (service_count_ == 0 || kill(service_pid_, 0) != 0) return;
+    if (delivered_versions_[file.first_path] >= file.version) return;
+    if (!counters_.has_output_request) request_ = {file.first_path, file.version};
+    counters_.has_output_request = true;
+    throw RetryRequest{};
+  }
+  /// An output service of the process `pid` starts or stops to serve requests.
+  void report_service(pid_t pid, bool is_started) {
+    service_pid_ = pid;
+    service_count_ += is_started ? 1 : -1;
+  }
+  [[nodiscard]] const std::string& get_requested_path() const { return request_.first; }
+  void finish_request() {
+    delivered_versions_[request_.first] = request_.second;
+    counters_.has_output_request = false;
+  }
+
+ private:
+  Counters& counters_;
+  pid_t service_pid_ = 0;
+  int service_count_ = 0;
+  std::pair<std::string, std::uint64_t> request_;            ///< A path and its version.
+  std::map<std::string, std::uint64_t> delivered_versions_;  ///< By path.
+};
+
+}  // namespace reprise::files
