@@ -332,8 +332,11 @@ TEST(FullDiskTest, FinishedProgramDoesNotWaitForItsLastCheckpoint) {
   SimulatedRun run({.node_count = 3});
   run.disk_hook = [&](NodeId) {
     // Node 2 stages both files of step 1 first.
-    const auto files = run.list_files(2, "/staging");
-    if (files.size() == 2 && !files.rbegin()->second.empty()) run.get_disk(2).set_full(true);
+    std::vector<std::string> contents;
+    for (const auto& [path, content] : run.get_disk(2).get_visible_snapshot()) {
+      if (content && path.parent_path().parent_path() == "/staging") contents.push_back(*content);
+    }
+    if (contents.size() == 2 && !contents.back().empty()) run.get_disk(2).set_full(true);
   };
   run.start_epoch({0, 1, 2});
   ASSERT_FALSE(run.run_to_step(1));
