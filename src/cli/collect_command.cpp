@@ -89,13 +89,14 @@ class Collector {
         std::ranges::move(output::expand_links(record, std::bind_front(&Collector::read_blocks, this)),
                           std::back_inserter(files));
         if (record.is_directory()) release.paths.push_back(record.path);
-        if (record.end_position == 0 && !record.is_program_file) (record.is_directory() ? stores : files).push_back(std::move(record));
+        if (record.end_position == 0 && !record.is_program_file)
+          (record.is_directory() ? stores : files).push_back(std::move(record));
       }
     }
     for (const OutputRecord& store : stores) restore_output(store);  // The program may have moved a file into one.
     call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
-    fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(), byte_count_.load(),
-               record_->id.task_count);
+    fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(),
+               byte_count_.load(), record_->id.task_count);
     // A minority of the machines may not know the newest checkpoint.
     if (2 * answer_count_ > machines_.size()) call_all(release);
     is_complete_ = true;

@@ -2,7 +2,8 @@
 
 #include <cstdint>
 #include <string>
-#include <tuple>
+
+#include "encoding/document.hpp"
 
 namespace reprise::files {
 
@@ -20,10 +21,8 @@ struct OutputChange {
   /// Instead, a launch at `position` replaces the program's file, unless its task is skipped. With a `location`, this
   /// is a query: the catalog creates an empty file there if no task has written `path` since.
   bool is_launch = false;
-
-  static auto get_fields(auto& self) {
-    return std::tie(self.path, self.position, self.source_path, self.source_position, self.short_path, self.location, self.is_launch);
-  }
 };
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputChange, path, position, source_path, source_position, short_path, location,
+                                   is_launch)
 
 }  // namespace reprise::files

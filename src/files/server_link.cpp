@@ -8,7 +8,6 @@
 #include <filesystem>
 #include <vector>
 
-#include "checkpoint/structure_codec.hpp"
 #include "files/memory_file.hpp"
 #include "reprise/input_file.hpp"
 
@@ -133,7 +132,7 @@ void report_stalled_task(const std::string& task) try {
 std::vector<OutputChange> take_output_changes(bool is_first_call) {
   if (is_first_call ? !has_server() : !get_counters().has_output_changes) return {};
   const Operation operation = is_first_call ? Operation::list_output_changes : Operation::take_output_changes;
-  return storage::decode<std::vector<OutputChange>>(read_bytes(send_request({operation, {Scope::runtime}}, "").file));
+  return decode_message_pack(read_bytes(send_request({operation, {Scope::runtime}}, "").file));
 }
 
 void report_output_service(bool is_started) try {

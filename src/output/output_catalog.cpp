@@ -208,7 +208,9 @@ bool OutputCatalog::is_needed(const Version& version, std::uint64_t end_position
 std::vector<Pack> OutputCatalog::release_superseded_copies(const Version& version) {
   const std::scoped_lock lock(*monitor_);
   std::vector<Pack> packs;
-  const auto release_version = [&](Version& released) { std::ranges::move(take_copies(released), std::back_inserter(packs)); };
+  const auto release_version = [&](Version& released) {
+    std::ranges::move(take_copies(released), std::back_inserter(packs));
+  };
   // A checkpoint that begins later follows `version`, whose task has finished.
   std::erase_if(unnamed_versions_, [&](const VersionPointer& unnamed) {
     if (unnamed->change_position > version.position) return false;

@@ -18,8 +18,8 @@ std::vector<std::vector<storage::OutputRecord>> read_catalog(
 
 /// Node 0's list of the versions of output files. It orders the versions of each path, and stores in every checkpoint
 /// those that still have copies. The stored list consists of segments, of which only the changed ones are rewritten.
-/// It also follows the removals, renames and links of code outside tasks: a version keeps its copies while it has a path.
-/// Thread-safe, but only one thread may call the functions for checkpoints.
+/// It also follows the removals, renames and links of code outside tasks: a version keeps its copies while it has a
+/// path. Thread-safe, but only one thread may call the functions for checkpoints.
 class OutputCatalog {
  public:
   /// Only the catalog may use the members that are not constant.

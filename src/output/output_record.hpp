@@ -51,7 +51,8 @@ struct OutputRecord {
   [[nodiscard]] bool is_directory() const { return point_count != 0; }
   static auto get_fields(auto& self) {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
-                    self.packs, self.delivery, self.end_position, self.replaced_members, self.links, self.is_program_file);
+                    self.packs, self.delivery, self.end_position, self.replaced_members, self.links,
+                    self.is_program_file);
   }
 };
 

@@ -284,8 +284,9 @@ TEST_F(SeparateDisksTest, ANewCoordinatorGetsTheResultOfEveryChangeToOutputs) {
        "save:store", "checkpoint:", "sh:mv b e", "checkpoint:", gate, "load:moved", "load:store"});
   EXPECT_EQ(result.exit_status, 0) << result;
   EXPECT_EQ(result.standard_output, "loaded 1\nloaded 3\n");
-  EXPECT_EQ(run_shell("cd $(dirname [12]/e); cat a e c link d; ls -d b t gone edited/.zattrs edited/.zgroup 2>&-; true"),
-            "1\n0\n9\n3\n4\nedited/.zgroup\n");
+  EXPECT_EQ(
+      run_shell("cd $(dirname [12]/e); cat a e c link d; ls -d b t gone edited/.zattrs edited/.zgroup 2>&-; true"),
+      "1\n0\n9\n3\n4\nedited/.zgroup\n");
 }
 
 TEST_F(SeparateDisksTest, ANewCoordinatorInstallsTheProgramsFileOnlyIfAllItsTasksWereSkipped) {

@@ -10,7 +10,6 @@
 #include <random>
 
 #include "files/process_status.hpp"
-#include "checkpoint/structure_codec.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/writer_notes.hpp"
 
@@ -300,17 +299,23 @@ void FileServer::prepare_context_change(ContextPart part, const Access& access) 
   contexts_.add_context({access.caller.position, read_directory_path(access.pid, AT_FDCWD), read_umask(access.pid)});
 }
 
-FileReply FileServer::handle_request(Request request) {
-  apply_next_role();
-  Caller& caller = request.caller;
-  if (caller.can_wait) view_.issuing_pid = request.pid;
-  update_position(caller);
-  Access access{caller, request.pid, request.waited_milliseconds};
+Access FileServer::describe_access(const Request& request) {
+  Access access{request.caller, request.pid, request.waited_milliseconds};
   if (const auto* context = contexts_.find_context(ContextPart::umask, access)) access.umask = context->umask;
   if (request.operation == Operation::locate && !request.paths[0].starts_with('/')) {
     access.has_other_directory = read_file_id(get_absolute_path(request, 0)) !=
                                  read_file_id(get_peer_descriptor_path(request.pid, AT_FDCWD) + '/' + request.paths[0]);
   }
+  return access;
+}
+
+FileReply FileServer::handle_request(Request request) {
+  apply_next_role();
+  Caller& caller = request.caller;
+  if (caller.can_wait) view_.issuing_pid = request.pid;
+  if (request.operation >= Operation::list_output_changes) return handle_output_request(request);
+  update_position(caller);
+  const Access access = describe_access(request);
   const auto read_records = [&] {
     return read_bytes(open_path(get_peer_descriptor_path(request.pid, request.directories[0]), O_RDONLY));
   };
@@ -376,11 +381,22 @@ FileReply FileServer::handle_request(Request request) {
       outputs_.add_declared_outputs();
       editor_.skip_to_position(caller.position);
       return {};
+    case Operation::finish_hashing:
+      view_.records.wait_for_hashing();
+      return {};
+    default:
+      outputs_.add_declared_outputs();
+      return handle_path_request(request, access);
+  }
+}
+
+FileReply FileServer::handle_output_request(const Request& request) {
+  switch (request.operation) {
     case Operation::list_output_changes:
       if (!view_.changes.empty()) outputs_.add_declared_outputs();
-      return {.descriptor = create_memory_file(storage::encode(editor_.get_output_history().list_changes()))};
+      return {.descriptor = create_memory_file(encode_message_pack(editor_.get_output_history().list_changes()))};
     case Operation::take_output_changes:
-      return {.descriptor = create_memory_file(storage::encode(editor_.get_output_history().take_new_changes()))};
+      return {.descriptor = create_memory_file(encode_message_pack(editor_.get_output_history().take_new_changes()))};
     case Operation::report_output_service:
       view_.output_requests.report_service(request.pid, request.flags != 0);
       return {};
@@ -389,12 +405,8 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::report_delivered_output:
       view_.output_requests.finish_request();
       return {};
-    case Operation::finish_hashing:
-      view_.records.wait_for_hashing();
-      return {};
     default:
-      outputs_.add_declared_outputs();
-      return handle_path_request(request, access);
+      throw_errno(ENOSYS);
   }
 }
 

@@ -56,8 +56,10 @@ class FileServer {
   void record_program_call(const RequestHeader& request, const char* path, const FileReply& reply);
   void perform_maintenance();
   void apply_next_role();
+  Access describe_access(const Request& request);
   FileReply handle_request(Request request);
   FileReply handle_path_request(const Request& request, const Access& access);
+  FileReply handle_output_request(const Request& request);
   FileReply start_execution(const Request& request);
   /// Completes `caller` from the issuing thread's latest request, or else records it as that.
   void update_position(Caller& caller);

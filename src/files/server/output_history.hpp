@@ -35,7 +35,8 @@ class OutputHistory {
   std::vector<OutputChange> take_new_changes();
   /// Returns the file that the catalog has restored for the link `path`, or an empty text. The caller removes it.
   std::string take_restored_file(const std::string& path);
-  /// Passes the program's files that launches have replaced in the view, but whose tasks were all skipped, to `install`.
+  /// Passes the program's files that launches have replaced in the view, but whose tasks were all skipped, to
+  /// `install`.
   void install_hidden_files(const std::function<void(const std::string& path, FileView::Change& change)>& install);
 
  private:
@@ -65,7 +66,7 @@ class OutputHistory {
   Counters& counters_;
   std::map<std::string, Entry> entries_;                             ///< By path.
   std::map<std::pair<std::string, std::uint64_t>, Source> sources_;  ///< By first path and version.
-  std::map<std::string, HiddenFile> hidden_files_;  ///< By path.
+  std::map<std::string, HiddenFile> hidden_files_;                   ///< By path.
   std::vector<OutputChange> new_changes_;
 };
 
