@@ -14,7 +14,7 @@ Duration get_round_duration(std::uint32_t node_count, bool uses_sockets) {
 
 /// A loop over the tiles reaches the last node's only after those of all others, so the open rounds must span it.
 std::uint64_t get_min_interval(const Stream& stream) {
-  std::uint64_t tile_count = std::max(16U, stream.layout.node_count);
+  std::uint64_t tile_count = std::max(32U, stream.layout.node_count);
   for (const Handle handle : stream.registry.list_live_fields())
     tile_count = std::max<std::uint64_t>(
         tile_count, stream.registry.get_field(stream.registry.find_field_key(handle)).get_tile_count());
