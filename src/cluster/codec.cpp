@@ -19,10 +19,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunReport, tasks_analyzed, tasks_replayed, pe
 // The state files of earlier releases lack some members.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunHistory, run_id, overwritten_run_ids, node_count, commands, copy_id,
                                                 acknowledged_task_count, recoveries, crash_count, kill_count,
-                                                link_failure_count, excluded_nodes, first_epoch, is_math_portable,
-                                                checkpoint_choice, kept_checkpoint_count, end_epoch, end_exit_status,
-                                                peak_rss_bytes, has_followers, are_outputs_synchronous, output_branch,
-                                                parent_branch_line_count)
+                                                link_failure_count, excluded_nodes, last_cut, first_epoch,
+                                                is_math_portable, checkpoint_choice, kept_checkpoint_count, end_epoch,
+                                                end_exit_status, peak_rss_bytes, has_followers, are_outputs_synchronous,
+                                                output_branch, parent_branch_line_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes, command_hash)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
@@ -31,7 +31,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreMember, node, incarnation, name, is_founder, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time, mismatch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Failure, epoch, kind, suspect, message, detection_time, mismatch, reporter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Outcome, epoch, exit_status, is_stopped, message, report, recoveries, run_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Join, incarnation, promised_epoch, is_in_progress, command_end)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunInProgress, command_id)

@@ -75,6 +75,27 @@ std::vector<NodeId> list_cut_nodes(const AgentConfig& config, const ProbeRespons
   return nodes.size() == promises.size() ? std::vector{suspect} : nodes;
 }
 
+/// Either end of a silent link may be at fault. The suspect is excluded first, unless the reporter does not reach the
+/// candidate either. If the reporter is an end of the next such link too, it is excluded instead.
+void choose_cut_nodes(const AgentConfig& config, const ProbeResponses& promises, const Failure& failure,
+                      QuorumState& quorum) {
+  RunHistory& history = quorum.history;
+  const auto last_cut = std::exchange(history.last_cut, std::nullopt);
+  NodeId faulty_node = failure.suspect;
+  if (last_cut && (last_cut->first == failure.reporter || last_cut->first == failure.suspect) &&
+      std::ranges::count(history.excluded_nodes, last_cut->second) != 0) {
+    for (const NodeId node : list_cut_nodes(config, promises, last_cut->second))
+      std::erase(history.excluded_nodes, node);
+    faulty_node = last_cut->first;
+  } else if (failure.reporter && !promises.contains(*failure.reporter)) {
+    faulty_node = *failure.reporter;
+  } else if (failure.reporter) {
+    history.last_cut = {*failure.reporter, failure.suspect};
+  }
+  quorum.cut_nodes = list_cut_nodes(config, promises, faulty_node);
+  if (!promises.contains(faulty_node)) quorum.cut_nodes.push_back(faulty_node);
+}
+
 /// Returns the message that ends the run if `failure` has recurred too often.
 std::optional<std::string> count_failure(const Failure& failure, const QuorumState& quorum, RunHistory& history) {
   using Kind = Failure::Kind;
@@ -258,7 +279,7 @@ QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& 
   // A closed connection or a pause may be a single event. A cut that has lasted for a timeout is likely to persist.
   if (quorum.is_suspect_current &&
       (failure->kind == Failure::Kind::link_silent || is_silence_mutual(promises, failure->suspect)))
-    quorum.cut_nodes = list_cut_nodes(config, promises, failure->suspect);
+    choose_cut_nodes(config, promises, *failure, quorum);
   return quorum;
 }
 

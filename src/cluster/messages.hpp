@@ -70,7 +70,9 @@ struct RunHistory : RunIdentity {
   std::uint32_t crash_count = 0;
   std::uint32_t kill_count = 0;
   std::uint32_t link_failure_count = 0;
-  std::vector<NodeId> excluded_nodes;    ///< Alive, but unreachable from some active node. They serve as spares only.
+  std::vector<NodeId> excluded_nodes;  ///< Alive, but unreachable from some active node. They serve as spares only.
+  /// The reporter and the suspect of the latest silent link, if that has excluded the suspect.
+  std::optional<std::pair<NodeId, NodeId>> last_cut;
   std::uint64_t first_epoch = 0;         ///< The one that the user's latest command started.
   bool is_math_portable = false;         ///< The run began without the math library's FMA variants.
   CheckpointChoice checkpoint_choice{};  ///< Applies to a record from before `first_epoch`.
@@ -163,6 +165,7 @@ struct Failure {
   std::string message;
   Duration detection_time{0};
   std::optional<CheckpointMismatch> mismatch{};
+  std::optional<NodeId> reporter{};  ///< The other end of a lost link.
 };
 
 inline constexpr int stopped_exit_status = 143;

@@ -220,6 +220,7 @@ void ProgramMonitor::handle_tick() {
                 fmt::format("the program on {} cannot reach {}: {}", node_.describe(node_.config.id),
                             node_.describe(suspect), unreachable_peer_->reason),
                 unreachable_tick_count_ * interval + (is_timed_out ? node_.config.failure_timeout : Duration(0))};
+    failure_->reporter = node_.config.id;
   }
 }
 

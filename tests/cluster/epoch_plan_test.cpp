@@ -183,6 +183,19 @@ TEST(EpochPlan, ALastingCutExcludesANodeAtOnceButAClosedConnectionOrAPauseDoesNo
   EXPECT_THAT(plan_workers(Failure::Kind::node_silent), ElementsAre(0, 1, 3));
 }
 
+TEST(EpochPlan, TheReporterOfTwoCutsIsExcludedInsteadOfItsSuspects) {
+  const AgentConfig config = create_config(4, 0);
+  ProbeResponses promises = create_members(config, {0, 1, 2, 3});
+  const auto report_cut = [&](NodeId reporter, NodeId suspect) {
+    promises[0].failure = Failure{4, Failure::Kind::link_silent, suspect, "cause", {}, {}, reporter};
+    const auto start = std::get<EpochStart>(plan_epoch(config, proposal, promises));
+    for (auto& [node, promise] : promises) promise.state.history = start.state.history;
+    return get_node_ids(start.state.spares);
+  };
+  EXPECT_THAT(report_cut(1, 2), ElementsAre(2));
+  EXPECT_THAT(report_cut(1, 3), ElementsAre(1));
+}
+
 TEST(EpochPlan, ACutExcludesEveryNodeOnTheHostOfTheSuspect) {
   AgentConfig config = create_config(5, 1);
   for (NodeId id = 0; id < 6; ++id) config.nodes[id].host = std::to_string(id % 3);

@@ -23,7 +23,7 @@ def count_lines():
 
 
 def check_progress(scenario: Scenario) -> Verdict:
-    command = [scenario.build_program("model.cpp"), "1000000"]
+    command = [scenario.build_program("large_frame_model.cpp", output="model"), "1000000"]
     machines = NetworkMachines(scenario, NODE_COUNT)
     for node in range(NODE_COUNT):
         # With segmentation offload, a virtual link does not apply its MTU.
