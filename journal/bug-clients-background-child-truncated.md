@@ -15,3 +15,11 @@ for an idle process: a `tail -f` inherits the log and the script's lock.
 **Cost.** A run that leaves idle processes ends 0.1 s later. One that leaves `vmstat 1 > log` running now fails; the script must end it.
 
 **Limit.** A child that sleeps before it opens its file looks like a `tail -f`, and is killed.
+
+## Mistakes of the first fix
+
+Cases: scripts-background-writer-killed-in-open, scripts-ended-monitor-fails-run, scripts-orphan-never-reaped. Found by a model tester of the part `scripts`.
+
+- A child whose `open` waited for the file server looked idle. A connection to that server now counts as a file open for writing.
+- After `kill $!`, the `sleep` of a monitor loop still had the loop's log, and failed the run. The files of a process that the script signals are now exempt.
+- Orphans were reaped only when the program sent something, so `tail --pid` waited for a zombie. The agent now wakes for that.

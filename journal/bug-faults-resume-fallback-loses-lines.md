@@ -22,3 +22,9 @@ with a timing between the checkpoint and the stop appears twice.
 
 **Rejected.** Always comparing hashes repeats every line with a timing after each Ctrl-C. Hashes of all lines grow without a bound, so lines
 more than 1,024 before the end, and those of a killed launcher, are still matched by index alone.
+
+## A shorter run with the same command
+
+Case: scripts-shorter-resume-drops-result, found by a model tester of the part `scripts`. With the step count in the environment, the arguments are equal and the result
+was dropped. A run that completes with fewer lines than were printed cannot be the same run, so it now prints its last dropped lines, except those whose hashes are equal.
+This also covers a killed launcher. Still open: equal arguments, other values, and at least as many lines. Those cannot be told from timings.

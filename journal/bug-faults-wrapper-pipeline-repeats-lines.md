@@ -19,3 +19,12 @@ Case: faults-wrapper-pipeline-repeats-lines. Found by a model tester of the part
 
 **Rejected.** Counting from the first line needs no marks, but with `2>&1 | tee` the messages of tasks are among the lines. A fast-forward does not repeat
 those, so as many real lines would be dropped. A mark sent through the filter would be changed or removed by it, and would end up in `tee`'s file.
+
+## Further instances
+
+Cases: scripts-buffering-filter-repeats-lines, scripts-tail-follows-log. Found by a model tester of the part `scripts`.
+
+- Behind `mawk`, lines with timings shift the block boundaries, and the higher count repeated up to 230 lines. If a filter is known to hold lines back (it has written whole
+  blocks only, is `mawk`, follows a file, or did not drain), the fast-forward's own count now decides, unless standard error is among the lines.
+- That first lost 600 lines after a handover, because a standby's count began at its promotion. The agent now numbers every process's lines from its start, and keeps the last 256 KiB.
+- `tail -f` put its inotify watch on the real file, which the fast-forward's copy then replaced. The preloaded library now watches the view's file.

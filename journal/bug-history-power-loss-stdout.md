@@ -14,3 +14,6 @@ end. Its record names the file's size, so after a power loss a resume notices a 
 **Cost.** One or two `fsync` calls for each batch under `reprise node`, off the agent's main thread, and one for each checkpoint under a launcher.
 
 **Rejected.** A sync for each batch in the launcher too is simpler, but makes a model that prints every step sync a shared file system all the time.
+
+**A mistake of the first fix.** A rotated log is a shorter file too, so its lines were repeated (scripts-rotated-log-repeats-lines, found by a model tester of the part `scripts`).
+The record now names the inode.

@@ -15,3 +15,11 @@ Case: specs-wrapper-children-ignore-sigterm. Found by a model tester of the part
 
 **Rejected.** Resetting the signal in each child leaves subshells and traps broken, since a shell remembers what was ignored at its start. It also lets the scheduler
 kill `tee` or an inner shell before the final checkpoint.
+
+## Mistakes of the first fix
+
+Cases: scripts-sigterm-from-exited-sender, scripts-spawn-pool-ignores-sigterm. Found by a model tester of the part `scripts`.
+
+- A sender that had already exited was assumed to belong to the script, so `pkill` from a terminal could end an inner shell. `kill()` now announces its caller to the agent,
+  and the handler asks there.
+- Every process that loaded libreprise took itself for the program, a `spawn` worker too. That now happens when the process joins the run.

@@ -128,6 +128,8 @@ bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
 void OutputPrinter::finish(const cluster::Outcome& outcome) {
   if (!state_file_) return;
   const bool had_error = !error_.empty();
+  if (outcome.exit_status == 0 && !had_error)
+    write_text(fmt::to_string(fmt::join(printed_lines_.take_lines_of_shorter_run(), "")));
   if (!sync_output() && !had_error) {
     print_error(fmt::format("reprise: cannot write to standard output: {}\n", error_));
     return;  // The last record lets a resume check the file.

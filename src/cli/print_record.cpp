@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -10,6 +11,7 @@
 #include <iomanip>
 #include <iterator>
 #include <sstream>
+#include <utility>
 
 namespace reprise::cli {
 namespace {
@@ -29,7 +31,9 @@ bool is_written(const PendingWrite& write) {
 PendingWrite describe_write(int descriptor, const std::string& path, std::string_view text, std::uint64_t line_count) {
   const bool is_appending = (fcntl(descriptor, F_GETFL) & O_APPEND) != 0;
   const auto offset = static_cast<std::uint64_t>(lseek(descriptor, 0, is_appending ? SEEK_END : SEEK_CUR));
-  return {path, offset, text.size(), XXH3_64bits(text.data(), text.size()), line_count};
+  struct stat status {};
+  fstat(descriptor, &status);
+  return {path, status.st_ino, offset, text.size(), XXH3_64bits(text.data(), text.size()), line_count};
 }
 
 // Each "end" hides the remainder of a longer record. Reprise 0.4 wrote nothing after the first.
@@ -38,7 +42,8 @@ std::string format_print_record(const PrintRecord& record) {
   text << fmt::format("{:20}\n{} {} end\nbranch {} {}\n", record.line_count, record.last_lines.first_index,
                       fmt::join(record.last_lines.hashes, " "), record.branch, record.last_lines.command_hash);
   if (const auto& write = record.pending_write) {
-    text << fmt::format("write {} {} {} {} ", write->offset, write->size, write->hash, write->line_count)
+    text << fmt::format("write {} {} {} {} {} ", write->inode, write->offset, write->size, write->hash,
+                        write->line_count)
          << std::quoted(write->path) << '\n';
   }
   text << "end\n";
@@ -55,10 +60,12 @@ PrintRecord read_print_record(const Path& path) {
   if (!(file >> keyword >> keyword) || keyword != "branch") return record;
   file >> record.branch >> record.last_lines.command_hash >> keyword;
   PendingWrite write;
-  file >> write.offset >> write.size >> write.hash >> write.line_count >> std::quoted(write.path);
+  file >> write.inode >> write.offset >> write.size >> write.hash >> write.line_count >> std::quoted(write.path);
   if (!file || keyword != "write") return record;
-  std::error_code error;
-  if (const std::uint64_t size = std::filesystem::file_size(write.path, error); !error && size < write.offset) {
+  // The user may have rotated the log.
+  struct stat status {};
+  if (stat(write.path.c_str(), &status) != 0 || status.st_ino != write.inode) return record;
+  if (std::cmp_less(status.st_size, write.offset)) {
     record.line_count = 0;  // A power loss has cut the file. The lines before the last checkpoint were synced.
   } else if (is_written(write)) {
     record.line_count = write.line_count;

@@ -12,6 +12,7 @@ namespace reprise::cli {
 /// A write of lines to a regular file, which is recorded before it starts.
 struct PendingWrite {
   std::string path;
+  std::uint64_t inode = 0;
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
   std::uint64_t hash = 0;

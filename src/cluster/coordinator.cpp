@@ -155,7 +155,7 @@ void Coordinator::check_end(const SubtreeState& total) {
   if (!outcome) return;
   // Output waits for the first acknowledgement. A resume prints again what a stop before it has left.
   const bool may_drop_output = outcome->is_stopped && is_recovering_ && state_.sequence == 1 && !state_.is_acknowledged;
-  if (!output_.flush() && !may_drop_output) return announce_restore();
+  if (!output_.flush(outcome->exit_status == 0) && !may_drop_output) return announce_restore();
   outcome->report = total.report;
   merge_reports(outcome->report, {.peak_rss_bytes = state_.history.peak_rss_bytes});
   outcome->recoveries = state_.history.recoveries;

@@ -8,6 +8,7 @@
 
 #include "cluster/agent_config.hpp"
 #include "cluster/events.hpp"
+#include "cluster/output_tracker.hpp"
 
 namespace reprise::cluster {
 
@@ -38,6 +39,8 @@ class Program {
   virtual int get_pid() = 0;
   /// Whether a signal has stopped the process.
   virtual bool is_suspended() = 0;
+  /// The last lines that take_event() has returned, numbered from the start of the process.
+  virtual OutputTracker get_recent_output() { return OutputTracker(std::nullopt); }
 };
 
 /// A member of the metadata store. The destructor kills it and deletes its data.

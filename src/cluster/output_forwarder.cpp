@@ -15,13 +15,15 @@ std::optional<OutputPosition> get_resume_position(const EpochState& state) {
 }  // namespace
 
 OutputForwarder::OutputForwarder(Node& node, EpochMember& member)
-    : node_(node), member_(member), tracker_(get_resume_position(member.get_state())) {}
+    : node_(node),
+      member_(member),
+      tracker_(get_resume_position(member.get_state()), member.get_program().get_recent_output(), node.get_time()) {}
 
 void OutputForwarder::handle_program_event(const ProgramEvent& event) {
   if (const auto* text = std::get_if<OutputText>(&event)) tracker_.append_text(text->text, node_.get_time());
   if (const auto* mark = std::get_if<OutputMark>(&event))
-    tracker_.add_mark(mark->position, std::exchange(is_filtered_, false));
-  is_filtered_ |= std::get_if<FilteredOutput>(std::get_if<ProgramMessage>(&event)) != nullptr;
+    tracker_.add_mark(mark->position, std::exchange(filter_, std::nullopt));
+  if (const auto* filter = std::get_if<FilteredOutput>(std::get_if<ProgramMessage>(&event))) filter_ = *filter;
 }
 
 bool OutputForwarder::is_blocked() const { return tracker_.get_pending_bytes() > max_pending_output_bytes; }
@@ -95,8 +97,13 @@ std::optional<OutputPosition> OutputForwarder::print_until(std::optional<std::ui
   return mark;
 }
 
-bool OutputForwarder::flush() {
+bool OutputForwarder::flush(bool is_completed) {
   print_lines(true);
+  if (is_completed && tracker_.get_pending_bytes() == 0) {
+    std::vector<std::string> lines = node_.printed_lines.take_lines_of_shorter_run();
+    const std::uint64_t first_index = tracker_.get_taken_line_count() - lines.size();
+    if (!lines.empty()) node_.host.emit_event(OutputLines{first_index, std::move(lines)});
+  }
   return tracker_.get_pending_bytes() == 0 && is_printed(0);
 }
 

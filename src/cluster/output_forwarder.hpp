@@ -17,7 +17,7 @@ class OutputForwarder {
   /// printed.
   std::optional<OutputPosition> print_until(std::optional<std::uint64_t> commit_position);
   /// Returns whether all complete lines are printed.
-  bool flush();
+  bool flush(bool is_completed);
   void save_line_count();
   /// Whether the program's events must wait for the reader.
   [[nodiscard]] bool is_blocked() const;
@@ -30,7 +30,7 @@ class OutputForwarder {
   Node& node_;
   EpochMember& member_;
   OutputTracker tracker_;
-  bool is_filtered_ = false;  ///< Applies to the next mark.
+  std::optional<FilteredOutput> filter_;  ///< Applies to the next mark.
   Duration reply_request_time_{0};
   std::uint64_t saved_line_count_ = 0;
   std::uint64_t synced_line_count_ = 0;

@@ -11,7 +11,18 @@ constexpr std::size_t max_line_bytes = std::size_t{16} << 10;  ///< A longer lin
 }  // namespace
 
 OutputTracker::OutputTracker(std::optional<OutputPosition> resume_position)
-    : resume_position_(std::move(resume_position)) {}
+    : first_index_(resume_position ? resume_position->line_count : 0), resume_position_(std::move(resume_position)) {}
+
+OutputTracker::OutputTracker(std::optional<OutputPosition> resume_position, OutputTracker earlier_output, Duration time)
+    : OutputTracker(std::move(resume_position)) {
+  position_.line_count = earlier_output.get_taken_line_count();
+  for (const auto& [arrival_time, line] : earlier_output.lines_) append_text(line, time);
+  position_.partial_line = std::move(earlier_output.position_.partial_line);
+}
+
+void OutputTracker::drop_lines(std::size_t max_bytes) {
+  for (; pending_bytes_ > max_bytes; lines_.pop_front()) pending_bytes_ -= lines_.front().second.size();
+}
 
 void OutputTracker::append_text(std::string_view text, Duration time) {
   std::string& line = position_.partial_line;
@@ -25,17 +36,16 @@ void OutputTracker::append_text(std::string_view text, Duration time) {
 
 void OutputTracker::complete_line(Duration time) {
   std::string line = std::exchange(position_.partial_line, {});
-  if (const std::uint64_t index = position_.line_count++; resume_position_ && index < resume_position_->line_count)
-    return;
+  if (position_.line_count++ < first_index_) return;
   pending_bytes_ += line.size();
   lines_.emplace_back(time, std::move(line));
 }
 
-void OutputTracker::add_mark(std::uint64_t stream_position, bool is_filtered) {
+void OutputTracker::add_mark(std::uint64_t stream_position, std::optional<FilteredOutput> filter) {
   if (const auto resume_position = std::exchange(resume_position_, std::nullopt)) {
-    if (is_filtered) {
-      // A filter may have held lines back at the checkpoint, and may hold some now. The higher index loses no line.
-      position_.line_count = std::max(position_.line_count, resume_position->line_count);
+    if (filter) {
+      // A filter may have held lines back at the checkpoint. The higher index loses no line.
+      if (!filter->is_mark_inexact) position_.line_count = std::max(position_.line_count, first_index_);
     } else {
       position_ = *resume_position;
       lines_.clear();
@@ -43,6 +53,7 @@ void OutputTracker::add_mark(std::uint64_t stream_position, bool is_filtered) {
     }
   }
   last_mark_ = {stream_position, position_};
+  last_mark_->second.line_count = std::max(position_.line_count, first_index_);
 }
 
 void OutputTracker::finish(Duration time) {
@@ -50,7 +61,7 @@ void OutputTracker::finish(Duration time) {
 }
 
 std::uint64_t OutputTracker::get_taken_line_count() const {
-  return resume_position_ ? resume_position_->line_count : position_.line_count - lines_.size();
+  return std::max<std::uint64_t>(first_index_, position_.line_count - lines_.size());
 }
 
 std::optional<OutputPosition> OutputTracker::find_mark(std::uint64_t stream_position) const {

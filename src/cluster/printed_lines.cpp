@@ -40,7 +40,13 @@ bool PrintedLines::is_repeat(std::uint64_t index, std::string_view line) const {
 }
 
 void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
-  if (index < next_index_) return;
+  if (std::exchange(end_index_, index + 1) != index || index >= next_index_) unverified_lines_.clear();
+  if (index < next_index_) {
+    if (index < last_lines_.first_index || last_lines_.hashes[index - last_lines_.first_index] != hash_line(line))
+      unverified_lines_.emplace_back(line);
+    if (unverified_lines_.size() > max_hash_count) unverified_lines_.pop_front();
+    return;
+  }
   has_new_lines_ |= !is_repeat(index, line);
   raise_line_count(index);
   next_index_ = index + 1;
@@ -53,6 +59,11 @@ void PrintedLines::add_line(std::uint64_t index, std::string_view line) {
   if (last_lines_.hashes.size() <= max_hash_count) return;
   last_lines_.hashes.pop_front();
   ++last_lines_.first_index;
+}
+
+std::vector<std::string> PrintedLines::take_lines_of_shorter_run() {
+  const std::deque<std::string> lines = std::exchange(unverified_lines_, {});
+  return end_index_ < line_count_ ? std::vector(lines.begin(), lines.end()) : std::vector<std::string>();
 }
 
 void PrintedLines::raise_line_count(std::uint64_t line_count) {

@@ -32,6 +32,9 @@ class PrintedLines {
   [[nodiscard]] bool is_repeat(std::uint64_t index, std::string_view line) const;
   /// Call for every line in order, once it is printed or found to be a repeat.
   void add_line(std::uint64_t index, std::string_view line);
+  /// Call when the run has completed. If it has fewer lines than were printed, its last ones were no repeats after all,
+  /// and this returns those that are not known to have appeared.
+  std::vector<std::string> take_lines_of_shorter_run();
   /// Another process has printed the lines before `line_count`.
   void raise_line_count(std::uint64_t line_count);
 
@@ -43,8 +46,10 @@ class PrintedLines {
 
  private:
   std::uint64_t line_count_ = 0;
-  std::uint64_t next_index_ = 0;  ///< Lower indices are repeats whatever their text.
-  LineHashes last_lines_;         ///< They end at `line_count_`.
+  std::uint64_t next_index_ = 0;              ///< Lower indices are repeats whatever their text.
+  LineHashes last_lines_;                     ///< They end at `line_count_`.
+  std::deque<std::string> unverified_lines_;  ///< The last repeats whose text may be new, since a line was printed.
+  std::uint64_t end_index_ = 0;               ///< Follows that of the last add_line().
   std::uint64_t command_hash_ = 0;
   bool has_new_lines_ = false;
 };

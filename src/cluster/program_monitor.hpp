@@ -23,6 +23,7 @@ class ProgramMonitor {
   /// Rank 0 only.
   void request_checkpoint(CheckpointService::Request request = CheckpointService::Request::checkpoint);
 
+  [[nodiscard]] OutputTracker get_recent_output() const { return program_->get_recent_output(); }
   [[nodiscard]] int get_pid() const { return pid_; }
   [[nodiscard]] const NodeReport& get_node_report() const { return report_; }
   [[nodiscard]] Duration get_checkpoint_cost() const {

@@ -21,12 +21,15 @@ inline constexpr const char* agent_link_variable = "REPRISE_AGENT_LINK";
 /// The only message of a connection to the socket.
 struct AgentRequest {
   enum class Kind : std::int32_t {
-    join,         ///< The agent answers with the descriptors of the link and of its standard output.
-    report_child  ///< The agent closes the connection once the sender may act on the end of its child.
+    join,  ///< `value` is from reprise_get_inherited_pipes(). The answer has the descriptors of the link and the
+           ///< output.
+    report_child,     ///< A wait has returned `value` for `pid`. The agent closes once the sender may act on that.
+    announce_signal,  ///< The sender is about to call kill() with `pid` and the signal `value`.
+    identify_sender   ///< The agent answers with one byte if `pid` has announced SIGTERM.
   };
   Kind kind = Kind::join;
-  pid_t child_pid = 0;  ///< 0 if the sender does not know it.
-  int wait_status = 0;
+  pid_t pid = 0;  ///< 0 if the sender does not know it.
+  int value = 0;
 };
 
 /// Returns the size of `address`, which is in the abstract namespace.
@@ -55,3 +58,6 @@ inline int send_agent_request(std::string_view socket_name, const AgentRequest& 
 /// Defined by the preloaded library, which then stops to filter SIGTERM for this process and leaves it ignored, unless
 /// the process has a handler.
 extern "C" [[gnu::visibility("default")]] void reprise_release_sigterm();
+/// Defined by the preloaded library. Bit N is set if the descriptor N, 1 or 2, is a pipe that the process has had since
+/// its start.
+extern "C" [[gnu::visibility("default")]] int reprise_get_inherited_pipes();

@@ -65,6 +65,7 @@ NodeContext create_process_context() {
   if (const char* variable = std::getenv(agent_link_variable)) {
     const std::string socket_name = variable;
     unsetenv(agent_link_variable);
+    ignore_sigterm();
     has_joined = true;
     const RuntimeScope scope;
     const bool has_file_server = install_file_hooks();

@@ -87,22 +87,34 @@ void terminate_if_forked(int signal_number) {
   std::raise(signal_number);
 }
 
-/// The program ignores SIGTERM. Its child processes would inherit SIG_IGN, but not a handler. This runs before main(),
-/// which may start a process before it creates the Runtime.
-[[gnu::constructor]] void replace_ignored_sigterm() {
-  if (std::getenv(agent_link_variable) == nullptr) return;
-  if (void* function = dlsym(RTLD_DEFAULT, "reprise_release_sigterm"))
-    reinterpret_cast<decltype(&reprise_release_sigterm)>(function)();
-  struct sigaction action {};
-  sigaction(SIGTERM, nullptr, &action);
-  if (action.sa_handler != SIG_IGN && action.sa_handler != SIG_DFL) return;
+/// Child processes would inherit SIG_IGN, but not a handler.
+void ignore_sigterm_in_this_process() {
   program_pid = getpid();
+  struct sigaction action {};
   action.sa_handler = terminate_if_forked;
   action.sa_flags = SA_RESTART;
   sigaction(SIGTERM, &action, nullptr);
 }
 
+bool has_sigterm_action(sighandler_t handler) {
+  struct sigaction action {};
+  sigaction(SIGTERM, nullptr, &action);
+  return action.sa_handler == handler;
+}
+
+/// Without the preloaded library, the program starts with SIGTERM ignored. This runs before main(), which may start a
+/// process before it creates the Runtime.
+[[gnu::constructor]] void replace_ignored_sigterm() {
+  if (std::getenv(agent_link_variable) != nullptr && has_sigterm_action(SIG_IGN)) ignore_sigterm_in_this_process();
+}
+
 }  // namespace
+
+void ignore_sigterm() {
+  if (void* function = dlsym(RTLD_DEFAULT, "reprise_release_sigterm"))
+    reinterpret_cast<decltype(&reprise_release_sigterm)>(function)();
+  if (has_sigterm_action(SIG_IGN) || has_sigterm_action(SIG_DFL)) ignore_sigterm_in_this_process();
+}
 
 void install_crash_handlers() {
   std::atexit(report_exit_in_task);

@@ -16,6 +16,8 @@ namespace reprise {
 
 /// Follows the position in a mark if other processes pass the program's standard output on.
 inline constexpr std::string_view filtered_mark_suffix = " filtered";
+/// Replaces it if those hold lines back, so that counting the lines is more exact than the mark.
+inline constexpr std::string_view inexact_mark_suffix = " filtered inexact";
 
 /// The first message from the agent, and the answer to a StandbyReady.
 struct ProgramConfig {
@@ -129,7 +131,7 @@ struct OwnExit {
 /// Precedes a mark whose text has come through other processes, which may hold some of it back. The agent's side of the
 /// link adds it.
 struct FilteredOutput {
-  bool is_filtered = true;
+  bool is_mark_inexact = false;
 };
 /// The program waits for a ProgramConfig, whose checkpoint must not be before stream `position`.
 struct StandbyReady {

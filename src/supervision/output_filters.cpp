@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 
 #include "platform/descriptor.hpp"
@@ -49,6 +50,18 @@ FilterState read_filter_state(const std::vector<FilterStage>& stages) {
   return state;
 }
 
+/// Whether `stage` follows a file, which it reads when it likes, or passes on whole blocks only.
+bool is_holding_lines(const FilterStage& stage) {
+  constexpr std::uint64_t block_bytes = 4096;
+  return !S_ISFIFO(stage.input.mode) || std::ranges::any_of(stage.readers, [](pid_t reader) {
+    // mawk writes lines, but waits for a whole block of input.
+    std::error_code error;
+    return read_thread_activity(reader).is_reading_pipe &&
+           (read_written_bytes(reader) % block_bytes == 0 ||
+            std::filesystem::read_symlink("/proc/" + std::to_string(reader) + "/exe", error).filename() == "mawk");
+  });
+}
+
 }  // namespace
 
 std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const pid_t> pids) {
@@ -80,20 +93,23 @@ std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const p
   return stages;
 }
 
-void FilterDrainer::drain_filters(pid_t command_pid) {
+bool FilterDrainer::drain_filters(pid_t command_pid) {
   Clock& clock = get_system_clock();
   Duration progress_time = clock.get_time();
   int unread_bytes = 0;
   for (int idle_count = 0;; clock.sleep_for(scan_interval)) {
-    const FilterState state = read_filter_state(list_filter_stages(getpid(), list_process_tree(command_pid)));
+    const std::vector<FilterStage> stages = list_filter_stages(getpid(), list_process_tree(command_pid));
+    const FilterState state = read_filter_state(stages);
     idle_count = state.is_busy ? 0 : idle_count + 1;
-    if (idle_count >= (state.is_all_reading ? 1 : required_idle_scan_count)) break;
+    if (idle_count >= (state.is_all_reading ? 1 : required_idle_scan_count)) {
+      timeout_ = max_timeout;
+      return std::ranges::any_of(stages, is_holding_lines);
+    }
     if (std::exchange(unread_bytes, state.unread_bytes) > state.unread_bytes) progress_time = clock.get_time();
     if (clock.get_time() - progress_time < timeout_) continue;
     timeout_ = std::max(timeout_ / 2, max_timeout / 32);
-    return;
+    return true;
   }
-  timeout_ = max_timeout;
 }
 
 }  // namespace reprise

@@ -21,7 +21,8 @@ std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const p
 class FilterDrainer {
  public:
   /// The filters are descendants of `command_pid`. One that stays busy without consuming input is not waited for.
-  void drain_filters(pid_t command_pid);
+  /// Returns whether one is known to hold lines back nevertheless.
+  bool drain_filters(pid_t command_pid);
 
  private:
   static constexpr Duration max_timeout = std::chrono::seconds(2);

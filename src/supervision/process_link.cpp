@@ -1,5 +1,6 @@
 #include "supervision/process_link.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -57,7 +58,10 @@ int receive_descriptor(const Descriptor& connection) {
 }
 
 void connect_to_agent(const std::string& socket_name) {
-  const Descriptor connection(send_agent_request(socket_name, {AgentRequest::Kind::join}));
+  const auto get_pipes =
+      reinterpret_cast<decltype(&reprise_get_inherited_pipes)>(dlsym(RTLD_DEFAULT, "reprise_get_inherited_pipes"));
+  const Descriptor connection(
+      send_agent_request(socket_name, {AgentRequest::Kind::join, 0, get_pipes != nullptr ? get_pipes() : 0}));
   if (connection.get() >= 0) link_descriptor = receive_descriptor(connection);
   if (link_descriptor >= 0) output_descriptor = receive_descriptor(connection);
   if (output_descriptor >= 0) return;
@@ -174,10 +178,14 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
     std::cout.flush();
     std::fflush(stdout);
     // The mark would overtake the lines that are still in a filter.
-    const bool is_filtered = is_output_redirected();
-    if (is_filtered) filter_drainer_.drain_filters(config_.command_pid);
-    write_all(output_descriptor,
-              fmt::format("{}{}{}\n", config_.output_mark_prefix, position, is_filtered ? filtered_mark_suffix : ""));
+    std::string_view suffix;
+    if (is_output_redirected()) {
+      const bool is_holding = filter_drainer_.drain_filters(config_.command_pid);
+      // A fast-forward does not repeat the messages of tasks.
+      const bool has_same_lines = read_file_id(STDERR_FILENO) != read_file_id(STDOUT_FILENO);
+      suffix = is_holding && has_same_lines ? inexact_mark_suffix : filtered_mark_suffix;
+    }
+    write_all(output_descriptor, fmt::format("{}{}{}\n", config_.output_mark_prefix, position, suffix));
   }
 
   [[noreturn]] void exit_program() override {

@@ -65,6 +65,23 @@ std::vector<pid_t> list_process_tree(pid_t root) {
   return pids;
 }
 
+std::uint64_t read_written_bytes(pid_t pid) {
+  std::istringstream fields(read_process_file(fmt::format("/proc/{}/io", pid)));
+  std::string skipped_field;
+  std::uint64_t byte_count = 0;
+  fields >> skipped_field >> skipped_field >> skipped_field >> byte_count;
+  return byte_count;
+}
+
+std::set<ino_t> list_packet_connections() {
+  constexpr std::string_view type_and_state = " 0005 03 ";
+  const std::string table = read_process_file("/proc/net/unix");
+  std::set<ino_t> inodes;
+  for (std::size_t offset = 0; (offset = table.find(type_and_state, offset)) != std::string::npos;)
+    inodes.insert(std::strtoull(&table[offset += type_and_state.size()], nullptr, 10));
+  return inodes;
+}
+
 ThreadActivity read_thread_activity(pid_t pid) {
   ThreadActivity activity;
   for (const fs::path& thread : list_entries(pid, "task")) {

@@ -3,7 +3,9 @@
 
 #include <sys/stat.h>
 
+#include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -23,6 +25,11 @@ bool has_variable(pid_t pid, const std::string& assignment);
 
 /// `root` and its descendants, each after its parent.
 std::vector<pid_t> list_process_tree(pid_t root);
+
+/// The bytes that `pid` has passed to write().
+std::uint64_t read_written_bytes(pid_t pid);
+/// The inodes of the connected sequenced-packet sockets in this network namespace.
+std::set<ino_t> list_packet_connections();
 
 struct ThreadActivity {
   bool is_running = false;  ///< Some thread runs, or waits for a disk.

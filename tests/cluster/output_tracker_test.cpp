@@ -30,16 +30,49 @@ TEST(OutputTracker, BehindAFilterKeepsTheHigherOfItsOwnCountAndThatOfTheCheckpoi
   OutputTracker ahead(OutputPosition{1, "b"});
   ahead.append_text("a\nbb\nc", {});
   EXPECT_THAT(ahead.take_lines({}).lines, ElementsAre());
-  ahead.add_mark(40, true);
+  ahead.add_mark(40, FilteredOutput{});
   ahead.append_text("c\n", {});
   EXPECT_EQ(ahead.get_taken_line_count(), 1);
   EXPECT_THAT(ahead.take_lines({}).lines, ElementsAre("bb\n", "cc\n"));
 
   OutputTracker behind(OutputPosition{5, ""});
   behind.append_text("a\n", {});
-  behind.add_mark(40, true);
+  behind.add_mark(40, FilteredOutput{});
   behind.append_text("f\n", {});
   EXPECT_EQ(behind.take_lines({}).first_index, 5);
+}
+
+TEST(OutputTracker, BehindAFilterThatHoldsLinesBackUsesItsOwnCount) {
+  OutputTracker tracker(OutputPosition{2, ""});
+  tracker.append_text("a\n", {});
+  tracker.add_mark(40, FilteredOutput{true});
+  EXPECT_EQ(tracker.find_mark(40).value().line_count, 2);
+  tracker.append_text("b\nc\n", {});
+  EXPECT_EQ(tracker.get_taken_line_count(), 2);
+  EXPECT_THAT(tracker.take_lines({}).lines, ElementsAre("c\n"));
+}
+
+TEST(OutputTracker, ContinuesTheCountOfAStandby) {
+  OutputTracker standby(std::nullopt);
+  standby.append_text("a\nb\nc\nd", {});
+  standby.drop_lines(4);
+  OutputTracker tracker(OutputPosition{2, ""}, standby, {});
+  tracker.add_mark(40, FilteredOutput{true});
+  tracker.append_text("d\n", {});
+  EXPECT_EQ(tracker.get_taken_line_count(), 2);
+  EXPECT_THAT(tracker.take_lines({}).lines, ElementsAre("c\n", "dd\n"));
+}
+
+TEST(PrintedLines, OfARunThatEndsBeforeTheirCountAreNoRepeatsUnlessTheirTextIsEqual) {
+  PrintedLines stopped(0, {}, 1);
+  for (int index = 0; index < 3; ++index) stopped.add_line(index, "step " + std::to_string(index));
+  PrintedLines shorter(3, stopped.get_last_lines(false), 1);
+  shorter.add_line(0, "step 0");
+  shorter.add_line(1, "result");
+  PrintedLines equally_long = shorter;
+  equally_long.add_line(2, "timing");
+  EXPECT_THAT(shorter.take_lines_of_shorter_run(), ElementsAre("result"));
+  EXPECT_THAT(equally_long.take_lines_of_shorter_run(), ElementsAre());
 }
 
 TEST(PrintedLines, RepeatWhateverTheirText) {

@@ -67,6 +67,8 @@ INSTANTIATE_TEST_SUITE_P(
                       NamedScript{"InTheBackground", R"($0 1500 & wait $!; echo "status $?")"},
                       NamedScript{"BehindBufferedFilters", "$0 1500 | grep -v 7$ | cut -c 3- | cat -n"},
                       NamedScript{"BehindAwk", "$0 1500 | awk '{ print $4 } END { print NR }'"},
+                      NamedScript{"BehindPerl", "$0 1500 | perl -pe s/e/E/"},
+                      NamedScript{"BehindAFollowedFile", ": > log; $0 1500 >> log & tail -n +1 -f --pid=$! log"},
                       NamedScript{"BehindSort", "$0 1500 | sort; echo sorted"},
                       NamedScript{"BehindAShellLoop", R"sh($0 1500 | while read -r l; do /bin/echo "$l"; done)sh"},
                       NamedScript{"BehindAProcessSubstitution", "exec > >(tee log); echo first; $0 1500; echo last"}),
@@ -138,6 +140,10 @@ TEST_F(WrapperScript, SignalsItsHelpersAndUsesAnyDescriptor) {
     $0 5 200> lock 201> /dev/null
     until [ -e ready ]; do sleep 0.01; done
     for pid in $first $second $third; do kill $pid; wait $pid; echo $?; done
+    sleep 1000 & /bin/kill $!; wait $!; echo $?
+    sleep 1000 & kill -KILL $!; wait $!; echo $?
+    timeout --signal=KILL 0.1 sleep 1000; echo $?
+    tail --pid=$(sleep 0.2 > /dev/null & echo $!) -f /dev/null
     timeout 0.1 sleep 1000; echo $?)";
   EXPECT_EQ(start_script(script).wait().standard_output, get_plain_output(script));
 }

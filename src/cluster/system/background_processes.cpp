@@ -9,12 +9,21 @@
 namespace reprise::cluster {
 namespace {
 
-/// A shell may be between two commands, or wait for the file server.
+/// A shell may be between two commands.
 constexpr int required_idle_scan_count = 5;
 constexpr std::size_t max_listed_writer_count = 8;
 
 bool is_written_file(const ProcessDescriptor& descriptor) {
   return descriptor.is_writable && descriptor.is_linked && S_ISREG(descriptor.mode);
+}
+
+/// The preloaded library has such a connection only during a request, which may take as long as the copy of a file.
+bool is_waiting_for_server(pid_t pid) {
+  std::vector<ProcessDescriptor> sockets = list_process_descriptors(pid);
+  std::erase_if(sockets, [](const ProcessDescriptor& descriptor) { return !S_ISSOCK(descriptor.mode); });
+  const std::set<ino_t> connections = sockets.empty() ? std::set<ino_t>() : list_packet_connections();
+  return std::ranges::any_of(
+      sockets, [&](const ProcessDescriptor& socket) { return connections.contains(socket.file_id.second); });
 }
 
 }  // namespace
@@ -26,6 +35,8 @@ void BackgroundProcesses::exempt_open_files(pid_t pid) {
 }
 
 std::optional<std::string> BackgroundProcesses::find_written_file(pid_t pid) const {
+  // This comes first, because the request ends by adding a descriptor.
+  if (is_waiting_for_server(pid)) return "a file that it is still opening";
   for (const ProcessDescriptor& descriptor : list_process_descriptors(pid)) {
     if (!is_written_file(descriptor)) continue;
     std::error_code error;

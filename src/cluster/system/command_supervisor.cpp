@@ -20,7 +20,8 @@ using namespace std::chrono_literals;
 constexpr Duration status_timeout = 1s;
 /// After a failed command, the filters of its output get this time to pass on its last lines.
 constexpr Duration failed_command_wait_time = 1s;
-constexpr Duration reap_interval = 1s;
+constexpr Duration reap_interval = 250ms;
+constexpr std::size_t max_announcement_count = 4096;
 constexpr int max_kill_round_count = 100;
 
 Duration get_time() { return get_system_clock().get_time(); }
@@ -94,17 +95,23 @@ int CommandSupervisor::prepare_poll(std::vector<pollfd>& sources) const {
   if (!command_end_time_) sources.push_back({command_handle_.get(), POLLIN, 0});
   if (is_program_running() && !status_deadline_) sources.push_back({program_handle_.get(), POLLIN, 0});
   const bool is_waiting = is_program_running() ? status_deadline_.has_value() : command_end_time_.has_value();
-  return is_waiting ? static_cast<int>(BackgroundProcesses::scan_interval / 1ms) : -1;
+  if (is_waiting) return static_cast<int>(BackgroundProcesses::scan_interval / 1ms);
+  // Orphans are reaped less often while a wake-up would interrupt the program's tasks.
+  return static_cast<int>((is_program_running() ? 4 : 1) * reap_interval / 1ms);
 }
 
 bool CommandSupervisor::supervise_processes(const std::function<void()>& read_streams) {
   // The senders continue when `reports` is destroyed.
   const std::vector<ChildReport> reports = receive_requests();
   if (!command_end_time_ && has_ended(command_handle_)) command_end_time_ = get_time();
+  const bool is_reap_due = get_time() >= next_reap_time_;
+  if (is_reap_due || command_end_time_) check_filters();
+  // A program that the runtime has ended has sent its last message, which explains the signal.
+  if (is_aborted_) read_streams();
   if (is_program_running()) check_program_end(reports, read_streams);
   const bool is_over = is_aborted_ || (command_end_time_ && !wait_for_background_processes());
   if (is_over) kill_processes();
-  if (get_time() >= next_reap_time_) {
+  if (is_reap_due) {
     next_reap_time_ = get_time() + reap_interval;
     reap_orphans();
   }
@@ -128,15 +135,37 @@ std::vector<CommandSupervisor::ChildReport> CommandSupervisor::receive_requests(
   for (auto& [connection, pid] : std::exchange(connections_, {})) {
     AgentRequest request;
     const ssize_t size = recv(connection.get(), &request, sizeof request, 0);
-    if (size < 0 && errno == EAGAIN) connections_.emplace_back(std::move(connection), pid);
+    if (size < 0 && errno == EAGAIN) {
+      connections_.emplace_back(std::move(connection), pid);
+      continue;
+    }
     if (size != sizeof request) continue;
-    if (request.kind == AgentRequest::Kind::join) admit_program(connection, pid);
+    using Kind = AgentRequest::Kind;
+    if (request.kind == Kind::join) admit_program(connection, pid, request.value);
+    if (request.kind == Kind::announce_signal) record_signal(request, pid);
+    if (request.kind == Kind::identify_sender && std::ranges::count(sigterm_senders_, request.pid) != 0)
+      send(connection.get(), "", 1, MSG_NOSIGNAL);
+    // This covers a program that has not joined yet, its filters and the other commands of the script.
+    if (request.kind == Kind::report_child) check_child_status(request.pid, request.value);
     reports.push_back({request, std::move(connection)});
   }
   return reports;
 }
 
-void CommandSupervisor::admit_program(const Descriptor& connection, pid_t pid) {
+void CommandSupervisor::record_signal(const AgentRequest& request, pid_t sender) {
+  // The `sleep` of a monitor loop outlives the loop, and has its log open.
+  if (request.pid > 0) background_processes_.exempt_open_files(request.pid);
+  const std::scoped_lock lock(mutex_);
+  std::deque<pid_t>& pids = request.value == SIGTERM ? sigterm_senders_ : signal_targets_;
+  pids.push_back(request.value == SIGTERM ? sender : request.pid);
+  if (pids.size() > max_announcement_count) pids.pop_front();
+}
+
+bool CommandSupervisor::is_signal_external(pid_t pid) const {
+  return std::ranges::none_of(signal_targets_, [&](pid_t target) { return pid == 0 || target <= 0 || target == pid; });
+}
+
+void CommandSupervisor::admit_program(const Descriptor& connection, pid_t pid, int inherited_pipes) {
   if (program_pid_ != 0) {
     error_ = fmt::format(
         "the command has started a second Reprise program, {}, but a run can create only one Runtime; give each "
@@ -148,12 +177,10 @@ void CommandSupervisor::admit_program(const Descriptor& connection, pid_t pid) {
   program_pid_ = pid;
   program_handle_ = open_process(pid);
   inspect_program();
-  // A filter that the program has started itself needs the end of file when the program closes the pipe.
-  if (pid != get_pid() && list_filter_stages(pid, list_process_tree(pid)).empty()) {
-    for (const int number : {STDOUT_FILENO, STDERR_FILENO}) {
-      if (const auto stream = read_process_descriptor(pid, number); stream && S_ISFIFO(stream->mode))
-        held_pipes_.emplace_back(open(stream->link.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
-    }
+  // The program may wait for the reader of a pipe that it has created itself, which then needs the end of file.
+  for (const int number : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (const auto stream = read_process_descriptor(pid, number); stream && (inherited_pipes >> number & 1) != 0)
+      held_pipes_.emplace_back(open(stream->link.c_str(), O_WRONLY | O_NONBLOCK | O_CLOEXEC));
   }
   send_descriptor(connection, std::exchange(link_, Descriptor()));
   send_descriptor(connection, std::exchange(output_, Descriptor()));
@@ -161,15 +188,32 @@ void CommandSupervisor::admit_program(const Descriptor& connection, pid_t pid) {
 
 void CommandSupervisor::inspect_program() {
   background_processes_.exempt_open_files(program_pid_);
+  check_filters();
+  std::vector<pid_t> filter_pids;
   std::vector<pid_t> pids;
   for (pid_t pid = program_pid_; pid > 1 && pid != getpid(); pid = read_process_status(pid).parent) pids.push_back(pid);
   for (const FilterStage& stage : list_filter_stages(program_pid_, list_processes())) {
     if (!S_ISFIFO(stage.input.mode)) continue;
     std::ranges::copy(stage.readers, std::back_inserter(pids));
+    std::ranges::copy(stage.readers, std::back_inserter(filter_pids));
     for (const pid_t reader : stage.readers) background_processes_.exempt_open_files(reader);
   }
   const std::scoped_lock lock(mutex_);
   essential_pids_ = std::move(pids);
+  filter_pids_ = std::move(filter_pids);
+}
+
+void CommandSupervisor::check_filters() {
+  for (const pid_t pid : filter_pids_) {
+    const ProcessStatus status = read_process_status(pid);
+    if (status.state == 'Z') check_child_status(pid, status.wait_status);
+  }
+}
+
+void CommandSupervisor::check_child_status(pid_t pid, int wait_status) {
+  if (!WIFSIGNALED(wait_status) || WTERMSIG(wait_status) != SIGKILL || !is_signal_external(pid)) return;
+  fault_signal_ = SIGKILL;
+  is_aborted_ = true;
 }
 
 void CommandSupervisor::observe_message(const ProgramMessage& message) {
@@ -190,13 +234,7 @@ void CommandSupervisor::check_program_end(const std::vector<ChildReport>& report
   std::optional<int> wait_status;
   for (const auto& [request, connection] : reports) {
     if (request.kind != AgentRequest::Kind::report_child) continue;
-    if (request.child_pid == program_pid_ || (request.child_pid == 0 && has_exited && !wait_status)) {
-      wait_status = request.wait_status;
-    } else if (WIFSIGNALED(request.wait_status) && WTERMSIG(request.wait_status) == SIGKILL &&
-               std::ranges::count(essential_pids_, request.child_pid) != 0) {
-      fault_signal_ = SIGKILL;
-      is_aborted_ = true;
-    }
+    if (request.pid == program_pid_ || (request.pid == 0 && has_exited && !wait_status)) wait_status = request.value;
   }
   if (!has_exited || is_aborted_) return;
   if (const ProcessStatus status = read_process_status(program_pid_); status.state == 'Z') {
@@ -214,8 +252,8 @@ void CommandSupervisor::handle_program_end(std::optional<int> wait_status) {
   is_status_unknown_ = !wait_status;
   const int signal_number = wait_status && WIFSIGNALED(*wait_status) ? WTERMSIG(*wait_status) : 0;
   // A crash after the end of the Runtime, as in the destructor of a library, is left to the script.
-  if (!report_.is_final || !is_crash_signal(signal_number)) fault_signal_ = signal_number;
-  is_aborted_ = fault_signal_ != 0 || is_ended_by_runtime_ || (has_failure_ && report_.is_fast_forwarding);
+  if (signal_number != 0 && (!report_.is_final || !is_crash_signal(signal_number))) fault_signal_ = signal_number;
+  is_aborted_ |= fault_signal_ != 0 || is_ended_by_runtime_ || (has_failure_ && report_.is_fast_forwarding);
   if (is_aborted_) return;
   held_pipes_.clear();
   const std::scoped_lock lock(mutex_);
@@ -289,9 +327,12 @@ ProgramExit CommandSupervisor::wait_for_exit() {
 
 bool CommandSupervisor::is_suspended() const {
   const std::scoped_lock lock(mutex_);
-  return command_.is_suspended() || std::ranges::any_of(essential_pids_, [&](pid_t pid) {
-           return pid != get_pid() && read_process_status(pid).state == 'T';
-         });
+  if (command_.is_suspended()) return true;
+  // Without a running program, any command of the script may be the one on which the run depends.
+  const bool has_program = !essential_pids_.empty();
+  return std::ranges::any_of(has_program ? essential_pids_ : list_process_tree(get_pid()), [&](pid_t pid) {
+    return pid != get_pid() && read_process_status(pid).state == 'T' && (has_program || is_signal_external(pid));
+  });
 }
 
 }  // namespace reprise::cluster

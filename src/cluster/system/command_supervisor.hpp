@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <deque>
 #include <mutex>
 
 #include "cluster/system/background_processes.hpp"
@@ -51,8 +52,14 @@ class CommandSupervisor {
   };
 
   std::vector<ChildReport> receive_requests();
-  void admit_program(const Descriptor& connection, pid_t pid);
+  void admit_program(const Descriptor& connection, pid_t pid, int inherited_pipes);
   void inspect_program();
+  /// Finds a killed filter that nobody reaps, such as that of `./model > >(tee log)`.
+  void check_filters();
+  void check_child_status(pid_t pid, int wait_status);
+  void record_signal(const AgentRequest& request, pid_t sender);
+  /// Whether no process of the command has sent SIGKILL or SIGSTOP to `pid`, which is 0 if it is unknown.
+  [[nodiscard]] bool is_signal_external(pid_t pid) const;
   void check_program_end(const std::vector<ChildReport>& reports, const std::function<void()>& read_streams);
   void handle_program_end(std::optional<int> wait_status);
   bool wait_for_background_processes();
@@ -73,6 +80,7 @@ class CommandSupervisor {
   pid_t program_pid_ = 0;
   Descriptor program_handle_;
   std::vector<Descriptor> held_pipes_;  ///< Write ends of the program's standard output and standard error.
+  std::vector<pid_t> filter_pids_;
   NodeReport report_{.is_fast_forwarding = true};
   bool has_failure_ = false;
   bool is_ended_by_runtime_ = false;
@@ -91,6 +99,8 @@ class CommandSupervisor {
 
   mutable std::mutex mutex_;
   std::vector<pid_t> essential_pids_;  ///< The running program, its ancestors within the command, and its filters.
+  std::deque<pid_t> signal_targets_;   ///< Of the last announcements of SIGKILL and SIGSTOP. At most 0 for a group.
+  std::deque<pid_t> sigterm_senders_;
 };
 
 }  // namespace reprise::cluster

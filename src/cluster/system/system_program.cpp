@@ -23,6 +23,8 @@ namespace {
 
 constexpr std::size_t max_queued_event_count = 64;
 constexpr std::size_t max_mark_bytes = 128;
+/// Covers the lines that the filter of a standby has passed on, and that of the failed program had not.
+constexpr std::size_t max_recent_output_bytes = std::size_t{256} << 10;
 /// Standard output that is only logged is read at growing intervals, so that a line for each step does not wake the
 /// agent.
 constexpr Duration max_output_delay = std::chrono::milliseconds(250);
@@ -87,8 +89,14 @@ class SystemProgram final : public Program {
     events_.pop_front();
     has_space_.notify_all();
     if (std::holds_alternative<ProgramExit>(event)) return command_->wait_for_exit();
+    if (const auto* output = std::get_if<OutputText>(&event)) {
+      recent_output_.append_text(output->text, {});
+      recent_output_.drop_lines(max_recent_output_bytes);
+    }
     return event;
   }
+
+  OutputTracker get_recent_output() override { return recent_output_; }
 
   int get_pid() override { return command_->get_pid(); }
   bool is_suspended() override { return command_->is_suspended(); }
@@ -129,7 +137,8 @@ class SystemProgram final : public Program {
       text.append(*line, 0, mark);
       if (mark == std::string::npos) continue;
       push_event(OutputText{std::exchange(text, {})});
-      if (line->find(filtered_mark_suffix, mark) != std::string::npos) push_event(FilteredOutput{});
+      if (line->find(filtered_mark_suffix, mark) != std::string::npos)
+        push_event(FilteredOutput{line->find(inexact_mark_suffix, mark) != std::string::npos});
       push_event(OutputMark{std::stoull(line->substr(mark + settings_.mark_prefix.size()))});
     }
     text += reader.take_bytes(is_output_printed_ ? max_mark_bytes : 0);
@@ -237,6 +246,7 @@ class SystemProgram final : public Program {
   StreamEnds streams_;
   std::unique_ptr<CommandSupervisor> command_;
   std::vector<CodeFile> unleased_files_;
+  OutputTracker recent_output_{std::nullopt};
   bool is_code_overwritten_ = false;
   std::atomic<bool> is_output_printed_ = false;
   std::atomic<bool> is_output_logged_ = true;

@@ -12,6 +12,7 @@
 #include "files/preload/server_calls.hpp"
 #include "files/preload/wrapper_process.hpp"
 
+using namespace reprise;
 using namespace reprise::files;
 
 namespace {
@@ -39,11 +40,11 @@ pid_t read_parent_pid(pid_t pid) {
 bool is_delivered(const siginfo_t& information) {
   if (getpid() == command_pid) return false;
   const int previous_error = errno;
-  // A sender that has already ended is a command such as pkill. That of a scheduler persists, or has another owner.
   pid_t ancestor = information.si_pid;
   while (ancestor > 1 && ancestor != get_agent_pid()) ancestor = read_parent_pid(ancestor);
   errno = previous_error;
-  return ancestor == get_agent_pid() || (ancestor < 0 && information.si_uid == getuid());
+  return ancestor == get_agent_pid() ||
+         (ancestor < 0 && call_agent({AgentRequest::Kind::identify_sender, information.si_pid}));
 }
 
 void filter_default_action(int signal_number, siginfo_t* information, void* /*context*/) {
@@ -105,6 +106,21 @@ void reprise_release_sigterm() {
   Action action = get_visible_action();
   if (action.sa_handler == SIG_DFL) action.sa_handler = SIG_IGN;
   REPRISE_NEXT(sigaction)(SIGTERM, &action, nullptr);
+  leave_wrapper_script();
+}
+
+// The agent takes a SIGKILL or SIGSTOP that nobody has announced for a fault. The sender of a SIGTERM may have ended
+// before its receiver looks for it.
+int kill(pid_t pid, int signal_number) noexcept {
+  if ((signal_number == SIGKILL || signal_number == SIGSTOP || signal_number == SIGTERM) && pid != getpid())
+    call_agent({AgentRequest::Kind::announce_signal, pid, signal_number});
+  return REPRISE_NEXT(kill)(pid, signal_number);
+}
+
+int killpg(pid_t group, int signal_number) noexcept {
+  if (group >= 0) return kill(-group, signal_number);
+  errno = EINVAL;
+  return -1;
 }
 
 int sigaction(int signal_number, const Action* action, Action* previous_action) noexcept {

@@ -5,26 +5,33 @@
 #include <sys/wait.h>
 
 #include <array>
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
-
-#include "files/agent_socket.hpp"
+#include <initializer_list>
 
 namespace reprise::files {
 namespace {
 
 std::array<char, sizeof(sockaddr_un::sun_path)> socket_name;
-pid_t agent_pid = -1;
+std::atomic<pid_t> agent_pid = -1;
 
-bool is_pipe(int descriptor) {
+std::array<ino_t, STDERR_FILENO + 1> initial_pipes;
+
+/// Returns 0 unless `descriptor` is a pipe.
+ino_t read_pipe_inode(int descriptor) {
   struct stat status {};
-  return syscall(SYS_newfstatat, descriptor, "", &status, AT_EMPTY_PATH) == 0 && S_ISFIFO(status.st_mode);
+  syscall(SYS_newfstatat, descriptor, "", &status, AT_EMPTY_PATH);
+  return S_ISFIFO(status.st_mode) ? status.st_ino : 0;
 }
 
-/// A filter that holds lines back would hide which of them precede a checkpoint.
-[[gnu::constructor]] void set_line_buffering_of_filter() {
-  if (get_agent_pid() != 0 && is_pipe(STDIN_FILENO) && is_pipe(STDOUT_FILENO)) std::setvbuf(stdout, nullptr, _IOLBF, 0);
+[[gnu::constructor]] void inspect_standard_streams() {
+  if (get_agent_pid() == 0) return;
+  for (int descriptor = 0; descriptor <= STDERR_FILENO; ++descriptor)
+    initial_pipes[descriptor] = read_pipe_inode(descriptor);
+  // A filter that holds lines back would hide which of them precede a checkpoint.
+  if (initial_pipes[STDIN_FILENO] != 0 && initial_pipes[STDOUT_FILENO] != 0) std::setvbuf(stdout, nullptr, _IOLBF, 0);
 }
 
 }  // namespace
@@ -37,16 +44,31 @@ pid_t get_agent_pid() {
   return agent_pid = static_cast<pid_t>(std::strtol(socket_name.data(), nullptr, 10));
 }
 
-void report_child_status(pid_t child_pid, int wait_status) {
-  if (get_agent_pid() == 0 || !(WIFEXITED(wait_status) || WIFSIGNALED(wait_status))) return;
-  const int previous_error = errno;
-  const int connection =
-      send_agent_request(socket_name.data(), {AgentRequest::Kind::report_child, child_pid, wait_status});
-  if (char byte = 0; connection >= 0) {
-    TEMP_FAILURE_RETRY(syscall(SYS_read, connection, &byte, 1));
-    syscall(SYS_close, connection);
+extern "C" int reprise_get_inherited_pipes() {
+  int mask = 0;
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (initial_pipes[descriptor] != 0 && initial_pipes[descriptor] == read_pipe_inode(descriptor))
+      mask |= 1 << descriptor;
   }
+  return mask;
+}
+
+void leave_wrapper_script() { agent_pid = 0; }
+
+bool call_agent(const AgentRequest& request) {
+  if (get_agent_pid() == 0) return false;
+  const int previous_error = errno;
+  const int connection = send_agent_request(socket_name.data(), request);
+  char byte = 0;
+  const bool has_answer = connection >= 0 && TEMP_FAILURE_RETRY(syscall(SYS_read, connection, &byte, 1)) > 0;
+  if (connection >= 0) syscall(SYS_close, connection);
   errno = previous_error;
+  return has_answer;
+}
+
+void report_child_status(pid_t child_pid, int wait_status) {
+  if (WIFEXITED(wait_status) || WIFSIGNALED(wait_status))
+    call_agent({AgentRequest::Kind::report_child, child_pid, wait_status});
 }
 
 }  // namespace reprise::files

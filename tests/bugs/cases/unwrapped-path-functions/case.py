@@ -28,7 +28,7 @@ UNWRAPPED_FUNCTIONS = {
     "It reads or changes the configuration of the system":
         """acct catopen chroot fspick mount mount_setattr move_mount name_to_handle_at open_tree revoke setmntent
         swapoff swapon umount umount2 updwtmp updwtmpx utmpname utmpxname""",
-    "It sees the real files, as docs/files.md says": "dlmopen fanotify_mark inotify_add_watch wordexp",
+    "It sees the real files, as docs/files.md says": "dlmopen fanotify_mark wordexp",
 }
 
 
