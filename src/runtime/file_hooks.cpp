@@ -5,6 +5,7 @@
 
 #include "execution/task_watchdog.hpp"
 #include "files/server_link.hpp"
+#include "platform/base_directory.hpp"
 #include "reprise/input_file.hpp"
 #include "runtime/frontend.hpp"
 #include "runtime/stall_detector.hpp"
@@ -14,6 +15,7 @@ namespace {
 
 std::atomic<pid_t> runtime_pid = 0;
 std::atomic<detail::Frontend*> hooked_frontend = nullptr;
+thread_local std::string resolved_output_path;  ///< The result of the latest files::declare_output().
 std::atomic<bool> has_outputs = false;
 std::atomic<bool> has_new_outputs = false;  ///< Since the last wait for outputs.
 void* (*release_interpreter_lock)() = []() -> void* { return nullptr; };
@@ -114,7 +116,16 @@ void detail::report_buffered_write(void* file, int (*get_descriptor)(void*)) {
 void detail::IssueState::declare_output(const TaskType& task, std::string_view path, std::uint64_t point_count) {
   if (active_task.type != nullptr) return;
   has_outputs = has_new_outputs = true;
-  files::declare_output(path, point_count, task.is_internal);
+  resolved_output_path = files::declare_output(path, point_count, task.is_internal);
+}
+
+std::string_view detail::IssueState::rebase_output_path(std::string_view path) {
+  thread_local std::string result;
+  if (resolved_output_path.empty()) return result = rebase_path(path);
+  // Machines may have different base directories.
+  const std::string base_directory = get_base_directory();
+  const bool is_relative = !path.starts_with('/') && resolved_output_path.starts_with(base_directory + '/');
+  return result = resolved_output_path.substr(is_relative ? base_directory.size() + 1 : 0);
 }
 
 }  // namespace reprise

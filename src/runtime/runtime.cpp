@@ -83,11 +83,6 @@ void finish_at_exit(int exit_status, void* /*argument*/) {
 
 }  // namespace
 
-std::string_view detail::IssueState::rebase_output_path(std::string_view path) {
-  thread_local std::string result;
-  return result = rebase_path(path);
-}
-
 Runtime::Runtime() : Runtime((pin_base_directory(), create_process_context())) {
   if (frontend_->context.supervisor) return;  // The agent reports an exit before the end of the runtime.
   [[maybe_unused]] static const int registration = on_exit(finish_at_exit, nullptr);

@@ -16,12 +16,6 @@ constexpr std::uint64_t max_memory_record_bytes = 4096;
 constexpr std::uint64_t max_memory_snapshot_bytes = std::uint64_t{256} << 10;
 constexpr std::size_t max_snapshot_count = 64;
 
-std::int64_t read_change_time(const Descriptor& file) {
-  struct stat status {};
-  check_system_call(fstat(file.get(), &status), "fstat");
-  return status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec;
-}
-
 /// Two writes within this time may leave a file with the same `change_time`.
 std::chrono::milliseconds get_time_resolution(std::int64_t change_time) {
   return change_time % nanoseconds_per_second == 0 ? 2100ms : 25ms;
@@ -109,7 +103,8 @@ void ContentHistory::update_snapshot(Snapshot& snapshot, const FileState& file, 
                                      const FileAttributes& attributes, const std::vector<const Record*>& records) {
   const Descriptor source = open_location(file, O_RDONLY);
   const auto now = std::chrono::steady_clock::now();
-  if (const std::int64_t change_time = read_change_time(source); change_time != snapshot.change_time) {
+  if (const std::int64_t change_time = read_change_time(get_descriptor_path(source));
+      change_time != snapshot.change_time) {
     snapshot.change_time = change_time;
     snapshot.observation_time = now;
     if (snapshot.record_number == 0) snapshot.record_number.reset();

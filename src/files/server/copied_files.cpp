@@ -22,11 +22,6 @@ std::optional<std::uint64_t> hash_prefix(const std::string& location, std::uint6
   return hash_file_range(file.get(), size - byte_count, byte_count, 0);
 }
 
-bool is_owned(const std::string& path) {
-  struct stat status {};
-  return stat(path.c_str(), &status) != 0 || status.st_uid == geteuid();
-}
-
 [[noreturn]] void refuse_prefix(const std::string& name, std::uint64_t size) {
   throw Error(
       fmt::format("the run has appended to {}, which had {} bytes on the machine of rank 0 and differs on this one. "

@@ -30,13 +30,13 @@ void prune_tree(const Path& backup, const Path& name, const Path& working_direct
 
 void back_up_file(const FileView& view, const std::string& path, const std::string& replacement) try {
   const FileAttributes attributes = read_attributes(path);
-  if (attributes.kind != FileKind::regular || is_prefix_of(path, replacement)) return;
+  if (attributes.kind != FileKind::regular || has_link_above(path) || is_prefix_of(path, replacement)) return;
   const Path name = view.format_path(path);
   const Path backup = Path(view.options.backup_directory) / std::to_string(view.role.epoch) / name.relative_path();
   if (exists(backup)) return;
   mkdir(view.options.backup_directory.c_str(), 0700);  // The file may come from a private directory.
   fs::create_directories(backup.parent_path());
-  (attributes.link_count == 1 ? link_or_copy_file : copy_file)(path, backup, name);
+  (attributes.link_count == 1 && !is_irreplaceable(path) ? link_or_copy_file : copy_file)(path, backup, name);
   sync_regular_file(backup);
 } catch (const std::system_error& error) {
   throw Error(fmt::format("cannot keep {} before it is regenerated: {}", view.format_path(path), error.what()));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/range/iterator_range_core.hpp>
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -65,6 +66,10 @@ struct FileState : FileAttributes {
   [[nodiscard]] bool is_versioned() const { return source == FileSource::original || source == FileSource::output; }
 };
 
+inline std::int64_t get_file_time() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
 /// The part that a process plays in its epoch.
 struct ViewRole {
   std::uint64_t epoch = 0;
@@ -74,6 +79,8 @@ struct ViewRole {
   bool is_changed_input_accepted = false;
   bool is_sequential = false;
   bool are_outputs_synchronous = false;  ///< A launch with an output returns when that is published.
+  /// When the agent configured the epoch, in the nanoseconds of file times.
+  std::int64_t start_time = get_file_time();
 
   /// Whether the process changes the real files.
   [[nodiscard]] bool is_writer() const { return has_rank_zero && is_executing; }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <xxhash.h>
 
 #include <random>
 
@@ -16,6 +17,11 @@ namespace fs = std::filesystem;
 
 constexpr std::uint64_t min_free_bytes = std::uint64_t{1} << 20;
 constexpr std::size_t max_placeholder_count = 8;
+constexpr const char* holder_note_kind = "holder";
+
+std::uint64_t hash_node(const FileView& view) {
+  return XXH3_64bits(view.options.backup_directory.data(), view.options.backup_directory.size());
+}
 
 }  // namespace
 
@@ -145,8 +151,9 @@ void PrivateFiles::require_complete_copies(const std::string& path) {
 }
 
 void RealFiles::create_parent_directories(const std::string& path) {
-  // A failed epoch may have replaced one by a file.
-  if (const std::string parent = get_parent_path(path); !parent.empty() && !read_attributes(parent).is_directory())
+  // A failed epoch may have replaced one by a file or a symbolic link.
+  const std::string parent = get_parent_path(path);
+  if (!parent.empty() && (has_link_above(parent) || !read_attributes(parent).is_directory()))
     create_directory(parent, ACCESSPERMS);
 }
 
@@ -194,12 +201,30 @@ void RealFiles::move_copy(const std::string& location, const std::string& path) 
 }
 
 void RealFiles::remove_file(const std::string& path) {
+  if (has_link_above(path)) return;  // The link has replaced the file's directory, and leads to other files.
   const FileAttributes attributes = read_attributes(path);
   if (attributes.is_directory()) return remove_directory(path);
   if (attributes.exists()) fs::remove(move_into_fence(path));
 }
 
 void RealFiles::remove_tree(const std::string& path) { fs::remove_all(move_into_fence(path)); }
+
+void RealFiles::mark_written_in_place(const std::string& path) {
+  journal_.write_note(view_.get_note_name(holder_note_kind, path), hash_node(view_));
+}
+
+// No fence stops an earlier writer's descriptor, so that writer must be known to have ended.
+void RealFiles::restore_in_place(const std::string& location, const std::string& path) {
+  check_epoch();
+  const auto holder = journal_.read_note(view_.get_note_name(holder_note_kind, path));
+  if (!holder || (*holder != hash_node(view_) && !view_.records.is_resume())) {
+    throw Error(
+        fmt::format("cannot write {}: only a copy in its place would be safe, and its directory does not permit that{}",
+                    view_.format_path(path), holder ? ". Pass --resume once the former rank 0 has ended" : ""));
+  }
+  back_up_file(view_, path, location);
+  overwrite_file(location, path);
+}
 
 void RealFiles::create_directory(const std::string& path, mode_t mode) {
   check_epoch();

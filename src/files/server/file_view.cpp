@@ -15,8 +15,9 @@ namespace reprise::files {
 namespace {
 
 constexpr int max_symlink_count = 40;
-/// Tasks of other nodes may have read a replaced original. One up to this size is kept in case they have.
+/// A task of another node may be about to read a replaced file. One up to this size is copied if it cannot be linked.
 constexpr std::uint64_t max_unread_kept_bytes = std::uint64_t{16} << 20;
+constexpr const char* task_read_note_kind = "read";
 /// A thread or a process cannot make the runtime publish an output. After this time, it asks for synchronous outputs.
 constexpr std::uint64_t publication_timeout_milliseconds = 2000;
 constexpr std::uint64_t writer_timeout_milliseconds = 600'000;
@@ -514,6 +515,14 @@ FileKind FileView::find_output_kind(const std::string& path, const Access& acces
                                                                                 : FileKind::absent;
 }
 
+void FileView::add_task_inputs(const std::string& directory) {
+  journal.write_note(get_note_name(task_read_note_kind, directory + "/."), 1);
+}
+
+bool FileView::has_task_inputs(const std::string& directory) {
+  return journal.read_note(get_note_name(task_read_note_kind, directory + "/.")).has_value();
+}
+
 bool FileView::is_listed(const std::string& directory) const {
   const auto usage = usages.find(directory);
   return usage != usages.end() && usage->second.listing_count != 0;
@@ -523,9 +532,10 @@ void FileView::repeat_listing(const FileState& directory, const std::set<std::st
                               std::map<std::string, FileKind>& entries) {
   const std::uint64_t ordinal = usages[directory.path].listing_count++;
   if (directory.source == FileSource::output || directory.source == FileSource::task || skipped_position != 0 ||
-      directory.path == options.run_directory || std::ranges::any_of(original_names, is_python_entry)) {
+      directory.path == options.run_directory) {
     return;
   }
+  const bool has_modules = std::ranges::any_of(original_names, is_python_entry);
   const std::set<std::string>* first_names = journal.find_listing(directory.path, ordinal);
   if (role.is_writer() && (first_names == nullptr || *first_names != original_names)) {
     journal.claim_epoch(role.epoch, role.start_position);
@@ -533,8 +543,12 @@ void FileView::repeat_listing(const FileState& directory, const std::set<std::st
   }
   if (role.is_executing || first_names == nullptr) return;
   for (const std::string& name : original_names) {
-    if (!first_names->contains(name)) entries.erase(name);
+    // The first run may have listed the directory of an output before or after its task had created it.
+    const auto later_changes = get_descendants(changes, directory.path + '/' + name);
+    const bool is_module = has_modules && (is_python_entry(name) || role.is_changed_input_accepted);
+    if (!first_names->contains(name) && later_changes.begin() == later_changes.end() && !is_module) entries.erase(name);
   }
+  if (has_modules) return;  // The importer lists the directory, and does not depend on its other entries.
   for (const std::string& name : *first_names) {
     // The journal of a former coordinator lacks the listings that followed the program's later changes.
     if (original_names.contains(name) || changes.contains(directory.path + '/' + name) ||
@@ -629,15 +643,22 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
                        file.kind == FileKind::symlink;
 
   const bool is_replaced = retention.end_position != max_position;
-  const bool may_be_read = usage.is_read || (file.source == FileSource::output && role.are_outputs_synchronous);
+  const bool is_original = file.source == FileSource::original;
+  const std::string directory = get_parent_path(file.first_path);
+  const bool may_be_read = usage.is_read || (is_original ? has_task_inputs(directory) : role.are_outputs_synchronous);
   const bool is_required = retention.needs_content || kept.is_permanent || (is_replaced && may_be_read);
-  const bool is_useful = is_replaced && (file.source == FileSource::original || retention.is_changed_by_program) &&
-                         file.size <= max_unread_kept_bytes;
+  const bool is_small = file.size <= max_unread_kept_bytes;
+  // No task precedes position 0, where a program may clear a directory to make space.
+  const bool may_be_read_later = is_replaced && is_original && retention.end_position != 0;
+  const bool is_useful = is_replaced && (is_small ? is_original || retention.is_changed_by_program
+                                                  : may_be_read_later && !retention.is_modified_in_place);
+  const bool may_copy = is_required || (may_be_read_later && is_small && !is_listed(directory) &&
+                                        access(file.location.c_str(), R_OK) == 0);
   if (file.exists() && !file.is_directory() && kept.content_name.empty() && !file.location.empty() &&
       (is_required || is_useful)) {
     kept.content_name = journal.keep_content(file.location, format_path(file.path),
                                              retention.is_modified_in_place ? KeepingMethod::copy
-                                             : is_required                  ? KeepingMethod::link_or_copy
+                                             : may_copy                     ? KeepingMethod::link_or_copy
                                                                             : KeepingMethod::link);
   }
   if (previous == nullptr || *previous != kept) journal.add_version(kept);

@@ -111,6 +111,10 @@ class FileView {
   /// The members of the remote `directory`, or null in a fast-forward to a checkpoint that does not record them. Throws
   /// RetryRequest if the writer has yet to use them.
   const StoreMembers* find_store_members(const FileState& directory, const Access& access);
+  /// A task opens an original in `directory`.
+  void add_task_inputs(const std::string& directory);
+  /// Whether a task of any node has done that.
+  bool has_task_inputs(const std::string& directory);
   [[nodiscard]] bool is_listed(const std::string& directory) const;
   FileState resolve_entry(const FileState& directory, const std::string& name, const Access& access);
 

@@ -182,10 +182,21 @@ bool are_on_same_mount(const std::string& path, const std::string& other_path) {
   return get_parent_path(path) == get_parent_path(other_path) || read_mount(path) == read_mount(other_path);
 }
 
+bool has_link_above(const std::string& path) {
+  const std::string directory = get_parent_path(path);
+  return !directory.empty() && (has_link_above(directory) || read_attributes(directory).kind == FileKind::symlink);
+}
+
 std::optional<std::int64_t> read_directory_time(const std::string& path) {
   struct stat status {};
   if (lstat(path.c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return std::nullopt;
   return status.st_mtim.tv_sec * nanoseconds_per_second + status.st_mtim.tv_nsec;
+}
+
+std::int64_t read_change_time(const std::string& path) {
+  struct stat status {};
+  stat(path.c_str(), &status);
+  return status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec;
 }
 
 void set_modification_time(const std::string& path, std::int64_t time) {
@@ -208,6 +219,11 @@ bool is_irreplaceable(const std::string& path) {
   const bool is_protected = (directory_status.st_mode & S_ISVTX) != 0 && user != 0 && user != status.st_uid &&
                             user != directory_status.st_uid;
   return (is_protected || access(directory.c_str(), W_OK) != 0) && access(path.c_str(), W_OK) == 0;
+}
+
+bool is_owned(const std::string& path) {
+  struct stat status {};
+  return stat(path.c_str(), &status) != 0 || status.st_uid == geteuid();
 }
 
 bool is_statically_linked(const std::string& path) {

@@ -43,13 +43,18 @@ bool is_prefix_of(const std::string& path, const std::string& other_path);
 void overwrite_file(const std::string& source, const std::string& destination);
 /// Whether the real entries `path` and `other_path` are, or would be, on one mount.
 bool are_on_same_mount(const std::string& path, const std::string& other_path);
+/// Whether a directory above `path` is a symbolic link.
+bool has_link_above(const std::string& path);
 /// Returns nothing unless `path` is a directory.
 std::optional<std::int64_t> read_directory_time(const std::string& path);
+/// Returns the time of the last status change, or 0 if `path` is missing.
+std::int64_t read_change_time(const std::string& path);
 void set_modification_time(const std::string& path, std::int64_t time);
 /// Makes the content of `path` durable, if it is a readable regular file.
 void sync_regular_file(const std::string& path);
 /// Whether this user may write to the file `path`, but may not put another file in its place.
 bool is_irreplaceable(const std::string& path);
+bool is_owned(const std::string& path);
 bool is_statically_linked(const std::string& path);
 
 /// Copies a regular file or a symbolic link, with its mode and time. `destination` must not exist. Throws Error, which

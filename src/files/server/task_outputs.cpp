@@ -46,11 +46,11 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
   if (view_.role.is_executing && !view_.usages.empty()) {
     const std::string directory = view_.resolve_path(get_parent_path(first_path), true, internal_access).path;
     const std::string resolved_path = directory + '/' + get_file_name(first_path);
-    editor_.keep_directory_time(directory);
+    editor_.get_directory_attributes().keep_time(directory);
     prepare_real_path(first_path, resolved_path, is_store, access);
     view_.announce_directories(resolved_path, access.caller.position);
     is_visible |= view_.usages.contains(resolved_path) || view_.changes.contains(resolved_path) ||
-                  view_.is_listed(directory) || editor_.may_be_forgotten(resolved_path);
+                  view_.is_listed(directory) || editor_.may_be_forgotten(resolved_path) || has_used_point(output);
   }
   if (!is_visible && !declared_outputs_.empty() && declared_outputs_.back().path == path &&
       declared_outputs_.back().point_count == point_count) {
@@ -63,6 +63,19 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
     add_output(output, view_.role.is_writer());
   }
   return resolve_program_links(path, point_count);
+}
+
+bool TaskOutputs::has_used_point(const OutputDeclaration& output) {
+  const std::size_t offset = output.path.find("{}");
+  if (output.point_count == 0 || offset == std::string::npos) return false;
+  const std::string start = output.path.substr(0, offset);
+  const std::string directory = view_.resolve_path(get_parent_path(start), true, internal_access).path;
+  const std::string prefix = directory + '/' + get_file_name(start);
+  // The number of a point starts with a digit.
+  const auto has_point = [&](const auto& entries) {
+    return entries.lower_bound(prefix + '0') != entries.lower_bound(prefix + char{'9' + 1});
+  };
+  return has_point(view_.usages) || has_point(view_.changes) || view_.is_listed(directory);
 }
 
 void TaskOutputs::check_enclosing_stores(const OutputDeclaration& output) {

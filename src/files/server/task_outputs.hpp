@@ -34,6 +34,8 @@ class TaskOutputs {
   std::string resolve_program_links(const std::string& path, std::uint64_t point_count);
   /// Throws OutputConflictError if `output` is inside a store, which may be yet to be published.
   void check_enclosing_stores(const OutputDeclaration& output);
+  /// Whether the view may know the path of any point of an index launch.
+  bool has_used_point(const OutputDeclaration& output);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);
 
   FileView& view_;

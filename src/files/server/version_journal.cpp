@@ -101,7 +101,7 @@ void create_link(const Path& home_directory, const Path& working_directory) {
   const Path link = get_link_path(home_directory, working_directory);
   std::error_code error;
   const bool has_entries = exists(home_directory / entries_name, error);
-  if (!has_entries && read_file_id(home_directory).first != read_file_id(working_directory).first) {
+  if (!has_entries && !are_on_same_mount(home_directory / entries_name, link)) {
     mkdir(link.c_str(), 0700);  // Other nodes may share the working directory, but not the run directory.
     return;
   }

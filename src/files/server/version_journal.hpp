@@ -76,6 +76,9 @@ class VersionJournal {
   [[nodiscard]] const std::set<std::string>* find_listing(const std::string& directory, std::uint64_t ordinal) const;
   /// Of the file with the content `key`, or null.
   [[nodiscard]] const FirstAttributes* find_first_attributes(std::uint64_t key) const;
+  [[nodiscard]] const std::map<std::uint64_t, FirstAttributes>& get_first_attributes() const {
+    return first_attributes_;
+  }
   /// The original that has `inode` and several hard links, or null.
   [[nodiscard]] const KeptVersion* find_linked_original(std::uint64_t inode) const;
   /// Where the writer keeps a link to the `inode` of an original whose content it must update at the end of the run.

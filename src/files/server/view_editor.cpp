@@ -13,9 +13,6 @@ namespace {
 /// Every node would copy a large original that the program removes. A task that reads one stops the run.
 constexpr std::uint64_t max_copied_unread_bytes = std::uint64_t{64} << 20;
 
-constexpr const char* task_read_note_kind = "read";
-constexpr const char* directory_time_note_kind = "time";
-
 /// `change` is another name for the program's file `source`.
 void copy_origin(const FileView::Change& source, FileView::Change& change) {
   change.copied_key = source.copied_key;
@@ -117,35 +114,10 @@ void ViewEditor::wait_for_linked_outputs(const FileState& file, const Access& ac
   }
 }
 
-void ViewEditor::keep_directory_time(const std::string& directory) {
-  const bool is_first_change = !directory_times_.contains(directory) && !view_.changes.contains(directory);
-  // The processes that are behind this one must not see the real directory's next time.
-  if (const auto time = is_first_change && view_.role.is_executing ? read_directory_time(directory) : std::nullopt)
-    view_.journal.write_note(view_.get_note_name(directory_time_note_kind, directory + "/."), *time);
-  directory_times_[directory] = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
-const std::string& ViewEditor::get_proxy(const FileState& directory) {
-  const std::string& path = directory.path;
-  if (const std::string* proxy = private_files_.find_proxy(path)) return *proxy;
-  const bool is_read_only = access(path.c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS);
-  const std::string& proxy = private_files_.get_proxy(path, is_read_only ? 0555 : directory.mode | S_IRWXU);
-  if (directory.source == FileSource::original && !is_read_only) chmod(proxy.c_str(), directory.mode | S_IRWXU);
-  if (const auto time = directory_times_.find(path); time != directory_times_.end()) {
-    set_modification_time(proxy, time->second);
-  } else if (directory.source == FileSource::original) {
-    // The note precedes the change, so it is read second.
-    const std::optional<std::int64_t> real_time = read_directory_time(path);
-    const auto first_time = view_.journal.read_note(view_.get_note_name(directory_time_note_kind, path + "/."));
-    if (first_time || real_time) set_modification_time(proxy, first_time.value_or(real_time.value_or(0)));
-  }
-  return proxy;
-}
-
 void ViewEditor::retire_entry(const FileState& file, const Access& access, Retirement retirement, bool is_temporary) {
   const bool is_moved = retirement == Retirement::moved;
   wait_for_linked_outputs(file, access);
-  keep_directory_time(get_parent_path(file.path));
+  directory_attributes_.keep_time(get_parent_path(file.path));
   // A further link of a file that stays would be visible to the program.
   keep_for_tasks(
       file, access.caller.position,
@@ -168,16 +140,12 @@ void ViewEditor::retire_entry(const FileState& file, const Access& access, Retir
   // result either way, and the next checkpoint syncs the entries.
   const FileView::Usage& usage = view_.usages[file.first_path];
   const std::string directory = get_parent_path(file.path);
-  const bool is_read = usage.is_read || (file.exists() && has_task_inputs(directory));
+  const bool is_read = usage.is_read || (file.exists() && view_.has_task_inputs(directory));
   const bool is_listed = view_.is_listed(directory);
   const bool is_clearing = file.exists() && retirement == Retirement::removed && !is_read && is_listed;
   // An existing file that the program continues, renames or replaces by a copy is needed although it is not observed.
   const bool is_needed = usage.is_observed || is_read || is_listed || file.exists();
   if (is_needed && !is_clearing && !is_moving_directory_) view_.journal.prepare_sync()();
-}
-
-bool ViewEditor::has_task_inputs(const std::string& directory) {
-  return view_.journal.read_note(view_.get_note_name(task_read_note_kind, directory + "/.")).has_value();
 }
 
 void ViewEditor::set_change(const std::string& path, FileView::Change change) {
@@ -201,8 +169,8 @@ void ViewEditor::mark_removed(const FileState& file) {
   const bool was_original = file.source == FileSource::original && file.first_path == path;
   const bool is_temporary = view_.changes[path].is_temporary;
   set_change(path, {.was_original = was_original});
+  directory_attributes_.forget_directory(path);
   private_files_.remove_proxy(path);
-  directory_times_.erase(path);
   if (!is_temporary) return;
   // A program may use a new temporary name in every step.
   forgotten_paths_.set(get_path_bit(path));
@@ -242,7 +210,7 @@ void ViewEditor::replace_file(const FileState& file, const Access& access, bool 
 void ViewEditor::announce_task_read(const FileState& file) {
   const std::string directory = get_parent_path(file.first_path);
   if (file.source != FileSource::original || !task_directories_.insert(directory).second) return;
-  view_.journal.write_note(view_.get_note_name(task_read_note_kind, directory + "/."), 1);
+  view_.add_task_inputs(directory);
   if (view_.journal.read_new_entries(file.first_path)) throw RetryRequest{};
 }
 
@@ -255,11 +223,18 @@ Descriptor ViewEditor::adopt_original(const FileState& file, const Access& acces
   Descriptor descriptor = open_location(file, open_flags);  // Before the epoch is checked: see prepare_modification().
   const std::uint64_t position = access.caller.position;
   view_.keep_version(file, {.end_position = position, .expiry_position = position, .is_modified_in_place = true});
-  if (!is_read_from_copies && has_task_inputs(get_parent_path(file.path))) return Descriptor();
+  if (!is_read_from_copies && view_.has_task_inputs(get_parent_path(file.path))) return Descriptor();
   retire_entry(file, access, Retirement::modified);
   view_.journal.mark_directory(file.path);
+  if (is_irreplaceable(file.path)) real_files_.mark_written_in_place(file.path);
   set_change(file.path, {.kind = FileKind::regular, .location = file.path});
   return descriptor;
+}
+
+void ViewEditor::restore_original(const FileState& file, const FileState& source, const Access& access) {
+  retire_entry(file, access, Retirement::modified);
+  real_files_.restore_in_place(source.location, file.path);
+  set_change(file.path, {.kind = FileKind::regular, .location = file.path});
 }
 
 void ViewEditor::detach_copy(const std::string& path) {
@@ -292,7 +267,7 @@ void ViewEditor::create_directory(const FileState& file, const Access& access, m
 }
 
 void ViewEditor::remove_entry(const FileState& file, const Access& access) {
-  if (file.is_directory()) keep_directory_time(file.path);
+  if (file.is_directory()) directory_attributes_.keep_time(file.path);
   retire_entry(file, access);
   if (changes_real_entries()) real_files_.remove_file(file.path);
   mark_removed(file);
@@ -305,6 +280,7 @@ void ViewEditor::link_version(const FileState& source, const std::string& path) 
   }
   const std::string location = real_files_.allocate_location(path);
   link_or_copy_file(source.location, location, view_.format_path(path));
+  if (read_file_id(location) != read_file_id(source.location)) sync_regular_file(location);
   real_files_.move_copy(location, path);
 }
 
@@ -352,7 +328,7 @@ void ViewEditor::move_entry(const FileState& source, const FileState& destinatio
 void ViewEditor::move_tree(const FileState& source, const FileState& destination, const Access& access) {
   if (!source.exists()) return;  // Its task was skipped.
   if (source.is_directory()) {
-    if (!view_.role.is_writer()) get_proxy(source);
+    if (!view_.role.is_writer()) directory_attributes_.get_proxy(source);
     const std::string* proxy = private_files_.find_proxy(source.path);
     const std::optional<std::int64_t> time = proxy != nullptr ? read_directory_time(*proxy) : std::nullopt;
     const FileAttributes real = read_attributes(source.path);
@@ -421,8 +397,11 @@ void ViewEditor::keep_original(const std::string& path, const FileView::Change& 
 
 void ViewEditor::install_copy(const std::string& path, FileView::Change& change) {
   private_files_.require_complete_copies(view_.format_path(path));
+  if (change.kind == FileKind::regular && is_irreplaceable(path))
+    return real_files_.restore_in_place(change.location, path);
   const std::string location = real_files_.allocate_location(path);
-  const auto [installed, is_first_link] = installed_paths_.try_emplace(read_file_id(change.location), path);
+  // The copies share one file system. read_file_id() would follow a symbolic link.
+  const auto [installed, is_first_link] = installed_paths_.try_emplace(read_attributes(change.location).inode, path);
   link_or_copy_file(is_first_link ? change.location : installed->second, location, view_.format_path(path));
   const bool is_original = read_attributes(path) == view_.find_original(path);
   if (!is_original) back_up_file(view_, path, change.location);
@@ -451,6 +430,20 @@ void ViewEditor::install_version(const std::string& path) {
   link_version(source, path);
 }
 
+void ViewEditor::install_removal(const std::string& path, const FileView::Change& change) {
+  // Another file in the place of a removed original is the user's, or one that the program will write again.
+  const FileAttributes real = read_attributes(path);
+  const bool is_original = real == view_.find_original(path);
+  if (!is_original && change.was_original) return;
+  // The program has removed an output, which is still there or which this epoch has restored.
+  const std::uint64_t version = view_.usages[path].output_version;
+  const KeptVersion* output = version != 0 ? view_.journal.find_version(path, version) : nullptr;
+  const bool is_output = version != 0 && (output == nullptr || output->version != version || real == *output ||
+                                          read_change_time(path) >= view_.role.start_time);
+  if (version != 0 ? !is_output : !is_original) back_up_file(view_, path);
+  real_files_.remove_file(path);
+}
+
 std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::vector<OpenFile>& open_files) {
   std::vector<std::pair<int, std::string>> reopened_files;
   if (view_.usages.empty() && view_.changes.empty()) return reopened_files;
@@ -458,13 +451,11 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
   // The journal of this machine lacks the originals if another machine had rank 0.
   for (const auto& [path, change] : view_.changes) keep_original(path, change);
   view_.journal.prepare_sync()();
+  directory_attributes_.make_writable();
 
   for (auto& [path, change] : view_.changes) {
     if (change.source == FileSource::program && change.kind == FileKind::directory) {
-      const std::string* proxy = private_files_.find_proxy(path);
-      const bool is_new = !read_attributes(path).is_directory();
-      real_files_.create_directory(path, proxy != nullptr ? read_attributes(*proxy).mode : 0777);
-      if (is_new && proxy != nullptr) chmod(path.c_str(), read_attributes(*proxy).mode | read_attributes(path).mode);
+      directory_attributes_.install_directory(path);
     } else if (!change.location.empty() && change.location != path) {
       install_copy(path, change);
       const FileId id = read_file_id(change.location);
@@ -484,13 +475,9 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
   output_history_.install_hidden_files(std::bind_front(&ViewEditor::install_copy, this));
   for (auto entry = view_.changes.rbegin(); entry != view_.changes.rend(); ++entry) {
     const auto& [path, change] = *entry;
-    if (change.source != FileSource::program || change.kind != FileKind::absent) continue;
-    // Another file in the place of a removed original is the user's, or one that the program will write again.
-    const bool is_original = read_attributes(path) == view_.find_original(path);
-    if (!is_original && change.was_original) continue;
-    if (!is_original && view_.usages[path].output_version == 0) back_up_file(view_, path);
-    real_files_.remove_file(path);
+    if (change.source == FileSource::program && change.kind == FileKind::absent) install_removal(path, change);
   }
+  directory_attributes_.install_modes();
   installed_paths_.clear();
   return reopened_files;
 }
@@ -508,6 +495,7 @@ void ViewEditor::record_final_contents() {
   for (const auto& [path, versions] : view_.journal.get_versions()) {
     const auto change = view_.changes.find(path);
     if (!is_kept_input(versions) || change == view_.changes.end() || change->second.location.empty()) continue;
+    sync_regular_file(path);  // After a power loss, the note alone would make the file look edited.
     if (const auto hash = hash_real_file(view_.journal, path))
       view_.journal.write_note(get_final_note_name(view_, view_.role.epoch, path), *hash);
   }

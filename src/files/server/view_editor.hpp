@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "files/server/content_history.hpp"
+#include "files/server/directory_attributes.hpp"
 #include "files/server/file_storage.hpp"
 #include "files/server/file_view.hpp"
 #include "files/server/output_history.hpp"
@@ -20,6 +21,8 @@ class ViewEditor {
   PrivateFiles& get_private_files() { return private_files_; }
   ContentHistory& get_content_history() { return content_history_; }
   OutputHistory& get_output_history() { return output_history_; }
+  DirectoryAttributes& get_directory_attributes() { return directory_attributes_; }
+  const std::string& get_proxy(const FileState& directory) { return directory_attributes_.get_proxy(directory); }
   RealFiles& get_real_files() { return real_files_; }
   /// Grows with each change, and each opening for one, that a repeat of the program must make again.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
@@ -30,6 +33,8 @@ class ViewEditor {
   /// Makes the original `file` the program's without replacing its inode, and opens it without truncating it. Returns
   /// no descriptor, and changes nothing, unless this is the writer and no task can be reading that inode.
   Descriptor adopt_original(const FileState& file, const Access& access, int open_flags, bool is_read_from_copies);
+  /// For a later writer. Makes the original `file` the program's again in the real inode, with the content of `source`.
+  void restore_original(const FileState& file, const FileState& source, const Access& access);
   /// Call this before a task opens the original `file`. Throws RetryRequest if the file must be resolved again.
   void announce_task_read(const FileState& file);
   /// Call this between opening the program's own `file` and changing its content.
@@ -58,11 +63,6 @@ class ViewEditor {
   void forget_absence(const std::string& path);
   /// The tasks before `position` have finished.
   void release_task_states(std::uint64_t position);
-
-  /// Call this before an entry of `directory` changes, in the view or by a task.
-  void keep_directory_time(const std::string& directory);
-  /// The proxy of `directory`, which is created with the mode and the time that it has in the view.
-  const std::string& get_proxy(const FileState& directory);
 
   /// Only changes the view.
   void set_change(const std::string& path, FileView::Change change);
@@ -102,14 +102,13 @@ class ViewEditor {
   void move_tree(const FileState& source, const FileState& destination, const Access& access);
   /// Whether a change of the view is accompanied by that of the real entry.
   [[nodiscard]] bool changes_real_entries() const { return view_.role.is_writer() && !is_moving_directory_; }
-  /// Whether a task of any node has opened an original in `directory`.
-  bool has_task_inputs(const std::string& directory);
   void mark_removed(const FileState& file);
   /// Gives the original or output `source` the further path `path`.
   void link_version(const FileState& source, const std::string& path);
   void keep_original(const std::string& path, const FileView::Change& change);
   /// Gives a renamed or linked original or output its path `path`.
   void install_version(const std::string& path);
+  void install_removal(const std::string& path, const FileView::Change& change);
   void install_copy(const std::string& path, FileView::Change& change);
 
   FileView& view_;
@@ -118,11 +117,11 @@ class ViewEditor {
   ContentHistory content_history_{private_files_};
   OutputHistory output_history_{view_, private_files_, counters_};
   RealFiles real_files_{view_};
+  DirectoryAttributes directory_attributes_{view_, private_files_, real_files_};
   std::deque<std::string> task_state_paths_;  ///< In the order of their TaskStates.
   std::map<std::uint64_t, std::string> detached_copies_;
-  std::map<FileId, std::string> installed_paths_;        ///< Of the copies with several links, during an installation.
-  std::bitset<path_bit_count> forgotten_paths_;          ///< A Bloom filter.
-  std::map<std::string, std::int64_t> directory_times_;  ///< Of the changed directories that have no proxy.
+  std::map<std::uint64_t, std::string> installed_paths_;  ///< Of the copies with several links, during an installation.
+  std::bitset<path_bit_count> forgotten_paths_;           ///< A Bloom filter.
   std::set<std::string> task_directories_;
   std::uint64_t end_position_ = 0;
   std::uint64_t change_count_ = 0;

@@ -1,0 +1,101 @@
+#include "files/server/directory_attributes.hpp"
+
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+
+std::uint64_t DirectoryAttributes::get_key(const std::string& path) const {
+  const std::string name = view_.format_path(path + "/.");
+  return XXH3_64bits(name.data(), name.size());
+}
+
+std::string DirectoryAttributes::get_time_note_name(const std::string& path) const {
+  return view_.get_note_name("time", path + "/.");
+}
+
+// The journal's entries precede the changes, so they are read after the real directory.
+const std::string& DirectoryAttributes::get_proxy(const FileState& directory) {
+  const std::string& path = directory.path;
+  if (const std::string* proxy = private_files_.find_proxy(path)) return *proxy;
+  const std::string& proxy = private_files_.get_proxy(path, directory.mode | S_IRWXU);
+  std::optional<std::int64_t> time;
+  if (directory.source == FileSource::original) {
+    const int error = access(path.c_str(), W_OK) != 0 ? errno : 0;
+    time = read_directory_time(path);
+    if (const auto first_time = view_.journal.read_note(get_time_note_name(path))) time = *first_time;
+    view_.journal.read_new_entries(path);
+    const FileAttributes* first = view_.journal.find_first_attributes(get_key(path));
+    mode_t mode = first != nullptr ? first->mode : directory.mode;
+    // A proxy belongs to this user, whose permissions must therefore be the owner's.
+    if (error == EROFS || !is_owned(path)) mode = error == EROFS || error == EACCES ? 0555 : mode | S_IRWXU;
+    chmod(proxy.c_str(), mode);
+  }
+  if (const auto entry = times_.find(path); entry != times_.end()) time = entry->second;
+  if (time) set_modification_time(proxy, *time);
+  return proxy;
+}
+
+void DirectoryAttributes::keep_time(const std::string& directory) {
+  const bool is_first_change = !times_.contains(directory) && !view_.changes.contains(directory);
+  if (const auto time = is_first_change && view_.role.is_executing ? read_directory_time(directory) : std::nullopt)
+    view_.journal.write_note(get_time_note_name(directory), *time);
+  times_[directory] = get_file_time();
+}
+
+void DirectoryAttributes::prepare_mode_change(const FileState& directory) {
+  const FileAttributes real = read_attributes(directory.path);
+  if (!view_.role.is_writer()) {
+    changed_proxies_.insert(get_proxy(directory));
+    return;
+  }
+  real_files_.check_epoch();
+  keep_time(directory.path);
+  const std::uint64_t key = get_key(directory.path);
+  if (real.is_directory() && view_.journal.find_first_attributes(key) == nullptr)
+    view_.journal.add_first_attributes(directory.path, key, real);
+}
+
+void DirectoryAttributes::forget_directory(const std::string& path) {
+  times_.erase(path);
+  if (const std::string* proxy = private_files_.find_proxy(path)) changed_proxies_.erase(*proxy);
+}
+
+void DirectoryAttributes::make_writable() {
+  for (const auto& [key, first] : view_.journal.get_first_attributes()) {
+    if (key == get_key(first.path)) final_modes_[first.path] = first.mode;
+  }
+  for (const std::string& proxy : changed_proxies_) {
+    const std::string path = private_files_.translate_proxy(proxy);
+    const FileAttributes real = read_attributes(path);
+    if (path == proxy || (real.is_directory() && !is_owned(path))) continue;
+    if (real.is_directory() && view_.journal.find_first_attributes(get_key(path)) == nullptr)
+      view_.journal.add_first_attributes(path, get_key(path), real);
+    // A proxy does not inherit the setgid bit.
+    const mode_t inherited_bits = view_.changes.contains(path) ? real.mode & S_ISGID : 0;
+    final_modes_[path] = read_attributes(proxy).mode | inherited_bits;
+  }
+  for (const auto& [path, mode] : final_modes_) {
+    if (!has_link_above(path) && read_attributes(path).is_directory()) chmod(path.c_str(), mode | S_IRWXU);
+  }
+}
+
+void DirectoryAttributes::install_directory(const std::string& path) {
+  const bool is_new = has_link_above(path) || !read_attributes(path).is_directory();
+  const std::string* proxy = private_files_.find_proxy(path);
+  const mode_t mode = proxy != nullptr ? read_attributes(*proxy).mode : ACCESSPERMS;
+  real_files_.create_directory(path, mode | S_IRWXU);
+  if (is_new && proxy != nullptr) final_modes_[path] = mode | (read_attributes(path).mode & ~S_IRWXU);
+}
+
+void DirectoryAttributes::install_modes() {
+  const std::map<std::string, mode_t> modes = std::exchange(final_modes_, {});
+  for (auto entry = modes.rbegin(); entry != modes.rend(); ++entry) {
+    const auto& [path, mode] = *entry;
+    if (!has_link_above(path) && read_attributes(path).is_directory()) chmod(path.c_str(), mode);
+  }
+}
+
+}  // namespace reprise::files

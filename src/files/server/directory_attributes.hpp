@@ -1,0 +1,44 @@
+#pragma once
+
+#include "files/server/file_storage.hpp"
+
+namespace reprise::files {
+
+/// The mode and the time of the view's directories. The writer changes those of the real directory, after it has added
+/// them to the journal. Any other process changes a proxy.
+class DirectoryAttributes {
+ public:
+  DirectoryAttributes(FileView& view, PrivateFiles& private_files, RealFiles& real_files)
+      : view_(view), private_files_(private_files), real_files_(real_files) {}
+
+  /// The proxy of `directory`, which is created with the mode and the time that it has in the view.
+  const std::string& get_proxy(const FileState& directory);
+  /// Call this before an entry of `directory` changes, in the view or by a task.
+  void keep_time(const std::string& directory);
+  /// Call this before the program changes an attribute of `directory`.
+  void prepare_mode_change(const FileState& directory);
+  /// The program has removed `path`.
+  void forget_directory(const std::string& path);
+
+  // The steps of an installation.
+
+  /// Lets this process write to the real directories whose modes the run has changed.
+  void make_writable();
+  /// Creates the program's directory `path` if it is missing.
+  void install_directory(const std::string& path);
+  /// Gives these directories the modes of the view.
+  void install_modes();
+
+ private:
+  [[nodiscard]] std::uint64_t get_key(const std::string& path) const;
+  [[nodiscard]] std::string get_time_note_name(const std::string& path) const;
+
+  FileView& view_;
+  PrivateFiles& private_files_;
+  RealFiles& real_files_;
+  std::map<std::string, std::int64_t> times_;  ///< Of the directories whose entries have changed.
+  std::set<std::string> changed_proxies_;      ///< Those whose modes the program may have changed.
+  std::map<std::string, mode_t> final_modes_;  ///< By path, during an installation.
+};
+
+}  // namespace reprise::files
