@@ -27,7 +27,8 @@ There were two causes.
   count: declarations, which the jump repeats, and the look-up of a directory that exists.
 - The server sets `F_SETSIG` on each open file that it passes to the program. That belongs to the open file, so it survives `dup`, `fork`
   and `exec`, needs no table, and tells a wrapper's `< namelist` from the runtime's own packs and leases.
-- A pipe that the agent does not have open leads to another process.
+- A pipe that the agent has neither inherited nor reads leads to another process. At first any descriptor of the agent counted, but it also holds the
+  write ends of the filters' pipes, and clients-loop-state-pipeline-loses-lines failed again.
 - The working directory, the umask, the environment and children are compared at each call, and forbid only that mark.
 
 A mark of 0.4.0 has no declarations, and its log is already discarded. Such a run still resumes through `skipped_position`, with the

@@ -22,7 +22,7 @@ constexpr std::size_t max_declaration_bytes = std::size_t{8} << 20;
 bool is_program_pipe(int descriptor, const std::filesystem::path& link) {
   std::error_code ignored;
   return is_fifo(link, ignored) && (descriptor <= STDERR_FILENO || (fcntl(descriptor, F_GETFL) & O_NONBLOCK) == 0) &&
-         !is_open_in_agent(descriptor);
+         !is_agent_pipe(descriptor);
 }
 
 /// The skipped iterations may advance the offset of a file, or only that of a library's buffer, and may exchange data

@@ -108,7 +108,7 @@ enum class Operation : std::uint8_t {
   get_all_records,
   count_changes,       ///< Returns max_position while a file is open for writing.
   get_last_used_path,  ///< See Counters::path_call_count.
-  is_open_in_agent,    ///< Of the file of `directories[0]`.
+  is_agent_pipe,       ///< Of the file of `directories[0]`.
   skip_to_position,    ///< For a loop mark that lacks the declarations of the skipped iterations.
   finish_hashing,
 

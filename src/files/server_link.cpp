@@ -218,9 +218,7 @@ std::uint64_t get_path_call_count() { return get_counters().path_call_count; }
 
 std::string get_last_used_path() { return read_bytes(call_server({Operation::get_last_used_path}).file); }
 
-bool is_open_in_agent(int descriptor) {
-  return call_server({Operation::is_open_in_agent, {}, {descriptor}}).value != 0;
-}
+bool is_agent_pipe(int descriptor) { return call_server({Operation::is_agent_pipe, {}, {descriptor}}).value != 0; }
 
 void set_declaration_listener(std::function<void(const PathDeclaration&)> listener) {
   get_declaration_listener() = std::move(listener);

@@ -72,11 +72,11 @@ bool has_child_process();
 std::uint64_t get_path_call_count();
 /// The path of the latest of those calls.
 std::string get_last_used_path();
-/// Whether the agent has a descriptor of the same file.
-bool is_open_in_agent(int descriptor);
+/// Whether the agent reads the pipe `descriptor`, or has itself inherited it.
+bool is_agent_pipe(int descriptor);
 /// `listener` receives each later declaration of the issuing thread. It may be empty.
 void set_declaration_listener(std::function<void(const PathDeclaration&)> listener);
 /// The program has jumped to its present position, over iterations that have made `declarations`.
-void report_skipped_launches(const SkippedDeclarations& declarations = {});
+void report_skipped_launches(const SkippedDeclarations& declarations);
 
 }  // namespace reprise::files

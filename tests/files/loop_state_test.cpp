@@ -53,6 +53,11 @@ TEST_F(LoopStateTest, APipeFromAnotherProcessForbidsTheJump) {
   expect_fast_forward("input", "136\n", "descriptor 0 of the program is a pipe");
 }
 
+TEST_F(LoopStateTest, APipeToAFilterForbidsTheJump) {
+  wrapper = {"sh", "-c", "\"$@\" | sort", "sh"};
+  expect_fast_forward("outputs", "17 15\n", "descriptor 1 of the program is a pipe");
+}
+
 TEST_F(LoopStateTest, AChangeOfTheProcessForbidsTheJump) {
   expect_fast_forward("umask", "63\n", "the loop has changed the umask");
   expect_fast_forward("environment", "summer\n", "the loop has changed the environment");

@@ -75,9 +75,13 @@ bool uses_file(const RequestHeader& request) {
   return request.operation <= Operation::traverse_tree && request.operation != Operation::get_working_directory;
 }
 
-bool is_open_in_agent(FileId id) {
-  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/fd"),
-                             [&](const auto& entry) { return read_file_id(entry.path()) == id; });
+/// The agent also holds the write end of a pipe to a filter, which does not count.
+bool is_agent_pipe(FileId id) {
+  return std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/fd"), [&](const auto& entry) {
+    const int descriptor = std::stoi(entry.path().filename());
+    return read_file_id(entry.path()) == id &&
+           ((fcntl(descriptor, F_GETFL) & O_ACCMODE) == O_RDONLY || fcntl(descriptor, F_GETFD) == 0);
+  });
 }
 
 std::string get_peer_descriptor_path(pid_t pid, int descriptor) {
@@ -375,8 +379,8 @@ FileReply FileServer::handle_request(Request request) {
     }
     case Operation::get_last_used_path:
       return {.descriptor = create_memory_file(last_used_path_)};
-    case Operation::is_open_in_agent:
-      return {.value = is_open_in_agent(read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])))};
+    case Operation::is_agent_pipe:
+      return {.value = is_agent_pipe(read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])))};
     case Operation::skip_to_position:
       outputs_.add_declared_outputs();
       editor_.skip_to_position(caller.position);
