@@ -77,7 +77,7 @@ class CheckpointWriter {
   // Node 0 only.
   LogWriter log_;
   Retention retention_;
-  RetentionScrubber scrubber_{store_, replicator_};
+  RetentionScrubber scrubber_{platform_.get_clock(), store_, replicator_};
   std::uint64_t committed_position_ = 0;  ///< Of the last commit of this epoch.
   Blob covered_log_blocks_;
   LogGap covered_log_gap_;

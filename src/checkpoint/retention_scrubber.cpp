@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::uint64_t scrubbed_bytes_per_checkpoint = std::uint64_t{256} << 20;
 constexpr std::uint64_t suspect_bytes_per_checkpoint = 4 * scrubbed_bytes_per_checkpoint;
+/// A program may request many checkpoints each second.
+constexpr Duration min_round_interval = std::chrono::milliseconds(500);
 /// A smaller pack counts as this large, which bounds the requests.
 constexpr std::uint64_t min_counted_bytes = std::uint64_t{1} << 20;
 
@@ -16,6 +18,7 @@ std::uint64_t get_counted_bytes(const Pack& pack) { return std::max(pack.size, m
 }  // namespace
 
 void RetentionScrubber::scrub_packs(std::span<Pack* const> packs) {
+  if (clock_.get_time() < next_round_time_) return;
   std::uint64_t total_bytes = 0;
   for (const Pack* pack : packs) total_bytes += get_counted_bytes(*pack);
   // The checksum spreads each share over all nodes, and keeps a pack's turn while other packs come and go.
@@ -37,6 +40,7 @@ void RetentionScrubber::scrub_packs(std::span<Pack* const> packs) {
     suspect_bytes <= suspect_bytes_per_checkpoint ? suspect_packs.push_back(pack) : void(suspect_ids_.insert(pack->id));
   }
   repair_packs(suspect_packs);
+  next_round_time_ = clock_.get_time() + min_round_interval;
 }
 
 std::set<NodeId> RetentionScrubber::repair_packs(std::span<Pack* const> packs) {

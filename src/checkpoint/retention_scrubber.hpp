@@ -10,7 +10,8 @@ namespace reprise::storage {
 /// takes a bounded share of them. Once a holder has lost a copy, its other packs come first.
 class RetentionScrubber {
  public:
-  RetentionScrubber(ReplicatedStore& store, PackReplicator& replicator) : store_(store), replicator_(replicator) {}
+  RetentionScrubber(Clock& clock, ReplicatedStore& store, PackReplicator& replicator)
+      : clock_(clock), store_(store), replicator_(replicator) {}
 
   /// Call once for each checkpoint. Updates the holders of `packs`.
   void scrub_packs(std::span<Pack* const> packs);
@@ -19,9 +20,11 @@ class RetentionScrubber {
   /// Returns the holders that have lost a copy which could be rebuilt.
   std::set<NodeId> repair_packs(std::span<Pack* const> packs);
 
+  Clock& clock_;
   ReplicatedStore& store_;
   PackReplicator& replicator_;
   std::uint64_t round_ = 0;
+  Duration next_round_time_ = Duration::min();
   std::set<PackId> suspect_ids_;
 };
 
