@@ -32,7 +32,7 @@ auto look_up_with(Function function, const char* path, Arguments... arguments) {
 
 template <class Function, class... Arguments>
 int change_open_file(Function function, int descriptor, Arguments... arguments) {
-  return function(descriptor, arguments...);
+  return separate_descriptor(descriptor, Separation::attributes) ? function(descriptor, arguments...) : 0;
 }
 
 /// Returns `result`, which is that of the call that has filled `status`.

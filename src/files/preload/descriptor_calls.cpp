@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/sendfile.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -102,6 +103,23 @@ int duplicate_descriptor(int descriptor, int new_descriptor, const Call& call) {
 }
 
 }  // namespace
+
+bool separate_descriptor(int descriptor, Separation separation) {
+  follow_replacements();
+  const int previous_error = errno;
+  const auto flags = static_cast<int>(syscall(SYS_fcntl, descriptor, F_GETFL));
+  struct stat status {};
+  syscall(SYS_fstat, descriptor, &status);
+  errno = previous_error;
+  if (!S_ISREG(status.st_mode) || (flags & (O_ACCMODE | O_PATH)) != O_RDONLY) return true;
+  const DescriptorKind kind = get_descriptor_kind(descriptor);
+  const ServerCall reply(Operation::make_writable, {descriptor}, flags | static_cast<int>(separation));
+  if (reply.descriptor >= 0) {
+    transfer_file_id(descriptor, reply.descriptor);
+    if (redirect_descriptor(descriptor, reply.descriptor)) set_descriptor_kind(descriptor, kind);
+  }
+  return reply.value == 0;
+}
 
 void watch_first_read(int descriptor, bool is_watched) {
   if (DescriptorTable<bool>::contains(descriptor)) {
@@ -279,6 +297,10 @@ REPRISE_ALIAS(posix_fallocate64, posix_fallocate);
 
 int flock(int descriptor, int operation) noexcept {
   if ((operation & LOCK_EX) != 0) make_writable(descriptor);  // Other nodes have the same original open.
+  if ((operation & (LOCK_EX | LOCK_SH)) != 0 &&
+      !separate_descriptor(descriptor,
+                           (operation & LOCK_EX) != 0 ? Separation::exclusive_lock : Separation::shared_lock))
+    return 0;
   return REPRISE_NEXT(flock)(descriptor, operation);
 }
 

@@ -11,6 +11,7 @@
 
 #include "files/preload/next_symbol.hpp"
 #include "files/protocol.hpp"
+#include "files/separation.hpp"
 
 /// Exports `function` also as `name`. The large-file variants have the same binary interface on 64-bit systems.
 #define REPRISE_ALIAS(name, function) asm(".globl " #name "\n.set " #name ", " #function)
@@ -110,6 +111,10 @@ void report_read(int descriptor);
 void watch_first_read(int descriptor, bool is_watched);
 /// Replaces a deferred descriptor by a writable one. Returns false, with errno unchanged, for any other descriptor.
 bool make_writable(int descriptor);
+
+/// Precedes a lock or a change of attributes, which must not reach the other nodes that have the file open. Returns
+/// false if the call must be left out.
+bool separate_descriptor(int descriptor, Separation separation);
 
 /// Sets whether report_task_write() reports `descriptor`. Initially, it reports each.
 void watch_task_writes(int descriptor, bool is_watched);

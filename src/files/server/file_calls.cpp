@@ -18,6 +18,9 @@ namespace fs = std::filesystem;
 /// Every node would copy a larger input that the program almost certainly only reads.
 constexpr std::uint64_t max_irreplaceable_bytes = std::uint64_t{64} << 20;
 
+/// A file that exists only to be locked has at most this size.
+constexpr std::uint64_t max_lock_file_bytes = 4096;
+
 /// The writer can change such a file only in place, so no process may get its inode for reading.
 bool is_read_from_copies(const FileState& file) {
   return file.source == FileSource::original && file.kind == FileKind::regular && file.location == file.path &&
@@ -249,7 +252,12 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
 
 FileReply FileCalls::reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file,
                                        const Access& access) {
-  if (file.is_versioned() && !is_task(access)) copies_.add_reader(file, descriptor);
+  if (file.is_versioned() && !is_task(access)) {
+    copies_.add_reader(file, descriptor);
+    read_files_[read_file_id(get_descriptor_path(descriptor))] = file;
+  } else if (!is_task(access) && !read_files_.empty()) {
+    read_files_.erase(read_file_id(get_descriptor_path(descriptor)));
+  }
   return {outcome, std::move(descriptor)};
 }
 
@@ -312,23 +320,79 @@ FileReply FileCalls::find_replacement(pid_t pid, std::uint64_t first_index) {
           replaced_file};
 }
 
+FileState FileCalls::find_open_file(const FileState& opened, const Access& access) {
+  const auto is_same_file = [&, key = view_.get_content_key(opened)](const auto& entry) {
+    const FileView::Change& change = entry.second;
+    return change.kind != FileKind::absent &&
+           (change.copied_key == key || (change.first_path == opened.first_path && change.version == opened.version));
+  };
+  auto change = view_.changes.find(opened.path);
+  if (is_task(access) || change == view_.changes.end() || change->second.source == FileSource::task ||
+      is_same_file(*change))
+    return resolve_path(opened.path, false, access);
+  change = std::ranges::find_if(view_.changes, is_same_file);
+  return change != view_.changes.end() ? resolve_path(std::string(change->first), false, access) : FileState{};
+}
+
+Descriptor FileCalls::copy_removed_file(const FileState& opened, FileId id, int flags, const Access& access) {
+  std::string descriptor_path;
+  for (const OpenFile& file : list_open_files(access.pid, access.pid)) {
+    if (file.id == id && file.descriptor >= 0)
+      descriptor_path = fmt::format("/proc/{}/fd/{}", access.pid, file.descriptor);
+  }
+  // A placeholder may lack the content.
+  if (opened.link_count > 1 || is_within(fs::read_symlink(descriptor_path).native(), view_.options.private_directory)) {
+    throw Error(fmt::format("the program first writes to the open file {} after it has removed or replaced it",
+                            view_.format_path(opened.path)));
+  }
+  const std::string location = editor_.get_private_files().allocate_location();
+  Descriptor copy = open_path(location, flags | O_CREAT | O_EXCL, opened.mode);
+  unlink(location.c_str());
+  copy_open_file(open_path(descriptor_path, O_RDONLY), copy, view_.format_path(opened.path));
+  return copy;
+}
+
+FileReply FileCalls::separate_descriptor(FileId id, int flags, Separation separation, const Access& access) {
+  const auto entry = read_files_.find(id);
+  if (entry == read_files_.end() || is_task(access)) return {};
+  const bool is_lock = separation != Separation::attributes;
+  if (is_lock && view_.role.is_writer()) return {};  // Its lock also excludes other jobs.
+  const FileState file = find_open_file(entry->second, access);
+  if (!file.is_versioned() || file.kind != FileKind::regular) return {.value = 1};
+  PrivateFiles& private_files = editor_.get_private_files();
+  const std::uint64_t key = view_.get_content_key(file);
+  // HDF5 takes a shared lock on each input, which is too large for a copy.
+  if (separation == Separation::shared_lock && file.size > max_lock_file_bytes &&
+      private_files.find_pinned_placeholder(key) == nullptr)
+    return {.value = 1};
+  if (is_lock) {
+    private_files.get_placeholder(key, attributes_.get_attributes(file), true);
+  } else if (read_file_id(attributes_.prepare_change(file)) == id && view_.role.is_writer()) {
+    return {};
+  }
+  Descriptor descriptor = open_content(view_.require_content(file, access), flags);
+  const FileId new_id = read_file_id(get_descriptor_path(descriptor));
+  if (new_id == id) return {};
+  if (deferred_files_.contains(id)) deferred_files_[new_id] = file;
+  return reply_with_reader(Outcome::done, std::move(descriptor), file, access);
+}
+
 FileReply FileCalls::record_deferred_read(FileId id, const Access& access) {
   const auto deferred = deferred_files_.find(id);
   if (deferred == deferred_files_.end()) return {};
-  const FileState file = resolve_path(deferred->second.path, false, access);
+  const FileState file = find_open_file(deferred->second, access);
   if (file.is_versioned() && file.exists()) open_content(view_.record_read(file, access), O_PATH);
   return {};
 }
 
 FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
+  if ((flags & separation_mask) != 0)
+    return separate_descriptor(id, flags & ~separation_mask, Separation{flags & separation_mask}, access);
   const auto deferred = deferred_files_.find(id);
   if (deferred == deferred_files_.end()) return {};
-  const FileState file = resolve_path(deferred->second.path, false, access);
-  if (file.kind != FileKind::regular) {
-    throw Error(fmt::format("the program first writes to the open file {} after it has renamed or removed it",
-                            view_.format_path(file.path)));
-  }
+  const FileState file = find_open_file(deferred->second, access);
   flags = (flags & ~O_ACCMODE) | O_RDWR;
+  if (file.kind != FileKind::regular) return {.descriptor = copy_removed_file(deferred->second, id, flags, access)};
   if (is_task(access)) return {.descriptor = open_path(prepare_direct_change(file).text, flags)};
   return open_for_writing(file, flags, 0, access);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "files/separation.hpp"
 #include "files/server/attribute_changes.hpp"
 #include "files/server/copied_files.hpp"
 
@@ -61,6 +62,13 @@ class FileCalls {
   FileReply move_to_direct_path(const FileState& source, const std::string& path, int flags, const Access& access);
   /// For a task.
   Descriptor open_output(const FileState& file, int flags);
+  /// The present state of the file that was `opened`, wherever the program has moved it. It has no path once the
+  /// program has removed or replaced it.
+  FileState find_open_file(const FileState& opened, const Access& access);
+  /// Returns a writable copy of the removed file that was `opened`, and that the process has open as `id`.
+  Descriptor copy_removed_file(const FileState& opened, FileId id, int flags, const Access& access);
+  /// Does nothing unless `id` is that of an original or an output that the program has opened.
+  FileReply separate_descriptor(FileId id, int flags, Separation separation, const Access& access);
   FileReply reply_with_reader(Outcome outcome, Descriptor descriptor, const FileState& file, const Access& access);
   FileReply open_for_writing(const FileState& file, int flags, mode_t mode, const Access& access);
   Descriptor open_copy(const FileState& file, int flags, const Access& access);
@@ -76,7 +84,9 @@ class FileCalls {
   CopiedFiles& copies_;
   AttributeChanges& attributes_;
   Counters& counters_;
+  // By the identity of the descriptor.
   std::map<FileId, FileState> deferred_files_;
+  std::map<FileId, FileState> read_files_;  ///< The originals and outputs that code outside tasks has opened.
 };
 
 }  // namespace reprise::files

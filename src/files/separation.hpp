@@ -1,0 +1,11 @@
+#pragma once
+
+namespace reprise::files {
+
+/// A call on a read-only descriptor that must not act on an inode that other nodes have open. With one of these in the
+/// `flags` of Operation::make_writable, the descriptor in the reply is read-only too, and the reply's value is 1 if the
+/// caller must leave its call out. No status flag has these bits.
+enum class Separation : int { shared_lock = 1 << 28, exclusive_lock = 2 << 28, attributes = 3 << 28 };
+inline constexpr int separation_mask = 3 << 28;
+
+}  // namespace reprise::files
