@@ -19,6 +19,26 @@ TEST_F(Python, ProgramSurvivesACrashWithTheSequentialResult) {
   EXPECT_EQ(output, "5\n41\ntrue\n");
 }
 
+TEST_F(Python, ResumeJumpsOverALoopThatFirstLaunchesItsTask) {
+  const std::string output = run_script("python=" REPRISE_PYTHON R"script(
+cat > model.py <<'END'
+import sys, reprise
+def write(path: reprise.OutputFile):
+    open(path, "w").close()
+runtime = reprise.Runtime()
+step = 0
+while step < int(sys.argv[1]):
+    (step,) = runtime.register_loop_state(step)
+    print("iteration", step, file=sys.stderr)
+    runtime.launch(write, f"out/{step}")
+    runtime.wait(runtime.request_checkpoint())
+    step += 1
+END
+reprise run --run-directory run -- $python model.py 8 2> errors
+reprise run --run-directory run --resume -- $python model.py 9 2>&1 | grep ^iteration)script");
+  EXPECT_EQ(output, "iteration 6\niteration 7\niteration 8\n");
+}
+
 TEST_F(Python, ResumeNoticesAChangedPackageAndChildrenSeeEarlierOutputs) {
   const std::string output = run_script("python=" REPRISE_PYTHON R"script(
 cat > model.py <<'END'
