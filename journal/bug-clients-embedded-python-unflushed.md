@@ -10,6 +10,9 @@ Case: clients-embedded-python-unflushed. Found by a model tester of the part `cl
 open dataset. The interpreter's last exit handler finishes the runtime, so the library's handlers can still launch
 tasks.
 
+**Attempts.** The first version left a file empty now and then: the function of the last task was still referenced, and
+with it the variables of its module. Those references are now dropped before the modules end.
+
 **Tests.** `Python.EmbeddedInterpreterEndsAsAScriptDoes`.
 
 **Cost.** The exit waits for the library's threads that are not daemons.

@@ -11,4 +11,4 @@ Case: reports-mknod-marker. Found by a model tester of the part `reports`.
 
 **Tests.** `tests/bugs/cases/unwrapped-path-functions`.
 
-**Cost.** None. `wordexp`, `inotify`, `fanotify` and `dlmopen` still see the real files.
+**Cost.** None. `wordexp`, `fanotify` and `dlmopen` still see the real files.

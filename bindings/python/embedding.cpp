@@ -31,12 +31,21 @@ class InterpreterFinalizer {
   pid_t owner_pid_ = getpid();
 };
 
+void finish_tasks() {
+  {
+    const py::gil_scoped_release release;
+    reprise_finish_at_exit();
+  }
+  // A task's function would keep the variables of its module alive, so their files would not be closed.
+  const py::object module = py::module_::import("sys").attr("modules").attr("get")("reprise._reprise");
+  if (!module.is_none()) module.attr("destroy_released_closures")();
+}
+
 void schedule_finalization() {
   // At the end, this module waits for the thread that has imported it, which therefore must not be a worker.
   py::module_::import("threading");
   // The handler that is registered first runs last, so the others can still launch tasks.
-  py::module_::import("atexit").attr("register")(
-      py::cpp_function(&reprise_finish_at_exit, py::call_guard<py::gil_scoped_release>()));
+  py::module_::import("atexit").attr("register")(py::cpp_function(&finish_tasks));
   // exit() destroys thread-local objects before it calls the handlers of libraries such as HDF5. The end of another
   // thread than the main one is not the end of the program.
   if (gettid() == getpid()) {

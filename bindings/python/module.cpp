@@ -2,6 +2,7 @@
 #include <pybind11/stl.h>
 
 #include "../c/process_exit.hpp"
+#include "closure.hpp"
 #include "file_writes.hpp"
 #include "tasks.hpp"
 
@@ -301,6 +302,7 @@ PYBIND11_MODULE(_reprise, module) {
   py::register_exception<Error>(module, "Error", PyExc_RuntimeError);
   module.def("start_runtime", &start_runtime);
   module.def("finish_runtime", &finish_runtime);
+  module.def("destroy_released_closures", &Closure::destroy_released);
   module.def("wait_for_local_tasks", &reprise_wait_at_exit);
   module.def(
       "declare_input_file", [](const std::string& path) { declare_input_file(path); },

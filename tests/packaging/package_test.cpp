@@ -31,9 +31,11 @@ TEST_F(InstalledPackage, LibraryExportsOnlyWhatTheHeadersDeclare) {
   EXPECT_THAT(run_script("nm -DC --defined-only prefix/lib/libreprise.so"), HasSubstr("reprise::Runtime::finish"));
   EXPECT_EQ(run_script(R"sh(
     nm -DCj --defined-only prefix/lib/libreprise.so | grep -Ev '^(__)?reprise_' |
-      sed -E 's/^([A-Za-z ]* for )?reprise::(detail::)?(\w+).*/\3/' | sort -u | while read -r name; do
+      sed -E 's/^([A-Za-z ]* for )?reprise::(detail::)?(\w+).*/\3/' | LC_ALL=C sort -u | while read -r name; do
         grep -rqwF -- "$name" prefix/include || echo "$name"
       done)sh"),
+            // See bindings/fortran/standard_units.cpp.
+            "_gfortran_flush_i4\n_gfortran_st_flush\n_gfortran_st_write\n_gfortran_st_write_done\n"
             "create_process_context\n");
 }
 

@@ -276,8 +276,8 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
   FileAttributes attributes = read_attributes(path);
   Usage& usage = usages[path];
   // The writer adds to the journal first, so the real file is the right version if the journal has none after this
-  // look.
-  if (usage.confirmed_attributes != attributes) {
+  // look. Its copy differs only in the inode at first.
+  if (usage.confirmed_attributes != attributes || usage.confirmed_attributes->inode != attributes.inode) {
     if (journal.read_new_entries(path)) return false;
     if (attributes.is_directory() && file.source == FileSource::original &&
         journal.read_note(get_note_name("absent", path)) >= skipped_position) {

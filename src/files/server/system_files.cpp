@@ -146,8 +146,10 @@ void copy_access_rights(const std::string& source, const std::string& destinatio
 }
 
 void require_unchanged(const FileState& file, const FileAttributes& attributes) {
-  if (file.source != FileSource::original || attributes == file) return;
-  if (!file.is_kept && file.location == file.first_path) throw RetryRequest{};
+  if (file.source != FileSource::original) return;
+  // The writer's copy has the attributes of the original until its first change.
+  if (!file.is_kept && file.location == file.first_path && (attributes != file || attributes.inode != file.inode))
+    throw RetryRequest{};
   if (attributes.size != file.size)
     throw Error(fmt::format("the version of {} that the run has kept was changed through another link or descriptor",
                             file.first_path));
