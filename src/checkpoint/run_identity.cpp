@@ -25,6 +25,7 @@ struct Candidate {
   StateIdentity state;
   std::set<std::uint32_t> holders{};
   bool is_current = false;
+  bool has_node_count = false;  ///< Its last command had as many nodes as the present one.
 
   /// A quorum saves each epoch before its first checkpoint, so fewer holders are left over from an earlier run.
   [[nodiscard]] bool has_quorum() const {
@@ -43,7 +44,7 @@ struct Candidate {
   }
 };
 
-std::vector<Candidate> list_candidates(std::span<const StateIdentity> states) {
+std::vector<Candidate> list_candidates(std::span<const StateIdentity> states, std::uint32_t node_count) {
   std::vector<StateIdentity> sorted_states;
   std::ranges::copy_if(states, std::back_inserter(sorted_states),
                        [](const StateIdentity& state) { return !state.run->run_id.empty(); });
@@ -58,6 +59,7 @@ std::vector<Candidate> list_candidates(std::span<const StateIdentity> states) {
     // A state from before a fork belongs to both lineages.
     if (std::ranges::count_if(candidates, is_match) > 1) continue;
     candidate->holders.insert(state.node);
+    candidate->has_node_count = node_count != 0 && candidate->state.run->node_count == node_count;
     candidate->is_current |= state.is_current;
   }
   return candidates;
@@ -69,8 +71,15 @@ bool has_evidence_against(const Candidate& candidate, const Candidate& other) {
   const RunIdentity& other_run = *other.state.run;
   // A backup of the overwritten run may have been restored on most nodes.
   if (run.has_overwritten(other_run.run_id))
-    return candidate.has_quorum() || !other.has_quorum() || other.state.lineage == nullptr;
+    return candidate.has_quorum() || !other.has_quorum() || other.state.lineage == nullptr ||
+           candidate.holders.size() >= other.holders.size();
   if (other_run.has_overwritten(run.run_id)) return false;
+  // One disk is a quorum of a small run, but any one disk may be an old one.
+  if (candidate.state.lineage != nullptr && other.state.lineage != nullptr && run.run_id != other_run.run_id &&
+      (candidate.holders.size() == 1 || other.holders.size() == 1)) {
+    const auto get_key = [](const Candidate& side) { return std::pair(side.holders.size() > 1, side.has_node_count); };
+    if (get_key(candidate) != get_key(other)) return get_key(candidate) > get_key(other);
+  }
   if (candidate.has_quorum() != other.has_quorum()) return candidate.has_quorum();
   if (other.state.lineage == nullptr) {
     return candidate.state.lineage != nullptr ||
@@ -113,8 +122,8 @@ bool is_same_run(const StateIdentity& state, const StateIdentity& other) {
          (state.lineage == nullptr || other.lineage == nullptr || is_same_lineage(*state.lineage, *other.lineage));
 }
 
-RunSelection select_run(std::span<const StateIdentity> states) {
-  const std::vector<Candidate> candidates = list_candidates(states);
+RunSelection select_run(std::span<const StateIdentity> states, std::uint32_t node_count) {
+  const std::vector<Candidate> candidates = list_candidates(states, node_count);
   if (candidates.empty()) return {};
   const Candidate* best = candidates.data();
   for (const Candidate& candidate : candidates) {

@@ -64,7 +64,8 @@ struct RunSelection {
   [[nodiscard]] bool contains(const StateIdentity& other) const { return state && is_same_run(*state, other); }
 };
 
-/// Finds the run that a command means, if `states` include those of earlier runs or of a copy.
-RunSelection select_run(std::span<const StateIdentity> states);
+/// Finds the run that a command means, if `states` include those of earlier runs or of a copy. `node_count` is that of
+/// the command, if it starts nodes.
+RunSelection select_run(std::span<const StateIdentity> states, std::uint32_t node_count = 0);
 
 }  // namespace reprise

@@ -15,11 +15,13 @@ StoredRun::StoredRun(Path directory) : directory_(std::move(directory)) {
   if (!is_directory(directory_)) throw Error(directory_.string() + " is not a directory");
   std::vector<StoredState> states{read_shared_state(disk, directory_), read_stored_state(disk, directory_)};
   pack_directories_.push_back(directory_ / pack_directory_name);
+  std::vector<std::uint32_t> nodes;
   for (const std::string& name : disk.list_directory(directory_)) {
     if (!name.starts_with("node-") || name.find_last_not_of("0123456789") != name.find('-')) continue;
-    states.push_back(read_stored_state(disk, directory_ / name, std::strtoul(&name[name.find('-') + 1], nullptr, 10)));
+    nodes.push_back(std::strtoul(&name[name.find('-') + 1], nullptr, 10));
     pack_directories_.push_back(directory_ / name / pack_directory_name);
   }
+  std::ranges::move(read_stored_states(disk, directory_, nodes), std::back_inserter(states));
   auto record = decode_commit_record(select_stored_state(states).record);
   if (!record) throw Error(directory_.string() + " holds no acknowledged checkpoint");
   record_ = *std::move(record);

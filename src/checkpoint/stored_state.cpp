@@ -1,5 +1,7 @@
 #include "checkpoint/stored_state.hpp"
 
+#include <fmt/format.h>
+
 #include "checkpoint/agent_state_file.hpp"
 #include "reprise/error.hpp"
 
@@ -27,6 +29,22 @@ StoredState read_stored_state(Disk& disk, const Path& node_directory, std::uint3
   StoredState state = decode_state(read_node_state_file(disk, node_directory));
   state.node = node;
   return state;
+}
+
+std::vector<StoredState> read_stored_states(Disk& disk, const Path& run_directory,
+                                            std::span<const std::uint32_t> nodes) {
+  std::vector<StoredState> states;
+  std::exception_ptr error;
+  for (const std::uint32_t node : nodes) {
+    try {
+      states.push_back(read_stored_state(disk, run_directory / fmt::format("node-{}", node), node));
+    } catch (const Error&) {
+      error = std::current_exception();
+    }
+  }
+  if (error && std::ranges::all_of(states, [](const StoredState& state) { return state.record.empty(); }))
+    std::rethrow_exception(error);
+  return states;
 }
 
 StoredState read_shared_state(Disk& disk, const Path& shared_directory) {

@@ -22,6 +22,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredState, node, is_shared, run, lineage, r
 
 /// The state in the directory of `node`. Its run id is empty if there is none. Throws Error if it is unreadable.
 StoredState read_stored_state(Disk& disk, const Path& node_directory, std::uint32_t node = 0);
+/// The states in the directories of `nodes`, without the unreadable ones. Throws Error if one of those may hold the
+/// only commit record.
+std::vector<StoredState> read_stored_states(Disk& disk, const Path& run_directory,
+                                            std::span<const std::uint32_t> nodes);
 /// The latest state in a shared checkpoint directory, in the same way.
 StoredState read_shared_state(Disk& disk, const Path& shared_directory);
 

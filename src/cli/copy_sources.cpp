@@ -45,17 +45,14 @@ class LocalSource final : public CopySource {
 
  private:
   const std::vector<StoredState>& read_states() {
-    states_.clear();
     const auto check_lock = [&](const Path& directory) {
       if (is_directory_locked(directory))
         throw std::invalid_argument(location_.run_directory + " is in use by a run that is still active");
     };
     check_lock(location_.run_directory);
-    for (const NodeId id : list_node_directories(location_.run_directory)) {
-      const Path directory = get_node_directory(location_.run_directory, id);
-      check_lock(directory);
-      states_.push_back(read_stored_state(disk_, directory, id));
-    }
+    const std::vector<NodeId> ids = list_node_directories(location_.run_directory);
+    for (const NodeId id : ids) check_lock(get_node_directory(location_.run_directory, id));
+    states_ = read_stored_states(disk_, location_.run_directory, ids);
     if (const Path directory = location_.checkpoint_directory; !directory.empty()) {
       check_lock(directory);
       if (StoredState state = read_shared_state(disk_, directory); state.is_shared) states_.push_back(std::move(state));

@@ -25,6 +25,7 @@ OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, std::uint6
   const PrintRecord record = read_print_record(path);
   printed_lines_ = {record.line_count, record.last_lines, command_hash};
   branch_ = record.branch;
+  run_id_ = record.run_id;
   state_file_ = get_system_disk().open_file(path, OpenMode::update);
   save_record(record);
 
@@ -34,7 +35,8 @@ OutputPrinter::OutputPrinter(const Path& directory, bool is_launcher, std::uint6
   interrupt_signal_ = Descriptor(signalfd(-1, &signals, SFD_CLOEXEC));
 }
 
-void OutputPrinter::save_record(const PrintRecord& record, bool should_close) {
+void OutputPrinter::save_record(PrintRecord record, bool should_close) {
+  record.run_id = run_id_;
   try {
     state_file_->write(0, format_print_record(record));
     if (!should_close) return;
@@ -102,7 +104,10 @@ bool OutputPrinter::print_lines(const cluster::OutputLines& output) {
   // Without a launcher, other nodes save the count of printed lines as soon as this returns.
   if (!state_file_) return write_text(fmt::to_string(fmt::join(output.lines, ""))) && sync_output();
   if (output.lines.empty()) return sync_output();
-  if (std::exchange(branch_, output.branch) != output.branch) printed_lines_ = {0, {}, command_hash_};
+  // A launcher on another host may have overwritten the run that this directory last saw.
+  const bool is_other_run = !run_id_.empty() && run_id_ != output.run_id;
+  run_id_ = output.run_id;
+  if (std::exchange(branch_, output.branch) != output.branch || is_other_run) printed_lines_ = {0, {}, command_hash_};
   // A pipe accepts PIPE_BUF bytes entirely or not at all, so the count is exact whenever the launcher ends.
   const auto& lines = output.lines;
   for (std::size_t begin = 0, end = 0; begin < lines.size();) {

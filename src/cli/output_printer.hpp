@@ -37,7 +37,7 @@ class OutputPrinter {
   /// Makes the lines in regular files durable. Returns false if standard output has failed.
   bool sync_output();
   /// A full disk must not end the run, so an error is only reported, once.
-  void save_record(const PrintRecord& record, bool should_close = false);
+  void save_record(PrintRecord record, bool should_close = false);
 
   Path copy_path_;
   std::unique_ptr<File> state_file_;  ///< Open in a launcher only.
@@ -45,6 +45,7 @@ class OutputPrinter {
   cluster::PrintedLines printed_lines_;
   bool has_terminal_ = isatty(STDOUT_FILENO) != 0;
   std::uint64_t command_hash_;
+  std::string run_id_;        ///< Of `printed_lines_`.
   std::uint64_t branch_ = 0;  ///< Of `printed_lines_`.
   std::string output_path_;   ///< Of standard output, if that is a regular file.
   bool has_unsynced_file_ = false;

@@ -41,6 +41,7 @@ std::string format_print_record(const PrintRecord& record) {
   std::ostringstream text;
   text << fmt::format("{:20}\n{} {} end\nbranch {} {}\n", record.line_count, record.last_lines.first_index,
                       fmt::join(record.last_lines.hashes, " "), record.branch, record.last_lines.command_hash);
+  if (!record.run_id.empty()) text << "run " << record.run_id << '\n';
   if (const auto& write = record.pending_write) {
     text << fmt::format("write {} {} {} {} {} ", write->inode, write->offset, write->size, write->hash,
                         write->line_count)
@@ -59,6 +60,7 @@ PrintRecord read_print_record(const Path& path) {
   std::string keyword;
   if (!(file >> keyword >> keyword) || keyword != "branch") return record;
   file >> record.branch >> record.last_lines.command_hash >> keyword;
+  if (keyword == "run") file >> record.run_id >> keyword;
   PendingWrite write;
   file >> write.inode >> write.offset >> write.size >> write.hash >> write.line_count >> std::quoted(write.path);
   if (!file || keyword != "write") return record;

@@ -24,6 +24,7 @@ struct PrintRecord {
   std::uint64_t branch = 0;  ///< See RunHistory::output_branch.
   cluster::LineHashes last_lines{};
   std::optional<PendingWrite> pending_write{};
+  std::string run_id{};  ///< Of the run that has printed the lines. Empty if it is unknown.
 };
 
 /// Describes the next write of `text` to `descriptor`, which is the regular file `path`.

@@ -1,6 +1,7 @@
 #include "cli/run_deletion.hpp"
 
 #include <algorithm>
+#include <fstream>
 
 #include "checkpoint/agent_state_file.hpp"
 #include "checkpoint/pack_file.hpp"
@@ -46,6 +47,30 @@ void discard_shared_checkpoints(const Path& shared_directory) {
   for (const Path& path : paths) remove(path);
 }
 
+/// Removes what commands write at the top of the run directory. The user may have files of these names too.
+void remove_reports(const Path& run_directory, bool should_remove_diagnostics) {
+  for (const std::string_view name : launcher_file_names) {
+    const Path path = run_directory / name;
+    std::error_code error;
+    if (name != "status.json" || fs::is_empty(path, error) ||
+        nlohmann::json::parse(std::ifstream(path), nullptr, false).contains("etcd_nodes"))
+      remove(path);
+  }
+  if (!should_remove_diagnostics) return;
+  Disk& disk = get_system_disk();
+  const Path diagnostics_directory = run_directory / "diagnostics";
+  for (const Path& directory : list_paths(diagnostics_directory)) {
+    if (directory.filename() == "timeline.json") remove(directory);
+    const std::vector<Path> paths = list_paths(directory);
+    for (const Path& path : paths) {
+      const std::string name = path.filename();
+      if (name.find_first_not_of("0123456789") == std::string::npos && is_regular_file(path)) remove(path);
+    }
+    if (!paths.empty()) disk.remove_empty_directory(directory);
+  }
+  disk.remove_empty_directory(diagnostics_directory);
+}
+
 /// An unreadable state must not prevent its deletion.
 storage::StoredState read_state(const Path& node_directory) try {
   return storage::read_stored_state(get_system_disk(), node_directory);
@@ -81,7 +106,10 @@ void delete_earlier_run(RunOptions& options) {
     remove_all(directory / trash_directory_name);
   }
   files::remove_journals(run_directory / files::journal_directory_name);
-  for (const Path& path : list_run_files(run_directory)) remove_all(path);
+  remove_reports(run_directory, true);
+  for (const Path& path : list_run_files(run_directory)) {
+    if (path.filename() != "diagnostics" && path.filename() != "status.json") remove_all(path);
+  }
 }
 
 std::vector<Path> discard_earlier_run(const cluster::AgentConfig& agent, const cluster::RunHistory& run,
@@ -97,11 +125,8 @@ std::vector<Path> discard_earlier_run(const cluster::AgentConfig& agent, const c
   }
   // Without an earlier run, files of these names are the user's.
   if (!agent.has_launcher && !run.overwritten_run_ids.empty()) {
-    for (const char* name : launcher_file_names) disk.remove(run_directory / name);
-    if (is_first) {
-      files::remove_journals(run_directory / files::journal_directory_name);
-      discard_path(run_directory / "diagnostics", trash_directories[0]);
-    }
+    remove_reports(run_directory, is_first);
+    if (is_first) files::remove_journals(run_directory / files::journal_directory_name);
   }
   for (const Path directory : agent.extra_directories) {
     if (!is_overwritten(agent, run, directory)) continue;

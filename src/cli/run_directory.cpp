@@ -77,14 +77,17 @@ bool has_separate_shared_directory(const RunOptions& options) {
 /// Throws if those hold its checkpoints.
 bool has_other_run(const RunOptions& options, const std::vector<NodeId>& ids) {
   Disk& disk = get_system_disk();
-  const std::string run_id = storage::read_shared_state(disk, options.checkpoint_directory).run.run_id;
+  const RunIdentity run = storage::read_shared_state(disk, options.checkpoint_directory).run;
+  const std::string& run_id = run.run_id;
   bool is_other_run = false;
   for (const NodeId id : run_id.empty() ? std::vector<NodeId>() : ids) {
     const Path directory = get_node_directory(options.run_directory, id);
     const storage::StoredState state = storage::read_stored_state(disk, directory);
     if (state.run.run_id.empty() || state.run.run_id == run_id) continue;
     is_other_run = true;
-    if (state.record.empty() || !exists(directory / storage::pack_directory_name)) continue;
+    if (state.record.empty() || run.has_overwritten(state.run.run_id) ||
+        !exists(directory / storage::pack_directory_name))
+      continue;
     throw std::invalid_argument(
         fmt::format("{} holds the checkpoints of run {}, but {} those of run {}; use another run directory",
                     directory.string(), state.run.run_id, options.checkpoint_directory, run_id));
@@ -255,10 +258,11 @@ std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_compl
   if (options.is_resume && !options.checkpoint_directory.empty() && has_other_run(options, ids)) {
     for (const char* name : {"status.json", "printed-lines"}) remove(run_directory / name);
   }
+  // Throws if the record may be unreadable.
+  if (options.is_resume) storage::read_stored_states(get_system_disk(), run_directory, ids);
   separate_hard_links(run_directory);
   for (const NodeId id : options.is_resume ? ids : std::vector<NodeId>()) {
     const Path directory = get_node_directory(run_directory, id);
-    storage::read_stored_state(get_system_disk(), directory);  // Throws if it is unreadable.
     separate_hard_links(directory);
     remove(directory / "status.json");  // That of `reprise node` would hide the launcher's.
   }

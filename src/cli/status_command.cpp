@@ -71,9 +71,8 @@ Json merge_node_statuses(const Path& run_directory) {
 
 /// A power loss may have emptied status.json, but not the agents' states. Returns null if there are none.
 Json recover_status(const Path& run_directory) {
-  std::vector<storage::StoredState> states;
-  for (const NodeId id : list_node_directories(run_directory))
-    states.push_back(storage::read_stored_state(get_system_disk(), get_node_directory(run_directory, id), id));
+  const auto states =
+      storage::read_stored_states(get_system_disk(), run_directory, list_node_directories(run_directory));
   if (states.empty() || is_directory_locked(run_directory, false)) return nullptr;
   const storage::StoredState state = storage::select_stored_state(states);
   return {{"state", "interrupted"},

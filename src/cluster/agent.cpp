@@ -78,8 +78,8 @@ class Agent {
     if (const auto* join = std::get_if<Join>(&message)) end = &join->command_end;
     if (const auto* probe = std::get_if<Probe>(&message)) end = &probe->command_end;
     if (const auto* response = std::get_if<ProbeResponse>(&message)) end = &response->state.command_end;
-    return end != nullptr && node_.is_current && std::holds_alternative<EpochSearch>(state_) &&
-           end->command_id == node_.command_id && end->epoch >= node_.state.last_epoch;
+    return end != nullptr && node_.is_current && end->command_id == node_.command_id &&
+           end->epoch >= node_.state.last_epoch;
   }
 
   void handle_file_notes(NodeId peer, const FileNotes& message) {
@@ -218,6 +218,11 @@ class Agent {
   }
 
   void handle_outcome(NodeId peer, const Outcome& outcome) {
+    // A slow agent of the user's previous command repeats the outcome that this node has already received.
+    const bool is_repeat = !node_.is_current && !outcome.run_id.empty() &&
+                           outcome.run_id == node_.state.history.run_id &&
+                           outcome.epoch == node_.state.command_end.epoch;
+    if (is_repeat) return node_.peers.send(peer, OutcomeAck{{config_.id}});
     if (outcome.epoch < node_.state.last_epoch && node_.is_current)
       return node_.peers.send(peer, OutcomeAck{{config_.id}});
     begin_shutdown(outcome, {peer});

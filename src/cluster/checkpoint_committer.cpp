@@ -83,6 +83,7 @@ void CheckpointCommitter::drive_store(const SubtreeProgress& progress) {
 
 // Like the data, the record must survive the loss of two disks.
 bool CheckpointCommitter::has_required_copies() const {
+  if (!node_.config.shared_directory.empty()) return true;
   std::vector<StoragePeer> members;
   for (const Member& member : member_.get_active_nodes()) members.push_back(node_.config.get_storage_peer(member.node));
   std::vector<StoragePeer> holders = members;
@@ -96,8 +97,7 @@ bool CheckpointCommitter::has_required_copies() const {
 
 std::optional<EpochState> CheckpointCommitter::find_acknowledged_state(const SubtreeProgress& progress) const {
   if (state_.is_acknowledged || progress.saved_sequence != state_.sequence ||
-      !member_.has_quorum(&SubtreeProgress::saved_sequence, state_.sequence) ||
-      !has_required_copies())
+      !member_.has_quorum(&SubtreeProgress::saved_sequence, state_.sequence) || !has_required_copies())
     return std::nullopt;
   EpochState state = state_;
   state.is_acknowledged = true;

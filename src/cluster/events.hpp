@@ -10,6 +10,7 @@ struct OutputLines {
   std::uint64_t first_index = 0;
   std::vector<std::string> lines;  ///< With their newlines.
   std::uint64_t branch = 0;        ///< See RunHistory::output_branch.
+  std::string run_id{};
 };
 /// Standard error of the program. Only that of rank 0 is emitted.
 struct ErrorText {

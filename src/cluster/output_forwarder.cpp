@@ -38,7 +38,7 @@ void OutputForwarder::save_line_count() {
 }
 
 void OutputForwarder::emit_lines(OutputLines output) {
-  const OutputLines empty_batch{0, {}, member_.get_state().history.output_branch};
+  const OutputLines empty_batch{0, {}, member_.get_state().history.output_branch, member_.get_state().history.run_id};
   OutputLines batch = empty_batch;
   std::uint64_t index = output.first_index;
   for (std::string& line : output.lines) {

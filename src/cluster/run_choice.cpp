@@ -37,7 +37,7 @@ RunChoice choose_run(const AgentConfig& config, const ProbeResponses& responses)
   RunChoice choice;
   choice.is_overwrite = should_overwrite(config, responses);
   if (choice.is_overwrite) return choice;
-  const RunSelection selection = select_run(list_deciding_states(config, responses));
+  const RunSelection selection = select_run(list_deciding_states(config, responses), config.nodes.size());
   choice.conflict = selection.conflict;
   const auto get_key = [&](const ProbeResponse& response) {
     const NodeState& state = response.state;

@@ -94,8 +94,12 @@ NodeState load_state(Disk& disk, const AgentConfig& config) {
   // A resume on fewer nodes collects the packs of the others, without a quorum of them. Node 0 is in every run.
   if (config.is_resume && config.id != 0) directories.push_back(Path(config.directory).parent_path() / "node-0");
   for (const std::string& directory : directories) {
-    NodeState other = read_state(disk, config, directory, storage::read_node_state_file);
-    if (other.last_epoch != 0) merge_extra_state(state, std::move(other));
+    try {
+      NodeState other = read_state(disk, config, directory, storage::read_node_state_file);
+      if (other.last_epoch != 0) merge_extra_state(state, std::move(other));
+    } catch (const Error&) {
+      if (!state.checkpoint) throw;
+    }
   }
   if (config.shared_directory.empty()) return state;
   NodeState shared = read_state(disk, config, config.shared_directory, storage::read_shared_state_file);

@@ -59,6 +59,22 @@ TEST_F(RunChoiceTest, AnyOneDiskOfAnotherRunIsIgnored) {
   }
 }
 
+TEST_F(RunChoiceTest, TheDiskOfARunOfOneNodeDoesNotOutvoteALargerRun) {
+  for (const std::uint32_t node_count : {2, 3, 4}) {
+    set_states(0, node_count, create_state("new", node_count, 2, {{1, "b"}}));
+    set_states(0, 1, create_state("trial", 1, 9, {{1, "a"}}));
+    EXPECT_EQ(choose().get_run_id(), "new") << node_count;
+  }
+}
+
+TEST_F(RunChoiceTest, TwoDisksOfTheOverwrittenRunCountAsLost) {
+  NodeState state = create_state("new", 4, 2, {{1, "b"}});
+  state.history.overwritten_run_ids = {"old"};
+  set_states(0, 4, state);
+  set_states(0, 2, create_state("old", 3, 9, {{1, "a"}}));
+  EXPECT_EQ(choose().get_run_id(), "new");
+}
+
 TEST_F(RunChoiceTest, ASmallerRunIsMeantOnlyIfItHasOverwrittenTheLargerOne) {
   set_states(0, 8, create_state("old", 8, 9, {{1, "a"}}));
   new_run.history.node_count = 3;

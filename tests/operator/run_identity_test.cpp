@@ -146,6 +146,15 @@ TEST_F(RunIdentityTest, AnUnreadableStateIsNotTakenForNone) {
   }
 }
 
+TEST_F(RunIdentityTest, OneUnreadableStateOfThreeIsALostDisk) {
+  ASSERT_TRUE(has_succeeded(run_launcher({"--nodes=3"}, 20)));
+  ASSERT_TRUE(
+      has_succeeded(run_shell("cd run/node-2; for name in agent-state.*; do rm $name; ln -s $name $name; done")));
+  EXPECT_THAT(run_subcommand({"checkpoints", "--run-directory=run"}).standard_output, HasSubstr("step-20"));
+  const CommandResult result = run_launcher({"--nodes=2", "--resume"}, 40);
+  EXPECT_EQ(result.standard_output, get_expected_output(20, 40)) << result;
+}
+
 TEST_F(RunIdentityTest, OverwriteDeletesNothingIfTheCheckpointDirectoryIsInUse) {
   ASSERT_TRUE(has_succeeded(run_launcher({}, 20)));
   write_inputs();
