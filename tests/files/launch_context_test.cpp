@@ -23,6 +23,17 @@ TEST_P(LaunchContextTest, TasksSeeWhatTheySeeInASequentialRun) {
   EXPECT_EQ(run_seed({"--nodes=2", "--workers=" + std::to_string(1 + GetParam() % 2)}), expected);
 }
 
+TEST_F(FilesTest, ATaskQueriesTheDatabaseOfItsLaunch) {
+  const auto run_query = [](const std::string& statements) {
+    return "python3 -c \"import sqlite3; database = sqlite3.connect('levels', isolation_level=None); " + statements +
+           "\"";
+  };
+  const std::string query = "task:" + run_query("print(database.execute('select count(*) from level').fetchone()[0])");
+  EXPECT_EQ(get_output({"sh:" + run_query("database.execute('create table level as select 1')"), query,
+                        "sh:" + run_query("database.execute('insert into level values(2)')"), query}),
+            "1\n2\n");
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, LaunchContextTest, ::testing::Range(1, 5));
 
 }  // namespace

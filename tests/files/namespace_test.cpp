@@ -49,6 +49,21 @@ TEST_F(FilesTest, ARenamedDirectorySurvivesARecovery) {
   EXPECT_EQ(run_shell("find * -type f | sort"), "new/b\nnew/inner/a\nold/c\n");
 }
 
+TEST_F(FilesTest, ARepeatedMoveDoesNotFollowTheLinkThatReplacesItsDirectory) {
+  run_shell("mkdir -p output/inner; echo 1 | tee output/a > output/inner/b");
+  EXPECT_EQ(get_output({"checkpoint:", "sh:mv output archive; ln -s archive output", "task:true", crash}), "");
+  EXPECT_EQ(run_shell("readlink output; cat archive/a archive/inner/b"), "archive\n1\n1\n");
+}
+
+TEST_F(FilesTest, ARecoveryGivesDirectoriesTheModesOfItsCheckpoint) {
+  run_shell("mkdir -m 750 old");
+  const std::string modes = "sh:test \"$(stat -c %a old new | xargs)\" = ";
+  EXPECT_EQ(get_output({"sh:mkdir new; echo 1 > new/a; chmod 555 new", "checkpoint:", modes + "'750 555'",
+                        "sh:echo 2 > old/b; chmod 500 old; chmod 700 new", modes + "'500 700'", "task:true", crash}),
+            "");
+  EXPECT_EQ(run_shell("stat -c %a old new; cat new/a old/b; chmod 700 old"), "500\n700\n1\n2\n");
+}
+
 TEST_F(FilesTest, ADirectoryHasItsTimeOnEveryNode) {
   run_shell("mkdir first second; touch -d @1700000002 first; touch -d @1700000001 second");
   EXPECT_EQ(get_output({"sh:test $(stat -c %Y second) = 1700000001; test first -nt second", "sh:touch second/a",

@@ -49,6 +49,13 @@ void report_first_read(int descriptor) {
   report_read(descriptor);
 }
 
+/// Whether a task, as SQLite does, takes or releases a read `lock` on its snapshot of a file, which has no name.
+bool is_reading_snapshot(int descriptor, const struct flock* lock) {
+  struct stat status {};
+  return lock != nullptr && lock->l_type != F_WRLCK && is_in_task() && syscall(SYS_fstat, descriptor, &status) == 0 &&
+         status.st_nlink == 0;
+}
+
 /// `read_only_error` is the errno with which `call` fails on a read-only descriptor.
 template <class Call>
 auto call_writing(int descriptor, int read_only_error, const Call& call) {
@@ -315,8 +322,10 @@ int fcntl(int descriptor, int command, ...) {
   void* argument = va_arg(arguments, void*);
   va_end(arguments);
   // A lock belongs to the file, so the file must not be replaced afterwards.
-  if (command == F_SETLK || command == F_SETLKW || command == F_OFD_SETLK || command == F_OFD_SETLKW)
+  if ((command == F_SETLK || command == F_SETLKW || command == F_OFD_SETLK || command == F_OFD_SETLKW) &&
+      !is_reading_snapshot(descriptor, static_cast<const struct flock*>(argument))) {
     make_writable(descriptor);
+  }
   const auto call = [&] { return REPRISE_NEXT(fcntl)(descriptor, command, argument); };
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return duplicate_descriptor(descriptor, -1, call);
   const int result = call();

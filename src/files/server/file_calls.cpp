@@ -124,13 +124,16 @@ FileState FileCalls::find_existing_file(const std::string& path, bool should_fol
 
 std::string FileCalls::locate_directory(const FileState& directory) {
   if (view_.role.is_writer() && read_attributes(directory.path).is_directory()) return directory.path;
-  return editor_.get_proxy(directory);
+  return editor_.get_directory_attributes().get_proxy(directory);
 }
 
 /// The writer gets this error from the real call, and the other processes must get it too.
-void FileCalls::check_directory_is_writable(const FileState& file) const {
-  if (access((get_parent_path(file.path) + '/').c_str(), W_OK) != 0 && (errno == EACCES || errno == EROFS))
-    throw_errno(errno);
+void FileCalls::check_directory_is_writable(const FileState& file) {
+  const FileState directory = view_.resolve_path(get_parent_path(file.path) + '/', true, internal_access);
+  if (!is_direct(directory) && !directory.exists()) return;  // It belongs to a store on another machine.
+  const std::string location = is_direct(directory) ? directory.path : locate_directory(directory);
+  if (access(location.c_str(), W_OK) == 0 || (errno != EACCES && errno != EROFS)) return;
+  throw_errno(access(directory.path.c_str(), W_OK) != 0 && errno == EROFS ? EROFS : EACCES);
 }
 
 void FileCalls::refuse_task_change(const std::string& path, const std::string& message) {
@@ -278,6 +281,10 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     const FileState source = is_truncated ? file : view_.require_content(file, access);
     if (const bool has_copies = is_read_from_copies(file); is_unread || has_copies)
       descriptor = editor_.adopt_original(file, access, flags, has_copies);
+    if (descriptor.get() < 0 && view_.role.is_writer() && file.is_kept && is_irreplaceable(file.path)) {
+      editor_.restore_original(file, view_.require_content(file, access), access);
+      descriptor = open_path(file.path, flags & ~O_CREAT);
+    }
     if (descriptor.get() < 0) descriptor = open_copy(source, flags, access);
     if (is_truncated) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
     if (file.is_versioned()) copies_.add_copy(file, is_truncated, access);
@@ -440,7 +447,10 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   record_output_attributes(view_, file, access);
   if (!file.exists() && !is_direct(file)) throw_errno(ENOENT);
   if (is_direct(file) || (is_changing && is_task(access))) return reply_directly(file);
-  if (file.is_directory() && is_changing) wait_for_outputs_below(view_, file, access);
+  if (file.is_directory() && is_changing) {
+    wait_for_outputs_below(view_, file, access);
+    editor_.get_directory_attributes().prepare_mode_change(file);
+  }
   if (file.is_directory()) return {.descriptor = open_path(locate_directory(file), O_PATH)};
   const bool is_version = file.is_versioned() && file.kind == FileKind::regular;
   if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file), O_PATH)};

@@ -56,7 +56,7 @@ class FileCalls {
   FileState resolve_name(const std::string& path, const Access& access);
   FileState find_existing_file(const std::string& path, bool should_follow, const Access& access);
   std::string locate_directory(const FileState& directory);
-  void check_directory_is_writable(const FileState& file) const;
+  void check_directory_is_writable(const FileState& file);
   Descriptor open_unread_file(const FileState& file, int flags, const Access& access);
   Descriptor open_content(const FileState& file, int flags);
   FileReply move_to_direct_path(const FileState& source, const std::string& path, int flags, const Access& access);

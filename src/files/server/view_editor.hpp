@@ -22,7 +22,6 @@ class ViewEditor {
   ContentHistory& get_content_history() { return content_history_; }
   OutputHistory& get_output_history() { return output_history_; }
   DirectoryAttributes& get_directory_attributes() { return directory_attributes_; }
-  const std::string& get_proxy(const FileState& directory) { return directory_attributes_.get_proxy(directory); }
   RealFiles& get_real_files() { return real_files_; }
   /// Grows with each change, and each opening for one, that a repeat of the program must make again.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
