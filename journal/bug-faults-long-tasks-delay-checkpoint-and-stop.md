@@ -21,4 +21,15 @@ several steps ahead. With the shorter interval 1 of 200 fails (seed 128), where 
 **Cost.** A new type's first tasks are issued fewer at a time. Slow loops have up to four times as many collectives of the skew limit.
 
 **Limit.** The delay is still a few fragments, since boundaries may not depend on time. A known type whose tasks become long fills the window once, and a node without
-a share in a later long phase can issue past it.
+a share in a later long phase can issue past it. One index launch is never split. In those cases a stop gives up its final checkpoint after 150 s, so that the
+Slurm script can still requeue the job (`LargeIndexLaunch.DoesNotBlockSigterm`). A stop that took longer used to get that checkpoint.
+
+| Program, with SIGTERM after 15 s | Seconds until the stop |
+| --- | --- |
+| 3 nodes, 2 workers, 64 tiles, 200 ms | 8 |
+| 3 nodes, 1 worker, 12 tiles with halos, 200 ms | 12 |
+| 3 nodes, 2 workers, 8 tiles, 200 ms after 1.6 million short tasks of another type | 17 |
+| The same, but the short tasks have the same type | Over 100 |
+| 4 nodes, 1 worker, 2 tiles, 200 ms | 25 |
+| 3 nodes, 2 workers, 8 tiles, 1 s | 31 |
+| 1 node, 1 worker, 8 tiles, 1 s | 97 |

@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+#include <algorithm>
 
 #include <fstream>
 #include <list>
@@ -92,6 +93,13 @@ std::vector<BlockedTask> list_blocked_tasks() {
                      std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec)});
   }
   return tasks;
+}
+
+bool is_any_task_running() {
+  ThreadRegistry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  return std::ranges::any_of(registry.threads,
+                             [](WatchedThread& thread) { return load_running_task(*thread.task).type != nullptr; });
 }
 
 std::optional<TaskSample> sample_longest_task(Duration now) {

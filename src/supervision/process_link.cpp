@@ -80,11 +80,13 @@ ProgramMessage truncate_message(ProgramFailure failure) {
 }
 
 /// Reports a task that has run for 5 times `stall_interval`, and a task or the program's own code if it delays a stop
-/// for 10 times that.
+/// for 10 times that. Any number of tasks may delay it for 75 times that: by default 150 s of the 180 s that the Slurm
+/// script allows.
 [[noreturn]] void watch_tasks(const std::shared_ptr<AgentLink>& link, const std::shared_ptr<ProgramTimer>& timer,
                               Duration stall_interval) {
   Clock& clock = get_system_clock();
   const Duration stop_timeout = 10 * stall_interval;
+  const Duration drain_timeout = 75 * stall_interval;
   LongTask reported_task;
   Duration stop_program_time = timer->get_program_time();
   for (Duration stop_time = clock.get_time();;) {
@@ -108,6 +110,11 @@ ProgramMessage truncate_message(ProgramFailure failure) {
             fmt::format("the program has computed for {:g} s without reaching a call at which a checkpoint can start",
                         std::chrono::duration<double>(stop_timeout).count());
       task.is_blocking_stop = true;
+    }
+    if (!task.is_blocking_stop && now - stop_time >= drain_timeout && is_any_task_running()) {
+      task = {fmt::format("the tasks that were already issued have not finished after {:g} s",
+                          std::chrono::duration<double>(drain_timeout).count()),
+              true};
     }
     if (std::exchange(reported_task, task) != task) link->send_message(task);
   }

@@ -125,6 +125,15 @@ void compute_after_finish(reprise::Runtime& runtime) {
   compute_forever();
 }
 
+void sleep_briefly() { std::this_thread::sleep_for(20ms); }
+
+void launch_many_tasks(reprise::Runtime& runtime) {
+  runtime.wait(runtime.request_checkpoint());
+  std::puts("launching");
+  std::fflush(stdout);
+  runtime.launch_index<sleep_briefly>(100'000);
+}
+
 void write_result(reprise::OutputFile file) { std::ofstream(file.staging_path) << "result"; }
 void print_result() { std::puts("result"); }
 
@@ -153,6 +162,7 @@ int main(int argument_count, char** arguments) {
                                                                  {"measurements", print_measurements},
                                                                  {"compute_in_loop", compute_in_loop},
                                                                  {"compute_after_finish", compute_after_finish},
+                                                                 {"large_launch", launch_many_tasks},
                                                                  {"exit", exit_with_pending_tasks},
                                                                  {"exception", fail_in_set_up}};
   fault_directory = arguments[2];

@@ -110,6 +110,18 @@ TEST(LongComputationOutsideTasks, DoesNotBlockSigterm) {
   }
 }
 
+TEST(LargeIndexLaunch, DoesNotBlockSigterm) {
+  const TemporaryDirectory directory;
+  BackgroundRun run(
+      concatenate(three_nodes, {"--run-directory", directory / "run", "--option", "stall_report_interval=100000000"}),
+      {program, "large_launch", directory.get_path()});
+  ASSERT_TRUE(wait_until([&] { return !run.get_command().read_standard_output().empty(); }));
+  kill(run.get_command().get_pid(), SIGTERM);
+  const RunResult result = run.wait();
+  EXPECT_EQ(result.exit_status, 143) << result;
+  EXPECT_THAT(result.standard_error, HasSubstr("stopped without a final checkpoint"));
+}
+
 TEST(ExceptionOfASetUpTask, EndsARunWithSeveralWorkers) {
   const TemporaryDirectory directory;
   const RunResult result = run_reprise({"--workers", "2"}, {program, "exception", directory.get_path(), "loop-state"});
