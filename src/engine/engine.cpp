@@ -130,6 +130,10 @@ void Engine::start_output_confirmation() {
                                --open_confirmation_count_;
                                stream_.confirm_outputs(end);
                              }});
+  const auto can_continue = [this] {
+    return !stream_.context.outputs || open_confirmation_count_ < stream_.context.outputs->get_max_confirmation_count();
+  };
+  if (!can_continue()) stream_.block_until(can_continue);
 }
 
 bool Engine::are_outputs_published() {

@@ -2,11 +2,14 @@
 // ReportRelay then tells node 0's OutputPublisher about it.
 #include "output/cluster_outputs.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <atomic>
 #include <mutex>
 
 #include "checkpoint/checkpoint_participant.hpp"
+#include "checkpoint/temporary_files.hpp"
 #include "output/output_publisher.hpp"
 #include "output/output_writer.hpp"
 #include "output/report_relay.hpp"
@@ -20,6 +23,10 @@ using namespace storage;
 /// Issuing blocks while a node has this many bytes of confirmed files that are not durable.
 constexpr std::uint64_t max_unsaved_bytes = std::uint64_t{256} << 20;
 constexpr std::uint64_t min_output_bytes = std::uint64_t{16} << 10;  ///< What a smaller file counts as.
+/// The sizes of unconfirmed files are estimated from the earlier ones. These limit the harm of a wrong estimate.
+constexpr std::size_t initial_confirmation_count = 8;
+constexpr std::size_t min_confirmation_count = 2;
+constexpr std::size_t max_confirmation_count = 32;
 constexpr std::uint64_t max_group_bytes = std::uint64_t{4} << 20;
 
 /// Small outputs that were confirmed while the writer was busy. They share their packs, fsyncs and messages.
@@ -50,23 +57,29 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   ~ClusterOutputs() override { cancel(); }
 
   std::string create_staging_path(std::uint64_t position, const std::string& final_path) override {
-    return staging_area_.create_staging_path(position, final_path);
+    return call_with_disk_check([&] { return staging_area_.create_staging_path(position, final_path); });
   }
 
   void stage_output(std::uint64_t position, const std::string& /*staging_path*/,
                     const std::string& /*final_path*/) override {
-    staging_area_.stage_output(position);
+    call_with_disk_check([&] { staging_area_.stage_output(position); });
   }
 
-  void handle_task_failure(std::uint64_t position) override { staging_area_.handle_task_failure(position); }
+  void handle_task_failure(std::uint64_t position) override {
+    check_disk();
+    staging_area_.handle_task_failure(position);
+  }
 
   void stage_directory_part(std::uint64_t position, const std::string& final_path, const DirectoryPart& part) override {
-    staging_area_.stage_directory_part(position, final_path, part);
+    call_with_disk_check([&] { staging_area_.stage_directory_part(position, final_path, part); });
   }
 
   void confirm_outputs(std::uint64_t position) override {
     throw_if_failed();
     std::vector<StagedOutput> outputs = staging_area_.take_outputs(position);
+    std::uint64_t byte_count = 0;
+    for (const StagedOutput& output : outputs) byte_count += output.size;
+    largest_confirmed_bytes_ = std::max(largest_confirmed_bytes_.value_or(0), byte_count);
     if (outputs.empty()) return;
     block_issuing_until([this] { return confirmed_bytes_ - saved_bytes_ < max_unsaved_bytes; });
     const std::scoped_lock lock(*monitor_);
@@ -82,6 +95,12 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
       open_group_->position = position;
       open_group_->outputs.push_back(std::move(output));
     }
+  }
+
+  std::size_t get_max_confirmation_count() override {
+    if (!largest_confirmed_bytes_) return initial_confirmation_count;
+    return std::clamp<std::uint64_t>(max_unsaved_bytes / std::max(*largest_confirmed_bytes_, min_output_bytes),
+                                     min_confirmation_count, max_confirmation_count);
   }
 
   void start_flush() override {
@@ -171,6 +190,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   }
 
   void set_failure(const std::exception& error) override {
+    check_disk();
     std::unique_lock lock(*monitor_);
     if (!has_failed_) failure_ = error.what();
     has_failed_ = true;
@@ -180,6 +200,29 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   }
 
  private:
+  /// An error that the node's own disk has caused must end only this node, not the run.
+  void check_disk() {
+    const Path path = context_.node_directory / "disk-probe";
+    try {
+      write_file(context_.disk, path, "probe");
+      sync_file(context_.disk, path);
+    } catch (const std::system_error& error) {
+      if (error.code() == std::errc::io_error || error.code() == std::errc::read_only_file_system)
+        context_.options.observer->report_failed_disk(fmt::format("its disk has failed: {}", error.what()));
+    }
+    try_remove(context_.disk, path);
+  }
+
+  template <class Function>
+  std::invoke_result_t<Function> call_with_disk_check(const Function& function) {
+    try {
+      return function();
+    } catch (const std::runtime_error&) {
+      check_disk();
+      throw;
+    }
+  }
+
   void save_group(const std::shared_ptr<OutputGroup>& group) {
     std::unique_lock lock(*monitor_);
     if (is_cancelled_) return;
@@ -213,6 +256,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   }
 
   OutputContext context_;
+  std::optional<std::uint64_t> largest_confirmed_bytes_;  ///< Of one confirmation. For the issuing thread.
   std::atomic<bool> is_flushed_ = true;
   std::atomic<bool> has_failed_ = false;
   std::string failure_;  ///< Constant once has_failed_ is set.

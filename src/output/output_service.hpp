@@ -51,6 +51,8 @@ class OutputService {
   /// Called with ascending values, once all tasks before `position` have finished everywhere and the digests agree.
   /// Their files may now be published. Of two files with one path, the later position wins.
   virtual void confirm_outputs(std::uint64_t position) = 0;
+  /// Issuing blocks while this many launches with outputs are not confirmed, since their staged files occupy a disk.
+  virtual std::size_t get_max_confirmation_count() { return SIZE_MAX; }
   /// Makes is_flushed() false until the confirmed files of all nodes are published. The transport is then woken.
   virtual void start_flush() {}
   virtual bool is_flushed() { return true; }

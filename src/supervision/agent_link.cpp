@@ -1,6 +1,9 @@
 #include "supervision/agent_link.hpp"
 
+#include <unistd.h>
+
 #include <atomic>
+#include <csignal>
 #include <mutex>
 #include <utility>
 
@@ -77,6 +80,11 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
   void report_storage_status(const std::string& message) override { link_->send_message(StorageStatus{message}); }
   void report_unreachable_node(std::uint32_t node_index, const std::string& cause) override {
     link_->send_message(UnreachablePeer{node_index, true, cause});
+  }
+  // The agent leaves the run when it cannot save the next epoch.
+  void report_failed_disk(const std::string& cause) override {
+    report_storage_status(cause);
+    kill(getpid(), SIGKILL);
   }
   void report_storage_progress(const std::string& activity, const std::string& text) override {
     link_->send_message(StorageStatus{text, activity});
