@@ -117,7 +117,13 @@ enum class Operation : std::uint8_t {
   take_output_changes,
   report_output_service,  ///< `flags` is 1 when it starts to serve requests, and 0 when it stops.
   get_requested_output,
-  report_delivered_output
+  report_delivered_output,
+
+  // From the same service. See CheckpointOutputs.
+  report_checkpoint,    ///< `value` is its position, and `flags` is 1 if an earlier epoch has saved it.
+  prepare_publication,  ///< The second path is the staged file, and `value` is the position of its task.
+  list_outdated_outputs,
+  restore_output  ///< Returns 1 unless the version is lost.
 };
 
 /// Followed by two paths, each with its NUL.

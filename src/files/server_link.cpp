@@ -30,9 +30,9 @@ const PreloadInterface* get_interface() {
 }
 
 /// Throws std::system_error.
-Reply send_request(const RequestHeader& request, const std::string& path) {
+Reply send_request(const RequestHeader& request, const std::string& path, const std::string& second_path = "") {
   ReceivedReply reply;
-  get_interface()->call_server(request, path.c_str(), "", reply);
+  get_interface()->call_server(request, path.c_str(), second_path.c_str(), reply);
   if (reply.error != 0) throw std::system_error(reply.error, std::generic_category(), "a request to the file server");
   return {Descriptor(reply.descriptor), reply.value, reply.text.data()};
 }
@@ -146,6 +146,25 @@ std::optional<std::string> get_requested_output() {
 }
 
 void report_delivered_output() { send_request({Operation::report_delivered_output, {Scope::runtime}}, ""); }
+
+void report_checkpoint(std::uint64_t position, bool is_resumed) {
+  if (has_server())
+    send_request({Operation::report_checkpoint, {Scope::runtime}, {}, is_resumed ? 1 : 0, position}, "");
+}
+
+void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position) {
+  if (has_server())
+    send_request({Operation::prepare_publication, {Scope::runtime}, {}, 0, position}, path, staging_path);
+}
+
+std::vector<OutputChange> list_outdated_outputs() {
+  if (!has_server()) return {};
+  return decode_message_pack(read_bytes(send_request({Operation::list_outdated_outputs, {Scope::runtime}}, "").file));
+}
+
+bool restore_output(const std::string& path) {
+  return send_request({Operation::restore_output, {Scope::runtime}}, path).value != 0;
+}
 
 void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume) {
   if (get_interface() == nullptr) return;

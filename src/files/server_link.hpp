@@ -37,6 +37,11 @@ void report_output_service(bool is_started);
 /// The path of an output that a call needs on this machine. The call waits for report_delivered_output().
 std::optional<std::string> get_requested_output();
 void report_delivered_output();
+// See CheckpointOutputs.
+void report_checkpoint(std::uint64_t position, bool is_resumed);
+void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
+std::vector<OutputChange> list_outdated_outputs();
+bool restore_output(const std::string& path);
 
 /// `records` are those of the checkpoint at `position`, which an earlier invocation has saved if `is_resume`.
 void expect_input_records(std::string_view records, std::uint64_t position, bool is_resume);

@@ -10,6 +10,7 @@
 
 #include "checkpoint/checkpoint_participant.hpp"
 #include "checkpoint/temporary_files.hpp"
+#include "files/server_link.hpp"
 #include "output/output_publisher.hpp"
 #include "output/output_writer.hpp"
 #include "output/report_relay.hpp"
@@ -143,7 +144,9 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   }
 
   void begin_checkpoint(std::uint64_t position) override {
-    if (publisher_) publisher_->get_catalog().begin_checkpoint(position);
+    if (!publisher_) return;
+    files::report_checkpoint(position, false);
+    publisher_->get_catalog().begin_checkpoint(position);
   }
 
   void mark_checkpoint() override {

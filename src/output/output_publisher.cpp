@@ -96,6 +96,7 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
       catalog_.add_segment(manifest.output_segments[index], versions);
   }
   apply_program_changes(true);
+  restore_uncopied_outputs();
   for (const VersionPointer& version : copied_versions)
     pool_.submit_job([this, version](ReplicatedStore& store) { verify_version(store, version); });
   has_catalog_ = true;
@@ -106,6 +107,20 @@ void OutputPublisher::apply_program_changes(bool is_first_call) {
   const std::scoped_lock lock(*change_monitor_);
   for (OutputRecord& record : catalog_.apply_changes(files::take_output_changes(is_first_call)))
     pool_.submit_job([this, record = std::move(record)](ReplicatedStore& store) { restore_links(store, record); });
+}
+
+void OutputPublisher::restore_uncopied_outputs() {
+  for (const CheckpointId& id : list_checkpoints(context_.options.resume_record.value()))
+    files::report_checkpoint(id.position, true);
+  for (const files::OutputChange& launch : files::list_outdated_outputs()) {
+    const VersionPointer version = catalog_.find_last_version(launch.path);
+    if (version && version->position >= launch.position && context_.location != OutputLocation::local &&
+        catalog_.get_current_record(*version)) {
+      continue;
+    }
+    // The catalog is that of the last commit, which may be behind this checkpoint.
+    if (files::restore_output(launch.path)) catalog_.apply_changes({&launch, 1});
+  }
 }
 
 void OutputPublisher::restore_links(ReplicatedStore& store, const OutputRecord& record) {
@@ -305,6 +320,7 @@ void OutputPublisher::rename_version(ReplicatedStore& store, const VersionPointe
     if (!catalog_.begin_publication(*version)) return;
     fence_.confirm_directory(store, directory);
     check_complete(staging_path);
+    files::prepare_publication(version->target, staging_path, version->position);
     rename_output(disk, staging_path, version->target);
     const std::scoped_lock state_lock(*monitor_);
     unsynced_directories_.insert(directory);

@@ -14,3 +14,5 @@ endforeach()
 reprise_add_test(output_command_test SOURCES output_command_test.cpp ${PROJECT_SOURCE_DIR}/src/cli/port_reservation.cpp
                  DEPENDS reprise_cli output_program overwriting_program action_program PROCESSORS 2)
 reprise_add_test(field_store_test SOURCES field_store_test.cpp LIBRARIES runtime_test_harness LABEL sanitize)
+reprise_add_test(kept_outputs_test SOURCES kept_outputs_test.cpp DEPENDS reprise_cli action_program
+                 LABEL sanitize PROCESSORS 2)

@@ -205,7 +205,9 @@ void FileServer::perform_maintenance() {
     if (kept_positions.empty() && (!copies_.has_published_prefixes() || now < next_prefix_update_time_)) return;
     next_prefix_update_time_ = now + std::chrono::milliseconds(maintenance_interval_milliseconds);
     copies_.update_prefixes();
-    if (!kept_positions.empty()) view_.journal.release_contents(kept_positions);
+    if (kept_positions.empty()) return;
+    view_.journal.release_contents(kept_positions);
+    checkpoint_outputs_.release_checkpoints(kept_positions);
   } catch (const std::exception&) {  // The contents only take up space.
   }
 }
@@ -404,6 +406,17 @@ FileReply FileServer::handle_output_request(const Request& request) {
     case Operation::report_output_service:
       view_.output_requests.report_service(request.pid, request.flags != 0);
       return {};
+    case Operation::report_checkpoint:
+      checkpoint_outputs_.add_checkpoint(request.value, request.flags != 0);
+      return {};
+    case Operation::prepare_publication:
+      checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1], request.value);
+      return {};
+    case Operation::list_outdated_outputs:
+      if (checkpoint_outputs_.may_have_outdated_outputs()) outputs_.add_declared_outputs();
+      return {.descriptor = create_memory_file(encode_message_pack(checkpoint_outputs_.list_outdated_outputs()))};
+    case Operation::restore_output:
+      return {.value = checkpoint_outputs_.restore_output(request.paths[0]) ? 1U : 0U};
     case Operation::get_requested_output:
       return {.text = view_.output_requests.get_requested_path()};
     case Operation::report_delivered_output:
@@ -424,6 +437,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
   const std::string path = get_absolute_path(request, 0);
   switch (request.operation) {
     case Operation::open:
+      if ((flags & (O_TRUNC | O_PATH | O_DIRECTORY)) == 0) checkpoint_outputs_.check_read(path);
       return calls_.open_file(path, flags, request.value, access);
     case Operation::look_up:
     case Operation::change_attributes:

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "files/server/checkpoint_outputs.hpp"
 #include "files/server/file_calls.hpp"
 #include "files/server/launch_contexts.hpp"
 #include "files/server/task_outputs.hpp"
@@ -91,6 +92,7 @@ class FileServer {
   AttributeChanges attributes_{view_, editor_};
   TaskOutputs outputs_{view_, editor_, attributes_};
   FileCalls calls_{view_, editor_, copies_, attributes_, *counters_};
+  CheckpointOutputs checkpoint_outputs_{view_, editor_.get_real_files()};
   LaunchContexts contexts_;
   Caller issuing_thread_{.position = 0};  ///< At its latest request.
   bool has_real_files_ = false;           ///< It was the writer of an earlier epoch.

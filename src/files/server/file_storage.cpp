@@ -173,6 +173,7 @@ std::string RealFiles::allocate_location(const std::string& path) {
 }
 
 std::string RealFiles::move_into_fence(const std::string& location) {
+  prepare_removal(location);
   check_epoch();
   std::string fenced_location = journal_.get_fence_directory() + "/entry";
   if (rename(location.c_str(), fenced_location.c_str()) == 0) return fenced_location;
@@ -183,6 +184,7 @@ std::string RealFiles::move_into_fence(const std::string& location) {
 void RealFiles::move_file(const std::string& location, const std::string& path) {
   create_parent_directories(path);
   journal_.mark_directory(path);
+  prepare_removal(path);
   const std::string fenced_location = move_into_fence(location);
   if (read_attributes(path).is_directory()) fs::remove_all(path);  // A failed epoch has left it.
   if (rename(fenced_location.c_str(), path.c_str()) == 0) {

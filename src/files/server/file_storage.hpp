@@ -75,6 +75,9 @@ class RealFiles {
  public:
   explicit RealFiles(FileView& view) : view_(view) {}
 
+  /// It is called before a real path loses its file or directory.
+  std::function<void(const std::string& path)> prepare_removal = [](const std::string&) {};
+
   /// Throws RetryRequest if a later epoch has a writer.
   void check_epoch() { journal_.claim_epoch(view_.role.epoch, view_.role.start_position); }
   /// Returns an unused hidden path beside `path`, whose missing directories it creates. Create it exclusively.

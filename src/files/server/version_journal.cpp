@@ -43,7 +43,6 @@ constexpr const char* entries_name = "entries";
 constexpr const char* location_name = "location";
 constexpr const char* copy_flag_name = "is-copy";
 constexpr const char* markers_name = "markers";
-constexpr const char* usage_note_name = "has-versions";
 
 Path get_link_path(const Path& home_directory, const Path& working_directory) {
   return working_directory / fmt::format("{}files-{}", hidden_name_prefix, home_directory.filename().string());

@@ -19,6 +19,9 @@ inline constexpr const char* journal_directory_name = "file-versions";
 /// A writer with another working directory has changed a file in that of this journal.
 inline constexpr const char* other_writer_note_name = "has-other-writer";
 
+/// The journal holds a version, so it must outlast the run.
+inline constexpr const char* usage_note_name = "has-versions";
+
 /// A version of a path that the real file system no longer shows, or whose attributes the other nodes need.
 struct KeptVersion : FileAttributes {
   std::string path{};
@@ -83,6 +86,11 @@ class VersionJournal {
   [[nodiscard]] const KeptVersion* find_linked_original(std::uint64_t inode) const;
   /// Where the writer keeps a link to the `inode` of an original whose content it must update at the end of the run.
   std::string get_inode_path(std::uint64_t inode);
+  /// See CheckpointOutputs.
+  Path get_output_directory() {
+    open_directory();
+    return directory_ / "outputs";
+  }
   /// Whether a writer with another journal may have changed the real file `path`. See mark_directory().
   bool is_changed_by_other_writer(const std::string& path);
 

@@ -1,0 +1,277 @@
+#include "files/server/checkpoint_outputs.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "files/server/output_history.hpp"
+#include "files/server/system_files.hpp"
+
+namespace reprise::files {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// In an entry. It is missing if the output is on another file system.
+constexpr const char* content_name = "content";
+/// In an entry of a checkpoint that was ahead of the run, which may have removed the real file.
+constexpr const char* ahead_flag_name = "was-ahead";
+/// Symbolic links in the parent of the checkpoints' directories, whose modification times matter.
+constexpr const char* first_publication_name = "first-publication";
+constexpr const char* last_checkpoint_name = "last-checkpoint";
+/// Holds the version at which a path was found left over.
+constexpr const char* left_over_note_kind = "left-over";
+
+bool have_equal_trees(const std::string& path, const std::string& other_path) {
+  const FileAttributes attributes = read_attributes(path);
+  if (attributes.kind != read_attributes(other_path).kind) return false;
+  if (!attributes.is_directory()) {
+    return read_file_id(path) == read_file_id(other_path) ||
+           (attributes.size == read_attributes(other_path).size && is_prefix_of(path, other_path));
+  }
+  const auto entries = read_directory(path);
+  return entries == read_directory(other_path) && std::ranges::all_of(entries, [&](const auto& entry) {
+           return have_equal_trees(path + '/' + entry.first, other_path + '/' + entry.first);
+         });
+}
+
+void sync_tree(const Path& path) {
+  if (!is_directory(path)) return sync_file(get_system_disk(), path);
+  for (const Path& member : fs::directory_iterator(path)) sync_tree(member);
+  get_system_disk().sync_directory(path);
+}
+
+/// Leaves nothing at `destination` if it fails.
+bool duplicate_tree(const Path& source, const Path& destination, bool may_copy) {
+  constexpr fs::copy_options options = fs::copy_options::recursive | fs::copy_options::copy_symlinks;
+  std::error_code error;
+  copy(source, destination, options | fs::copy_options::create_hard_links, error);
+  if (std::error_code ignored; error && may_copy) {
+    remove_all(destination, ignored);
+    copy(source, destination, options, error);
+    if (!error) sync_tree(destination);
+  }
+  if (std::error_code ignored; error) remove_all(destination, ignored);
+  return !error;
+}
+
+std::uint64_t read_number(const Path& link) {
+  std::error_code ignored;
+  return std::strtoull(read_symlink(link, ignored).c_str(), nullptr, 10);
+}
+
+}  // namespace
+
+CheckpointOutputs::CheckpointOutputs(FileView& view, RealFiles& real_files) : view_(view), real_files_(real_files) {
+  real_files.prepare_removal = std::bind_front(&CheckpointOutputs::prepare_removal, this);
+}
+
+bool CheckpointOutputs::is_ahead(std::uint64_t position) const {
+  return position > std::max(view_.role.start_position, begun_position_);
+}
+
+Path CheckpointOutputs::get_directory(std::uint64_t position) {
+  return view_.journal.get_output_directory() / std::to_string(position);
+}
+
+Path CheckpointOutputs::get_entry(std::uint64_t position, const std::string& path) {
+  return get_directory(position) / view_.get_note_name("path", path);
+}
+
+std::vector<std::uint64_t> CheckpointOutputs::list_checkpoints() {
+  std::vector<std::uint64_t> positions;
+  for (const auto& [name, kind] : read_directory(view_.journal.get_output_directory())) {
+    if (kind == FileKind::directory && std::isdigit(name.front()) != 0) positions.push_back(std::stoull(name));
+  }
+  return positions;
+}
+
+void CheckpointOutputs::add_checkpoint(std::uint64_t position, bool is_resumed) try {
+  if (!view_.journal.is_created()) return;
+  std::error_code ignored;
+  const Path directory = get_directory(position);
+  // A resume before the call that has requested a checkpoint starts one position earlier.
+  if (is_resumed && position == view_.role.start_position && !exists(directory, ignored))
+    duplicate_tree(get_directory(position + 1), directory, false);
+  if (!is_resumed) {
+    begun_position_ = position;
+    remove_all(directory, ignored);
+  }
+  create_directories(directory, ignored);
+  if (is_resumed) return;
+  const Path link = directory.parent_path() / last_checkpoint_name;
+  remove(link, ignored);
+  create_symlink(std::to_string(position), link, ignored);
+} catch (const std::runtime_error&) {  // Without a usable journal, a resume takes the real files.
+}
+
+void CheckpointOutputs::release_checkpoints(std::span<const std::uint64_t> kept_positions) {
+  if (!view_.role.is_writer() || !view_.journal.is_created()) return;
+  for (const std::uint64_t position : list_checkpoints()) {
+    if (position < kept_positions.front() && std::ranges::count(kept_positions, position) == 0)
+      remove_all(get_directory(position));
+  }
+}
+
+bool CheckpointOutputs::is_published_by_run(const std::string& path) {
+  const FileAttributes start = read_attributes(view_.journal.get_output_directory() / first_publication_name);
+  const FileAttributes file = read_attributes(path);
+  if (!start.exists() || !file.exists()) return false;
+  if (file.modification_time >= start.modification_time) return true;
+  // The first outputs were written before that time, and renamed after it. The journal's link to an original changes
+  // its status too.
+  const KeptVersion* original = view_.journal.find_version(path, 0);
+  struct stat status {};
+  return (original == nullptr || original->version != 0 || file != *original) && lstat(path.c_str(), &status) == 0 &&
+         status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec >= start.modification_time;
+}
+
+void CheckpointOutputs::keep_output(const std::string& path, const std::string& replacement,
+                                    const std::function<bool(std::uint64_t)>& is_concerned) try {
+  if (!is_published_by_run(path)) return;
+  std::vector<std::uint64_t> positions = list_checkpoints();
+  std::erase_if(positions,
+                [&](std::uint64_t position) { return !is_concerned(position) || exists(get_entry(position, path)); });
+  if (positions.empty() || have_equal_trees(path, replacement)) return;
+  view_.journal.write_note(usage_note_name, 1);
+  Path source = path;
+  for (const std::uint64_t position : positions) {
+    const Path new_entry = get_directory(position).parent_path() / fmt::format("new-{}", view_.role.epoch);
+    remove_all(new_entry);
+    create_directory(new_entry);
+    // An earlier checkpoint needs its version only if the program reads it. A later one may never write it again.
+    const bool is_kept = duplicate_tree(source, new_entry / content_name, is_ahead(position));
+    if (is_ahead(position)) create_directory(new_entry / ahead_flag_name);
+    rename(new_entry, get_entry(position, path));
+    if (is_kept) source = get_entry(position, path) / content_name;
+  }
+} catch (const std::runtime_error&) {  // The disk is full, or the file is not readable.
+}
+
+void CheckpointOutputs::prepare_publication(const std::string& path, const std::string& staging_path,
+                                            std::uint64_t position) try {
+  if (!view_.journal.is_created()) return;
+  if (!std::exchange(has_published_, true)) {
+    std::error_code ignored;
+    create_directory(view_.journal.get_output_directory(), ignored);
+    create_symlink(".", view_.journal.get_output_directory() / first_publication_name, ignored);
+  }
+  keep_output(path, staging_path, [&](std::uint64_t checkpoint_position) {
+    return checkpoint_position <= position || is_ahead(checkpoint_position);
+  });
+} catch (const std::runtime_error&) {  // As in add_checkpoint().
+}
+
+void CheckpointOutputs::prepare_removal(std::string path) try {
+  if (std::exchange(examined_epoch_, view_.role.epoch) != view_.role.epoch) {
+    last_position_ = 0;
+    for (const std::uint64_t position : list_checkpoints()) last_position_ = std::max(last_position_, position);
+    examination_time_ = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+  }
+  if (!is_ahead(last_position_) || get_file_name(path).starts_with(hidden_name_prefix)) return;
+  const auto is_store = [](const std::string& directory) { return read_attributes(directory + "/.zgroup").exists(); };
+  for (const std::string& directory : {get_parent_path(path), get_parent_path(get_parent_path(path))}) {
+    if (is_store(directory)) path = directory;
+  }
+  const FileAttributes file = read_attributes(path);
+  if (file.is_directory() && !is_store(path)) {
+    for (const auto& [name, kind] : read_directory(path)) prepare_removal(fmt::format("{}/{}", path, name));
+  } else if (file.kind != FileKind::symlink && file.modification_time <= examination_time_) {
+    keep_output(path, "", std::bind_front(&CheckpointOutputs::is_ahead, this));
+  }
+} catch (const std::runtime_error&) {  // As in add_checkpoint().
+}
+
+bool CheckpointOutputs::is_left_over(const std::string& path, std::uint64_t version) {
+  if (view_.options.writer_notes == nullptr || !is_within(path, view_.options.working_directory)) return false;
+  const FileAttributes file = read_attributes(path);
+  if (!file.exists()) return false;
+  // The note outlasts this machine's next checkpoint, but not a new file at the path.
+  const std::string note_name =
+      view_.get_note_name(fmt::format("{}-{}-{}", left_over_note_kind, version, file.modification_time), path);
+  const Path link = view_.journal.get_output_directory() / last_checkpoint_name;
+  if (read_number(link) < version && file.modification_time <= read_attributes(link).modification_time)
+    view_.journal.write_note(note_name, 1);
+  return view_.journal.read_note(note_name).has_value();
+}
+
+bool CheckpointOutputs::may_have_outdated_outputs() {
+  if (!view_.journal.is_created()) return false;
+  const Path link = view_.journal.get_output_directory() / last_checkpoint_name;
+  if (view_.options.writer_notes != nullptr && is_symlink(link) && read_number(link) < view_.role.start_position)
+    view_.journal.write_note(left_over_note_kind, 1);
+  return view_.journal.read_note(left_over_note_kind) ||
+         !read_directory(get_directory(view_.role.start_position)).empty();
+}
+
+std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
+  lost_paths_.clear();
+  std::vector<OutputChange> outputs;
+  if (!may_have_outdated_outputs()) return outputs;
+  for (const auto& [path, change] : view_.changes) {
+    if (change.source != FileSource::output || change.first_path != path) continue;
+    // Otherwise a missing file is one that the user has removed.
+    const Path entry = get_entry(view_.role.start_position, path);
+    if (exists(entry) ? exists(entry / ahead_flag_name) || read_attributes(path).exists()
+                      : is_left_over(path, change.version)) {
+      // The program may have launched a later version already.
+      outputs.push_back({path, change.version <= view_.role.start_position ? change.version - 1 : 0});
+    }
+  }
+  return outputs;
+}
+
+void CheckpointOutputs::add_content_to_journal(FileState file) {
+  if (file.source != FileSource::output || file.version > view_.role.start_position || !file.is_kept) return;
+  if (file.is_directory()) {
+    for (const auto& [name, kind] : read_directory(file.path))
+      add_content_to_journal(view_.resolve_entry(file, name, internal_access));
+  } else if (file.location.empty() && read_attributes(file.path) == file) {
+    file.location = file.path;
+    view_.keep_version(file, {.needs_content = true});
+  }
+}
+
+bool CheckpointOutputs::restore_output(const std::string& path) {
+  if (!view_.role.has_rank_zero) return false;  // The epoch of the request has ended.
+  const std::uint64_t start_position = view_.role.start_position;
+  const Path content = get_entry(start_position, path) / content_name;
+  if (!exists(content)) {
+    lost_paths_.insert(path);
+    return false;
+  }
+  try {
+    if (!have_equal_trees(content, path)) {
+      const Path location = real_files_.allocate_location(path);
+      keep_output(path, content, [&](std::uint64_t position) { return position != start_position; });
+      remove_all(location);
+      if (!duplicate_tree(content, location, true)) throw_errno(ENOSPC);
+      sync_tree(location);
+      Disk& disk = get_system_disk();
+      if (!is_directory(location) || !is_directory(Path(path)) || !disk.exchange(location, path))
+        real_files_.move_file(location, path);
+      disk.sync_directory(get_parent_path(path) + '/');
+      remove_all(location);
+    }
+    remove(content.parent_path() / ahead_flag_name);
+    add_content_to_journal(view_.resolve_path(path, false, internal_access));
+    return true;
+  } catch (const std::system_error& error) {
+    throw Error(fmt::format("cannot restore the checkpoint's version of the output file {}: {}",
+                            view_.format_path(path), error.what()));
+  }
+}
+
+void CheckpointOutputs::check_read(const std::string& path) {
+  if (lost_paths_.empty()) return;
+  const FileState file = view_.resolve_path(path, true, internal_access);
+  if (file.source != FileSource::output || file.version > view_.role.start_position || has_kept_content(file)) return;
+  for (std::string prefix = file.first_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
+    if (!lost_paths_.contains(prefix)) continue;
+    throw Error(
+        fmt::format("the program reads the output {}, but the machine of rank 0 has another version of it "
+                    "than the checkpoint, and the run has no copy",
+                    view_.format_path(prefix)));
+  }
+}
+
+}  // namespace reprise::files

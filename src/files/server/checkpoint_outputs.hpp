@@ -1,0 +1,62 @@
+#pragma once
+
+#include <vector>
+
+#include "files/output_change.hpp"
+#include "files/server/file_storage.hpp"
+#include "files/server/file_view.hpp"
+
+namespace reprise::files {
+
+/// For rank 0. A resume may go back to any kept checkpoint, and later return to a newer one, so each has a directory in
+/// the journal with hard links of its outputs that the run has replaced since. Its other outputs are the real files.
+class CheckpointOutputs {
+ public:
+  CheckpointOutputs(FileView& view, RealFiles& real_files);
+  CheckpointOutputs(const CheckpointOutputs&) = delete;
+  CheckpointOutputs& operator=(const CheckpointOutputs&) = delete;
+
+  /// The checkpoint at `position` begins, or with `is_resumed`, an earlier epoch has saved it.
+  void add_checkpoint(std::uint64_t position, bool is_resumed);
+  /// See FileServer::release_versions().
+  void release_checkpoints(std::span<const std::uint64_t> kept_positions);
+  /// The file or store at `staging_path`, of the task at `position`, is about to get `path`.
+  void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
+
+  /// Whether list_outdated_outputs() may find any, and so needs the declared outputs in the view.
+  bool may_have_outdated_outputs();
+  /// The outputs of the epoch's checkpoint whose real files are other versions, with the positions of their launches.
+  std::vector<OutputChange> list_outdated_outputs();
+  /// Gives one of those paths its version back. Returns false if that is not kept, so that a read must stop the run.
+  bool restore_output(const std::string& path);
+  /// Throws Error if the content at `path` is that of another version.
+  void check_read(const std::string& path);
+
+ private:
+  [[nodiscard]] Path get_directory(std::uint64_t position);
+  [[nodiscard]] Path get_entry(std::uint64_t position, const std::string& path);
+  std::vector<std::uint64_t> list_checkpoints();
+  /// Whether the checkpoint at `position` is one of an earlier epoch that the run has yet to pass.
+  [[nodiscard]] bool is_ahead(std::uint64_t position) const;
+  /// The program or an installation removes or replaces `path`, which the checkpoints ahead may need.
+  void prepare_removal(std::string path);
+  /// The journal may have only the attributes of the restored `file`.
+  void add_content_to_journal(FileState file);
+  bool is_published_by_run(const std::string& path);
+  /// Adds the real `path` to the checkpoints that `is_concerned` selects, unless it equals `replacement`.
+  void keep_output(const std::string& path, const std::string& replacement,
+                   const std::function<bool(std::uint64_t position)>& is_concerned);
+  /// Whether another machine has published `version` of `path` since this one has had rank 0.
+  bool is_left_over(const std::string& path, std::uint64_t version);
+
+  FileView& view_;
+  RealFiles& real_files_;
+  std::uint64_t begun_position_ = 0;
+  std::uint64_t examined_epoch_ = 0;  ///< In which the next two members were set.
+  std::uint64_t last_position_ = 0;   ///< Of the checkpoints.
+  std::int64_t examination_time_ = 0;
+  std::set<std::string> lost_paths_;
+  bool has_published_ = false;
+};
+
+}  // namespace reprise::files

@@ -1,0 +1,63 @@
+// Outputs that the run replaces or changes, as `--resume-from` and `reprise collect` find them.
+#include "../files/files_fixture.hpp"
+
+namespace reprise::testing {
+namespace {
+
+class KeptOutputsTest : public FilesTest {
+ protected:
+  std::string count_kept_outputs() {
+    return run_shell("find " + run_directory.string() + "/file-versions/*/outputs -name content | wc -l");
+  }
+};
+
+TEST_F(KeptOutputsTest, ABranchReadsTheVersionsOfItsCheckpoint) {
+  for (const char* location :
+       {"--output-location=shared", "--output-location=coordinator", "--output-location=local"}) {
+    SCOPED_TRACE(location);
+    const Arguments start{"output:a", "save:state", "size:a", "checkpoint:start"};
+    get_output(concatenate(start, {"output:a", "save:state", "save:state"}), {location, "--overwrite"});
+    EXPECT_EQ(get_output(concatenate(start, {"load:state", "sh:cat a"}), {location, "--resume-from=start"}),
+              "loaded 1\n0\n");
+  }
+}
+
+TEST_F(KeptOutputsTest, AReturnToALaterCheckpointGetsItsVersionsBack) {
+  for (const char* location : {"--output-location=shared", "--output-location=coordinator"}) {
+    SCOPED_TRACE(location);
+    const Arguments actions{"checkpoint:early", "output:a",  "save:state", "checkpoint:middle",
+                            "sh:test -e a",     gate,        "output:a",   "save:state",
+                            "checkpoint:late",  "load:state"};
+    open_gate();
+    get_output(actions, {location, "--overwrite"});
+    remove(other_directory / "gate");
+    remove(other_directory / "gate-reached");
+    run_to_gate(actions, {location, "--resume-from=early"}).reset();
+    ASSERT_EQ(run_shell("cat a"), "1\n");
+    open_gate();
+    EXPECT_THAT(get_output(actions, {location, "--resume-from=late"}), HasSubstr("loaded 2\n"));
+    EXPECT_EQ(run_shell("cat a"), "6\n");
+  }
+}
+
+TEST_F(KeptOutputsTest, OnlyKeptCheckpointsKeepReplacedOutputs) {
+  run_shell("echo an earlier job > once");
+  get_output({"checkpoint:start", "output:once", "loop:20", "save:state", "checkpoint:"}, {"--keep-checkpoints=2"});
+  EXPECT_LE(std::stoi(count_kept_outputs()), 4);
+  EXPECT_EQ(run_shell("stat -c %h once; grep -rl 'earlier job' " + run_directory.string() + "/file-versions/*/outputs"),
+            "1\n");
+}
+
+TEST_F(KeptOutputsTest, CollectRestoresTheNamesThatTheProgramHasGiven) {
+  get_output({"output:a", "output:b", "output:gone", "save:store", "sh:mv a c; ln b link; rm gone; mv store moved",
+              "output:b"},
+             {"--output-location=local"});
+  const std::string list_files = "find . -type f | sort | xargs cksum";
+  const std::string files = run_shell(list_files);
+  ASSERT_THAT(files, HasSubstr("./moved/.zgroup"));
+  run_shell("rm -r *; " + get_program_path("reprise") + " collect --run-directory " + run_directory.string());
+  EXPECT_EQ(run_shell(list_files), files);
+}
+
+}  // namespace
+}  // namespace reprise::testing
