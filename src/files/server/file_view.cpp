@@ -537,7 +537,12 @@ void FileView::repeat_listing(const FileState& directory, const std::set<std::st
   }
   const bool has_modules = std::ranges::any_of(original_names, is_python_entry);
   const std::set<std::string>* first_names = journal.find_listing(directory.path, ordinal);
-  if (role.is_writer() && (first_names == nullptr || *first_names != original_names)) {
+  // A repeat makes the program's own changes again, so they need no new entry.
+  const auto is_covered = [&](const std::string& name) {
+    return original_names.contains(name) || changes.contains(directory.path + '/' + name);
+  };
+  if (role.is_writer() && (first_names == nullptr || !std::ranges::includes(*first_names, original_names) ||
+                           !std::ranges::all_of(*first_names, is_covered))) {
     journal.claim_epoch(role.epoch, role.start_position);
     journal.add_listing(directory.path, ordinal, original_names);
   }
