@@ -7,5 +7,7 @@ namespace reprise::files {
 /// caller must leave its call out. No status flag has these bits.
 enum class Separation : int { shared_lock = 1 << 28, exclusive_lock = 2 << 28, attributes = 3 << 28 };
 inline constexpr int separation_mask = 3 << 28;
+/// In the same `flags`: the program may never write, so the descriptor stays deferred if its file has no path.
+inline constexpr int precaution_flag = 1 << 30;
 
 }  // namespace reprise::files

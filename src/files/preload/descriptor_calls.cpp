@@ -25,13 +25,13 @@ namespace {
 DescriptorTable<bool> is_read_watched;
 
 /// Returns false, with errno unchanged, unless the server has replaced the file behind `descriptor`.
-bool update_deferred_descriptor(Operation operation, int descriptor) {
+bool update_deferred_descriptor(Operation operation, int descriptor, int extra_flags = 0) {
   const int previous_error = errno;
   const auto flags = static_cast<int>(syscall(SYS_fcntl, descriptor, F_GETFL));
   errno = previous_error;
   if (flags < 0 || (flags & O_ACCMODE) != O_RDONLY) return false;
   if (const DescriptorKind kind = get_descriptor_kind(descriptor); kind.is_known && !kind.is_deferred) return false;
-  const ServerCall reply(operation, {descriptor}, flags);
+  const ServerCall reply(operation, {descriptor}, flags | extra_flags);
   if (reply.descriptor < 0) return false;
   follow_replacements();
   if (!redirect_descriptor(descriptor, reply.descriptor)) return false;
@@ -138,7 +138,9 @@ void watch_first_read(int descriptor, bool is_watched) {
 
 void report_read(int descriptor) { update_deferred_descriptor(Operation::record_read, descriptor); }
 
-bool make_writable(int descriptor) { return update_deferred_descriptor(Operation::make_writable, descriptor); }
+bool make_writable(int descriptor, int extra_flags) {
+  return update_deferred_descriptor(Operation::make_writable, descriptor, extra_flags);
+}
 
 }  // namespace reprise::files
 

@@ -15,6 +15,7 @@
 
 #include "files/preload/libc_symbols.hpp"
 #include "files/preload/spawn_actions.hpp"
+#include "files/preload/task_commands.hpp"
 #include "files/preload/wrapper_process.hpp"
 
 using namespace reprise::files;
@@ -159,16 +160,14 @@ template <class Run>
 auto run_shell_command(const char* command, const Run& run) {
   prepare_child_process();
   if (command == nullptr || !is_intercepting()) return run(command);
-  const bool is_task = describe_caller().scope == Scope::task;
   const char* libraries = std::getenv(preload_variable);
   const bool has_library = libraries != nullptr && std::strstr(libraries, preload_library_name) != nullptr;
   const char* server = std::getenv(server_variable);
   const bool has_server = server != nullptr && *server != '\0';
-  if (!is_task && has_library && has_server) return run(command);
+  if (has_library && has_server) return run(command);
   auto* text = static_cast<char*>(std::malloc(4 * (std::strlen(command) + std::strlen(library_path)) + 320));
   if (text == nullptr) std::abort();
   char* end = text;
-  if (is_task) end = stpcpy(stpcpy(end, format_task_assignment().data()), " ");
   if (!has_server) end = stpcpy(stpcpy(end, get_server_assignment()), " ");
   if (!has_library) end = stpcpy(append_quoted(stpcpy(end, "LD_PRELOAD=$LD_PRELOAD:"), library_path), " ");
   stpcpy(append_quoted(stpcpy(end, "exec /bin/sh -c "), command), " sh");
@@ -296,8 +295,14 @@ vfork:
 )");
 #endif
 
-int system(const char* command) { return finish_shell_command(run_shell_command(command, REPRISE_NEXT(system))); }
-int pclose(FILE* stream) { return finish_shell_command(REPRISE_NEXT(pclose)(stream)); }
+int system(const char* command) {
+  if (command != nullptr && is_intercepting() && is_in_task()) return run_task_command(command);
+  return finish_shell_command(run_shell_command(command, REPRISE_NEXT(system)));
+}
+int pclose(FILE* stream) {
+  if (const std::optional<int> status = close_task_command(stream)) return *status;
+  return finish_shell_command(REPRISE_NEXT(pclose)(stream));
+}
 pid_t wait(int* status) { return reap_child(status, REPRISE_NEXT(wait)); }
 pid_t waitpid(pid_t pid, int* status, int flags) {
   return reap_child(status, [&](int* address) { return REPRISE_NEXT(waitpid)(pid, address, flags); });
@@ -319,6 +324,7 @@ pid_t wait4(pid_t pid, int* status, int flags, rusage* usage) noexcept {
 }
 
 FILE* popen(const char* command, const char* mode) {
+  if (is_intercepting() && is_in_task()) return open_task_command(command, mode);
   return run_shell_command(command, [&](const char* text) { return REPRISE_NEXT(popen)(text, mode); });
 }
 

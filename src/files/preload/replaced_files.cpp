@@ -102,6 +102,14 @@ std::atomic<pid_t> following_pid;
   errno = previous_error;
 }
 
+void share_descriptor(int descriptor, int extra_flags) {
+  if (!has_deferred_descriptors()) return;
+  const DescriptorKind kind = get_descriptor_kind(descriptor);
+  if (!kind.is_deferred || kind.is_from_task || describe_caller().scope != Scope::program) return;
+  report_read(descriptor);
+  make_writable(descriptor, extra_flags);
+}
+
 }  // namespace
 
 void follow_replacements() {
@@ -114,13 +122,7 @@ void follow_replacements_of_child() {
   follow_replacements();
 }
 
-void prepare_duplication(int descriptor) {
-  if (!has_deferred_descriptors()) return;
-  const DescriptorKind kind = get_descriptor_kind(descriptor);
-  if (!kind.is_deferred || kind.is_from_task || describe_caller().scope != Scope::program) return;
-  report_read(descriptor);
-  make_writable(descriptor);
-}
+void prepare_duplication(int descriptor) { share_descriptor(descriptor, 0); }
 
 void prepare_inherited_descriptors() {
   if (!has_deferred_descriptors()) return;
@@ -132,7 +134,7 @@ void prepare_inherited_descriptors() {
 void prepare_forked_descriptors() {
   if (!has_deferred_descriptors()) return;
   visit_open_descriptors([](int descriptor) {
-    if (!get_descriptor_kind(descriptor).is_from_library) prepare_duplication(descriptor);
+    if (!get_descriptor_kind(descriptor).is_from_library) share_descriptor(descriptor, precaution_flag);
   });
 }
 

@@ -110,7 +110,7 @@ void report_read(int descriptor);
 /// Sets whether report_read() precedes the next read from `descriptor`.
 void watch_first_read(int descriptor, bool is_watched);
 /// Replaces a deferred descriptor by a writable one. Returns false, with errno unchanged, for any other descriptor.
-bool make_writable(int descriptor);
+bool make_writable(int descriptor, int extra_flags = 0);
 
 /// Precedes a lock or a change of attributes, which must not reach the other nodes that have the file open. Returns
 /// false if the call must be left out.

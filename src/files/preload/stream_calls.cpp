@@ -52,6 +52,18 @@ auto add_to_stream(std::FILE* stream, std::uint64_t size, Function function, Arg
   return write_stream(stream, size, [&] { return function(arguments...); });
 }
 
+/// A text that fits the buffer of `stream` needs no system call and no request.
+std::uint64_t measure_text(std::FILE* stream, const char* format, va_list arguments) {
+  if (stream->_fileno < 0 || get_counters().write_access_count == 0) return unknown_size;
+  const int previous_error = errno;
+  va_list copy;
+  va_copy(copy, arguments);
+  const int size = std::vsnprintf(nullptr, 0, format, copy);
+  va_end(copy);
+  errno = previous_error;
+  return size > 0 ? size : unknown_size;
+}
+
 template <class Function, class... Arguments>
 auto read_stream(Function function, Arguments... arguments) {
   follow_replacements();
@@ -126,7 +138,8 @@ void reprise::files::report_task_write(int descriptor) {
 extern "C" {
 
 int __vfprintf_chk(FILE* stream, int level, const char* format, va_list arguments) {
-  return add_to_stream(stream, unknown_size, REPRISE_NEXT(__vfprintf_chk), stream, level, format, arguments);
+  return add_to_stream(stream, measure_text(stream, format, arguments), REPRISE_NEXT(__vfprintf_chk), stream, level,
+                       format, arguments);
 }
 
 int __fprintf_chk(FILE* stream, int level, const char* format, ...) {
@@ -138,7 +151,8 @@ int __fprintf_chk(FILE* stream, int level, const char* format, ...) {
 }
 
 int vfprintf(FILE* stream, const char* format, va_list arguments) {
-  return add_to_stream(stream, unknown_size, REPRISE_NEXT(vfprintf), stream, format, arguments);
+  return add_to_stream(stream, measure_text(stream, format, arguments), REPRISE_NEXT(vfprintf), stream, format,
+                       arguments);
 }
 
 int fprintf(FILE* stream, const char* format, ...) {

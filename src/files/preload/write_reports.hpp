@@ -24,13 +24,11 @@ void flush_file_streams();
 template <class Write>
 auto write_stream(FILE* stream, std::uint64_t size, const Write& write) {
   prepare_stream_write(stream, size);
-  const int previous_error = std::exchange(errno, 0);
+  const int previous_error = errno;  // It must stay set, since a format may print it.
+  const bool had_error = ferror_unlocked(stream) != 0;
   const auto result = write();
-  if (errno == 0) {
-    errno = previous_error;
-  } else if (ferror(stream) != 0) {
+  if (ferror_unlocked(stream) != 0 && (!had_error || errno != previous_error))
     report_failed_write(stream->_fileno, errno);
-  }
   return result;
 }
 

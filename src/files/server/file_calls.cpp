@@ -398,7 +398,8 @@ FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
   const auto deferred = deferred_files_.find(id);
   if (deferred == deferred_files_.end()) return {};
   const FileState file = find_open_file(deferred->second, access);
-  flags = (flags & ~O_ACCMODE) | O_RDWR;
+  if (file.kind != FileKind::regular && (flags & precaution_flag) != 0) return {};
+  flags = (flags & ~(O_ACCMODE | precaution_flag)) | O_RDWR;
   if (file.kind != FileKind::regular) return {.descriptor = copy_removed_file(deferred->second, id, flags, access)};
   if (is_task(access)) return {.descriptor = open_path(prepare_direct_change(file).text, flags)};
   return open_for_writing(file, flags, 0, access);

@@ -25,8 +25,26 @@ static int spawn_script(posix_spawn_file_actions_t* actions, char* path) {
   return error != 0 ? error : wait_for_child();
 }
 
+static void run_filters(const reprise_task* task) {
+  (void)task;
+  FILE* stream = popen("echo $STEP; exit 3", "r");
+  assert(fgetc(stream) == '1' && pclose(stream) == W_EXITCODE(3, 0));
+  stream = popen("exit $(wc -l)", "w");
+  fputs("\n\n", stream);
+  assert(pclose(stream) == W_EXITCODE(2, 0));
+}
+
 int main(void) {
   reprise_initialize();
+  const reprise_partition* tiles = reprise_create_partition(1, 1);
+  const reprise_field field = reprise_create_field("field", tiles, REPRISE_DOUBLE, 1);
+  setenv("STEP", "1", 1);
+  REPRISE_LAUNCH(reprise_define_task("run_filters", run_filters),
+                 REPRISE_ACCESSES({field, tiles->whole, REPRISE_WRITE}));
+  // Without the launcher, a task sees the present environment.
+  if (getenv("REPRISE_FILE_SERVER") != NULL) setenv("STEP", "2", 1);
+  reprise_compute_checksum();
+
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, 20, "member", O_RDONLY | O_DIRECTORY, 0);

@@ -68,6 +68,14 @@ def test_renamed_twice(path):
     os.write(descriptor, b"w")
 
 
+def test_removed_before_a_child(path):
+    os.link(path, "other_link")
+    os.open(path, os.O_RDWR)
+    os.unlink("other_link")
+    os.unlink(path)
+    subprocess.run(["true"], check=True)
+
+
 def test_record_lock_survives_an_open(path):
     descriptor = os.open(path, os.O_RDWR)
     fcntl.lockf(descriptor, fcntl.LOCK_EX)
