@@ -23,3 +23,5 @@ Cases: scripts-background-writer-killed-in-open, scripts-ended-monitor-fails-run
 - A child whose `open` waited for the file server looked idle. A connection to that server now counts as a file open for writing.
 - After `kill $!`, the `sleep` of a monitor loop still had the loop's log, and failed the run. The files of a process that the script signals are now exempt.
 - Orphans were reaped only when the program sent something, so `tail --pid` waited for a zombie. The agent now wakes for that.
+- With `exec > >(gzip > log.gz)`, an idle process kept the end of file from `gzip`, and both were killed. Now the filters get their turn after the others
+  (`WrapperScript.LetsAFilterFinishWhosePipeAnIdleProcessHolds`).

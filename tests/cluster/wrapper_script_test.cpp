@@ -155,6 +155,12 @@ TEST_F(WrapperScript, IsOutlivedOnlyByItsWriters) {
   EXPECT_EQ(read_file(directory / "archive"), "complete\n");
 }
 
+TEST_F(WrapperScript, LetsAFilterFinishWhosePipeAnIdleProcessHolds) {
+  const CommandResult result = start_script("exec > >(sort > sorted); sleep 1000 & $0 500").wait();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(read_file(directory / "sorted"), get_plain_output("$0 500 | sort"));
+}
+
 TEST_F(WrapperScript, FailsAndNamesAWriterThatDoesNotEnd) {
   const CommandResult result = start_script("$0 5; sleep 1000 > archive &").wait();
   EXPECT_EQ(result.exit_status, 1);

@@ -19,6 +19,7 @@ class BackgroundProcesses {
   /// Call once in each `scan_interval`. Returns whether one of `pids` computes or, with `includes_idle_writers`, has a
   /// file open for writing.
   bool has_unfinished_work(std::span<const pid_t> pids, bool includes_idle_writers);
+  void restart_idle_count() { idle_scan_count_ = 0; }
   /// Names the processes that have a file open for writing, and their files. Empty if there are none.
   [[nodiscard]] std::string describe_writers(std::span<const pid_t> pids) const;
 

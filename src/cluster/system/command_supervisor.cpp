@@ -273,7 +273,7 @@ bool CommandSupervisor::wait_for_background_processes() {
   // The files of the other ranks are private copies.
   const bool has_results = has_rank_zero_ && wait_status == 0;
   const std::vector<pid_t> pids = list_processes();
-  if (!background_processes_.has_unfinished_work(pids, has_results)) return false;
+  if (!background_processes_.has_unfinished_work(pids, has_results)) return release_filters(pids);
   if (get_time() - *command_end_time_ <
       (wait_status == 0 ? BackgroundProcesses::max_wait_time : failed_command_wait_time))
     return true;
@@ -284,6 +284,18 @@ bool CommandSupervisor::wait_for_background_processes() {
         BackgroundProcesses::max_wait_time.count(), writers);
   }
   return false;
+}
+
+bool CommandSupervisor::release_filters(const std::vector<pid_t>& pids) {
+  const auto is_filter = [&](pid_t pid) { return std::ranges::count(filter_pids_, pid) != 0; };
+  if (std::exchange(has_released_filters_, true) || std::ranges::none_of(pids, is_filter)) return false;
+  for (const pid_t pid : pids) {
+    if (is_filter(pid)) continue;
+    record_signal({AgentRequest::Kind::announce_signal, pid, SIGKILL}, getpid());
+    kill(pid, SIGKILL);
+  }
+  background_processes_.restart_idle_count();
+  return true;
 }
 
 std::vector<pid_t> CommandSupervisor::list_processes() const {

@@ -63,6 +63,9 @@ class CommandSupervisor {
   void check_program_end(const std::vector<ChildReport>& reports, const std::function<void()>& read_streams);
   void handle_program_end(std::optional<int> wait_status);
   bool wait_for_background_processes();
+  /// Kills those of the idle `pids` that may keep the end of file from a filter. Returns whether to wait for that
+  /// filter.
+  bool release_filters(const std::vector<pid_t>& pids);
   [[nodiscard]] bool is_program_running() const { return program_pid_ != 0 && !has_program_ended_; }
   /// Without zombies. Each follows its parent.
   [[nodiscard]] std::vector<pid_t> list_processes() const;
@@ -94,6 +97,7 @@ class CommandSupervisor {
 
   BackgroundProcesses background_processes_;
   std::optional<Duration> command_end_time_;
+  bool has_released_filters_ = false;
   Duration next_scan_time_{0};
   Duration next_reap_time_{0};
 
