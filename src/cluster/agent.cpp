@@ -219,8 +219,8 @@ class Agent {
 
   void handle_outcome(NodeId peer, const Outcome& outcome) {
     // A slow agent of the user's previous command repeats the outcome that this node has already received.
-    const bool is_repeat = !node_.is_current && !outcome.run_id.empty() &&
-                           outcome.run_id == node_.state.history.run_id &&
+    const bool is_repeat = !node_.is_current && (config_.is_resume || config_.is_overwrite) &&
+                           !outcome.run_id.empty() && outcome.run_id == node_.state.history.run_id &&
                            outcome.epoch == node_.state.command_end.epoch;
     if (is_repeat) return node_.peers.send(peer, OutcomeAck{{config_.id}});
     if (outcome.epoch < node_.state.last_epoch && node_.is_current)

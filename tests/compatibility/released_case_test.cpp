@@ -81,6 +81,17 @@ TEST_P(ReleasedCase, ResumesFromAKeptCheckpoint) {
   expect_complete_files();
 }
 
+TEST_P(ReleasedCase, OverwriteInACopyLeavesTheJournalInTheOriginalWorkingDirectory) {
+  // The journal is there if the run directory is on another file system.
+  const fs::path home = *fs::directory_iterator(case_directory / checkpoint_directory / "file-versions");
+  const fs::path journal = directory / "original" / (".reprise-files-" + home.filename().string());
+  create_directories(journal);
+  write_file(home / "location", (std::ostringstream() << journal.parent_path()).str());
+  write_file(case_directory / "incoming.txt", "7");
+  EXPECT_THAT(resume_run({"--overwrite"}, "2").standard_output, HasSubstr("\n2 "));
+  EXPECT_TRUE(exists(journal));
+}
+
 TEST_P(ReleasedCase, KeptCheckpointsAreEqualAfterAResume) {
   const auto export_checkpoints = [&](const std::string& name) {
     for (const std::string checkpoint : {"step-20", "step-40", "step-60"}) {

@@ -465,7 +465,9 @@ void remove_journals(const Path& parent_directory, const Path& kept_home_directo
   for (const Path& home_directory : list_paths(parent_directory)) {
     if (home_directory == kept_home_directory) continue;
     const Location location = read_location(home_directory);
-    if (!is_location_of_original(location, home_directory)) {
+    // Without a recorded home, only the working directory shows that a case is a copy.
+    const bool may_be_copy = location.home_directory.empty() && !equivalent(location.working_directory, ".", error);
+    if (!may_be_copy && !is_location_of_original(location, home_directory)) {
       remove_markers(home_directory);
       const Path link = get_link_path(home_directory, location.working_directory);
       const bool is_of_other_home =
