@@ -151,11 +151,11 @@ DiskSnapshot Checker::collect_outputs(const Epoch& epoch) const {
 }
 
 void Checker::check_record_copies(const std::string& record, const Epoch& epoch) {
+  const auto has_record = [&](const auto& file) {
+    return file.second && file.second->find(record) != std::string::npos;
+  };
   std::set<NodeId> holders;
   for (NodeId node = 0; node < machines_.size(); ++node) {
-    const auto has_record = [&](const auto& file) {
-      return file.second && file.second->find(record) != std::string::npos;
-    };
     if (damage_times_.contains(node) ||
         std::ranges::any_of(machines_[node]->get_disk().get_durable_snapshot(), has_record)) {
       holders.insert(node);
@@ -165,7 +165,11 @@ void Checker::check_record_copies(const std::string& record, const Epoch& epoch)
       std::ranges::all_of(epoch.active_nodes, [&](NodeId node) { return holders.contains(node); });
   const std::size_t required_count =
       std::min(replication_factor, epoch.active_nodes.size() + spare_counts_[acknowledged_epoch_]);
-  if (has_all_active_nodes && 2 * holders.size() >= machines_.size() && holders.size() >= required_count) return;
+  // A shared directory must suffice for a resume, whatever disks are lost.
+  const bool has_copies = is_directory_shared_
+                              ? std::ranges::any_of(simulation_.get_shared_disk().get_durable_snapshot(), has_record)
+                              : holders.size() >= required_count;
+  if (has_all_active_nodes && 2 * holders.size() >= machines_.size() && has_copies) return;
   simulation_.report_failure(
       fmt::format("durability: position {} is acknowledged, but its record is synced only on nodes [{}]",
                   acknowledged_position_, fmt::join(holders, " ")));
