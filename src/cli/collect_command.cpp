@@ -18,6 +18,7 @@
 #include "cli/slurm.hpp"
 #include "cli/usage_error.hpp"
 #include "cluster/system/agent_process.hpp"
+#include "output/final_changes.hpp"
 #include "output/local_outputs.hpp"
 #include "output/output_catalog.hpp"
 #include "output/output_copies.hpp"
@@ -79,19 +80,17 @@ class Collector {
     std::vector<OutputRecord> stores;
     // etcd or a skipped machine may hold a later record, whose further files are not collected.
     CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
-    for (auto& segment : output::read_catalog(manifest, std::bind_front(&Collector::read_blob, this))) {
-      for (OutputRecord& record : segment) {
-        const ReleasePoint origin = record.packs.empty()
-                                        ? ReleasePoint{record_->epoch, record.position}
-                                        : ReleasePoint{record.packs.front().id.epoch, record.packs.front().position};
-        if (origin <= released_) continue;
-        insert_packs(packs_, record.packs);
-        std::ranges::move(output::expand_links(record, std::bind_front(&Collector::read_blocks, this)),
-                          std::back_inserter(files));
-        if (record.is_directory()) release.paths.push_back(record.path);
-        if (record.end_position == 0 && !record.is_program_file)
-          (record.is_directory() ? stores : files).push_back(std::move(record));
-      }
+    for (OutputRecord& record : read_records(manifest)) {
+      const ReleasePoint origin = record.packs.empty()
+                                      ? ReleasePoint{record_->epoch, record.position}
+                                      : ReleasePoint{record.packs.front().id.epoch, record.packs.front().position};
+      if (origin <= released_) continue;
+      insert_packs(packs_, record.packs);
+      std::ranges::move(output::expand_links(record, std::bind_front(&Collector::read_blocks, this)),
+                        std::back_inserter(files));
+      if (record.is_directory()) release.paths.push_back(record.path);
+      if (record.end_position == 0 && !record.is_program_file)
+        (record.is_directory() ? stores : files).push_back(std::move(record));
     }
     for (const OutputRecord& store : stores) restore_output(store);  // The program may have moved a file into one.
     call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
@@ -103,6 +102,18 @@ class Collector {
   }
 
  private:
+  std::vector<OutputRecord> read_records(const Manifest& manifest) {
+    std::vector<OutputRecord> records;
+    for (auto& segment : output::read_catalog(manifest, std::bind_front(&Collector::read_blob, this)))
+      std::ranges::move(segment, std::back_inserter(records));
+    if (!is_final(record_->id.kind)) return records;
+    std::vector<Path> directories;
+    for (const NodeId id : list_node_directories(run_directory_))
+      directories.push_back(get_node_directory(run_directory_, id));
+    output::apply_final_changes(disk_, output::read_final_changes(disk_, directories, record_->epoch), records);
+    return records;
+  }
+
   std::vector<Reply> call_all(const CopyRequest& request) {
     std::vector<Reply> replies(machines_.size());
     call_concurrently(machines_.size(), [&](std::size_t index) { replies[index] = machines_[index].call(request); });

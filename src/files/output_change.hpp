@@ -7,6 +7,9 @@
 
 namespace reprise::files {
 
+/// In the directory of the node whose program has ended as rank 0. It holds an `epoch` and its `changes`.
+inline constexpr const char* final_changes_name = "changed-outputs";
+
 /// Code outside tasks has removed or replaced the output at `path`, or has given an output that further path.
 struct OutputChange {
   std::string path;  ///< Absolute, and without symbolic links. It may lie within a store.

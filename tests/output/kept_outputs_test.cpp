@@ -59,5 +59,12 @@ TEST_F(KeptOutputsTest, CollectRestoresTheNamesThatTheProgramHasGiven) {
   EXPECT_EQ(run_shell(list_files), files);
 }
 
+TEST_F(KeptOutputsTest, CollectKeepsWhatAWrapperScriptHasDoneAfterTheFinalCheckpoint) {
+  wrapper = {"sh", "-c", R"("$@" && rm gone && mv b c && echo end >> log && mv store moved)", "sh"};
+  get_output({"output:a", "output:gone", "output:log", "save:store", "sh:mv a b"}, {"--output-location=local"});
+  run_shell("rm c; " + get_program_path("reprise") + " collect --run-directory " + run_directory.string());
+  EXPECT_EQ(run_shell("ls; cat c log"), "c\nlog\nmoved\n0\n2\nend\n");
+}
+
 }  // namespace
 }  // namespace reprise::testing

@@ -113,6 +113,7 @@ void FileServer::stop_serving() {
   try {
     editor_.install_remaining_copies();
     editor_.record_final_contents();
+    editor_.get_output_history().save_final_changes();
   } catch (const std::exception& error) {
     handle_failure_({error.what()});
   } catch (const RetryRequest&) {  // A later epoch writes the files.
@@ -399,7 +400,7 @@ FileReply FileServer::handle_request(Request request) {
 FileReply FileServer::handle_output_request(const Request& request) {
   switch (request.operation) {
     case Operation::list_output_changes:
-      if (!view_.changes.empty()) outputs_.add_declared_outputs();
+      if (!view_.changes.empty() || !view_.usages.empty()) outputs_.keep_replaced_inputs();
       return {.descriptor = create_memory_file(encode_message_pack(editor_.get_output_history().list_changes()))};
     case Operation::take_output_changes:
       return {.descriptor = create_memory_file(encode_message_pack(editor_.get_output_history().take_new_changes()))};

@@ -97,6 +97,16 @@ std::vector<OutputChange> OutputHistory::take_new_changes() {
   return std::exchange(new_changes_, {});
 }
 
+void OutputHistory::save_final_changes() const try {
+  if (!view_.role.is_writer() || entries_.empty()) return;
+  std::vector<OutputChange> changes;
+  for (const auto& [path, entry] : entries_) changes.push_back(entry.change);
+  write_file_atomically(get_system_disk(), Path(view_.options.backup_directory).parent_path() / final_changes_name,
+                        encode_message_pack({{"epoch", view_.role.epoch}, {"changes", changes}}),
+                        OpenMode::replace_private);
+} catch (const std::system_error&) {  // The disk is full, and only `reprise collect` needs the file.
+}
+
 std::string OutputHistory::take_restored_file(const std::string& path) {
   const auto entry = entries_.find(path);
   const std::string location = entry != entries_.end() ? std::exchange(entry->second.change.location, {}) : "";

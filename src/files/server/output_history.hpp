@@ -33,6 +33,8 @@ class OutputHistory {
   std::vector<OutputChange> list_changes();
   /// The writer's changes since the last call of either function, in program order.
   std::vector<OutputChange> take_new_changes();
+  /// For the writer, once its program has ended. See `final_changes_name`.
+  void save_final_changes() const;
   /// Returns the file that the catalog has restored for the link `path`, or an empty text. The caller removes it.
   std::string take_restored_file(const std::string& path);
   /// Passes the program's files that launches have replaced in the view, but whose tasks were all skipped, to

@@ -137,6 +137,17 @@ void TaskOutputs::add_declared_outputs() {
   for (const OutputDeclaration& output : std::exchange(declared_outputs_, {})) add_output(output, false);
 }
 
+void TaskOutputs::keep_replaced_inputs() {
+  add_declared_outputs();
+  if (!view_.role.has_rank_zero) return;
+  for (const auto& [file, position] : replaced_inputs_) {
+    // The installation may have added it already, but only for the checkpoints before the output.
+    if (read_attributes(file.path) == file)
+      view_.keep_version(file, {.end_position = position, .expiry_position = position, .is_permanent = true});
+  }
+  if (!std::exchange(replaced_inputs_, {}).empty()) view_.journal.prepare_sync()();
+}
+
 void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_versions) try {
   const bool is_pattern = output.path != format_point_path(output.path, output.point_count, 0);
   bool is_observed = false;
@@ -165,6 +176,8 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
       view_.keep_tree(file, {output.position, output.position, is_loaded});
     is_observed |= is_noticeable && view_.is_listed(get_parent_path(file.path));
     is_observed |= is_used || is_task_input;
+    if (!should_keep_versions && is_noticeable && !file.is_kept && view_.usages[file.path].is_read_by_program)
+      replaced_inputs_.emplace_back(file, output.position);
 
     const std::uint64_t end_position = output.first_position + std::max<std::uint64_t>(output.point_count, 1);
     editor_.keep_before_output(file, end_position);

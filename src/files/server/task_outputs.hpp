@@ -15,6 +15,9 @@ class TaskOutputs {
   std::string declare_output(const std::string& path, std::uint64_t point_count, bool is_store, const Access& access);
   /// Adds the declared outputs to the view. Most programs never look at them, so call this once one uses a file.
   void add_declared_outputs();
+  /// For rank 0, before its epoch restores outputs. Adds the declared ones, and adds the inputs that they replace to
+  /// the journal, which lacks those if another machine had rank 0.
+  void keep_replaced_inputs();
 
  private:
   struct OutputDeclaration {
@@ -42,6 +45,8 @@ class TaskOutputs {
   ViewEditor& editor_;
   AttributeChanges& attributes_;
   std::vector<OutputDeclaration> declared_outputs_;
+  /// The originals that the program has read before it became the writer, each with the position of its output.
+  std::vector<std::pair<FileState, std::uint64_t>> replaced_inputs_;
   std::set<std::string> store_paths_;  ///< Of the stores that this process has declared while it executed.
   bool is_journal_private_ = false;
 };
