@@ -30,7 +30,8 @@ bool is_program_pipe(int descriptor, const std::filesystem::path& link) {
 std::string find_open_stream() {
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
     const int descriptor = std::stoi(entry.path().filename());
-    if (std::error_code ignored; fcntl(descriptor, F_GETSIG) == program_descriptor_signal)
+    if (std::error_code ignored;
+        fcntl(descriptor, F_GETSIG) == program_descriptor_signal && !is_character_file(entry.path(), ignored))
       return fmt::format("{} is open at the start of the loop", read_symlink(entry.path(), ignored).string());
     if (is_program_pipe(descriptor, entry.path()))
       return fmt::format("descriptor {} of the program is a pipe to another process", descriptor);

@@ -24,9 +24,22 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
   return descriptor;
 }
 
+/// Marks an input on which the process acts directly as the server marks those of the view. Returns `descriptor`.
+int mark_direct_input(int descriptor, int flags) {
+  if (descriptor < 0 || (flags & (O_WRONLY | O_PATH)) != 0 || get_server_assignment() == nullptr) return descriptor;
+  if (describe_caller().scope == Scope::program) syscall(SYS_fcntl, descriptor, F_SETSIG, program_descriptor_signal);
+  return descriptor;
+}
+
+FILE* mark_direct_input(FILE* stream, int flags) {
+  if (stream != nullptr) mark_direct_input(fileno(stream), flags);
+  return stream;
+}
+
 int open_file(PathAt target, int flags, mode_t mode) {
   ServerCall reply(Operation::open, target, flags, mode);
-  if (reply.is_direct()) return REPRISE_NEXT(openat)(target.directory, reply.get_path(), flags, mode);
+  if (reply.is_direct())
+    return mark_direct_input(REPRISE_NEXT(openat)(target.directory, reply.get_path(), flags, mode), flags);
   return take_descriptor(reply, flags);
 }
 
@@ -110,7 +123,7 @@ int open(const char* path, int flags, ...) {
   va_end(arguments);
   if ((flags & O_ACCMODE) == O_RDONLY) record_python_source(path);
   ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, mode);
-  if (reply.is_direct()) return REPRISE_NEXT(open)(reply.get_path(), flags, mode);
+  if (reply.is_direct()) return mark_direct_input(REPRISE_NEXT(open)(reply.get_path(), flags, mode), flags);
   return take_descriptor(reply, flags, __builtin_return_address(0));
 }
 REPRISE_ALIAS(open64, open);
@@ -126,7 +139,7 @@ FILE* fopen(const char* path, const char* mode) {
   const int flags = parse_stream_mode(mode);
   if (flags < 0) return REPRISE_NEXT(fopen)(path, mode);
   ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, 0666);
-  if (reply.is_direct()) return REPRISE_NEXT(fopen)(reply.get_path(), mode);
+  if (reply.is_direct()) return mark_direct_input(REPRISE_NEXT(fopen)(reply.get_path(), mode), flags);
   const int descriptor = take_stream_descriptor(reply, flags);
   if (descriptor < 0) return nullptr;
   FILE* stream = REPRISE_NEXT(fdopen)(descriptor, mode);
@@ -139,7 +152,7 @@ FILE* freopen(const char* path, const char* mode, FILE* stream) {
   const int flags = parse_stream_mode(mode);
   if (flags < 0) return REPRISE_NEXT(freopen)(path, mode, stream);
   ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, 0666);
-  if (reply.is_direct()) return REPRISE_NEXT(freopen)(reply.get_path(), mode, stream);
+  if (reply.is_direct()) return mark_direct_input(REPRISE_NEXT(freopen)(reply.get_path(), mode, stream), flags);
   const int descriptor = take_stream_descriptor(reply, flags | O_CLOEXEC);
   std::array<char, 32> existing_file_mode{};
   std::remove_copy(mode, mode + strnlen(mode, existing_file_mode.size() - 1), existing_file_mode.begin(), 'x');
