@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <exception>
 #include <map>
+#include <reprise/checked_input.hpp>
 #include <reprise/input_file.hpp>
 #include <string>
 
@@ -201,6 +202,8 @@ void load_forcing(Arguments& arguments) {
   std::map<std::string, std::string> paths_by_quantity;
   for (const std::string& path : arguments.forcing_paths) {
     io::ForcingFile file = io::parse_forcing(read_text_file(path), path, arguments.forcing_file);
+    // The rows that the run has reached are arguments of its launches.
+    reprise::accept_changed_input(path);
     if (!file.records[0].discharges.empty() && !forcing.discharges.empty())
       throw InputError(fmt::format("{} has discharges, so --discharge must be left out", path));
     for (const auto& [quantity, is_present] : {std::pair("elevation", file.has_elevation), {"wind", file.has_wind}}) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "files/memory_file.hpp"
+#include "reprise/checked_input.hpp"
 #include "reprise/input_file.hpp"
 
 namespace reprise {
@@ -254,6 +255,12 @@ void report_skipped_launches(const SkippedDeclarations& declarations) {
 }
 
 }  // namespace files
+
+void accept_changed_input(std::string_view path) try {
+  if (files::has_server()) files::call_server({files::Operation::declare_input, {}, {AT_FDCWD}, 1}, std::string(path));
+} catch (const std::system_error& error) {
+  files::throw_unreadable_input(path, error);
+}
 
 void declare_input_file(std::string_view path) try {
   if (files::has_server()) {

@@ -464,7 +464,9 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     case Operation::traverse_tree:
       return calls_.traverse_tree(path, access);
     case Operation::declare_input:
-      return calls_.declare_input(path, access);
+      if (flags == 0) return calls_.declare_input(path, access);
+      view_.records.accept_change(view_.resolve_path(path, true, access).first_path);  // For accept_changed_input().
+      return {};
     default:
       throw_errno(ENOSYS);
   }

@@ -147,7 +147,8 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
     for (std::uint64_t* first : {&known.absent_position, &known.present_position, &known.read_position}) {
       if (*first >= position) *first = max_position;
     }
-    if (is_resume && role_.is_changed_input_accepted && !known.is_declared && known.is_present()) known = {};
+    const bool is_accepted = role_.is_changed_input_accepted || accepted_paths_.contains(path);
+    if (is_resume && is_accepted && !known.is_declared && known.is_present()) known = {};
   }
   std::erase_if(known_records_,
                 [](const auto& entry) { return !entry.second.is_absent() && !entry.second.is_present(); });

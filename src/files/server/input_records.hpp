@@ -53,6 +53,8 @@ class InputRecords {
 
   void record_lookup(const FileState& file, std::uint64_t position);
   void record_read(const FileState& file, std::uint64_t position, bool is_declared);
+  /// A later expect_records() of a resume drops the record of `path`, unless that is a declared input.
+  void accept_change(const std::string& path) { accepted_paths_.insert(path); }
   /// Forgets a look-up that no checkpoint has yet, because the journal keeps its answer.
   void forget_lookup(const std::string& path);
   /// Whether the run that saved the checkpoint had found no file at `path` up to `position`.
@@ -96,6 +98,7 @@ class InputRecords {
   Records known_records_;  ///< From the checkpoint, and on rank 0 also from all nodes.
   WriterRecords writer_records_;
   std::set<std::string> unsent_paths_;
+  std::set<std::string> accepted_paths_;
   bool is_resume_ = false;
 };
 
