@@ -11,6 +11,7 @@
 #include <tuple>
 
 #include "files/preload/server_calls.hpp"
+#include "files/preload/write_reports.hpp"
 
 using namespace reprise::files;
 
@@ -32,6 +33,7 @@ auto look_up_with(Function function, const char* path, Arguments... arguments) {
 
 template <class Function, class... Arguments>
 int change_open_file(Function function, int descriptor, Arguments... arguments) {
+  prepare_write(descriptor, 0, 0);
   return separate_descriptor(descriptor, Separation::attributes) ? function(descriptor, arguments...) : 0;
 }
 

@@ -14,7 +14,14 @@ using namespace std::chrono_literals;
 // Larger records and snapshots are files in the private directory.
 constexpr std::uint64_t max_memory_record_bytes = 4096;
 constexpr std::uint64_t max_memory_snapshot_bytes = std::uint64_t{256} << 10;
-constexpr std::size_t max_snapshot_count = 64;
+constexpr std::size_t max_memory_snapshot_count = 64;
+
+/// Each takes a descriptor.
+std::size_t get_max_file_snapshot_count() {
+  return std::clamp<long>(sysconf(_SC_OPEN_MAX) / 4, max_memory_snapshot_count, 4096);
+}
+
+FileId get_original_id(const FileState& file) { return file.origin ? file.origin->id : read_file_id(file.location); }
 
 /// Two writes within this time may leave a file with the same `change_time`.
 std::chrono::milliseconds get_time_resolution(std::int64_t change_time) {
@@ -70,6 +77,8 @@ void ContentHistory::release_records(std::uint64_t position) {
     std::deque<Record>& records = records_.at(record_order_.front());
     if (records.front().end_position > position) return;
     if (!records.front().location.empty()) unlink(records.front().location.c_str());
+    if (std::error_code error; !records.front().executable_location.empty())
+      std::filesystem::remove_all(get_parent_path(records.front().executable_location), error);
     records.pop_front();
     if (records.empty()) records_.erase(record_order_.front());
   }
@@ -83,24 +92,40 @@ Descriptor ContentHistory::create_file(std::uint64_t size) {
   return file;
 }
 
-ContentHistory::Snapshot& ContentHistory::get_snapshot(FileId id, const FileAttributes& attributes) {
+void ContentHistory::evict_snapshots(FileId id, std::uint64_t size) {
+  const auto is_in_memory = [](const SnapshotKey& key) { return std::get<1>(key) <= max_memory_snapshot_bytes; };
+  const auto evict_if = [&](const auto& should_evict) {
+    std::erase_if(snapshot_order_,
+                  [&](const SnapshotKey& key) { return should_evict(key) && snapshots_.erase(key) != 0; });
+  };
+  std::size_t count = std::ranges::count_if(snapshot_order_, is_in_memory);
+  if (size <= max_memory_snapshot_bytes) {
+    return evict_if([&](const SnapshotKey& key) { return is_in_memory(key) && count-- >= max_memory_snapshot_count; });
+  }
+  count = snapshot_order_.size() - count;
+  const std::string directory = get_parent_path(private_files_.allocate_location());
+  // The earlier versions of a file, and removed files, would fill the disk.
+  evict_if([&](const SnapshotKey& key) {
+    const FileId other_id = std::get<FileId>(key);
+    return !is_in_memory(key) && (count-- >= get_max_file_snapshot_count() || other_id == id ||
+                                  read_file_id(snapshots_.at(key).source_location) != other_id);
+  });
+  if (measure_free_bytes(directory) < 2 * size + reserved_copy_bytes) evict_if(std::not_fn(is_in_memory));
+}
+
+ContentHistory::Snapshot& ContentHistory::get_snapshot(const FileState& file, FileId id,
+                                                       const FileAttributes& attributes) {
   const SnapshotKey key{id, attributes.size, attributes.modification_time};
   if (const auto snapshot = snapshots_.find(key); snapshot != snapshots_.end()) return snapshot->second;
-  // The earlier versions of a large file would fill the disk.
-  for (auto other = snapshots_.lower_bound({id, max_memory_snapshot_bytes + 1, INT64_MIN});
-       other != snapshots_.end() && std::get<FileId>(other->first) == id; other = snapshots_.erase(other)) {
-    std::erase(snapshot_order_, other->first);
-  }
-  for (; snapshot_order_.size() >= max_snapshot_count; snapshot_order_.pop_front())
-    snapshots_.erase(snapshot_order_.front());
-  Descriptor file = create_file(attributes.size);
-  check_system_call(ftruncate(file.get(), attributes.size), "ftruncate");
+  evict_snapshots(id, attributes.size);
+  Descriptor content = create_file(attributes.size);
+  check_system_call(ftruncate(content.get(), attributes.size), "ftruncate");
   snapshot_order_.push_back(key);
-  return snapshots_[key] = {std::move(file)};
+  return snapshots_[key] = {.file = std::move(content), .source_location = file.location};
 }
 
 void ContentHistory::update_snapshot(Snapshot& snapshot, const FileState& file, FileId id,
-                                     const FileAttributes& attributes, const std::vector<const Record*>& records) {
+                                     const FileAttributes& attributes, const std::vector<Record*>& records) {
   const Descriptor source = open_location(file, O_RDONLY);
   const auto now = std::chrono::steady_clock::now();
   if (const std::int64_t change_time = read_change_time(get_descriptor_path(source));
@@ -132,21 +157,40 @@ void ContentHistory::update_snapshot(Snapshot& snapshot, const FileState& file, 
   snapshot.record_number = is_known ? std::optional(record_number) : std::nullopt;
 }
 
-Descriptor ContentHistory::open_snapshot(const FileState& file, std::uint64_t position, int flags,
-                                         const std::string& name) {
-  const bool needs_content = (flags & O_PATH) == 0;
-  if (needs_content && access(file.location.c_str(), R_OK) != 0 && errno == EACCES) throw_errno(EACCES);
-  const FileId id = file.origin ? file.origin->id : read_file_id(file.location);
-  std::vector<const Record*> records;
-  if (const auto entry = records_.find(id); entry != records_.end()) {
+std::vector<ContentHistory::Record*> ContentHistory::list_records(const FileState& file, std::uint64_t position) {
+  std::vector<Record*> records;
+  if (const auto entry = records_.find(get_original_id(file)); entry != records_.end()) {
     for (auto record = std::ranges::upper_bound(entry->second, position, {}, &Record::end_position);
          record != entry->second.end() && (!file.origin || record->number < file.origin->record_count); ++record) {
       records.push_back(&*record);
     }
   }
-  const FileAttributes& attributes = records.empty() ? file : records.front()->attributes;
+  return records;
+}
+
+std::string ContentHistory::locate_snapshot(const FileState& file, std::uint64_t position, const std::string& name) {
+  const std::vector<Record*> records = list_records(file, position);
+  if (records.empty()) return "";
+  if (records.front()->executable_location.empty()) {
+    const std::string location = private_files_.allocate_location() + '/' + get_file_name(file.path);
+    std::filesystem::create_directory(get_parent_path(location));
+    copy_open_file(open_snapshot(file, position, O_RDONLY, name), open_path(location, O_WRONLY | O_CREAT, S_IRWXU),
+                   name);
+    records.front()->executable_location = location;
+  }
+  return records.front()->executable_location;
+}
+
+Descriptor ContentHistory::open_snapshot(const FileState& file, std::uint64_t position, int flags,
+                                         const std::string& name) {
+  const bool needs_content = (flags & O_PATH) == 0;
+  if (needs_content && access(file.location.c_str(), R_OK) != 0 && errno == EACCES) throw_errno(EACCES);
+  const FileId id = get_original_id(file);
+  const std::vector<Record*> records = list_records(file, position);
+  const FileAttributes& attributes =
+      records.empty() ? static_cast<const FileAttributes&>(file) : records.front()->attributes;
   try {
-    Snapshot& snapshot = get_snapshot(id, attributes);
+    Snapshot& snapshot = get_snapshot(file, id, attributes);
     if (needs_content) update_snapshot(snapshot, file, id, attributes, records);
     set_attributes(get_descriptor_path(snapshot.file), attributes);
     return open_path(get_descriptor_path(snapshot.file), flags & ~(O_NOFOLLOW | O_CREAT | O_TRUNC | O_DIRECT));

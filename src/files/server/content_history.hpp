@@ -30,6 +30,9 @@ class ContentHistory {
   /// Opens the program's regular `file` as the task at `position` sees it. With O_PATH, only the attributes are valid.
   /// Throws Error, which names `name`, if the content was not kept.
   Descriptor open_snapshot(const FileState& file, std::uint64_t position, int flags, const std::string& name);
+  /// Returns the location of an executable copy of that snapshot, named as `file`, or an empty text if `file` is
+  /// unchanged.
+  std::string locate_snapshot(const FileState& file, std::uint64_t position, const std::string& name);
 
  private:
   /// What one change has overwritten.
@@ -40,8 +43,9 @@ class ContentHistory {
     std::uint64_t kept_size = 0;     ///< The total of the file's records with that position, up to this one.
     std::uint64_t offset = 0;
     std::string bytes{};
-    std::string location{};  ///< Holds the bytes instead, if there are many.
-    std::string failure{};   ///< Why they could not be kept.
+    std::string location{};             ///< Holds the bytes instead, if there are many.
+    std::string executable_location{};  ///< A result of locate_snapshot(), in a directory of its own.
+    std::string failure{};              ///< Why they could not be kept.
   };
   struct Snapshot {
     Descriptor file{};
@@ -51,14 +55,19 @@ class ContentHistory {
     std::int64_t change_time = 0;
     std::chrono::steady_clock::time_point observation_time{};
     bool is_filled = false;
+    std::string source_location{};
   };
   using SnapshotKey = std::tuple<FileId, std::uint64_t, std::int64_t>;  ///< With the size and the modification time.
 
   void keep_bytes(const std::string& location, std::uint64_t size, Record& record);
   Descriptor create_file(std::uint64_t size);
-  Snapshot& get_snapshot(FileId id, const FileAttributes& attributes);
+  /// The records that the task at `position` needs, in their order.
+  std::vector<Record*> list_records(const FileState& file, std::uint64_t position);
+  /// Makes room for a snapshot of `size` bytes of the file `id`.
+  void evict_snapshots(FileId id, std::uint64_t size);
+  Snapshot& get_snapshot(const FileState& file, FileId id, const FileAttributes& attributes);
   void update_snapshot(Snapshot& snapshot, const FileState& file, FileId id, const FileAttributes& attributes,
-                       const std::vector<const Record*>& records);
+                       const std::vector<Record*>& records);
 
   PrivateFiles& private_files_;
   std::uint64_t record_count_ = 1;

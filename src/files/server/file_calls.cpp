@@ -453,6 +453,10 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
     editor_.get_directory_attributes().prepare_mode_change(file);
   }
   if (file.is_directory()) return {.descriptor = open_path(locate_directory(file), O_PATH)};
+  if (is_changing && file.source == FileSource::program && file.kind == FileKind::regular &&
+      view_.oldest_task_position < access.caller.position) {
+    editor_.get_content_history().keep_range(file.location, access.caller.position, 0, 0);
+  }
   const bool is_version = file.is_versioned() && file.kind == FileKind::regular;
   if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file), O_PATH)};
   if (is_changing && file.source != FileSource::program && !view_.role.is_writer())
@@ -471,6 +475,11 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
     const bool is_real = file.source == FileSource::original && read_attributes(file.path).is_directory();
     if (is_real) editor_.get_private_files().add_entered_directory(file.path);
     return {.text = is_real ? file.path : locate_directory(file)};
+  }
+  if (needs_snapshot(file, access)) {
+    std::string location =
+        editor_.get_content_history().locate_snapshot(file, access.caller.position, view_.format_path(file.path));
+    if (!location.empty()) return {.text = std::move(location)};
   }
   if (file.source == FileSource::output) file = view_.require_content(file, access);
   if (is_executed && !is_task(access) && is_statically_linked(file.location)) {

@@ -205,7 +205,10 @@ FileState FileView::resolve_entry(const FileState& directory, const std::string&
   if (file.source == FileSource::task) file.location = file.path;
   if (file.is_versioned()) {
     resolve_version(file, change == changes.end() && directory.is_complete, access);
-    if (change == changes.end()) {
+    if (change == changes.end() && file.source == FileSource::original && !file.exists() && holds_outputs(file.path)) {
+      // The writer has known it as its own change, and has therefore removed it without an entry in the journal.
+      file = {{FileKind::directory, get_default_mode(FileKind::directory)}, file.path, FileSource::program};
+    } else if (change == changes.end()) {
       publish_store_members(directory, access);
       if (directory.is_remote && !file.is_kept) resolve_store_member(directory, file, access);
     } else if (file.source == FileSource::output && access.caller.scope == Scope::program) {
@@ -279,7 +282,8 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
   // look. Its copy differs only in the inode at first.
   if (usage.confirmed_attributes != attributes || usage.confirmed_attributes->inode != attributes.inode) {
     if (journal.read_new_entries(path)) return false;
-    if (attributes.is_directory() && file.source == FileSource::original &&
+    // Only a failed epoch leaves the files of later launches.
+    if ((attributes.is_directory() || (attributes.exists() && role.epoch > 1)) && file.source == FileSource::original &&
         journal.read_note(get_note_name("absent", path)) >= skipped_position) {
       attributes = {};
     } else {
@@ -483,7 +487,13 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     }
   };
   add_names(changes);
-  if (access.caller.scope == Scope::task) add_names(states_for_tasks);
+  const bool is_task = access.caller.scope == Scope::task;
+  if (is_task) add_names(states_for_tasks);
+  if (is_task && !std::exchange(usages[directory.path].is_listed_by_task, true)) {
+    for (const auto& [path, states] : get_descendants(states_for_tasks, directory.path)) {
+      if (get_parent_path(path) == directory.path) announce_absence(states.front().file);
+    }
+  }
   add_names(journal.get_versions());
 
   std::set<std::string> original_names;
@@ -491,7 +501,7 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     const std::string path = directory.path + '/' + name;
     if (name.starts_with(hidden_name_prefix) || path == options.run_directory) {
       kind = FileKind::absent;
-    } else if (may_be_stale || kind == FileKind::absent || kind == FileKind::directory ||
+    } else if (may_be_stale || (is_task && role.epoch > 1) || kind == FileKind::absent || kind == FileKind::directory ||
                (!role.is_executing && records.was_absent(path, access.caller.position))) {
       // Only the program can wait for an unpublished output.
       const FileKind declared_kind =
@@ -525,7 +535,7 @@ bool FileView::has_task_inputs(const std::string& directory) {
 
 bool FileView::is_listed(const std::string& directory) const {
   const auto usage = usages.find(directory);
-  return usage != usages.end() && usage->second.listing_count != 0;
+  return usage != usages.end() && (usage->second.listing_count != 0 || usage->second.is_listed_by_task);
 }
 
 void FileView::repeat_listing(const FileState& directory, const std::set<std::string>& original_names,
@@ -582,6 +592,8 @@ void FileView::record_lookup(const FileState& file, const Access& access) {
                     "Start the run in a directory that all nodes share, or use load_fields or a task's result",
                     format_path(file.path)));
   }
+  if (find_task_state(file.path, access) != nullptr) announce_absence(file);
+  usages[file.first_path].is_looked_up_by_task |= access.caller.scope == Scope::task;
   usages[file.first_path].is_observed = true;
   check_original(file, role.is_writer());
   if (access.caller.scope == Scope::program && is_input(file)) records.record_lookup(file, access.caller.position);
@@ -677,6 +689,16 @@ void FileView::keep_tree(FileState file, const Retention& retention) {
     file.is_complete = true;
   }
   if (file.is_versioned()) keep_version(file, retention);
+}
+
+bool FileView::holds_outputs(const std::string& directory) const {
+  const auto usage = usages.find(directory);
+  return usage != usages.end() && usage->second.holds_outputs;
+}
+
+void FileView::announce_absence(const FileState& file) {
+  if (role.is_executing && file.source == FileSource::original && !file.exists() && file.first_path == file.path)
+    journal.write_note(get_note_name("absent", file.path), skipped_position);
 }
 
 void FileView::announce_directories(const std::string& path, std::uint64_t position) {

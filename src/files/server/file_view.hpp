@@ -69,6 +69,9 @@ class FileView {
     std::uint64_t output_version = 0;  ///< Of the latest output with this path.
     std::uint64_t linked_version = 0;  ///< Of the latest output whose path follows this symbolic link.
     bool is_first_output = false;      ///< Nothing had this path before that output, so a real file there is published.
+    bool holds_outputs = false;        ///< The directory may be one that a task has created for its output.
+    bool is_listed_by_task = false;
+    bool is_looked_up_by_task = false;
     bool has_changed_attributes = false;
     bool is_observed = false;
     bool is_read = false;
@@ -139,6 +142,8 @@ class FileView {
   void keep_version(const FileState& file, const Retention& retention);
   /// As keep_version(), with everything below a directory.
   void keep_tree(FileState file, const Retention& retention);
+  /// `file` is absent until an output takes its path. Tells the repeats of this node's tasks, which have seen that.
+  void announce_absence(const FileState& file);
   /// Tells the other nodes that this one may create the real directories above `path` before they get to `position`.
   void announce_directories(const std::string& path, std::uint64_t position);
   [[nodiscard]] std::string format_path(const std::string& path) const {
@@ -157,6 +162,7 @@ class FileView {
   [[nodiscard]] const TaskState* find_task_state(const std::string& path, const Access& access) const;
   /// The kind that a launch has declared for `path`. It is FileKind::absent if the path must be resolved instead.
   [[nodiscard]] FileKind find_output_kind(const std::string& path, const Access& access) const;
+  [[nodiscard]] bool holds_outputs(const std::string& directory) const;
   void remove_temporary_file(const std::string& path);
   /// `file` may seem original only because this process lacks the journal of the writer that has changed it. Then this
   /// throws Error if `is_required`, and otherwise sets `uncertain_path`.

@@ -71,6 +71,14 @@ void ViewEditor::forget_absence(const std::string& path) {
 }
 
 void ViewEditor::keep_before_output(const FileState& file, std::uint64_t end_position) {
+  for (std::string directory = get_parent_path(file.path); !directory.empty(); directory = get_parent_path(directory)) {
+    FileView::Usage& usage = view_.usages[directory];
+    if (usage.holds_outputs) break;
+    usage.holds_outputs =
+        !view_.changes.contains(directory) && usage.confirmed_attributes.value_or(FileAttributes{}).is_directory();
+  }
+  if (view_.usages[file.path].is_looked_up_by_task || view_.usages[get_parent_path(file.path)].is_listed_by_task)
+    view_.announce_absence(file);
   if (!needs_task_state(file.path, end_position)) return;
   if (!file.is_versioned() || (file.source == FileSource::original && !file.exists()))
     return keep_for_tasks(file, end_position, false);
