@@ -1,4 +1,5 @@
 #include "cluster/coordinator.hpp"
+#include "checkpoint/replica_placement.hpp"
 
 #include <fmt/format.h>
 
@@ -169,8 +170,11 @@ bool Coordinator::is_stop_requested(std::size_t terminating_active_count) const 
   for (const auto& [id, child] : member_.get_children())
     terminating_count += child.is_spare ? child.subtree.progress.terminating_count : 0;
   const std::size_t remaining_count = active_count + state_.spares.size() - terminating_count;
-  return terminating_count > remaining_count ||
-         (2 * terminating_active_count > active_count && !node_.config.is_quorum(remaining_count, false));
+  // Spares hold copies of a checkpoint only if the active nodes are too few for them.
+  const bool may_lose_copies =
+      node_.config.shared_directory.empty() && terminating_count >= storage::replication_factor;
+  const bool can_others_recover = node_.config.is_quorum(remaining_count, false) && !may_lose_copies;
+  return terminating_count > remaining_count || (2 * terminating_active_count > active_count && !can_others_recover);
 }
 
 void Coordinator::process_events() {
