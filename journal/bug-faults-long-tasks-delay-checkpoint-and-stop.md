@@ -13,6 +13,10 @@ instead of four, and it returns to that interval at the first launch of a type. 
 **Tried.** A slow start of the general limit handles only the first long phase. A floor of 4 operations for each worker would serialize nodes that exchange halos, so they keep 64.
 Charging time only to the oldest operation missed long tasks, because one batch of 64 ran before the next clock read.
 
+**Regression of the first version.** Its floor counted all operations in flight, so independent long tasks that were far apart in the stream ran nearly one after another, 2 to 5 times
+slower (engine-long-task-limit-serializes, found by a model tester). The floor now counts in multiples of the longest task, and is 64 while a worker is idle.
+Its five runs of 3 to 10 s remain 1.2 to 1.9 times slower than with the former initial window of 1,024 operations, since a window of seconds cannot see distant independent work.
+
 **The simulator's schedule `spare`** failed 10 of 400 seeds with migrations for the same reason: a random map puts all tiles on one node, a step takes 4 s, and the idle nodes were
 several steps ahead. With the shorter interval 1 of 200 fails (seed 128), where three fragments of skew and the floor of 64 operations still exceed its 14.5 s. Its limit is unchanged.
 
@@ -20,7 +24,7 @@ several steps ahead. With the shorter interval 1 of 200 fails (seed 128), where 
 
 **Cost.** A new type's first tasks are issued fewer at a time. Slow loops have up to four times as many collectives of the skew limit.
 
-**Limit.** The delay is still a few fragments, since boundaries may not depend on time. A known type whose tasks become long fills the window once, and a node without
+**Limit.** The delay is still a few fragments, since boundaries may not depend on time. A known type whose tasks become long fills the window once (engine-known-type-delays-stop, still open), and a node without
 a share in a later long phase can issue past it. One index launch is never split. In those cases a stop gives up its final checkpoint after 150 s, so that the
 Slurm script can still requeue the job (`LargeIndexLaunch.DoesNotBlockSigterm`). A stop that took longer used to get that checkpoint.
 

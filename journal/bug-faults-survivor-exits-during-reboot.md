@@ -10,6 +10,10 @@ rejected ended the whole run in the same way.
 **Fix.** The agent exits early only on evidence: the outcome, or the state file of a refusing node in a shared run directory, which records the end. Otherwise it waits for
 `--rejoin-timeout`, one hour. With a launcher it then leaves without announcing an outcome.
 
+**Why no timeout keeps both promises.** With separate disks, the agent observes the same in both cases: silence, and then refused connections. The finished run has left no process that could
+tell it more. If it exits after a time T, a reboot whose agents start later than T loses the run's quorum. So an exit after 10 s and the survival of a reboot exclude each other, and the
+survival is the brief's promise (engine-returning-node-stays-an-hour shows the cost).
+
 **Tests.** The cases. `ANodeThatReturnsAfterTheEndOfTheRunExits` is unchanged, and now covers the evidence. The simulator's schedule `shutdown` sets the timeout to the former 10 s.
 
 **Cost.** With separate disks, or without a final checkpoint, a node that returns after the end stays for an hour instead of 10 s, and so does an `srun` that waits for it.

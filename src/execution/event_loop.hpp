@@ -110,13 +110,16 @@ class EventLoop final : public ExecutionState {
     return index + (scheduler_.is_drained() ? joined_part_count_
                                             : earlier_joined_part_counts_[index & (options_.window_size - 1)]);
   }
-  /// A send is issued after the tasks that precede its consumer, so nodes that exchange data would run one after
-  /// another with very few operations in flight.
+  /// While no task is ready for a worker, further ones may be independent. A send is issued after the tasks that
+  /// precede its consumer, so nodes that exchange data would run one after another with very few operations in flight.
   bool has_too_many_long_tasks() {
-    if (!long_task_limit_.is_exceeded(scheduler_.get_first_pending())) return false;
+    const std::uint64_t task_count = long_task_limit_.measure_excess(scheduler_.get_first_pending());
+    if (task_count < 4 * std::uint64_t{options_.worker_count}) return false;
+    if (task_count >= issue_limit_.get_min_limit()) return true;
     const std::uint64_t issued_count = scheduler_.get_issued_count();
-    return issued_count - scheduler_.get_first_pending() >=
-           (issued_count < transfer_phase_end_ ? issue_limit_.get_min_limit() : 4 * options_.worker_count);
+    const bool needs_more_transfers = issued_count < transfer_phase_end_ &&
+                                      issued_count - scheduler_.get_first_pending() < issue_limit_.get_min_limit();
+    return scheduler_.has_event() && !needs_more_transfers;
   }
   /// Returns whether other workers had posted results.
   bool retire_operations();

@@ -1,5 +1,6 @@
 #include "execution/long_task_limit.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace reprise {
@@ -52,14 +53,17 @@ void LongTaskLimit::retire_tasks(std::uint64_t first_pending) {
   }
 }
 
-Duration LongTaskLimit::sum_costs(std::uint64_t first_pending) {
+std::uint64_t LongTaskLimit::sum_costs(std::uint64_t first_pending) {
   retire_tasks(first_pending);
   Duration total{0};
+  Duration max_task_cost{1};
   for (const TypeCost* cost : tracked_costs_) {
-    total += (cost->duration + assumed_cost) / static_cast<Duration::rep>(cost->finished_count + 1) *
-             static_cast<Duration::rep>(cost->pending_count);
+    if (cost->pending_count == 0) continue;
+    const Duration task_cost = (cost->duration + assumed_cost) / static_cast<Duration::rep>(cost->finished_count + 1);
+    total += task_cost * static_cast<Duration::rep>(cost->pending_count);
+    max_task_cost = std::max(max_task_cost, task_cost);
   }
-  return total;
+  return total > max_duration ? total / max_task_cost : 0;
 }
 
 void LongTaskLimit::update(Duration now, std::uint64_t first_pending, const TaskType* oldest_type) {

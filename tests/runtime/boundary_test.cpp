@@ -44,31 +44,25 @@ class HandoverSupervisor final : public Supervisor, public std::enable_shared_fr
 
 constexpr std::size_t element_count = 4096;
 
-void use_wide_field(Node& node, const Ring& ring) {
-  node.runtime.destroy(node.runtime.create_field<std::array<Word, 64>>("wide", ring.tiles));
-}
-
-/// The collection of its temporary subsets ends fragments. Some of them contain subsets of the set-up.
+/// The collection of its temporary subsets ends fragments. Every checkpoint falls where some of them are live, and only
+/// a process that has passed step 10 since its last restore has seen a field with wide elements.
 void run_model(Node& node, bool has_loop_state, const std::function<void(std::size_t)>& on_step) {
   Runtime& runtime = node.runtime;
   const Ring ring(node, 4, element_count / 4);
-  use_wide_field(node, ring);
-  std::vector<Subset> set_up_subsets;
-  for (std::size_t index = 1; index < 40; ++index) set_up_subsets.push_back(runtime.create_range(index, element_count));
   for (std::size_t step = 0; step < 600; ++step) {
     if (has_loop_state) runtime.register_loop_state(step, node.next_id);
     on_step(step);
-    if (step == 10) use_wide_field(node, ring);
+    std::vector<Subset> windows;
+    for (std::size_t index = 0; index < 16; ++index)
+      windows.push_back(runtime.create_range(step, element_count - index));
+    const SubsetList list = runtime.create_subset_list(windows);
+    if (step == 10) runtime.destroy(runtime.create_field<std::array<Word, 64>>("wide", ring.tiles));
     ring.issue_launches(0, 3);
-    const Subset window = runtime.create_range(step, element_count - step);
-    const SubsetList list =
-        runtime.create_subset_list(std::array{window, set_up_subsets[step % set_up_subsets.size()]});
-    runtime.launch<update_tile>(ring.fields[0][window], node.create_id());
-    runtime.destroy(list);
-    runtime.destroy(window);
-    ring.issue_launches(3, 5);
+    runtime.launch<update_tile>(ring.fields[0][windows[0]], node.create_id());
     if (step % 7 == 0) runtime.flush_launches();
     if (step % 50 == 0) runtime.wait(ring.issue_sum());
+    runtime.destroy(list);
+    for (const Subset window : windows) runtime.destroy(window);
   }
   node.observe_checksum();
 }
