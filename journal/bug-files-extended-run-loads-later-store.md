@@ -29,6 +29,8 @@ for each kept checkpoint.
 
 ## Other attempts, and what remains
 
+Keeping a version on a nearly full disk could leave no space for the next one, so it then gets an empty entry too.
+
 Keying the entries by the position of the replacement fails when two branches replace a path at different positions.
 
 A version on another file system than the journal is not copied, since that would fill the run directory's disk in every

@@ -1,4 +1,6 @@
 // Outputs that the run replaces or changes, as `--resume-from` and `reprise collect` find them.
+#include <absl/cleanup/cleanup.h>
+
 #include "../files/files_fixture.hpp"
 
 namespace reprise::testing {
@@ -38,6 +40,19 @@ TEST_F(KeptOutputsTest, AReturnToALaterCheckpointGetsItsVersionsBack) {
     EXPECT_THAT(get_output(actions, {location, "--resume-from=late"}), HasSubstr("loaded 2\n"));
     EXPECT_EQ(run_shell("cat a"), "6\n");
   }
+}
+
+TEST_F(KeptOutputsTest, OnlyABranchStopsAtAReplacedStoreOnAnotherFileSystem) {
+  const std::string store = "/dev/shm/reprise-test-" + directory.get_path().filename().string();
+  const absl::Cleanup cleanup = [&] { std::filesystem::remove_all(store); };
+  const Arguments start{"save:" + store, "checkpoint:start"};
+  EXPECT_EQ(get_output(concatenate(start, {"load:" + store, "save:" + store, "load:" + store, crash}), {}),
+            "loaded 1\nloaded 2\n");
+  get_output(concatenate(start, {"save:" + store}), {"--overwrite"});
+  const CommandResult result = run_program(concatenate(start, {"load:" + store}), {"--resume-from=start"});
+  // The temporary directory may be on that file system too.
+  EXPECT_THAT(result.standard_output + result.standard_error,
+              ::testing::AnyOf(HasSubstr("loaded 1\n"), HasSubstr("has another version of it")));
 }
 
 TEST_F(KeptOutputsTest, OnlyKeptCheckpointsKeepReplacedOutputs) {

@@ -11,7 +11,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// In an entry. It is missing if the output is on another file system.
+/// In an entry. It is missing if the output is on another file system, or on a nearly full one.
 constexpr const char* content_name = "content";
 /// In an entry of a checkpoint that was ahead of the run, which may have removed the real file.
 constexpr const char* ahead_flag_name = "was-ahead";
@@ -20,6 +20,17 @@ constexpr const char* first_publication_name = "first-publication";
 constexpr const char* last_checkpoint_name = "last-checkpoint";
 /// Holds the version at which a path was found left over.
 constexpr const char* left_over_note_kind = "left-over";
+
+/// A task stages its file elsewhere, or waits, if the disk has less to spare.
+constexpr std::uint64_t reserved_bytes = std::uint64_t{256} << 20;
+
+std::uint64_t measure_tree(const std::string& path) {
+  const FileAttributes attributes = read_attributes(path);
+  if (!attributes.is_directory()) return attributes.size;
+  std::uint64_t size = 0;
+  for (const auto& [name, kind] : read_directory(path)) size += measure_tree(fmt::format("{}/{}", path, name));
+  return size;
+}
 
 bool have_equal_trees(const std::string& path, const std::string& other_path) {
   const FileAttributes attributes = read_attributes(path);
@@ -99,8 +110,9 @@ void CheckpointOutputs::add_checkpoint(std::uint64_t position, bool is_resumed) 
   create_directories(directory, ignored);
   if (is_resumed) return;
   const Path link = directory.parent_path() / last_checkpoint_name;
+  const std::uint64_t highest_position = std::max(position, read_number(link));
   remove(link, ignored);
-  create_symlink(std::to_string(position), link, ignored);
+  create_symlink(std::to_string(highest_position), link, ignored);
 } catch (const std::runtime_error&) {  // Without a usable journal, a resume takes the real files.
 }
 
@@ -133,13 +145,16 @@ void CheckpointOutputs::keep_output(const std::string& path, const std::string& 
                 [&](std::uint64_t position) { return !is_concerned(position) || exists(get_entry(position, path)); });
   if (positions.empty() || have_equal_trees(path, replacement)) return;
   view_.journal.write_note(usage_note_name, 1);
+  // The next version of the output must still fit.
+  const bool has_space = measure_free_bytes(path) >= 2 * measure_tree(path) + reserved_bytes;
   Path source = path;
   for (const std::uint64_t position : positions) {
     const Path new_entry = get_directory(position).parent_path() / fmt::format("new-{}", view_.role.epoch);
     remove_all(new_entry);
     create_directory(new_entry);
     // An earlier checkpoint needs its version only if the program reads it. A later one may never write it again.
-    const bool is_kept = duplicate_tree(source, new_entry / content_name, is_ahead(position));
+    const bool is_kept =
+        (has_space || is_ahead(position)) && duplicate_tree(source, new_entry / content_name, is_ahead(position));
     if (is_ahead(position)) create_directory(new_entry / ahead_flag_name);
     rename(new_entry, get_entry(position, path));
     if (is_kept) source = get_entry(position, path) / content_name;
@@ -150,6 +165,7 @@ void CheckpointOutputs::keep_output(const std::string& path, const std::string& 
 void CheckpointOutputs::prepare_publication(const std::string& path, const std::string& staging_path,
                                             std::uint64_t position) try {
   if (!view_.journal.is_created()) return;
+  lost_paths_.erase(path);
   if (!std::exchange(has_published_, true)) {
     std::error_code ignored;
     create_directory(view_.journal.get_output_directory(), ignored);
@@ -182,7 +198,9 @@ void CheckpointOutputs::prepare_removal(std::string path) try {
 }
 
 bool CheckpointOutputs::is_left_over(const std::string& path, std::uint64_t version) {
-  if (view_.options.writer_notes == nullptr || !is_within(path, view_.options.working_directory)) return false;
+  if (view_.options.writer_notes == nullptr || view_.options.are_outputs_local ||
+      !is_within(path, view_.options.working_directory))
+    return false;
   const FileAttributes file = read_attributes(path);
   if (!file.exists()) return false;
   // The note outlasts this machine's next checkpoint, but not a new file at the path.
@@ -264,7 +282,9 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
 void CheckpointOutputs::check_read(const std::string& path) {
   if (lost_paths_.empty()) return;
   const FileState file = view_.resolve_path(path, true, internal_access);
-  if (file.source != FileSource::output || file.version > view_.role.start_position || has_kept_content(file)) return;
+  if (file.source != FileSource::output || file.version > view_.role.start_position || !file.exists() ||
+      has_kept_content(file))
+    return;
   for (std::string prefix = file.first_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
     if (!lost_paths_.contains(prefix)) continue;
     throw Error(
