@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "cli/print_record.hpp"
+#include "cli/run_recorder.hpp"
 #include "cluster/epoch_plan.hpp"
 #include "platform/descriptor.hpp"
 #include "supervision/line_stream.hpp"
@@ -80,6 +81,17 @@ TEST(PrintRecord, CountsAnInterruptedWriteOnlyIfTheFileHasItsLines) {
   EXPECT_EQ(cli::read_print_record(directory / "printed-lines").branch, 9);
   std::filesystem::resize_file(path, 2);
   EXPECT_EQ(cli::read_print_record(directory / "printed-lines").line_count, 0);
+}
+
+TEST(RunRecorder, IgnoresTheOutcomeOfADeposedCoordinator) {
+  const testing::TemporaryDirectory directory;
+  cli::RunRecorder recorder({}, {}, directory.get_path(), true);
+  RunStatus status;
+  status.epoch = 3;
+  recorder.record(status);
+  recorder.record(Outcome{2, 1, false, "deposed", {}, {}});
+  recorder.record(Outcome{3, 0, false, "", {}, {}});
+  EXPECT_EQ(recorder.get_outcome().value().exit_status, 0);
 }
 
 }  // namespace
