@@ -18,7 +18,10 @@ SCALAR_TYPES = (int, float, complex, str, bytes, np.generic)
 
 def convert_values(values: Any, dtype: np.dtype[Any]) -> NDArray[Any]:
     """Returns a contiguous array of elements of type dtype. Only floating-point values may be rounded."""
-    array = np.ascontiguousarray(convert_scalars(values, dtype.base))
+    try:
+        array = np.ascontiguousarray(convert_scalars(values, dtype.base))
+    except OverflowError as error:  # Newer versions of NumPy detect that of a date themselves.
+        raise ValueError(f"a value cannot be represented as {dtype.base}: {error}") from error
     if dtype.shape and array.size != 0 and array.shape[-dtype.ndim:] != dtype.shape:
         raise ValueError(f"the values have the shape {array.shape}, but an element has the shape {dtype.shape}")
     return array
