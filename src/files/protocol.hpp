@@ -71,8 +71,8 @@ enum class Operation : std::uint8_t {
   remove,
   rename,  ///< `flags` are those of renameat2(2).
   link,
-  symlink,  ///< The second path is the link's content.
-  declare_input,
+  symlink,        ///< The second path is the link's content.
+  declare_input,  ///< `flags` is 1 for accept_changed_input().
   traverse_tree,  ///< Refused unless the path is direct.
   /// `value` is the point count of an index launch, or 0. `flags` is O_DIRECTORY for a store. Returns the absolute path
   /// if it has a symbolic link of the program, which may change before the task runs.
@@ -81,7 +81,7 @@ enum class Operation : std::uint8_t {
 
   // On the deferred descriptor `directories[0]`, which a descriptor in the reply replaces.
   record_read,
-  make_writable,
+  make_writable,  ///< `flags` are its status flags, with those of separation.hpp.
 
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,
