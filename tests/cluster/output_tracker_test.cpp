@@ -85,7 +85,7 @@ TEST(PrintedLines, RepeatWhateverTheirText) {
 TEST(PrintedLines, AtTheEndOfAFailedRunRepeatOnlyWithEqualText) {
   PrintedLines failed;
   for (int index = 0; index < 10000; ++index) failed.add_line(index, std::to_string(index));
-  EXPECT_LT(failed.get_last_lines(true).hashes.size(), 5000);
+  EXPECT_LT(failed.get_last_lines(true).hashes.size(), 2000);
   PrintedLines resumed(failed.get_line_count(), failed.get_last_lines(true), 1);
   EXPECT_TRUE(resumed.is_repeat(3, "other"));
   EXPECT_TRUE(resumed.is_repeat(9998, "9998"));
