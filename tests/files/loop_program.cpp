@@ -48,7 +48,7 @@ int main(int /*argument_count*/, char** arguments) {
   int sum = 0;
   for (int step = 0; step < std::stoi(arguments[2]); ++step) {
     runtime.register_loop_state(step, sum);
-    std::cerr << "iteration " << step << '\n';
+    std::cerr << "iteration " + std::to_string(step) + '\n';  // In one write, which no log line can split.
     change_process(mode, step);
     if (int number = 0; mode == "input" && std::cin >> number) sum += number;
     if (mode == "outputs") {
