@@ -25,6 +25,10 @@ from an empty text, and depend on the compiler's version.
 
 **Tests.** `FortranArrays`.
 
+**Side effects of `contiguous`.** gfortran 12 does not pack a strided section whose size is 1 at compile time, such as
+`values(2, 3:3)`. It looks like a component of an array of one structure, so it is refused too. The compiler crashes if
+the argument is an assumed-rank dummy that is not `contiguous` itself.
+
 **Cost.** `reprise_launch` also refuses `cells(1:n)%level`, a first component and a pointer to a component, which were
 right before. A derived type or a `type(*)` dummy as the array of the five generic procedures is a compile error. So is
 `z%im` of a whole allocatable array, where gfortran 12 crashes; `z(1:n)%im` works. As loop state, and as an input of
