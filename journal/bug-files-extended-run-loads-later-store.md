@@ -29,6 +29,8 @@ for each kept checkpoint.
 
 ## Other attempts, and what remains
 
+The first check of lost versions also stopped an `open` with `O_EXCL`, which reads nothing. A random campaign found that.
+
 Keeping a version on a nearly full disk could leave no space for the next one, so it then gets an empty entry too.
 
 Keying the entries by the position of the replacement fails when two branches replace a path at different positions.

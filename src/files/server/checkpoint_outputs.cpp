@@ -1,5 +1,6 @@
 #include "files/server/checkpoint_outputs.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
 
@@ -15,6 +16,8 @@ namespace fs = std::filesystem;
 constexpr const char* content_name = "content";
 /// In an entry of a checkpoint that was ahead of the run, which may have removed the real file.
 constexpr const char* ahead_flag_name = "was-ahead";
+/// In an entry without content. The program has ended that version, so the real file is no longer an output.
+constexpr const char* program_flag_name = "changed-by-program";
 /// Symbolic links in the parent of the checkpoints' directories, whose modification times matter.
 constexpr const char* first_publication_name = "first-publication";
 constexpr const char* last_checkpoint_name = "last-checkpoint";
@@ -177,13 +180,30 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
 
+void CheckpointOutputs::mark_program_change(std::string path) {
+  if (!view_.role.is_writer()) return;
+  while (!path.empty() && !view_.changes.contains(path)) path = get_parent_path(path);
+  if (path.empty()) return;
+  const FileView::Change& change = view_.changes.at(path);
+  if (change.source != FileSource::output || change.first_path != path ||
+      change.version > std::max(view_.role.start_position, begun_position_)) {
+    return;
+  }
+  for (const std::uint64_t position : list_checkpoints()) {
+    if (position >= change.version && !is_ahead(position) && !exists(get_entry(position, path)))
+      create_directories(get_entry(position, path) / program_flag_name);
+  }
+}
+
 void CheckpointOutputs::prepare_removal(std::string path) try {
   if (std::exchange(examined_epoch_, view_.role.epoch) != view_.role.epoch) {
     last_position_ = 0;
     for (const std::uint64_t position : list_checkpoints()) last_position_ = std::max(last_position_, position);
     examination_time_ = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
   }
-  if (!is_ahead(last_position_) || get_file_name(path).starts_with(hidden_name_prefix)) return;
+  if (get_file_name(path).starts_with(hidden_name_prefix)) return;
+  mark_program_change(path);
+  if (!is_ahead(last_position_)) return;
   const auto is_store = [](const std::string& directory) { return read_attributes(directory + "/.zgroup").exists(); };
   for (const std::string& directory : {get_parent_path(path), get_parent_path(get_parent_path(path))}) {
     if (is_store(directory)) path = directory;
@@ -229,6 +249,7 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
     if (change.source != FileSource::output || change.first_path != path) continue;
     // Otherwise a missing file is one that the user has removed.
     const Path entry = get_entry(view_.role.start_position, path);
+    if (exists(entry / program_flag_name)) continue;
     if (exists(entry) ? exists(entry / ahead_flag_name) || read_attributes(path).exists()
                       : is_left_over(path, change.version)) {
       // The program may have launched a later version already.
@@ -279,8 +300,11 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
   }
 }
 
-void CheckpointOutputs::check_read(const std::string& path) {
-  if (lost_paths_.empty()) return;
+void CheckpointOutputs::check_open(const std::string& path, int flags) {
+  // A library may open a file for reading and writing, and then replace it.
+  const bool uses_content = (flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY)) == 0 &&
+                            ((flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0);
+  if (lost_paths_.empty() || !uses_content) return;
   const FileState file = view_.resolve_path(path, true, internal_access);
   if (file.source != FileSource::output || file.version > view_.role.start_position || !file.exists() ||
       has_kept_content(file))

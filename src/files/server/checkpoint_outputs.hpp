@@ -29,8 +29,8 @@ class CheckpointOutputs {
   std::vector<OutputChange> list_outdated_outputs();
   /// Gives one of those paths its version back. Returns false if that is not kept, so that a read must stop the run.
   bool restore_output(const std::string& path);
-  /// Throws Error if the content at `path` is that of another version.
-  void check_read(const std::string& path);
+  /// Throws Error if a call of open(2) with `flags` would read or continue the content of another version.
+  void check_open(const std::string& path, int flags);
 
  private:
   [[nodiscard]] Path get_directory(std::uint64_t position);
@@ -40,6 +40,8 @@ class CheckpointOutputs {
   [[nodiscard]] bool is_ahead(std::uint64_t position) const;
   /// The program or an installation removes or replaces `path`, which the checkpoints ahead may need.
   void prepare_removal(std::string path);
+  /// Keeps the program's file at `path` from being taken for the output that earlier checkpoints have there.
+  void mark_program_change(std::string path);
   /// The journal may have only the attributes of the restored `file`.
   void add_content_to_journal(FileState file);
   bool is_published_by_run(const std::string& path);

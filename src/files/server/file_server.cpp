@@ -438,7 +438,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
   const std::string path = get_absolute_path(request, 0);
   switch (request.operation) {
     case Operation::open:
-      if ((flags & (O_TRUNC | O_PATH | O_DIRECTORY)) == 0) checkpoint_outputs_.check_read(path);
+      checkpoint_outputs_.check_open(path, flags);
       return calls_.open_file(path, flags, request.value, access);
     case Operation::look_up:
     case Operation::change_attributes:
