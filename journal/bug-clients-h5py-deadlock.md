@@ -31,3 +31,9 @@ Releasing more locks during the wait cannot cover every library.
 
 Open: the issuing thread can still run a task in the middle of a library's call, if that library's lock is recursive. A
 library that waits by spinning or by a file lock is not detected.
+
+## A second hang
+
+With that fix, `clients-import-lock-deadlock` still hung in 3 of 10 runs. By reading, Python's importer had listed the
+directory in `main` on one node only, which then waited for rank 0 to look at the same outputs. In a directory with modules,
+a node now takes a confirmed output from the real directory. The case then passed 20 of 20 runs.

@@ -22,3 +22,8 @@ The case.
 ## Cost
 
 A directory of outputs that the user removes during the run still seems to exist.
+
+## A first attempt
+
+It marked the directory only if it existed at the launch, and still failed in 2 of 10 runs: the task could create it
+between two looks of the server. The directory now counts if it has existed at any look.

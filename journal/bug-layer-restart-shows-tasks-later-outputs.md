@@ -1,6 +1,7 @@
 # Repeated tasks saw the outputs of later launches
 
-Cases: `layer-restart-shows-tasks-later-outputs`. Found by a model tester of the part `layer`.
+Cases: `layer-restart-shows-tasks-later-outputs`, `layer-recovery-shows-tasks-later-outputs`.
+Found by a model tester of the part `layer`.
 
 ## How it showed
 

@@ -1,5 +1,6 @@
 #include "execution/task_watchdog.hpp"
 
+#include <linux/futex.h>
 #include <pthread.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -54,6 +55,25 @@ T load_atomically(T& variable) {
   return std::atomic_ref(variable).load(std::memory_order_acquire);
 }
 
+/// Whether the thread waits in a futex, other than for the end of a thread that does not.
+bool is_waiting_for_lock(pid_t thread_id) {
+  // pthread_join() waits, with this operation, while a word holds the other thread's id.
+  constexpr unsigned long join_operation = FUTEX_WAIT_BITSET | FUTEX_CLOCK_REALTIME;
+  constexpr int max_join_depth = 8;
+  for (int depth = 0; depth < max_join_depth; ++depth) {
+    long system_call = -1;
+    unsigned long address = 0;
+    unsigned long operation = 0;
+    unsigned long value = 0;
+    std::ifstream("/proc/self/task/" + std::to_string(thread_id) + "/syscall") >> system_call >> std::hex >> address >>
+        operation >> value;
+    if (system_call != SYS_futex) return false;
+    if (operation != join_operation || access(("/proc/self/task/" + std::to_string(value)).c_str(), F_OK) != 0) break;
+    thread_id = static_cast<pid_t>(value);
+  }
+  return true;
+}
+
 RunningTask load_running_task(ActiveTask& active) {
   return {load_atomically(active.type),
           {load_atomically(active.site.file), load_atomically(active.site.line)},
@@ -81,11 +101,10 @@ std::vector<BlockedTask> list_blocked_tasks() {
   std::vector<BlockedTask> tasks;
   for (const WatchedThread& thread : registry.threads) {
     const RunningTask task = load_running_task(*thread.task);
-    long system_call = -1;
-    std::ifstream("/proc/self/task/" + std::to_string(thread.id) + "/syscall") >> system_call;
+    if (task.type == nullptr) continue;
     clockid_t clock = 0;
     timespec time{};
-    if (task.type == nullptr || system_call != SYS_futex || pthread_getcpuclockid(thread.handle, &clock) != 0 ||
+    if (!is_waiting_for_lock(thread.id) || pthread_getcpuclockid(thread.handle, &clock) != 0 ||
         clock_gettime(clock, &time) != 0) {
       continue;
     }

@@ -21,7 +21,7 @@ struct EarlierVariable {
   char* get_name() { return reinterpret_cast<char*>(this + 1); }
 };
 
-std::atomic<EarlierVariable*> newest_variable;
+EarlierVariable* newest_variable = nullptr;
 pthread_mutex_t variable_mutex = PTHREAD_MUTEX_INITIALIZER;
 
 void lock_variables() { pthread_mutex_lock(&variable_mutex); }
@@ -41,34 +41,42 @@ char* find_assignment(std::string_view name) {
   return nullptr;
 }
 
-/// Precedes a change of the variable that `text` starts with.
-void keep_variable(const char* text) {
-  if (text == nullptr || !is_intercepting()) return;
-  const Caller caller = describe_caller();
-  if (!caller.can_wait) return;
+/// Precedes a change of the variable that `text` starts with. The variables must be locked.
+void keep_variable(const char* text, const Caller& caller) {
+  if (text == nullptr) return;
   const std::string_view name = get_name(text);
-  lock_variables();
-  EarlierVariable* newest = newest_variable;
   if (caller.has_unfinished_tasks()) {
     auto* variable = static_cast<EarlierVariable*>(std::calloc(1, sizeof(EarlierVariable) + name.size() + 1));
     if (variable == nullptr) std::abort();
-    *variable = {newest, caller.position, find_assignment(name)};
+    *variable = {newest_variable, caller.position, find_assignment(name)};
     std::memcpy(variable->get_name(), name.data(), name.size());
-    newest = variable;
+    newest_variable = variable;
   }
-  EarlierVariable** link = &newest;
+  EarlierVariable** link = &newest_variable;
   while (*link != nullptr && (*link)->end_position > caller.oldest_task_position) link = &(*link)->older;
   while (*link != nullptr) std::free(std::exchange(*link, (*link)->older));
-  newest_variable = newest;
-  unlock_variables();
 }
 
-/// Calls `visit` for the variables that have changed since the launch of the calling task, the newest change first.
-template <class Visit>
-void visit_changed_variables(const Visit& visit) {
-  if (newest_variable == nullptr || !is_in_task()) return;
+/// Returns `change()`, which changes the variable that `text` starts with, or with null all of them.
+template <class Change>
+int change_variable(const char* text, const Change& change) {
+  const Caller caller = is_intercepting() ? describe_caller() : Caller{};
+  if (!caller.can_wait) return change();
+  lock_variables();  // The C library may move the array that a task is reading.
+  keep_variable(text, caller);
+  for (char** assignment = environ; text == nullptr && assignment != nullptr && *assignment != nullptr; ++assignment)
+    keep_variable(*assignment, caller);
+  const int result = change();
+  unlock_variables();
+  return result;
+}
+
+/// For a task. Calls `read`, and then `visit` for the variables that have changed since its launch, the newest first.
+template <class Read, class Visit>
+void read_launch_variables(const Read& read, const Visit& visit) {
   const std::uint64_t position = describe_caller().position;
   lock_variables();
+  read();
   for (EarlierVariable* variable = newest_variable; variable != nullptr && variable->end_position > position;
        variable = variable->older) {
     visit(*variable);
@@ -78,19 +86,28 @@ void visit_changed_variables(const Visit& visit) {
 
 }  // namespace
 
-std::size_t reprise::files::restore_launch_variables(const char** variables, std::size_t count, std::size_t capacity) {
-  visit_changed_variables([&](EarlierVariable& variable) {
+std::size_t reprise::files::count_launch_variables() {
+  constexpr std::size_t later_count = 64;  // The program may change more before copy_launch_variables().
+  std::size_t count = 0;
+  const auto count_present = [&] {
+    while (environ != nullptr && environ[count] != nullptr) ++count;
+  };
+  read_launch_variables(count_present, [&](EarlierVariable&) { ++count; });
+  return count + later_count;
+}
+
+std::size_t reprise::files::copy_launch_variables(const char** variables, std::size_t capacity) {
+  std::size_t count = 0;
+  const auto copy_present = [&] {
+    for (; environ != nullptr && environ[count] != nullptr && count < capacity; ++count)
+      variables[count] = environ[count];
+  };
+  read_launch_variables(copy_present, [&](EarlierVariable& variable) {
     count = std::remove_if(variables, variables + count,
                            [&](const char* assignment) { return get_name(assignment) == variable.get_name(); }) -
             variables;
     if (variable.assignment != nullptr && count < capacity) variables[count++] = variable.assignment;
   });
-  return count;
-}
-
-std::size_t reprise::files::count_changed_variables() {
-  std::size_t count = 0;
-  visit_changed_variables([&](EarlierVariable&) { ++count; });
   return count;
 }
 
@@ -104,35 +121,33 @@ extern "C" {
 
 // An allocator may call this while dlsym() allocates, so it does not use the C library's definition.
 char* getenv(const char* name) noexcept {
-  char* assignment = *name != '\0' ? find_assignment(name) : nullptr;
-  visit_changed_variables([&](EarlierVariable& variable) {
-    if (std::strcmp(variable.get_name(), name) == 0) assignment = variable.assignment;
-  });
+  char* assignment = nullptr;
+  const auto find_present = [&] { assignment = *name != '\0' ? find_assignment(name) : nullptr; };
+  if (is_in_task()) {
+    read_launch_variables(find_present, [&](EarlierVariable& variable) {
+      if (std::strcmp(variable.get_name(), name) == 0) assignment = variable.assignment;
+    });
+  } else {
+    find_present();
+  }
   return assignment != nullptr ? assignment + std::strlen(name) + 1 : nullptr;
 }
 
 char* secure_getenv(const char* name) noexcept { return getauxval(AT_SECURE) == 0 ? getenv(name) : nullptr; }
 
 int setenv(const char* name, const char* value, int should_replace) noexcept {
-  keep_variable(name);
-  return REPRISE_NEXT(setenv)(name, value, should_replace);
+  return change_variable(name, [&] { return REPRISE_NEXT(setenv)(name, value, should_replace); });
 }
 
 int unsetenv(const char* name) noexcept {
-  keep_variable(name);
-  return REPRISE_NEXT(unsetenv)(name);
+  return change_variable(name, [&] { return REPRISE_NEXT(unsetenv)(name); });
 }
 
 int putenv(char* assignment) noexcept {
-  keep_variable(assignment);
-  return REPRISE_NEXT(putenv)(assignment);
+  return change_variable(assignment, [&] { return REPRISE_NEXT(putenv)(assignment); });
 }
 
-int clearenv() noexcept {
-  for (char** assignment = environ; assignment != nullptr && *assignment != nullptr; ++assignment)
-    keep_variable(*assignment);
-  return REPRISE_NEXT(clearenv)();
-}
+int clearenv() noexcept { return change_variable(nullptr, REPRISE_NEXT(clearenv)); }
 
 mode_t umask(mode_t mask) noexcept {
   prepare_context_change(ContextPart::umask);

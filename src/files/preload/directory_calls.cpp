@@ -7,6 +7,7 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <bit>
 #include <cstddef>
 #include <cstdio>
 #include <cstdlib>
@@ -50,9 +51,11 @@ Listing* allocate_listing(DIR* stream) {
 Listing* load_listing(DIR* stream) {
   const ServerCall reply(Operation::list_directory, {dirfd(stream), "."});
   if (reply.get_result() != 0) return nullptr;
+  // A sanitizer would see a use of the descriptor, but not its closing.
   void* records = reply.is_direct()
                       ? nullptr
-                      : mmap(nullptr, reply.value, PROT_READ | PROT_WRITE, MAP_PRIVATE, reply.descriptor, 0);
+                      : std::bit_cast<void*>(syscall(SYS_mmap, nullptr, reply.value, PROT_READ | PROT_WRITE,
+                                                     MAP_PRIVATE, reply.descriptor, 0L));
   if (records == MAP_FAILED) return nullptr;
   Listing* listing = allocate_listing(stream);
   listing->records = static_cast<char*>(records);

@@ -113,11 +113,14 @@ template <class Start>
 int start_program(const char* path, bool is_searched, char* const* arguments, char* const* variables,
                   const Start& start) {
   if (!is_intercepting()) return start(path, arguments, variables);
-  std::size_t variable_count = count_strings(variables);
-  const std::size_t capacity = variable_count + count_changed_variables();
-  auto** const new_variables = static_cast<const char**>(alloca((capacity + 4) * sizeof(char*)));
-  std::copy_n(variables, variable_count, new_variables);
-  if (variables == environ) variable_count = restore_launch_variables(new_variables, variable_count, capacity);
+  const bool is_inherited = is_in_task() && variables == environ;
+  std::size_t variable_count = is_inherited ? count_launch_variables() : count_strings(variables);
+  auto** const new_variables = static_cast<const char**>(alloca((variable_count + 4) * sizeof(char*)));
+  if (is_inherited) {
+    variable_count = copy_launch_variables(new_variables, variable_count);
+  } else {
+    std::copy_n(variables, variable_count, new_variables);
+  }
   const char** end = new_variables;
   const char* libraries = "";
   bool has_server = false;

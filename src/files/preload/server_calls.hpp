@@ -45,11 +45,10 @@ void prepare_child_process();
 
 /// Call this before the process's `part` changes.
 void prepare_context_change(ContextPart part);
-/// The number of changes to the environment since the launch of the calling task, or 0 outside tasks.
-std::size_t count_changed_variables();
-/// Undoes those changes in the `count` assignments at `variables`, which has room for `capacity`. Returns the new
-/// count.
-std::size_t restore_launch_variables(const char** variables, std::size_t count, std::size_t capacity);
+/// An upper bound of the number of variables in the environment of the calling task's launch.
+std::size_t count_launch_variables();
+/// Copies up to `capacity` of their assignments to `variables`, and returns the number.
+std::size_t copy_launch_variables(const char** variables, std::size_t capacity);
 
 /// See PreloadInterface.
 void call_server(RequestHeader request, const char* path, const char* second_path, ReceivedReply& reply);

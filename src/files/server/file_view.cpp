@@ -288,6 +288,7 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
       attributes = {};
     } else {
       usage.confirmed_attributes = attributes;
+      usage.was_directory |= attributes.is_directory();
     }
   }
   if (!role.is_executing && access.caller.scope == Scope::program && is_input(file) &&
@@ -496,11 +497,15 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
   }
   add_names(journal.get_versions());
 
+  // Python's importer caches its listings, so rank 0 may never make this one.
+  const bool has_modules = std::ranges::any_of(entries, [](const auto& entry) { return is_python_entry(entry.first); });
   std::set<std::string> original_names;
   for (auto& [name, kind] : entries) {
     const std::string path = directory.path + '/' + name;
     if (name.starts_with(hidden_name_prefix) || path == options.run_directory) {
       kind = FileKind::absent;
+    } else if (has_modules && is_published_for_reader(path, access)) {
+      kind = changes.at(path).kind;
     } else if (may_be_stale || (is_task && role.epoch > 1) || kind == FileKind::absent || kind == FileKind::directory ||
                (!role.is_executing && records.was_absent(path, access.caller.position))) {
       // Only the program can wait for an unpublished output.
@@ -513,6 +518,20 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
   std::erase_if(entries, [](const auto& entry) { return entry.second == FileKind::absent; });
   if (access.caller.scope == Scope::program) repeat_listing(directory, original_names, entries);
   return entries;
+}
+
+bool FileView::is_published_for_reader(const std::string& path, const Access& access) {
+  const auto change = changes.find(path);
+  if (access.caller.scope != Scope::program || !role.is_executing || role.has_rank_zero || change == changes.end())
+    return false;
+  const Change& output = change->second;
+  if (output.source != FileSource::output || output.first_path != path || output.version > published_position ||
+      read_attributes(path).kind != output.kind) {
+    return false;
+  }
+  // The writer adds to the journal before it changes the real file.
+  journal.read_new_entries(path);
+  return find_kept_version({{}, path, FileSource::output, "", path, output.version}) == nullptr;
 }
 
 FileKind FileView::find_output_kind(const std::string& path, const Access& access) const {
@@ -693,7 +712,7 @@ void FileView::keep_tree(FileState file, const Retention& retention) {
 
 bool FileView::holds_outputs(const std::string& directory) const {
   const auto usage = usages.find(directory);
-  return usage != usages.end() && usage->second.holds_outputs;
+  return usage != usages.end() && usage->second.holds_outputs && usage->second.was_directory;
 }
 
 void FileView::announce_absence(const FileState& file) {

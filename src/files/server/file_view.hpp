@@ -70,6 +70,7 @@ class FileView {
     std::uint64_t linked_version = 0;  ///< Of the latest output whose path follows this symbolic link.
     bool is_first_output = false;      ///< Nothing had this path before that output, so a real file there is published.
     bool holds_outputs = false;        ///< The directory may be one that a task has created for its output.
+    bool was_directory = false;        ///< The real path has been one.
     bool is_listed_by_task = false;
     bool is_looked_up_by_task = false;
     bool has_changed_attributes = false;
@@ -163,6 +164,8 @@ class FileView {
   /// The kind that a launch has declared for `path`. It is FileKind::absent if the path must be resolved instead.
   [[nodiscard]] FileKind find_output_kind(const std::string& path, const Access& access) const;
   [[nodiscard]] bool holds_outputs(const std::string& directory) const;
+  /// Whether another process than the writer knows from the real file that the output `path` exists.
+  bool is_published_for_reader(const std::string& path, const Access& access);
   void remove_temporary_file(const std::string& path);
   /// `file` may seem original only because this process lacks the journal of the writer that has changed it. Then this
   /// throws Error if `is_required`, and otherwise sets `uncertain_path`.

@@ -72,10 +72,7 @@ void ViewEditor::forget_absence(const std::string& path) {
 
 void ViewEditor::keep_before_output(const FileState& file, std::uint64_t end_position) {
   for (std::string directory = get_parent_path(file.path); !directory.empty(); directory = get_parent_path(directory)) {
-    FileView::Usage& usage = view_.usages[directory];
-    if (usage.holds_outputs) break;
-    usage.holds_outputs =
-        !view_.changes.contains(directory) && usage.confirmed_attributes.value_or(FileAttributes{}).is_directory();
+    if (std::exchange(view_.usages[directory].holds_outputs, true)) break;
   }
   if (view_.usages[file.path].is_looked_up_by_task || view_.usages[get_parent_path(file.path)].is_listed_by_task)
     view_.announce_absence(file);
