@@ -241,6 +241,19 @@ bool CheckpointOutputs::may_have_outdated_outputs() {
          !read_directory(get_directory(view_.role.start_position)).empty();
 }
 
+bool CheckpointOutputs::may_race_with_program() {
+  const std::uint64_t position = view_.role.start_position;
+  // See add_checkpoint() for the next position.
+  if (!view_.journal.is_created() ||
+      (read_directory(get_directory(position)).empty() && read_directory(get_directory(position + 1)).empty())) {
+    return false;
+  }
+  view_.journal.read_new_entries({});
+  return std::ranges::any_of(view_.journal.get_versions(), [](const auto& entry) {
+    return !entry.second.empty() && entry.second.rbegin()->first != 0;
+  });
+}
+
 std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
   lost_paths_.clear();
   std::vector<OutputChange> outputs;

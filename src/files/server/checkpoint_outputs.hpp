@@ -25,6 +25,8 @@ class CheckpointOutputs {
 
   /// Whether list_outdated_outputs() may find any, and so needs the declared outputs in the view.
   bool may_have_outdated_outputs();
+  /// Whether restore_output() may replace a file that the program can use without waiting, since the journal has it.
+  bool may_race_with_program();
   /// The outputs of the epoch's checkpoint whose real files are other versions, with the positions of their launches.
   std::vector<OutputChange> list_outdated_outputs();
   /// Gives one of those paths its version back. Returns false if that is not kept, so that a read must stop the run.

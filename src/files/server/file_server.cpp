@@ -477,6 +477,7 @@ FileReply FileServer::start_execution(const Request& request) try {
   if (view_.role.has_rank_zero && !view_.changes.empty()) outputs_.add_declared_outputs();
   // The installation needs the outputs that the new epoch restores.
   const bool needs_outputs = !editor_.get_output_history().is_empty() || attributes_.has_changed_outputs() ||
+                             (view_.role.has_rank_zero && checkpoint_outputs_.may_race_with_program()) ||
                              view_.role.are_outputs_synchronous;
   if (view_.role.has_rank_zero && needs_outputs && !std::exchange(has_awaited_outputs_, true)) throw RetryRequest{};
   if (view_.role.has_rank_zero && view_.records.is_resume()) editor_.verify_final_contents();
