@@ -97,10 +97,30 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
   }
   apply_program_changes(true);
   restore_uncopied_outputs();
-  for (const VersionPointer& version : copied_versions)
-    pool_.submit_job([this, version](ReplicatedStore& store) { verify_version(store, version); });
+  verify_versions(copied_versions);
   has_catalog_ = true;
   if (is_awaited_.exchange(false)) context_.options.wake_runtime();
+}
+
+// A store replaces its whole directory, so the outputs inside it follow it, unless it has replaced them.
+void OutputPublisher::verify_versions(std::span<const VersionPointer> versions) {
+  std::map<std::size_t, std::vector<VersionPointer>> versions_by_depth;
+  for (const VersionPointer& version : versions) {
+    std::size_t depth = 0;
+    bool is_replaced = false;
+    for (Path parent = version->target.parent_path(); parent.has_relative_path(); parent = parent.parent_path()) {
+      const VersionPointer store = catalog_.find_last_version(parent);
+      if (!store) continue;
+      ++depth;
+      is_replaced |= store->position > version->position;
+    }
+    if (!is_replaced) versions_by_depth[depth].push_back(version);
+  }
+  for (const auto& [depth, group] : versions_by_depth) {
+    if (depth != 0) pool_.finish_jobs();
+    for (const VersionPointer& version : group)
+      pool_.submit_job([this, version](ReplicatedStore& store) { verify_version(store, version); });
+  }
 }
 
 void OutputPublisher::apply_program_changes(bool is_first_call) {

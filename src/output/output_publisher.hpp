@@ -53,6 +53,8 @@ class OutputPublisher {
   void add_output(storage::ReplicatedStore& store, storage::OutputReport report);
   /// Passes the changes of code outside tasks to the catalog: those since the last call, or all.
   void apply_program_changes(bool is_first_call = false);
+  /// Starts to restore those of `versions` that are missing or differ.
+  void verify_versions(std::span<const VersionPointer> versions);
   /// Gives the checkpoint's outputs that have no copies their versions back, where the run has replaced them.
   void restore_uncopied_outputs();
   /// Writes the files of `record.links`.

@@ -197,6 +197,12 @@ void TaskOutputs::add_output(const OutputDeclaration& output, bool should_keep_v
       const bool is_hidden = !view_.role.is_executing && parent.source == FileSource::original &&
                              view_.records.was_absent(directory, output.position);
       if (parent.exists() && !is_hidden) break;
+      // An enclosing store may not be published yet, or only on another machine.
+      if (const auto change = view_.changes.find(directory); change != view_.changes.end() &&
+                                                             change->second.source == FileSource::output &&
+                                                             change->second.kind == FileKind::directory) {
+        break;
+      }
       editor_.keep_before_output(parent, output.first_position);
       view_.changes[directory] = {.kind = FileKind::directory, .end_position = view_.changes[directory].end_position};
     }
