@@ -13,6 +13,9 @@ tasks.
 **Attempts.** The first version left a file empty now and then: the function of the last task was still referenced, and
 with it the variables of its module. Those references are now dropped before the modules end.
 
+**Limits.** A call during `exit()`, after the interpreter's end, stops with an error. An interpreter that another thread
+than the main one has started is not finalized, since that hung.
+
 **Tests.** `Python.EmbeddedInterpreterEndsAsAScriptDoes`.
 
 **Cost.** The exit waits for the library's threads that are not daemons.

@@ -14,6 +14,10 @@ same lock.
 **Attempts.** In the preloaded library, the fix would have missed a direct start. Opening the substitute on `/dev/null`
 can take the lock of unit 6, since `open` looks for a unit with the same file.
 
+**Second version.** The substitute took lines from a reopened unit 6, so a task now uses it only after the program has
+stayed in one statement for 2 s. The wrappers of `flush` were removed, because they broke `-static-libgfortran`: a task
+that flushes the unit while the program waits in a statement still hangs.
+
 **Tests.** `FortranStatements.TaskMayPrintWhileTheProgramWaitsInAStatement`.
 
 **Cost.** Two atomic operations for each statement. `call flush()` without a unit, and an OpenMP thread of a task, still

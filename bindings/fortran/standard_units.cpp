@@ -1,6 +1,7 @@
 // libgfortran locks a unit for a whole statement. In `print *, reprise_compute_checksum()` the program thus waits for
 // tasks while it holds the unit that they may print to. These functions replace those of libgfortran, and give a task
-// a substitute unit while the program is in a statement on standard output or standard error.
+// a substitute unit while the program stalls in a statement on standard output or standard error. FLUSH is not
+// replaced: a program with -static-libgfortran would bind to the replacement, and so to another copy of the library.
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
@@ -8,8 +9,10 @@
 
 #include <array>
 #include <atomic>
+#include <chrono>
 #include <mutex>
 #include <thread>
+#include <utility>
 
 #include "execution/invocation.hpp"
 #include "supervision/line_stream.hpp"
@@ -35,7 +38,6 @@ auto find_function(const char* name) {
 struct FortranLibrary {
   void (*start_write)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_write");
   void (*finish_write)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_write_done");
-  void (*execute_flush)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_flush");
   void (*flush_unit)(std::int32_t*) = find_function<std::int32_t>("_gfortran_flush_i4");
 };
 
@@ -44,23 +46,35 @@ struct FortranLibrary {
   return library;
 }
 
+/// A statement of the program that takes longer is assumed to wait for tasks.
+constexpr std::chrono::seconds stall_timeout{2};
+
 class StandardUnit {
  public:
   constexpr StandardUnit(std::int32_t number, int descriptor) : number_(number), descriptor_(descriptor) {}
 
   [[nodiscard]] bool has_number(std::int32_t unit) const { return unit == number_ || unit == substitute_number_; }
 
-  /// Precedes a statement on `unit`, which it may replace. A task never waits for the program.
+  /// Precedes a statement on `unit`, which it may replace. A task waits only while the program makes progress.
   void begin_statement(std::int32_t& unit) {
     if (unit != number_) return;
     if (active_task.type == nullptr) {
+      ++program_statement_serial_;
       ++program_statement_count_;
       while (task_statement_count_ != 0) std::this_thread::yield();
       return;
     }
-    ++task_statement_count_;
-    if (program_statement_count_ == 0 || !open_substitute()) return;
-    --task_statement_count_;
+    std::uint64_t serial = program_statement_serial_;
+    for (auto start_time = std::chrono::steady_clock::now();; std::this_thread::yield()) {
+      ++task_statement_count_;
+      if (program_statement_count_ == 0) return;
+      --task_statement_count_;
+      const auto now = std::chrono::steady_clock::now();
+      if (const std::uint64_t latest = program_statement_serial_; std::exchange(serial, latest) != latest)
+        start_time = now;
+      if ((serial == stalled_serial_ || now - start_time > stall_timeout) && open_substitute()) break;
+    }
+    stalled_serial_ = serial;
     unit = substitute_number_;
   }
 
@@ -91,6 +105,8 @@ class StandardUnit {
   int descriptor_;
   std::atomic<int> program_statement_count_ = 0;
   std::atomic<int> task_statement_count_ = 0;
+  std::atomic<std::uint64_t> program_statement_serial_ = 0;
+  std::atomic<std::uint64_t> stalled_serial_ = 0;  ///< Of the last statement of the program that has timed out.
   std::mutex mutex_;
   int buffer_ = -1;  ///< The file of the substitute, at the offset up to which it has been copied to `descriptor_`.
   std::atomic<std::int32_t> substitute_number_ = number_;
@@ -103,15 +119,6 @@ StandardUnit* find_standard_unit(std::int32_t unit) {
     if (standard_unit.has_number(unit)) return &standard_unit;
   }
   return nullptr;
-}
-
-/// Calls `function` with `unit`, or with its substitute.
-template <class Function>
-void call_with_unit(std::int32_t unit, const Function& function) {
-  StandardUnit* standard_unit = find_standard_unit(unit);
-  if (standard_unit != nullptr) standard_unit->begin_statement(unit);
-  function(unit);
-  if (standard_unit != nullptr) standard_unit->end_statement(unit);
 }
 
 constexpr std::int32_t internal_unit_flag = 1 << 14;
@@ -137,18 +144,6 @@ void _gfortran_st_write_done(FortranStatement* statement) {
   const FortranStatement header = *statement;
   get_library().finish_write(statement);
   if (StandardUnit* unit = find_written_unit(header)) unit->end_statement(header.unit);
-}
-
-void _gfortran_st_flush(FortranStatement* statement) {
-  call_with_unit(statement->unit, [&](std::int32_t unit) {
-    statement->unit = unit;
-    get_library().execute_flush(statement);
-  });
-}
-
-void _gfortran_flush_i4(std::int32_t* number) {
-  if (number == nullptr) return get_library().flush_unit(nullptr);
-  call_with_unit(*number, [](std::int32_t unit) { get_library().flush_unit(&unit); });
 }
 }
 // NOLINTEND(*-identifier-naming,*-reserved-identifier)

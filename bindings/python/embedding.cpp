@@ -14,6 +14,8 @@ namespace {
 
 namespace py = pybind11;
 
+bool is_finalized = false;
+
 /// Ends the interpreter as the end of a script does: it joins threads, calls atexit handlers and closes files.
 class InterpreterFinalizer {
  public:
@@ -25,6 +27,7 @@ class InterpreterFinalizer {
     std::fflush(stdout);
     PyGILState_Ensure();
     Py_FinalizeEx();
+    is_finalized = true;
   }
 
  private:
@@ -46,12 +49,10 @@ void schedule_finalization() {
   py::module_::import("threading");
   // The handler that is registered first runs last, so the others can still launch tasks.
   py::module_::import("atexit").attr("register")(py::cpp_function(&finish_tasks));
-  // exit() destroys thread-local objects before it calls the handlers of libraries such as HDF5. The end of another
-  // thread than the main one is not the end of the program.
+  // exit() destroys thread-local objects before it calls the handlers of libraries such as HDF5. An interpreter that
+  // another thread has started stays alive: its end would wait for that thread.
   if (gettid() == getpid()) {
     thread_local const InterpreterFinalizer finalizer;
-  } else {
-    static const InterpreterFinalizer finalizer;
   }
 }
 
@@ -80,6 +81,14 @@ void start_interpreter() {
 }  // namespace
 
 extern "C" __attribute__((visibility("default"))) void reprise_call_python(const char* function, int64_t argument) {
+  if (is_finalized) {
+    std::fprintf(stderr,
+                 "reprise: %s was called during exit(), after the Python interpreter had ended; call it before main "
+                 "returns, or register it with Python's atexit\n",
+                 function);
+    std::fflush(nullptr);
+    std::_Exit(1);
+  }
   if (Py_IsInitialized() == 0) start_interpreter();
   std::fflush(stdout);
   {

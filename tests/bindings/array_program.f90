@@ -41,8 +41,6 @@ contains
     call reprise_get_argument(task, 1, unit)
     call sleep(1)
     write (unit, '(a)') 'warning'
-    flush (unit)
-    call flush(unit)
     call reprise_set_result(task, 7)
   end subroutine
 end module

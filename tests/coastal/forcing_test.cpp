@@ -333,6 +333,9 @@ TEST(Forcing, MalformedFileGivesLineAndCause) {
       {"date,time,level\n45352,00:00,0\n45352,06:00,1\n", "line 2: date 45352 is a number"},
       {"# Missing value: -9,9\ntime;level\n0;0,5\n9;-9,9\n", "line 4: level -9,9 is a fill value"},
       {"# Missing value: -1,234\ntime,level (mm)\n0,0.5\n9,-1234\n", "line 4: level (mm) -1234 is a fill value"},
+      {"time,tide_wl,u,v\n0,0,1,1\n9,0,1,1\n", "unknown column \"tide_wl\""},
+      {"time,station_elevation,u,v\n0,0,1,1\n9,0,1,1\n", "unknown column \"station_elevation\""},
+      {"# Missing values: -5,999\ntime,level\n0,0.5\n9,-5\n", "line 4: level -5 is a fill value"},
       {"time (ship),level\n2024-01-01,0\n2024-01-02,1\n", "unknown time zone \"ship\""},
       {"time,elevation\n2024-02-28,0\n2024-02-30,1\n", "line 3: time \"2024-02-30\" is not a date"},
       {"time,elevation\n01/02/2024,0\n01/03/2024,1\n", "line 2: the order of day and month"}};

@@ -35,7 +35,7 @@ TEST_F(InstalledPackage, LibraryExportsOnlyWhatTheHeadersDeclare) {
         grep -rqwF -- "$name" prefix/include || echo "$name"
       done)sh"),
             // See bindings/fortran/standard_units.cpp.
-            "_gfortran_flush_i4\n_gfortran_st_flush\n_gfortran_st_write\n_gfortran_st_write_done\n"
+            "_gfortran_st_write\n_gfortran_st_write_done\n"
             "create_process_context\n");
 }
 

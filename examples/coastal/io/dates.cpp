@@ -31,6 +31,7 @@ constexpr auto zone_abbreviations =
                                                      {60, "bst cet ist mez wesz"},
                                                      {120, "cest eet ist mesz oez sast"},
                                                      {180, "ast eest msk oesz"},
+                                                     {240, "msk"},
                                                      {330, "ist"},
                                                      {360, "bst"},
                                                      {420, "wib"},

@@ -1,7 +1,6 @@
 #include "io/forcing_columns.hpp"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -120,9 +119,12 @@ bool is_unrelated_measurement(const Column& column) {
        "cloud",    "radiat",    "solar",   "visib",   "salin", "conduct", "oxygen", "turbid",
        "latitude", "longitude", "station", "battery", "volt",  "quality", "flag"});
   const std::string name = normalize_name(column.title.substr(0, column.title.find_first_of("([")));
-  if (absl::StrContains(name, "level") && !absl::StrContains(name, "press")) return false;
+  const auto has_stem = [&](std::string_view stem) { return name.find(stem) != std::string::npos; };
+  if (std::ranges::any_of(std::array{"tid", "elev", "surge", "wl", "ssh", "zeta", "height", "barotrop"}, has_stem) ||
+      (has_stem("level") && !has_stem("press")))
+    return false;
   return contains_word("id lat lon rh slp mslp sst t2m tair atmp wtmp pres qc", name) ||
-         std::ranges::any_of(stems, [&](std::string_view stem) { return name.find(stem) != std::string::npos; });
+         std::ranges::any_of(stems, has_stem);
 }
 
 bool has_ambiguous_unit(const Column& column) {

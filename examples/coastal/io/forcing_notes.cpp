@@ -22,12 +22,13 @@ std::vector<std::string> split_words(const std::string& text) {
   return words;
 }
 
-/// Rewrites a comma between digits: as a point if the table has decimal commas, and as nothing before three digits.
+/// Rewrites a comma between digits: as a point if the table has decimal commas, and otherwise
+/// appends the reading as a thousands separator to that as a list.
 std::string join_digits(const std::string& text, char decimal_separator) {
   static const std::regex decimal_comma(R"((\d),(?=\d))");
   static const std::regex group_comma(R"((-\d{1,2}),(?=\d{3}\b))");
   return decimal_separator == ',' ? std::regex_replace(text, decimal_comma, "$1.")
-                                  : std::regex_replace(text, group_comma, "$1");
+                                  : text + ' ' + std::regex_replace(text, group_comma, "$1");
 }
 
 bool mentions_other_zone(const std::string& previous_word, const std::string& word) {
@@ -156,7 +157,12 @@ class NoteReader {
   /// Refuses `words[index]` if it is a zone that --time-zone cannot stand for.
   void refuse_contradicting_zone(const Entry& note, std::span<const std::string> words, std::size_t index) const {
     std::string zone = words[index];
-    if (index + 1 < words.size() && is_complete_zone(zone + words[index + 1])) zone += words[index + 1];
+    if (index + 2 < words.size() && is_complete_zone(zone + words[index + 1] + words[index + 2])) {
+      zone += words[index + 1] + words[index + 2];
+    } else if (index + 1 < words.size() && is_complete_zone(zone + words[index + 1])) {
+      zone += words[index + 1];
+    }
+    if (index > 0 && contains_word("am pm", normalize_name(words[index - 1]))) return;
     const auto is_local = [](const std::string& word) {
       return contains_word("local localtime", normalize_name(word));
     };

@@ -74,7 +74,8 @@ void refuse_separate_clock_parts(ForcingTable& table) {
   for (const Column& column : table.columns) {
     const bool follows_parts = std::exchange(previous_quantity, column.quantity) == date_part && part_count < 5;
     if (column.quantity != unknown || std::ranges::all_of(column.entries, is_zero)) continue;
-    if (is_clock_part(column) ||
+    const auto is_integer = [](const Entry& entry) { return entry.text.find_first_of(".,-") == std::string::npos; };
+    if ((is_clock_part(column) && std::ranges::all_of(column.entries, is_integer)) ||
         (follows_parts && !is_unrelated_measurement(column) && std::ranges::all_of(column.entries, is_count))) {
       table.throw_error(table.header_line_number,
                         "column {} may be a part of the time; write the columns year, month, day, hour, minute, second "
@@ -127,6 +128,17 @@ void join_date_and_time(ForcingTable& table) {
 
 /// Appends a column of AM and PM, whatever its title, to the times.
 void join_meridiem(ForcingTable& table) {
+  // Such times need no AM or PM.
+  const auto is_unambiguous = [](const Entry& entry) {
+    const std::size_t colon = entry.text.find(':');
+    if (colon == std::string::npos) return false;
+    const std::size_t begin = entry.text.find_last_not_of("0123456789", colon - 1) + 1;
+    return parse_real(entry.text.substr(begin, colon - begin)).value_or(1) > 12;
+  };
+  const std::vector<Entry>& times = table.find_column(time)->entries;
+  if (std::ranges::any_of(times, is_unambiguous) ||
+      (is_number(times[0].text) && parse_real(times.back().text).value_or(13) > 12))
+    return;
   const auto is_meridiem = [](const Entry& entry) { return contains_word("am pm", normalize_name(entry.text)); };
   for (Column& column : table.columns) {
     const bool is_named = contains_word("ampm meridiem", normalize_name(column.title));
