@@ -12,4 +12,5 @@ not compare it, so checkpoints of 0.4.0 still match.
 
 **Tests.** `Python.JumpRestoresAFloatCounterAndTheLayoutOfArrays`.
 
-**Cost.** None. An array and a view of it still become independent after a jump.
+**Cost.** An iteration whose variables share a container, or are views of one array, sets no mark
+(bindings-python-loop-state-aliases). A resume repeats it, and refuses such a run of 0.4.0.

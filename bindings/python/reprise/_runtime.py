@@ -18,7 +18,7 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 from . import _reprise
 from ._conversion import check_box_shape, convert_values
 from ._modules import declare_modules
-from ._loop_arrays import create_array_restorer, describe_arrays
+from ._loop_arrays import create_array_restorer, describe_arrays, has_shared_objects
 from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
 from ._values import SCALAR_DTYPES, decode_dtype, decode_value, encode_dtype, encode_value
 
@@ -199,6 +199,8 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         futures: list[Future] = []
         arrays: list[NDArray[Any]] = []
         encoded = encode_value(variables, futures, arrays)
+        if has_shared_objects(variables, arrays):  # Without a mark, a resume repeats this iteration.
+            return counter, *variables
         types = [(encode_dtype(future.dtype), future._is_list) for future in futures]
         counter_bytes = struct.pack("<q", int(counter)) if int(counter) == counter else struct.pack("<d", counter)
         details = encode_value(int(counter) if isinstance(counter, int) else counter), describe_arrays(arrays)
