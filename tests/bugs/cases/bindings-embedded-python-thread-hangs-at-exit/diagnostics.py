@@ -1,0 +1,2 @@
+def report(step):
+    print("step", step)

@@ -1,0 +1,29 @@
+"""Bug: After a skipped task, a rename of the program's file stops a takeover.
+
+Trigger: separate disks. `main` writes `verdict.txt`, a predicated task declares that path but does not run, and
+`main` renames the file. Rank 0's machine is lost after a checkpoint. The control loses another machine.
+"""
+
+from harness.runs import Cluster, format_outcome
+from harness.scenario import Scenario, run_scenario
+from harness.trees import describe_difference
+from harness.verdict import Verdict
+
+
+def check_scenario(scenario: Scenario) -> Verdict:
+    program = scenario.build_program("program.cpp")
+    operations = ["write verdict.txt", "skip verdict.txt", "mv verdict.txt day-1.txt", "checkpoint first", "pause 1"]
+    _, expected_files = scenario.run_reference([program, 0, *operations], is_sequential=True)
+    command = [program, 100000, *operations]
+    run = Cluster(scenario, 4)
+    options = ["--checkpoint-interval", 1000]
+    run.start_nodes(options, command)
+    run.wait_for_line("pause 1")
+    run.kill_node(3 if scenario.is_control else 0)
+    status = run.wait_for_exit()
+    files = run.read_files(run.find_coordinator())
+    got = format_outcome(run, status, describe_difference(expected_files, files))
+    return status == 0 and files == expected_files, "status 0 and the files of --sequential", got
+
+
+run_scenario(check_scenario)

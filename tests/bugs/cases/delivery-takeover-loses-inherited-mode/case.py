@@ -1,0 +1,32 @@
+"""Bug: A new rank 0 makes a private output readable by all.
+
+Trigger: separate disks. A task writes `result.txt`, `main` sets its mode to 0600, and a later task replaces it. Rank
+0's machine is lost after a checkpoint. The control loses another machine.
+"""
+
+from harness.runs import Cluster, format_outcome
+from harness.scenario import Scenario, run_scenario
+from harness.trees import describe_difference
+from harness.verdict import Verdict
+
+
+def check_scenario(scenario: Scenario) -> Verdict:
+    program = scenario.build_program("program.cpp")
+    operations = ["out result.txt", "chmod result.txt 600", "out result.txt", "checkpoint first", "pause 1"]
+    _, expected_files = scenario.run_reference([program, 0, *operations], is_sequential=True)
+    command = [program, 100000, *operations]
+    run = Cluster(scenario, 4)
+    options = ["--checkpoint-interval", 1000]
+    run.start_nodes(options, command)
+    run.wait_for_line("pause 1")
+    run.kill_node(3 if scenario.is_control else 0)
+    status = run.wait_for_exit()
+    files = run.read_files(run.find_coordinator())
+    path = run.get_working_directory(run.find_coordinator()) / "result.txt"
+    if status == 0 and (mode := path.stat().st_mode & 0o777) != 0o600:
+        return False, "result.txt with the mode 600", f"the mode {mode:o}"
+    got = format_outcome(run, status, describe_difference(expected_files, files))
+    return status == 0 and files == expected_files, "status 0 and the files of --sequential", got
+
+
+run_scenario(check_scenario)
