@@ -16,7 +16,7 @@ constexpr Duration report_interval = std::chrono::seconds(20);
 
 Election::Election(Node& node, Probe probe, std::set<NodeId> expected_nodes, Duration idle_time)
     : node_(node),
-      probe_(probe),
+      probe_(std::move(probe)),
       expected_nodes_(std::move(expected_nodes)),
       idle_time_(idle_time),
       start_time_(node.get_time()),
