@@ -1,7 +1,8 @@
-"""Bug: With --checkpoint-directory, the unresponsive local disk of a spare stops all checkpoints, and the run with them.
+"""Bug: With --checkpoint-directory, the unresponsive local disk of a spare stops all checkpoints, and the run with
+them.
 
-Trigger: `reprise node --spares 1 --checkpoint-directory DIR` on three machines. After four checkpoints, writes to the
-spare's local disk block (fsfreeze). The control omits that.
+Trigger: `reprise node --spares 1 --checkpoint-directory DIR` on three machines. After four checkpoints, writes to
+the spare's local disk block (fsfreeze). The control omits that.
 """
 
 import subprocess

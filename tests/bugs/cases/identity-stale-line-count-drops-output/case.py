@@ -1,8 +1,8 @@
 """Bug: The line count of an overwritten run makes --resume drop lines of standard output, with status 0.
 
-Trigger: The ssh launcher on three hosts with their own disks. Run A is launched on alpha and stopped after 1,500 lines. Run B
-replaces it with --overwrite on the same hosts, launched on host beta, and is stopped earlier than A was. B is resumed
-from alpha. No fault. The control launches B's --overwrite on alpha too.
+Trigger: The ssh launcher on three hosts with their own disks. Run A is launched on alpha and stopped after 1,500
+lines. Run B replaces it with --overwrite on the same hosts, launched on host beta, and is stopped earlier than A
+was. B is resumed from alpha. No fault. The control launches B's --overwrite on alpha too.
 """
 
 import signal

@@ -8,7 +8,7 @@ Control: The program formats with `snprintf` and writes with `fputs`.
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
 
-MAX_DURATION_SECONDS = 8
+MAX_DURATION_SECONDS = 4
 
 
 def check_duration(scenario: Scenario) -> Verdict:
