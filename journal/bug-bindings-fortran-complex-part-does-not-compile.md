@@ -1,0 +1,12 @@
+# `reprise_write_field(field, subset, amplitudes%im)` no longer compiles
+
+- Cases: bindings-fortran-complex-part-does-not-compile
+- Finder: a model tester of the part `bindings`
+- Trigger: `%im` of a complex array as an argument of `reprise_write_field` or `reprise_register_loop_state`.
+- Expected: The values are written.
+- Got: "internal compiler error: Segmentation fault" of gfortran 12.
+- Cause, as the tester read it: A bug of gfortran 12 for a complex part that is passed to an assumed-rank dummy of a module
+  procedure (typed_calls.inc.in, array_calls.inc). The former bind(c) interface did not reach it. A line in the manual may be the
+  only remedy.
+- Fix: None. This is a regression of the fix of clients-fortran-allocatable-component, which stays because the old bug corrupted
+  arrays silently. The case is expected to fail.

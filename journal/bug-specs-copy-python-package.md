@@ -1,0 +1,12 @@
+# Copying a directory that contains __pycache__ fails on one of the nodes
+
+- Cases: specs-copy-python-package, reports-pycache-in-new-directory
+- Finder: a model tester of the part `reports`
+- Trigger: a wrapper script saves the Python sources with the results: `cp -r diagnostics results/sources`. The package has been
+  imported before, so it has a `__pycache__`.
+- Expected: status 0.
+- Got: "cannot create directory 'results/sources/__pycache__': File exists" (or "No such file or directory"), and the run fails.
+  docs/files.md says that such paths are direct, but not that copying a tree fails.
+- Cause, as the tester read it: src/files/server/file_view.cpp:91 makes every `__pycache__` direct, also below a directory that
+  exists only in the process's view.
+- Fix: none yet, and none was tried. The cases are expected to fail.

@@ -1,0 +1,11 @@
+# A renamed file has an extra hard link, so gzip refuses it
+
+- Cases: specs-rotate-and-gzip
+- Finder: a model tester of the part `specs`
+- Trigger: a wrapper script rotates the previous job's log: `mv model.log model.log.1; gzip model.log.1`. No fault.
+- Expected: `model.log.1.gz`, status 0.
+- Got: "gzip: model.log.1 has 1 other link -- file ignored", and status 2 under `set -e`. The same after the rename of a
+  directory. The extra link outlasts the run.
+- Cause, as the tester read it: src/files/server/version_journal.cpp:331 keeps the version as a hard link in `file-versions/`, and
+  src/files/preload/attribute_calls.cpp:34-42 does not hide that link.
+- Fix: none yet, and none was tried. The cases are expected to fail.
