@@ -8,6 +8,6 @@ Case: identity-upgraded-copy-deletes-journal. Found by a model tester of the par
 
 **Fix.** Such a journal is followed only into the present working directory.
 
-**Tests.** The case, which needs an installation of 0.4.0, and `OverwriteInACopyLeavesTheJournalInTheOriginalWorkingDirectory`.
+**Tests.** `OverwriteInACopyLeavesTheJournalInTheOriginalWorkingDirectory`. The case needs an installation of 0.4.0, and is not in the repository.
 
 **Cost.** An `--overwrite` from another working directory leaves that hidden directory behind.

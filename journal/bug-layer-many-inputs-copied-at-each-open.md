@@ -17,7 +17,7 @@ evicted, and all of them when space is short.
 
 ## Test
 
-None in the project, since the case measures time. It took 1.9 s on a loaded machine.
+The case stays listed as open: it took 1.9, 3.8 and 3.8 s against its limit of 4 s, and 0.8 s on 3920f81.
 
 ## Cost
 

@@ -7,7 +7,7 @@ Control: The same fault with `./model | tee log`.
 
 import signal
 
-from harness.processes import get_arguments, list_process_tree, send_signal, wait_until
+from harness.processes import get_arguments, list_process_tree, require, send_signal, wait_until
 from harness.scenario import Scenario, find_agent, read_status, run_scenario
 from harness.trees import read_text
 from harness.verdict import Verdict
@@ -20,7 +20,9 @@ def check_filter(scenario: Scenario) -> Verdict:
     process = scenario.start_run("--nodes 3 --workers 1", ["bash", "-c", script], directory)
     wait_until(lambda: read_status(directory / "run")["last_acknowledged_position"] > 0, "a checkpoint")
     pids = list_process_tree(find_agent(process, 0))
-    send_signal([pid for pid in pids if get_arguments(pid)[:1] == ["tee"]], signal.SIGKILL)
+    filter_pids = [pid for pid in pids if get_arguments(pid)[:1] == ["tee"]]
+    require(filter_pids, "rank 0 has no process of tee")
+    send_signal(filter_pids, signal.SIGKILL)
     process.wait_for_exit(60)
     result = process.status, len(process.output.splitlines()), len(read_text(directory / "log").splitlines())
     return result == (0, 2702, 2701), "status, printed lines and lines of the log (0, 2702, 2701)", result

@@ -1,0 +1,6 @@
+# Started without `reprise`, a task reads what the program writes after its launch
+
+- Case: context-direct-start, which is expected to fail. It fails on 3920f81 too
+- Finder: the model that fixed a related bug noted it as a remainder
+- Cause: A direct start has no file server, so nothing keeps the version of a launch.
+- Fix: none yet

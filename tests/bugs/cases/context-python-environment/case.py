@@ -1,0 +1,9 @@
+"""Bug: A Python task's os.environ has the values that the program sets after its launch.
+
+Control: The program waits for the task first.
+"""
+
+from harness.later_change import check_later_change
+from harness.scenario import run_scenario
+
+run_scenario(lambda scenario: check_later_change(scenario, "environment"))
