@@ -93,6 +93,20 @@ std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const p
   return stages;
 }
 
+bool has_other_pipe_reader(pid_t program_pid, std::span<const pid_t> pids) {
+  if (pids.size() <= 1) return false;
+  std::set<std::pair<dev_t, ino_t>> pipes;
+  for (const ProcessDescriptor& output : list_process_descriptors(program_pid)) {
+    if (output.number > STDERR_FILENO && output.is_writable && S_ISFIFO(output.mode)) pipes.insert(output.file_id);
+  }
+  const auto is_input = [&](const ProcessDescriptor& input) {
+    return input.is_readable && pipes.contains(input.file_id);
+  };
+  return std::ranges::any_of(pids, [&](pid_t pid) {
+    return pid != program_pid && std::ranges::any_of(list_process_descriptors(pid), is_input);
+  });
+}
+
 bool FilterDrainer::drain_filters(pid_t command_pid) {
   Clock& clock = get_system_clock();
   Duration progress_time = clock.get_time();

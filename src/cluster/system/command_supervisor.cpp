@@ -192,12 +192,16 @@ void CommandSupervisor::inspect_program() {
   std::vector<pid_t> filter_pids;
   std::vector<pid_t> pids;
   for (pid_t pid = program_pid_; pid > 1 && pid != getpid(); pid = read_process_status(pid).parent) pids.push_back(pid);
-  for (const FilterStage& stage : list_filter_stages(program_pid_, list_processes())) {
+  const std::vector<pid_t> command_pids = list_processes();
+  has_other_reader_ = has_other_pipe_reader(program_pid_, command_pids);
+  for (const FilterStage& stage : list_filter_stages(program_pid_, command_pids)) {
     if (!S_ISFIFO(stage.input.mode)) continue;
     std::ranges::copy(stage.readers, std::back_inserter(pids));
     std::ranges::copy(stage.readers, std::back_inserter(filter_pids));
     for (const pid_t reader : stage.readers) background_processes_.exempt_open_files(reader);
   }
+  unreported_pids_.try_emplace(program_pid_);
+  for (const pid_t pid : filter_pids) unreported_pids_.try_emplace(pid);
   const std::scoped_lock lock(mutex_);
   essential_pids_ = std::move(pids);
   filter_pids_ = std::move(filter_pids);
@@ -210,8 +214,26 @@ void CommandSupervisor::check_filters() {
   }
 }
 
+bool CommandSupervisor::is_external_kill(pid_t pid, int wait_status) const {
+  return WIFSIGNALED(wait_status) && WTERMSIG(wait_status) == SIGKILL && is_signal_external(pid);
+}
+
+// The kernel sets the status of a process before it closes its descriptors.
+bool CommandSupervisor::may_have_truncated_stream() {
+  std::erase_if(unreported_pids_, [](const auto& entry) { return entry.second && *entry.second < get_time(); });
+  return has_truncated_stream() || std::ranges::any_of(unreported_pids_, [&](auto& entry) {
+           auto& [pid, deadline] = entry;
+           if (pid == program_pid_ && has_failure_) return false;  // Its last lines belong to the error message.
+           const ProcessStatus status = read_process_status(pid);
+           if (status.state == 'X' && !deadline) deadline = get_time() + status_timeout;
+           return deadline || is_external_kill(pid, status.wait_status) ||
+                  (pid == program_pid_ && has_other_reader_ && WIFSIGNALED(status.wait_status));
+         });
+}
+
 void CommandSupervisor::check_child_status(pid_t pid, int wait_status) {
-  if (!WIFSIGNALED(wait_status) || WTERMSIG(wait_status) != SIGKILL || !is_signal_external(pid)) return;
+  if (pid != program_pid_) unreported_pids_.erase(pid);
+  if (!is_external_kill(pid, wait_status)) return;
   fault_signal_ = SIGKILL;
   is_aborted_ = true;
 }
@@ -245,6 +267,7 @@ void CommandSupervisor::check_program_end(const std::vector<ChildReport>& report
     has_program_ended_ = true;
     read_streams();
     handle_program_end(wait_status);
+    unreported_pids_.erase(program_pid_);
   }
 }
 

@@ -2,7 +2,9 @@
 
 #include <poll.h>
 
+#include <csignal>
 #include <deque>
+#include <map>
 #include <mutex>
 
 #include "cluster/system/background_processes.hpp"
@@ -29,6 +31,13 @@ class CommandSupervisor {
   /// Returns false once the command has ended.
   bool supervise_processes(const std::function<void()>& read_streams);
   void observe_message(const ProgramMessage& message);
+  /// Whether a signal has, or may have, given a process of the command an early end of file. Output that was read
+  /// before a negative answer does not stem from that.
+  bool may_have_truncated_stream();
+  /// Whether that is certain.
+  [[nodiscard]] bool has_truncated_stream() const {
+    return fault_signal_ == SIGKILL || (fault_signal_ != 0 && has_other_reader_);
+  }
   /// Kills every process of the command, and waits until the program has released its ports.
   void kill_processes();
   /// Returns a value once, after the program has exited by itself.
@@ -56,6 +65,7 @@ class CommandSupervisor {
   void inspect_program();
   /// Finds a killed filter that nobody reaps, such as that of `./model > >(tee log)`.
   void check_filters();
+  [[nodiscard]] bool is_external_kill(pid_t pid, int wait_status) const;
   void check_child_status(pid_t pid, int wait_status);
   void record_signal(const AgentRequest& request, pid_t sender);
   /// Whether no process of the command has sent SIGKILL or SIGSTOP to `pid`, which is 0 if it is unknown.
@@ -84,6 +94,10 @@ class CommandSupervisor {
   Descriptor program_handle_;
   std::vector<Descriptor> held_pipes_;  ///< Write ends of the program's standard output and standard error.
   std::vector<pid_t> filter_pids_;
+  /// The program and its filters, until a wait reports them. Each has a deadline for that once it is reaped.
+  std::map<pid_t, std::optional<Duration>> unreported_pids_;
+  /// The program writes to a further pipe. Otherwise its last lines before a crash are safe to print.
+  bool has_other_reader_ = false;
   NodeReport report_{.is_fast_forwarding = true};
   bool has_failure_ = false;
   bool is_ended_by_runtime_ = false;

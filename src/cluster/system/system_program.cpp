@@ -30,6 +30,7 @@ constexpr std::size_t max_recent_output_bytes = std::size_t{256} << 10;
 constexpr Duration max_output_delay = std::chrono::milliseconds(250);
 constexpr std::size_t min_bulk_output_bytes = 4096;  ///< After a read of this size, the next one follows at once.
 constexpr int max_drain_read_count = 4;              ///< These reads empty a full pipe.
+constexpr int withheld_output_milliseconds = 20;
 
 enum StreamIndex : std::size_t { link_stream, output_stream, error_stream, stream_count };
 
@@ -131,6 +132,9 @@ class SystemProgram final : public Program {
   }
 
   void parse_output(LineReader& reader) {
+    // A partial result, as of `wc -l`, would take the index of the real one.
+    is_output_withheld_ = is_output_printed_ && !has_command_ended_ && command_->may_have_truncated_stream();
+    if (is_output_withheld_ || (is_output_printed_ && command_->has_truncated_stream())) return;
     std::string text;
     while (const auto line = reader.take_line()) {
       const std::size_t mark = line->find(settings_.mark_prefix);
@@ -217,6 +221,7 @@ class SystemProgram final : public Program {
                           pollfd{delay > 0 ? -1 : descriptors[output_stream], POLLIN, 0},
                           pollfd{descriptors[error_stream], POLLIN, 0}, pollfd{send_notifier_.get(), POLLIN, 0}};
       int timeout = command_->prepare_poll(sources);
+      if (is_output_withheld_) timeout = std::min(timeout, withheld_output_milliseconds);
       if (delay > 0 && (timeout < 0 || delay < timeout)) timeout = static_cast<int>(delay);
       {
         const std::scoped_lock lock(mutex_);
@@ -230,14 +235,18 @@ class SystemProgram final : public Program {
       }
       if (eventfd_t count = 0; sources[stream_count].revents != 0) eventfd_read(send_notifier_.get(), &count);
       is_running = command_->supervise_processes(drain_streams);
+      if (is_output_withheld_) parse_output(readers[output_stream]);
       if (const auto exit = command_->take_own_exit()) push_event(*exit);
     }
     command_->kill_processes();  // A surviving descendant could write to the pipes forever.
     settings_.files->stop_serving();
+    has_command_ended_ = true;
+    parse_output(readers[output_stream]);
     for (std::size_t index = 0; index < stream_count; ++index) {
       while (read_stream(index, readers)) continue;
     }
-    push_event(OutputText{readers[output_stream].take_bytes()});
+    if (!is_output_printed_ || !command_->has_truncated_stream())
+      push_event(OutputText{readers[output_stream].take_bytes()});
     if (!command_->get_error().empty()) push_event(ProgramFailure{command_->get_error()});
     push_event(ProgramExit{});
   }
@@ -248,6 +257,8 @@ class SystemProgram final : public Program {
   std::vector<CodeFile> unleased_files_;
   OutputTracker recent_output_{std::nullopt};
   bool is_code_overwritten_ = false;
+  bool is_output_withheld_ = false;
+  bool has_command_ended_ = false;
   std::atomic<bool> is_output_printed_ = false;
   std::atomic<bool> is_output_logged_ = true;
   Duration output_delay_{0};

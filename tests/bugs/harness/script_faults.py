@@ -1,0 +1,41 @@
+"""Compares a bash script under one fault with the same script without a launcher."""
+
+import signal
+from pathlib import Path
+
+from .comparison import compare_results, run_program, run_reference_program
+from .processes import Process, get_arguments, list_process_tree, require, send_signal
+from .scenario import Scenario
+from .verdict import Verdict
+
+OPTIONS = "--nodes 3 --checkpoint-interval 0.5"
+
+
+def check_script(
+    scenario: Scenario,
+    script: str,
+    killed_name: str = "",
+    is_stopped: bool = False,
+    signal_number: int = signal.SIGKILL,
+) -> Verdict:
+    """After a checkpoint, kills rank 0's process `killed_name`, or stops and resumes the run."""
+    command = ["bash", "-c", script]
+
+    def inject_fault(launcher: Process, run_directory: str) -> None:
+        scenario.wait_for_checkpoint(run_directory)
+        if is_stopped:
+            launcher.send_signal(signal.SIGTERM)
+        elif killed_name:
+            pids = list_process_tree(scenario.find_program(run_directory, 0))
+            targets = [pid for pid in pids if [Path(word).name for word in get_arguments(pid)[:1]] == [killed_name]]
+            require(targets, f"rank 0 has no process {killed_name}")
+            send_signal(targets, signal_number)
+
+    expected = run_reference_program(scenario, command)
+    actual = run_program(scenario, command, OPTIONS, during=None if scenario.is_control else inject_fault)
+    if is_stopped and not scenario.is_control:
+        require(actual.status == 143, f"the stopped run ended with status {actual.status}")
+        first_output = actual.output
+        actual = run_program(scenario, command, f"{OPTIONS} --resume", previous=actual)
+        actual.output = first_output + actual.output
+    return compare_results(expected, actual)
