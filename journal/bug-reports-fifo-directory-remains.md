@@ -1,11 +1,19 @@
-# reports-fifo-directory-remains
+# All nodes share a FIFO that the program creates
 
-- Cases: reports-fifo-directory-remains
-- Finder: a model tester of the part `reports`
-- Trigger: the program feeds `gzip` through a FIFO in a `TemporaryDirectory` below the working directory. The control uses a
-  regular file there.
-- Expected: only `series.gz` remains. Got: a directory for each rank above 0 remains too; after a recovery, several more with
-  their FIFOs.
-- Cause, as the tester read it: `make_special_file` (src/files/server/file_calls.cpp:354) creates the real parent directory on
-  every node, and only rank 0 removes real directories.
-- Fix: none yet, and none was tried. The cases are expected to fail.
+Cases: reports-fifo-directory-remains, found by a model tester of the part `reports`; pipes-fifo-mixes-nodes and
+pipes-fifo-survives-recovery, found by the model that owns the wrappers.
+
+**Symptom.** With a random name, a directory remained for each rank above 0. With a fixed name, as in
+`mkfifo rows; sort <rows >sorted & ./model rows`, rank 0's reader got a mixture of all nodes' rows, with status 0.
+
+**Cause.** FIFOs were outside the view, so every node created, opened and removed the real one.
+
+**Fix.** A FIFO is a file of the view like any other: rank 0 creates the real one, and each other process its own. The server only
+returns its location, because `open` waits for the other end. The removal of an existing FIFO goes through the view too, since
+`rm -f rows; mkfifo rows` would otherwise remove rank 0's new one. A promoted process keeps using its own, which may be open.
+
+**Cost.** A process outside the run reaches only rank 0's FIFO, so the other nodes wait in `open`. It used to get every row once for each
+node. `REPRISE_DIRECT_PATHS` restores that.
+
+**Not covered.** A FIFO that existed before the run is still shared, since its other end is usually outside the run. Sockets stay real,
+because `connect` is not intercepted.

@@ -65,14 +65,14 @@ int symlinkat(const char* content, int directory, const char* path) noexcept {
 }
 int symlink(const char* content, const char* path) noexcept { return symlinkat(content, AT_FDCWD, path); }
 
-// A FIFO or a socket is always real. The server creates its directory if that exists only in the process's view.
 int mknodat(int directory, const char* path, mode_t mode, dev_t device) noexcept {
   if ((mode & S_IFMT) == 0 || S_ISREG(mode)) {
     const int descriptor = openat(directory, path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode & ~S_IFMT);
     return descriptor < 0 ? -1 : close(descriptor);
   }
-  const ServerCall reply(Operation::make_special_file, {directory, path});
-  return static_cast<int>(syscall(SYS_mknodat, directory, reply.get_path(), mode, device));
+  const ServerCall reply(Operation::make_special_file, {directory, path}, 0, mode);
+  return reply.is_direct() ? static_cast<int>(syscall(SYS_mknodat, directory, reply.get_path(), mode, device))
+                           : reply.get_result();
 }
 int mknod(const char* path, mode_t mode, dev_t device) noexcept { return mknodat(AT_FDCWD, path, mode, device); }
 int mkfifoat(int directory, const char* path, mode_t mode) noexcept {
@@ -88,6 +88,7 @@ int __xmknodat(int /*version*/, int directory, const char* path, mode_t mode, de
 }
 // NOLINTEND(*-identifier-naming,*-reserved-identifier)
 
+// A socket is always real. The server creates its directory if that exists only in the process's view.
 int bind(int socket, const sockaddr* address, socklen_t size) noexcept {
   constexpr std::size_t path_offset = offsetof(sockaddr_un, sun_path);
   if (size > path_offset && size <= sizeof(sockaddr_un) && address->sa_family == AF_UNIX) {

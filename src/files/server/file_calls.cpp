@@ -43,6 +43,11 @@ bool should_follow(int flags) { return (flags & AT_SYMLINK_NOFOLLOW) == 0; }
 
 FileReply reply_directly(const FileState& file) { return {.outcome = Outcome::direct, .text = file.path}; }
 
+/// The caller opens a FIFO itself, since that waits for the other end.
+FileReply reply_with_fifo(const FileState& file) {
+  return {.outcome = Outcome::direct, .text = file.location.empty() ? file.path : file.location};
+}
+
 /// For a call with two paths.
 FileReply reply_directly(const FileState& source, const FileState& destination) {
   return {.outcome = Outcome::direct, .text = source.path + '\0' + destination.path, .value = source.path.size() + 1};
@@ -96,7 +101,7 @@ bool are_hard_links(const FileView& view, const FileState& file, const FileState
 }
 
 void append_directory_record(std::string& records, const std::string& name, FileKind kind) {
-  constexpr std::array<unsigned char, 5> types{DT_UNKNOWN, DT_REG, DT_DIR, DT_LNK, DT_UNKNOWN};
+  constexpr std::array<unsigned char, 6> types{DT_UNKNOWN, DT_REG, DT_DIR, DT_LNK, DT_UNKNOWN, DT_FIFO};
   dirent64 record{};
   record.d_reclen = (offsetof(dirent64, d_name) + name.size() + alignof(dirent64)) & ~(alignof(dirent64) - 1);
   record.d_ino = record.d_off = records.size() + record.d_reclen;
@@ -224,6 +229,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     return {.descriptor = open_path(locate_directory(file), flags)};
   }
   if ((flags & O_DIRECTORY) != 0) throw_errno(ENOTDIR);
+  if (file.kind == FileKind::fifo) return reply_with_fifo(file);
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.exists()) editor_.announce_task_read(file);
@@ -447,6 +453,7 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
   view_.record_lookup(file, access);
   record_output_attributes(view_, file, access);
   if (!file.exists() && !is_direct(file)) throw_errno(ENOENT);
+  if (file.kind == FileKind::fifo) return reply_with_fifo(file);
   if (is_direct(file) || (is_changing && is_task(access))) return reply_directly(file);
   if (file.is_directory() && is_changing) {
     wait_for_outputs_below(view_, file, access);
@@ -542,9 +549,20 @@ FileReply FileCalls::make_directory(const std::string& path, int flags, mode_t m
   return {};
 }
 
-FileReply FileCalls::make_special_file(const std::string& path, const Access& access) {
+FileReply FileCalls::make_special_file(const std::string& path, mode_t mode, const Access& access) {
   const FileState file = resolve_path(path, false, access);
-  return file.exists() ? reply_directly(file) : prepare_direct_change(file);
+  if (!S_ISFIFO(mode) || is_task(access) || is_direct(file))
+    return file.exists() ? reply_directly(file) : prepare_direct_change(file);
+  // The processes of several nodes would take each other's bytes from one FIFO.
+  view_.record_lookup(file, access);
+  if (file.exists()) throw_errno(EEXIST);
+  if (path.ends_with('/')) throw_errno(ENOENT);
+  check_directory_is_writable(file);
+  editor_.replace_file(file, access, true, [&](const std::string& location) {
+    create_fifo(location, mode & ALLPERMS);
+    apply_umask(location, mode & ALLPERMS, access.pid);
+  });
+  return {};
 }
 
 FileReply FileCalls::remove_file(const std::string& path, int flags, const Access& access) {

@@ -28,7 +28,7 @@ class FileCalls {
   FileReply canonicalize_path(const std::string& path, const Access& access);
   FileReply list_directory(const std::string& path, const Access& access);
   FileReply make_directory(const std::string& path, int flags, mode_t mode, const Access& access);
-  FileReply make_special_file(const std::string& path, const Access& access);
+  FileReply make_special_file(const std::string& path, mode_t mode, const Access& access);
   FileReply remove_file(const std::string& path, int flags, const Access& access);
   FileReply rename_file(const std::string& old_path, const std::string& new_path, int flags, const Access& access);
   FileReply link_file(const std::string& old_path, const std::string& new_path, int flags, const Access& access);

@@ -124,6 +124,7 @@ void FileServer::stop_serving() {
 void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
   if (view_.role.is_writer() && view_.role.epoch == final_epoch) {
     copies_.restore_inodes();
+    if (has_succeeded) back_up_abandoned_directories(view_);
   } else if (has_succeeded && view_.journal.is_created()) {
     back_up_abandoned_files(view_, final_epoch);
   }
@@ -452,7 +453,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     case Operation::make_directory:
       return calls_.make_directory(path, flags, request.value, access);
     case Operation::make_special_file:
-      return calls_.make_special_file(path, access);
+      return calls_.make_special_file(path, request.value, access);
     case Operation::remove:
       return calls_.remove_file(path, flags, access);
     case Operation::rename:

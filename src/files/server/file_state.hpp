@@ -14,7 +14,7 @@
 namespace reprise::files {
 
 /// The values are part of the journal's format.
-enum class FileKind : std::uint8_t { absent, regular, directory, symlink, special };
+enum class FileKind : std::uint8_t { absent, regular, directory, symlink, special, fifo };
 
 struct FileAttributes {
   FileKind kind = FileKind::absent;

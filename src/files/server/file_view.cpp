@@ -604,7 +604,7 @@ bool FileView::is_input(const FileState& file) const {
 }
 
 void FileView::record_lookup(const FileState& file, const Access& access) {
-  if (!file.is_versioned() || access.caller.scope == Scope::runtime) return;
+  if (!file.is_versioned() || file.kind == FileKind::fifo || access.caller.scope == Scope::runtime) return;
   if (file.may_exist_elsewhere) {
     throw Error(
         fmt::format("code outside tasks looks up {}, which may be an output that only another machine has. "

@@ -22,9 +22,10 @@ namespace fs = std::filesystem;
 FileAttributes convert_status(const struct stat& status) {
   const std::uint32_t mode = status.st_mode & ALLPERMS;
   if (S_ISDIR(status.st_mode)) return {FileKind::directory, mode};
-  return {S_ISREG(status.st_mode)   ? FileKind::regular
-          : S_ISLNK(status.st_mode) ? FileKind::symlink
-                                    : FileKind::special,
+  return {S_ISREG(status.st_mode)    ? FileKind::regular
+          : S_ISLNK(status.st_mode)  ? FileKind::symlink
+          : S_ISFIFO(status.st_mode) ? FileKind::fifo
+                                     : FileKind::special,
           mode,
           static_cast<std::uint64_t>(status.st_size),
           status.st_mtim.tv_sec * nanoseconds_per_second + status.st_mtim.tv_nsec,
@@ -104,6 +105,7 @@ std::map<std::string, FileKind> read_directory(const std::string& path) {
     entries[entry->path().filename()] = entry->is_symlink(ignored)        ? FileKind::symlink
                                         : entry->is_directory(ignored)    ? FileKind::directory
                                         : entry->is_regular_file(ignored) ? FileKind::regular
+                                        : entry->is_fifo(ignored)         ? FileKind::fifo
                                                                           : FileKind::special;
   }
   if (error && read_attributes(path).is_directory() && error != std::errc::no_such_file_or_directory)
@@ -123,6 +125,10 @@ void create_placeholder(const std::string& path, const FileAttributes& attribute
   const Descriptor file = open_path(path, O_WRONLY | O_CREAT, 0600);
   check_system_call(ftruncate(file.get(), attributes.size), "ftruncate");
   set_attributes(path, attributes);
+}
+
+void create_fifo(const std::string& path, mode_t mode) {
+  check_system_call(mkfifo(path.c_str(), mode), "cannot create", path);
 }
 
 void set_attributes(const std::string& path, const FileAttributes& attributes) {
@@ -241,7 +247,9 @@ bool is_statically_linked(const std::string& path) {
 }
 
 void copy_file(const std::string& source, const std::string& destination, const std::string& path) {
-  if (fs::is_symlink(source)) return fs::copy_symlink(source, destination);
+  const FileAttributes attributes = read_attributes(source);
+  if (attributes.kind == FileKind::symlink) return fs::copy_symlink(source, destination);
+  if (attributes.kind == FileKind::fifo) return create_fifo(destination, attributes.mode);
   const Descriptor input = open_path(source, O_RDONLY);
   const Descriptor output = open_path(destination, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
   try {

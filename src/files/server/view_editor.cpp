@@ -463,6 +463,7 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
       directory_attributes_.install_directory(path);
     } else if (!change.location.empty() && change.location != path) {
       install_copy(path, change);
+      if (change.kind == FileKind::fifo) continue;  // One end may be open, and the real one may be a copy.
       const FileId id = read_file_id(change.location);
       const auto is_stale = [&, &change = change, installed_id = read_file_id(path)](const OpenFile& file) {
         return file.id == id && id != installed_id && change.kind == FileKind::regular;
