@@ -31,8 +31,8 @@ There were two causes.
   write ends of the filters' pipes, and clients-loop-state-pipeline-loses-lines failed again.
 - The working directory, the umask, the environment and children are compared at each call, and forbid only that mark.
 
-A mark of 0.4.0 has no declarations, and its log is already discarded. Such a run still resumes through `skipped_position`, with the
-old bugs; no information exists to do better.
+A mark of 0.4.0 has no declarations. If its log is already discarded, such a run still resumes through `skipped_position`, with the
+old bugs; no information exists to do better. See [bug-released-loop-jumps.md](bug-released-loop-jumps.md).
 
 ## Wrong guesses
 

@@ -47,7 +47,8 @@ struct CheckpointId {
 
 struct ResumePoint {
   CheckpointId id;
-  std::string metadata;  ///< As passed to finish_checkpoint() on node 0.
+  std::string metadata;          ///< As passed to finish_checkpoint() on node 0.
+  bool is_log_complete = false;  ///< No part of the log has been discarded.
 };
 
 /// What a fast-forward reads of a checkpoint. The calls block.

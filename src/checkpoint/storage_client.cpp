@@ -146,7 +146,8 @@ class Client final : public StorageClient {
 
   std::optional<ResumePoint> get_resume_point() override {
     if (!options_.resume_record) return std::nullopt;
-    return ResumePoint{options_.resume_record->id, get_reader().read_metadata()};
+    return ResumePoint{options_.resume_record->id, get_reader().read_metadata(),
+                       get_reader().get_manifest().log_gap.block_count == 0};
   }
 
   std::string read_log(std::uint64_t offset, std::size_t size) override { return get_reader().read_log(offset, size); }

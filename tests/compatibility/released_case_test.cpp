@@ -107,5 +107,19 @@ TEST_P(ReleasedCase, KeptCheckpointsAreEqualAfterAResume) {
   EXPECT_EQ(export_checkpoints("after"), stores);
 }
 
+// create-loop-fixture.sh made this case.
+TEST(ReleasedLoop, ResumeReadsTheNextRecordOfAnOpenFile) {
+  const TemporaryDirectory directory;
+  const std::string archive = REPRISE_SOURCE_DIRECTORY "/tests/compatibility/0.4.0/loop.tar.xz";
+  ASSERT_EQ(run_command({"tar", "xf", archive, "-C", directory.get_path()}).exit_status, 0);
+  for (const auto& [step_count, output] : {std::pair("60", "1830\n"), std::pair("80", "3240\n")}) {
+    const CommandResult result = run_command(
+        {get_program_path("reprise"), "run", "--run-directory=run", "--nodes=2", "--workers=1", "--resume",
+         "--accept-changed-program", "--", (REPRISE_BINARY_DIRECTORY "/test-bin/forcing_program_cpp"), step_count},
+        default_timeout, directory.get_path());
+    EXPECT_EQ(result.standard_output, output) << result;
+  }
+}
+
 }  // namespace
 }  // namespace reprise::testing

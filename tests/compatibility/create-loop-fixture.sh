@@ -1,0 +1,16 @@
+#!/usr/bin/env bash
+# Usage: create-loop-fixture.sh PREFIX DIRECTORY
+# Saves a case with loop state of the release that is installed in PREFIX, in loop.tar.xz. Never replace an existing one.
+set -euo pipefail
+sources=$(realpath "$(dirname "$0")")
+target=$(realpath "$2")
+export PATH=$1/bin:$PATH PKG_CONFIG_PATH=$1/lib/pkgconfig LD_LIBRARY_PATH=$1/lib
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cd "$work"
+read -ra flags <<<"$(pkg-config --cflags --libs reprise)"
+cp "$sources/forcing_program.cpp" .
+g++ -std=c++20 -O2 forcing_program.cpp -o program "${flags[@]}"
+seq 100 >wind.txt
+reprise run --nodes 2 --workers 1 --run-directory run -- ./program 40
+tar cJf "$target/loop.tar.xz" --owner=0 --group=0 --exclude={diagnostics,tls,pinned-code} run wind.txt
