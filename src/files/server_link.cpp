@@ -198,7 +198,9 @@ std::string take_new_input_records() {
   static std::uint64_t record_count = 0;
   if (get_counters().record_count == record_count) return "";
   record_count = get_counters().record_count;
-  return read_bytes(call_server({Operation::take_new_records}).file);
+  Caller caller = describe_caller();
+  caller.can_wait = false;  // The executor may be the caller, so a retry must not run it.
+  return read_bytes(send_request({Operation::take_new_records, caller}, "").file);
 }
 
 void merge_input_records(std::string_view records) {

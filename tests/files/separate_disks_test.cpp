@@ -89,6 +89,52 @@ TEST_F(SeparateDisksTest, AnAppendIsNotRegeneratedWithoutTheEarlierContent) {
   EXPECT_EQ(run_shell("cat $(ls -S ?/log)"), "old\n1\n2\nold\nold\n");
 }
 
+TEST_F(SeparateDisksTest, AFirstAppendAfterATakeoverNeedsTheRowsOfTheLostMachine) {
+  run_shell("mkdir 0/logs 1/logs 2/logs; echo old > 0/logs/jobs");
+  const Arguments actions{"checkpoint:", gate, "append:logs/jobs"};
+  expect_failure(run_and_lose_coordinator(actions), "the program appends to logs/jobs, which had 4 bytes");
+  run_shell("rm -r 0/run 0/logs/jobs");
+  start_machines(actions, {"--resume"});
+  expect_failure(wait_for_machines(), "the program appends to logs/jobs, which had 4 bytes");
+  run_shell("echo old | tee 0/logs/jobs 1/logs/jobs > 2/logs/jobs");
+  start_machines(actions, {"--resume"});
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat $(ls -S ?/logs/jobs)"), "old\n0\nold\nold\n");
+}
+
+TEST_F(SeparateDisksTest, AFileOfTheLostMachineIsNotNeededIfTheProgramRemovesOrOverwritesIt) {
+  run_shell("mkdir 0/out 1/logs 2/logs 0/logs; echo old | tee 0/first 0/second 0/third 0/out/log > 0/logs/log");
+  const CommandResult result = run_and_lose_coordinator(
+      {"checkpoint:", gate,
+       "sh:rm -rf first out; mkdir out; test ! -e second || rm second; : > third; find logs -type f -delete; "
+       "for path in first second third out/log logs/log; do echo new >> $path; done"});
+  EXPECT_EQ(result.exit_status, 0) << result;
+  EXPECT_EQ(run_shell("cat [12]/first [12]/second [12]/third [12]/*/log"), "new\nnew\nnew\nnew\nnew\n");
+}
+
+TEST_F(SeparateDisksTest, LargeInputsAreComparedWhole) {
+  // The first copy has no holes.
+  run_shell("head -c 20M /dev/zero > 0/input; truncate -s 4T 0/input 1/input 2/input");
+  const Arguments actions{"sh:head -c 1 input > /dev/null", "checkpoint:", "task:true"};
+  start_machines(actions);
+  const CommandResult result = wait_for_machines();
+  EXPECT_EQ(result.exit_status, 0) << result;
+  run_shell("echo | dd of=2/input conv=notrunc bs=1 seek=1G");
+  start_machines(actions, {"--overwrite"});
+  expect_failure(wait_for_machines(), "the input file input has changed, or differs between nodes");
+}
+
+TEST_F(SeparateDisksTest, ALargeInputIsComparedWithThatOfTheCheckpoint) {
+  run_shell("truncate -s 20M 0/input 1/input 2/input");
+  const Arguments actions{"task:head -c 1 input", "checkpoint:"};
+  start_machines(actions);
+  EXPECT_EQ(wait_for_machines().exit_status, 0);
+  run_shell("for machine in 0 1 2; do echo | dd of=$machine/input conv=notrunc bs=1 seek=500K; done");
+  start_machines(concatenate(actions, {"task:head -c 1 input"}), {"--resume"});
+  expect_failure(wait_for_machines(), "the input file input has changed, or differs between nodes");
+}
+
 TEST_F(SeparateDisksTest, AnAppendDoesNotContinueTheFileOfAnotherJob) {
   run_shell("echo first > 0/log; echo other | tee 1/log > 2/log");
   expect_failure(run_and_lose_coordinator({"sh:echo 1 >> log", "checkpoint:", gate}), "the run has appended to log");

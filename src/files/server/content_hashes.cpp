@@ -12,7 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint64_t max_small_file_bytes = std::uint64_t{8} << 20;
 constexpr std::uint64_t sample_count = 16;
 constexpr std::uint64_t sample_bytes = std::uint64_t{16} << 10;
 /// After the first bytes of a file, the background thread reads one slice in each interval: 100 MB/s.

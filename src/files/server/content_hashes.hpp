@@ -15,8 +15,12 @@ struct Fingerprint {
   std::uint64_t size = 0;
   std::uint64_t hash = 0;  ///< Of samples, if the file is large.
   std::int64_t modification_time = 0;
-  std::uint64_t token = 0;  ///< Of the journal. Times are comparable only within one file system.
+  std::uint64_t token = 0;       ///< Of the journal. Times are comparable only within one file system.
+  std::uint64_t whole_hash = 0;  ///< From a WholeFileHasher, or 0.
 };
+
+/// The Fingerprint::hash of a larger file covers only samples.
+inline constexpr std::uint64_t max_small_file_bytes = std::uint64_t{8} << 20;
 
 /// Computes and compares fingerprints. The whole content of a large file is hashed in the background, and is read again
 /// only if its modification time changes.

@@ -172,6 +172,13 @@ void CopiedFiles::add_continued_file(const FileState& file) {
   publish_prefix(name, prefix);
 }
 
+void CopiedFiles::verify_appended_file(const FileState& file) {
+  if (view_.options.writer_notes == nullptr || file.source != FileSource::original) return;
+  // Otherwise an earlier writer has opened the file, and add_continued_file() knows more.
+  if (!view_.options.writer_notes->find_note(view_.get_note_name(prefix_note_kind, file.first_path)))
+    original_sizes_.verify_size(file);
+}
+
 void CopiedFiles::publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix) {
   view_.options.writer_notes->publish_note(view_.get_note_name(prefix_note_kind, name), view_.role.epoch,
                                            {view_.journal.get_token(), prefix.size, prefix.hash, prefix.is_retained});

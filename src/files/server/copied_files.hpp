@@ -1,5 +1,6 @@
 #pragma once
 
+#include "files/server/original_sizes.hpp"
 #include "files/server/view_editor.hpp"
 
 namespace reprise::files {
@@ -36,6 +37,9 @@ class CopiedFiles {
   /// The program is about to write to `file` without truncating it, or to create it. On the writer, this throws Error
   /// if the writer of an earlier epoch has continued another content, and otherwise tells the other agents this one.
   void add_continued_file(const FileState& file);
+  /// The program is about to open `file` for appending. See OriginalSizes.
+  void verify_appended_file(const FileState& file);
+  void publish_original_sizes() { original_sizes_.publish_sizes(); }
   /// Whether the other agents need the result of update_prefixes() between checkpoints.
   [[nodiscard]] bool has_published_prefixes() const {
     return view_.options.writer_notes != nullptr && view_.role.is_writer() && !keys_with_prefix_.empty();
@@ -79,6 +83,7 @@ class CopiedFiles {
   std::set<std::uint64_t> keys_with_prefix_;
 
   WriterRecords::Prefixes prefixes_;
+  OriginalSizes original_sizes_{view_};
 };
 
 }  // namespace reprise::files

@@ -221,6 +221,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   const FileState file = resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive, access);
   if (is_direct(file)) return create_for_task(file, flags, mode, access);
   if ((flags & O_TMPFILE) == O_TMPFILE) throw_errno(EOPNOTSUPP);
+  if (is_writing && (flags & (O_APPEND | O_TRUNC)) == O_APPEND && !is_task(access)) copies_.verify_appended_file(file);
   if ((flags & (O_CREAT | O_TRUNC | O_EXCL)) != (O_CREAT | O_TRUNC)) view_.record_lookup(file, access);
   if (!file.exists() && (flags & O_CREAT) == 0) throw_errno(ENOENT);
   if (file.exists() && is_exclusive) throw_errno(EEXIST);

@@ -203,6 +203,7 @@ void FileServer::perform_maintenance() {
   if (!kept_positions.empty() && view_.role.is_writer() && view_.options.writer_notes != nullptr)
     view_.options.writer_notes->drop_expired_notes(view_.role.epoch, kept_positions.front());
   try {
+    copies_.publish_original_sizes();
     const auto now = std::chrono::steady_clock::now();
     if (kept_positions.empty() && (!copies_.has_published_prefixes() || now < next_prefix_update_time_)) return;
     next_prefix_update_time_ = now + std::chrono::milliseconds(maintenance_interval_milliseconds);

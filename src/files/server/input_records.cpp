@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "encoding/document.hpp"
+#include "files/server/local_file_system.hpp"
 
 namespace reprise::files {
 
@@ -10,8 +11,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterRecords::Prefix, size, hash, is_retaine
 
 namespace {
 
-/// No file has this path.
+// No input has these paths.
 constexpr const char* writer_records_key = "";
+constexpr const char* original_sizes_key = "/";
 
 nlohmann::json decode_document(std::string_view bytes) {
   return bytes.empty() ? nlohmann::json::object() : decode_message_pack(bytes);
@@ -29,18 +31,21 @@ auto get_fields(auto& record) {
 }
 
 bool has_equal_content(const Fingerprint& left, const Fingerprint& right) {
-  return left.size == right.size && left.hash == right.hash;
+  return left.size == right.size && left.hash == right.hash &&
+         (left.whole_hash == right.whole_hash || left.whole_hash == 0 || right.whole_hash == 0);
 }
 
 }  // namespace
 
 InputRecords::InputRecords(VersionJournal& journal, const ViewRole& role, std::string working_directory,
-                           std::atomic<std::uint64_t>& record_count, OriginalLookup find_original)
+                           std::atomic<std::uint64_t>& record_count, OriginalLookup find_original,
+                           bool has_other_machines)
     : journal_(journal),
       role_(role),
       working_directory_(std::move(working_directory)),
       record_count_(record_count),
-      find_original_(std::move(find_original)) {}
+      find_original_(std::move(find_original)),
+      has_other_machines_(has_other_machines) {}
 
 void InputRecords::record_lookup(const FileState& file, std::uint64_t position) {
   InputRecord record = own_records_[file.first_path];
@@ -53,6 +58,8 @@ void InputRecords::record_read(const FileState& file, std::uint64_t position, bo
   InputRecord record = own_records_[file.first_path];
   if (!record.is_read()) {
     record.fingerprint = hashes_.compute_fingerprint(file);
+    if (has_other_machines_ && file.size > max_small_file_bytes && is_on_local_file_system(file.location))
+      pending_hashes_[file.first_path] = whole_file_hasher_.start_hashing(file);
   } else if (file.size != record.fingerprint.size || file.modification_time != record.fingerprint.modification_time) {
     verify_content(file, record, false);
   } else if (record.read_position <= position && (record.is_declared || !is_declared)) {
@@ -115,7 +122,9 @@ void InputRecords::verify_content(const FileState& file, InputRecord& known, boo
         fmt::format("the input file {} has grown from {} to {} bytes during the run; --resume accepts that",
                     shorten_path(file.first_path, working_directory_), known.fingerprint.size, file.size));
   }
+  const std::uint64_t whole_hash = file.size == known.fingerprint.size ? known.fingerprint.whole_hash : 0;
   known.fingerprint = hashes_.compute_fingerprint(file);
+  known.fingerprint.whole_hash = whole_hash;
 }
 
 void InputRecords::refuse_input(const std::string& path, const InputRecord& known, std::string_view cause) const {
@@ -140,6 +149,8 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
                     [&](const auto& entry) { return entry.second.first > position; });
     }
   }
+  if (const auto sizes = document.find(original_sizes_key); sizes != document.end())
+    sizes->get_to(writer_records_.original_sizes);
   is_resume_ = is_resume;
   ++record_count_;
   for (auto& [path, known] : known_records_) {
@@ -166,6 +177,10 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
 }
 
 std::string InputRecords::take_new_records() {
+  for (auto hash = pending_hashes_.begin(); hash != pending_hashes_.end(); hash = pending_hashes_.erase(hash)) {
+    if (hash->second.wait_for(std::chrono::seconds(0)) != std::future_status::ready) throw RetryRequest{};
+    own_records_.at(hash->first).fingerprint.whole_hash = hash->second.get();
+  }
   Records records;
   for (const std::string& path : std::exchange(unsent_paths_, {})) records[path] = own_records_.at(path);
   return encode_document(encode_records(records));
@@ -179,6 +194,7 @@ void InputRecords::merge_records(std::string_view bytes) {
     if (!known.is_read() && record.is_read()) hashes_.start_hashing(path, record.fingerprint);
     if (!known.is_read() && (record.is_read() || known.fingerprint.token != journal_.get_token()))
       known.fingerprint = record.fingerprint;
+    if (known.fingerprint.whole_hash == 0) known.fingerprint.whole_hash = record.fingerprint.whole_hash;
     known.absent_position = std::min(known.absent_position, record.absent_position);
     known.present_position = std::min(known.present_position, record.present_position);
     known.read_position = std::min(known.read_position, record.read_position);
@@ -195,6 +211,11 @@ void InputRecords::merge_records(std::string_view bytes) {
 void InputRecords::record_output(std::uint64_t key, const FileAttributes& attributes) {
   const auto [entry, is_new] = writer_records_.outputs.try_emplace(key);
   if (std::exchange(entry->second, attributes) != attributes || is_new) ++record_count_;
+}
+
+void InputRecords::record_original_sizes(std::string sizes) {
+  writer_records_.original_sizes = std::move(sizes);
+  ++record_count_;
 }
 
 void InputRecords::record_listing(std::uint64_t key, std::uint64_t version, WriterRecords::Listing listing) {
@@ -222,22 +243,27 @@ std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& pr
     document[writer_records_key].push_back(writer_records_.listings);
     document[writer_records_key].push_back(writer_records_.store_directories);
   }
+  if (!writer_records_.original_sizes.empty()) document[original_sizes_key] = writer_records_.original_sizes;
   return encode_document(document);
 }
 
 nlohmann::json InputRecords::encode_records(const Records& records) const {
   nlohmann::json document;
-  for (const auto& [path, record] : records) document[shorten_path(path, working_directory_)] = get_fields(record);
+  for (const auto& [path, record] : records) {
+    nlohmann::json& fields = document[shorten_path(path, working_directory_)] = get_fields(record);
+    if (record.fingerprint.whole_hash != 0) fields.push_back(record.fingerprint.whole_hash);
+  }
   return document;
 }
 
 InputRecords::Records InputRecords::decode_records(const nlohmann::json& document) const {
   Records records;
   for (const auto& entry : document.items()) {
-    if (entry.key() == writer_records_key) continue;
+    if (entry.key() == writer_records_key || entry.key() == original_sizes_key) continue;
+    InputRecord& record = records[expand_path(entry.key(), working_directory_)];
     std::size_t index = 0;
-    std::apply([&](auto&... fields) { (entry.value().at(index++).get_to(fields), ...); },
-               get_fields(records[expand_path(entry.key(), working_directory_)]));
+    std::apply([&](auto&... fields) { (entry.value().at(index++).get_to(fields), ...); }, get_fields(record));
+    if (index < entry.value().size()) entry.value().at(index).get_to(record.fingerprint.whole_hash);
   }
   return records;
 }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "files/server/content_hashes.hpp"
+#include "files/server/whole_file_hasher.hpp"
 
 namespace reprise::files {
 
@@ -39,6 +40,7 @@ struct WriterRecords {
   std::vector<Listing> listings;
   /// The store's version and the index in `listings`, by the content key of the directory.
   std::map<std::uint64_t, std::pair<std::uint64_t, std::size_t>> store_directories;
+  std::string original_sizes;  ///< See OriginalSizes.
 };
 
 /// Records the inputs of one process, and compares them with those of the checkpoint and of the other nodes. A
@@ -48,8 +50,9 @@ class InputRecords {
   /// Returns the original at a path, even if the run has replaced it since.
   using OriginalLookup = std::function<FileState(const std::string& path)>;
 
+  /// With `has_other_machines`, a large file on a local disk is hashed as a whole.
   InputRecords(VersionJournal& journal, const ViewRole& role, std::string working_directory,
-               std::atomic<std::uint64_t>& record_count, OriginalLookup find_original);
+               std::atomic<std::uint64_t>& record_count, OriginalLookup find_original, bool has_other_machines = false);
 
   void record_lookup(const FileState& file, std::uint64_t position);
   void record_read(const FileState& file, std::uint64_t position, bool is_declared);
@@ -62,7 +65,8 @@ class InputRecords {
 
   /// Sets the records of the checkpoint at `position`. With `is_resume`, an earlier invocation has saved it.
   void expect_records(std::string_view bytes, std::uint64_t position, bool is_resume);
-  /// Returns an empty text if this process has seen nothing new since the last call.
+  /// Returns an empty text if this process has seen nothing new since the last call. Throws RetryRequest while a
+  /// file is being hashed.
   std::string take_new_records();
   /// Adds the result of another node's take_new_records().
   void merge_records(std::string_view bytes);
@@ -70,6 +74,7 @@ class InputRecords {
   /// Those of the checkpoint, and the outputs that this process has recorded.
   [[nodiscard]] const WriterRecords& get_writer_records() const { return writer_records_; }
   void record_output(std::uint64_t key, const FileAttributes& attributes);
+  void record_original_sizes(std::string sizes);
   /// Has no effect if `key` has a listing.
   void record_listing(std::uint64_t key, std::uint64_t version, WriterRecords::Listing listing);
   [[nodiscard]] const WriterRecords::Listing* find_listing(std::uint64_t key) const;
@@ -93,7 +98,10 @@ class InputRecords {
   const std::string working_directory_;
   std::atomic<std::uint64_t>& record_count_;
   const OriginalLookup find_original_;
+  const bool has_other_machines_;
   ContentHashes hashes_{journal_};
+  WholeFileHasher whole_file_hasher_{journal_};
+  std::map<std::string, WholeFileHasher::Hash> pending_hashes_;  ///< Of `own_records_`.
   Records own_records_;
   Records known_records_;  ///< From the checkpoint, and on rank 0 also from all nodes.
   WriterRecords writer_records_;

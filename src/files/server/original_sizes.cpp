@@ -1,0 +1,88 @@
+#include "files/server/original_sizes.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <xxhash.h>
+
+#include "encoding/document.hpp"
+#include "files/server/local_file_system.hpp"
+#include "files/server/writer_notes.hpp"
+
+namespace reprise::files {
+namespace {
+
+constexpr const char* note_name = "original-sizes";
+/// The working directory may be a whole home directory. The entries nearest to its top count.
+constexpr std::size_t max_entry_count = 4096;
+
+}  // namespace
+
+std::uint64_t OriginalSizes::hash_path(const std::string& path) const {
+  const std::string name = view_.format_path(path);
+  return XXH3_64bits(name.data(), name.size());
+}
+
+OriginalSizes::Sizes OriginalSizes::measure_sizes() {
+  Sizes sizes;
+  std::size_t entry_count = 0;
+  for (std::deque directories{view_.options.working_directory}; !directories.empty(); directories.pop_front()) {
+    if (directories.front() == view_.options.run_directory && entry_count != 0) continue;
+    if (!is_on_local_file_system(directories.front())) continue;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directories.front(), error), end; entry != end;
+         entry.increment(error)) {
+      if (++entry_count > max_entry_count) return sizes;
+      const std::string path = entry->path();
+      if (get_file_name(path).starts_with('.') || view_.changes.contains(path)) continue;
+      struct stat status {};
+      if (lstat(path.c_str(), &status) != 0) continue;
+      if (S_ISDIR(status.st_mode)) directories.push_back(path);
+      if (S_ISREG(status.st_mode) && status.st_size != 0) sizes[hash_path(path)] = status.st_size;
+    }
+  }
+  return sizes;
+}
+
+void OriginalSizes::publish_sizes() {
+  WriterNotes* notes = view_.options.writer_notes;
+  if (notes == nullptr || !view_.role.is_writer() ||
+      std::exchange(published_epoch_, view_.role.epoch) == view_.role.epoch)
+    return;
+  // The encoding is [the token of the first writer's journal, sizes].
+  const std::string& recorded = view_.records.get_writer_records().original_sizes;
+  nlohmann::json document =
+      notes->find_note(note_name).value_or(recorded.empty() ? nlohmann::json() : decode_json(recorded));
+  if (!document.is_null() && document.at(0) != view_.journal.get_token()) {
+    document.at(1).get_to(inherited_sizes_);
+  } else if (const Sizes sizes = measure_sizes(); !sizes.empty() || !document.is_null()) {
+    document = nlohmann::json::array({view_.journal.get_token(), sizes});
+  }
+  if (document.is_null()) return;
+  view_.records.record_original_sizes(document.dump());
+  notes->publish_note(note_name, view_.role.epoch, std::move(document));
+}
+
+bool OriginalSizes::may_have_been_removed(const FileState& file) const {
+  for (std::string path = file.path; path.size() > view_.options.working_directory.size();
+       path = get_parent_path(path)) {
+    const auto usage = view_.usages.find(path);
+    const bool is_missed = usage != view_.usages.end() && usage->second.is_observed &&
+                           usage->second.original_attributes == FileAttributes{};
+    if (is_missed || (!file.exists() && view_.is_listed(get_parent_path(path)))) return true;
+  }
+  return false;
+}
+
+void OriginalSizes::verify_size(const FileState& file) {
+  publish_sizes();
+  if (!view_.role.is_writer() || view_.role.is_changed_input_accepted || file.first_path != file.path) return;
+  const auto expected = inherited_sizes_.find(hash_path(file.path));
+  if (expected == inherited_sizes_.end() || expected->second == file.size || may_have_been_removed(file)) return;
+  throw Error(fmt::format(
+      "the program appends to {}, which had {} bytes on the machine of rank 0 and has {} on this one. Resume "
+      "on that machine, give this one the same bytes and pass --resume, or continue with this one's by "
+      "--resume --accept-changed-program",
+      view_.format_path(file.path), expected->second, file.size));
+}
+
+}  // namespace reprise::files
