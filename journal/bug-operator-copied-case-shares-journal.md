@@ -14,4 +14,4 @@ other. Files that a run changes in place are separated from their hard links fir
 **Cost.** One `stat` for each write of a state file or a journal entry.
 
 **Limit.** If the journal lives in the working directory, because the run directory is on another file system, a copy of the run
-directory alone still shares it.
+directory alone still shares it. See [bug-operator-run-directory-copy-blocks-original.md](bug-operator-run-directory-copy-blocks-original.md).

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Runs a program on all hosts of the allocation, and resumes it each time the job is requeued.
 # Usage: sbatch --nodes=N --time=LIMIT reprise.sbatch RUN_DIRECTORY [OPTION...] -- PROGRAM [ARGUMENT...]
-# The options are those of `reprise run`. RUN_DIRECTORY must be on a shared file system.
+# The options are those of `reprise run`.
 #
 #SBATCH --job-name=reprise
 #SBATCH --exclusive
@@ -43,34 +43,13 @@ run_launcher() {
   done
 }
 
-read_status() {
-  reprise status --run-directory "$run_directory" 2>/dev/null
-}
-
 # Prints "no checkpoint" or "last checkpoint at task N".
 read_checkpoint() {
   local summary
-  summary=$(read_status | head -n 1)
+  summary=$(reprise status --run-directory "$run_directory" 2>/dev/null | head -n 1)
   summary=${summary##*, }
   echo "${summary:-no checkpoint}"
 }
-
-# --resume, --resume-from and --overwrite apply until they have been carried out. Later starts use the other options.
-arguments=("$@")
-options=()
-checkpoint_directory=$run_directory
-while (($# > 0)) && [[ $1 != -- ]]; do
-  case $1 in
-    --resume | --or-start-over | --overwrite | --resume-from=*) ;;
-    --resume-from) shift ;;
-    *) options+=("$1") ;;
-  esac
-  case ${1-} in
-    --checkpoint-directory) checkpoint_directory=${2-} ;;
-    --checkpoint-directory=*) checkpoint_directory=${1#*=} ;;
-  esac
-  shift
-done
 
 # With --no-kill, Slurm does not requeue a job whose batch host has failed, so two other hosts watch for that.
 # shellcheck disable=SC2016  # Their shells expand the variables.
@@ -88,28 +67,10 @@ if [[ -n ${SLURM_JOB_NODELIST-} ]]; then
 fi
 trap '((${#watcher_pids[@]} == 0)) || kill "${watcher_pids[@]}" 2>/dev/null' EXIT
 
-# This file describes the run that the job found at its first start. Slurm may requeue a job before that.
-start_file=$run_directory/slurm-job-$job.start
-checkpoints=$(reprise checkpoints --json --run-directory "$checkpoint_directory" 2>/dev/null)
-found_run=${checkpoints:-$(cksum "$run_directory/node-0/agent-state.0" 2>/dev/null)}
-
 initial_checkpoint=
-if ((${SLURM_RESTART_COUNT:-0} == 0)) || [[ ! -e $start_file ]]; then
-  mkdir -p "$run_directory" && echo "$found_run" >"$start_file" && sync "$start_file" "$run_directory" || exit 1
-  run_launcher "${arguments[@]}"
-elif [[ -n $found_run && $found_run == "$(<"$start_file")" ]]; then
-  initial_checkpoint=$(read_checkpoint)
-  run_launcher "${arguments[@]}"
-elif [[ -z $checkpoints ]] && ! read_status >/dev/null; then
-  run_launcher "${options[@]}" "$@"
-else
-  initial_checkpoint=$(read_checkpoint)
-  run_launcher "${options[@]}" --resume "$@"
-  # The job starts over only if the nodes themselves have found no checkpoint, and none was ever reported.
-  if ((exit_status == 1)) && [[ -z $checkpoints && $(read_status) == *", no checkpoint"$'\n'"cannot resume:"* ]]; then
-    run_launcher "${options[@]}" --resume --or-start-over "$@"
-  fi
-fi
+((${SLURM_RESTART_COUNT:-0} == 0)) || initial_checkpoint=$(read_checkpoint)
+# --resume-from and --overwrite apply until they have been carried out. Later starts of the job resume.
+run_launcher --job-id "${SLURM_CLUSTER_NAME-}/$job" "$@"
 
 if $is_time_limit_near && ((exit_status == 143)); then
   if [[ $(read_checkpoint) != "$initial_checkpoint" ]]; then

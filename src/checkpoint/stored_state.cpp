@@ -13,6 +13,7 @@ StoredState decode_state(const std::optional<std::string>& body) {
   if (!body) return state;
   const nlohmann::json fields = decode_message_pack(*body);
   state.run = fields.at("history");
+  state.commands = fields.at("history").value("commands", RunCommands{});
   state.promised_epoch = fields.at("promised_epoch");
   state.last_epoch = fields.at("last_epoch");
   if (const nlohmann::json& checkpoint = fields.at("checkpoint"); !checkpoint.is_null()) {

@@ -15,10 +15,12 @@ struct StoredState {
   std::string record;  ///< From encode_commit_record(), or empty.
   std::uint64_t last_epoch = 0;
   std::uint64_t promised_epoch = 0;
+  RunCommands commands;  ///< Up to `last_epoch`.
 
   [[nodiscard]] StateIdentity get_identity() const { return {node, &run, lineage ? &*lineage : nullptr, last_epoch}; }
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredState, node, is_shared, run, lineage, record, last_epoch, promised_epoch)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StoredState, node, is_shared, run, lineage, record, last_epoch, promised_epoch,
+                                   commands)
 
 /// The state in the directory of `node`. Its run id is empty if there is none. Throws Error if it is unreadable.
 StoredState read_stored_state(Disk& disk, const Path& node_directory, std::uint32_t node = 0);

@@ -12,7 +12,7 @@
 #include <algorithm>
 #include <fstream>
 
-#include "checkpoint/temporary_files.hpp"
+#include "cli/batch_job.hpp"
 #include "cli/run_deletion.hpp"
 #include "cluster/codec.hpp"
 #include "cluster/system/agent_process.hpp"
@@ -176,7 +176,7 @@ class Launcher {
   const AgentStarter& starter_;
   RunRecorder& recorder_;
   std::vector<AgentSlot> slots_;
-  const std::string command_id_ = storage::generate_token(get_system_platform());
+  const std::string command_id_ = generate_command_id(starter_.job_id);
   Descriptor signals_;
   bool is_terminating_ = false;
   bool is_aborted_ = false;

@@ -15,6 +15,7 @@ inline constexpr std::string_view output_acknowledgement = "printed\n";
 /// How a launcher starts its agents.
 struct AgentStarter {
   std::size_t agent_count = 0;
+  std::string job_id;
   /// A command that runs `reprise agent` for node `id` with its standard input and output connected to the launcher.
   std::function<std::vector<std::string>(NodeId id)> create_command;
   std::function<cluster::ProcessConfig(NodeId id)> create_config;

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "cli/batch_job.hpp"
 #include "cli/commands.hpp"
 #include "cli/explain_command.hpp"
 #include "cli/launcher.hpp"
@@ -28,6 +29,8 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
   checked_options.run_directory = std::filesystem::current_path();
   create_process_config(checked_options, nodes, 0, node_count);
 
+  apply_job_progress(read_job_progress(options.job_id, options.run_directory, options.checkpoint_directory),
+                     nodes.size(), options);
   const std::vector<Descriptor> locks = prepare_run_directory(options, true);
   if (std::exchange(options.is_overwrite, false)) delete_earlier_run(options);
   const auto extra_directories = list_extra_directories(options.run_directory, 0, nodes.size(), false);
@@ -36,6 +39,7 @@ int run_local_nodes(RunOptions options, std::uint32_t node_count) {
 
   AgentStarter starter;
   starter.agent_count = nodes.size();
+  starter.job_id = options.job_id;
   starter.create_command = [&](NodeId id) { return std::vector<std::string>{executable, "agent", std::to_string(id)}; };
   starter.create_config = [&](NodeId id) {
     cluster::ProcessConfig config = create_process_config(options, nodes, id, node_count);

@@ -156,6 +156,10 @@ void add_run_command(CLI::App& app, int& exit_status) {
       ->excludes(host_file);
   command->add_option("--run-directory", options->run_directory,
                       "Holds checkpoints, status and logs [default: reprise-runs/DATE-TIME]");
+  command
+      ->add_option("--job-id", options->job_id,
+                   "Once a command with this id has been carried out, a repeat of it resumes, as a requeued job must")
+      ->needs("--run-directory");
   add_run_options(*command, *options);
   command->callback([=, &exit_status] { exit_status = launch_nodes(*options, *launch); });
 }
@@ -180,9 +184,10 @@ void add_node_command(CLI::App& app) {
   command->add_option("--run-directory", options->run_directory, "This node keeps its data in node-INDEX/ there")
       ->required();
   command
-      ->add_option("--rejoin-timeout", options->rejoin_timeout_seconds,
-                   "Seconds for which a node that was paused or cut off waits while the machines of a majority run no "
-                   "agent [default: 3600]")
+      ->add_option(
+          "--rejoin-timeout", options->rejoin_timeout_seconds,
+          "Seconds for which a node waits while the machines of a majority run no agent [default: 3600 after a "
+          "pause, a cut or a crash, and otherwise no limit]")
       ->check(create_seconds_validator(0));
   add_run_options(*command, *options);
   command->callback([=] { run_node(*options, *node); });

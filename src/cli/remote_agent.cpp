@@ -55,11 +55,10 @@ std::string select_host(const SetupRequest& request) {
 
 /// Checks the node directories on this host, which the launcher may not see. No node of this run has started yet.
 void check_node_directories(const SetupRequest& request) {
-  check_node_locks(request.run_directory, request.is_resume);
-  if (!request.is_resume && !request.is_overwrite && !list_node_directories(request.run_directory).empty()) {
-    throw std::invalid_argument(request.run_directory +
-                                " holds an earlier run; pass --resume to continue it or --overwrite to delete it");
-  }
+  const bool may_resume = request.is_resume || !request.job_id.empty();
+  check_node_locks(request.run_directory, may_resume);
+  if (!may_resume && !request.is_overwrite && !list_node_directories(request.run_directory).empty())
+    throw_earlier_run_error(request.run_directory);
 }
 
 SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& reservations) {
@@ -82,9 +81,15 @@ SetupReply set_up_host(const SetupRequest& request, std::vector<Descriptor>& res
                                 " does not exist on that host; it must be on a shared file system");
   }
   if (!request.is_restart) check_node_directories(request);
-  return {"", host, request.port != 0 ? request.port : reserve_ports(reservations), get_allowed_core_count(),
+  // If the directory is shared, the launcher has read it.
+  const bool needs_progress = !request.is_restart && !is_directory_locked(request.run_directory, false);
+  return {"",
+          host,
+          request.port != 0 ? request.port : reserve_ports(reservations),
+          get_allowed_core_count(),
           list_extra_directories(request.run_directory, request.index, request.node_count,
-                                 request.is_resume || request.is_overwrite)};
+                                 request.is_resume || request.is_overwrite || !request.job_id.empty()),
+          needs_progress ? read_job_progress(request.job_id, request.run_directory, {}) : JobProgress{}};
 }
 
 /// Runs until the launcher's stream ends or is silent, and then closes `agent_input`, which ends the agent.

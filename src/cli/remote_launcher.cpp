@@ -7,7 +7,6 @@
 
 #include <algorithm>
 
-#include "checkpoint/temporary_files.hpp"
 #include "cli/heartbeat_sender.hpp"
 #include "cli/host_list.hpp"
 #include "cli/launcher.hpp"
@@ -131,7 +130,9 @@ class RemoteLauncher {
   /// Every node needs the ports of all others, so none is configured before all have replied.
   void start_when_ready() {
     if (is_aborted_ || !std::ranges::all_of(nodes_, is_ready)) return;
-    plan_.prepare_start(plan_.options);
+    JobProgress job_progress;
+    for (const RemoteNode& node : nodes_) job_progress.merge(node.connection->reply->job_progress);
+    plan_.prepare_start(job_progress, plan_.options);
     has_started_ = true;
     for (NodeId id = 0; id < nodes_.size(); ++id) {
       const SetupReply& reply = *nodes_[id].connection->reply;
@@ -268,7 +269,7 @@ class RemoteLauncher {
   std::vector<Address> addresses_;  ///< As the agents have reported them at the start.
   const std::string executable_ = std::filesystem::read_symlink("/proc/self/exe");
   const std::string secret_ = generate_secret();
-  const std::string command_id_ = storage::generate_token(get_system_platform());
+  const std::string command_id_ = generate_command_id(plan_.options.job_id);
   const Descriptor signals_ = block_signals({SIGTERM, SIGINT, SIGHUP, SIGPIPE});
   HeartbeatSender heartbeats_;         ///< Its thread inherits the blocked signals.
   Duration answer_time_ = get_time();  ///< Of the last line from any agent.

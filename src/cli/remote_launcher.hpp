@@ -17,7 +17,7 @@ struct RemotePlan {
       wrap_command;
   std::map<std::string, std::string> host_addresses{};  ///< For hosts whose name only `wrap_command` knows.
   /// Called once every host has accepted the run, and before any agent starts. It may change `options`.
-  std::function<void(RunOptions& options)> prepare_start{};
+  std::function<void(const JobProgress& job_progress, RunOptions& options)> prepare_start{};
 };
 
 /// Starts an agent on every host, reconnects to lost ones for as long as the run lasts, records their events, and

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/batch_job.hpp"
 #include "encoding/serialization.hpp"
 
 namespace reprise::cli {
@@ -37,10 +38,11 @@ struct SetupRequest {
   bool is_resume = false;
   bool is_overwrite = false;
   bool is_restart = false;
+  std::string job_id;  ///< Set if the launcher needs the JobProgress of the host.
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupRequest, version, working_directory, environment, host, interface,
                                    run_directory, checkpoint_directory, command, metadata_store_endpoints, index,
-                                   node_count, port, is_resume, is_overwrite, is_restart)
+                                   node_count, port, is_resume, is_overwrite, is_restart, job_id)
 
 struct SetupReply {
   std::string error;  ///< Empty on success.
@@ -48,8 +50,9 @@ struct SetupReply {
   std::uint16_t port = 0;
   std::uint32_t core_count = 0;
   std::vector<std::string> extra_directories;  ///< See AgentConfig.
+  JobProgress job_progress{};
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupReply, error, host, port, core_count, extra_directories)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SetupReply, error, host, port, core_count, extra_directories, job_progress)
 
 /// The body of `reprise remote-agent`.
 [[noreturn]] void run_remote_agent();

@@ -72,6 +72,9 @@ int run_remote_nodes(RemotePlan plan) {
   RunOptions checked_options = options;
   checked_options.run_directory = fs::current_path();
   create_process_config(checked_options, plan.nodes, 0, 1);
+  const RunOptions given_options = options;
+  JobProgress job_progress = read_job_progress(options.job_id, options.run_directory, options.checkpoint_directory);
+  apply_job_progress(job_progress, plan.nodes.size(), options);
   const std::vector<Descriptor> locks = prepare_run_directory(options, false);
   if (options.is_resume) restore_node_indices(plan.nodes, options.run_directory);
 
@@ -84,10 +87,17 @@ int run_remote_nodes(RemotePlan plan) {
   request.node_count = plan.nodes.size();
   request.is_resume = options.is_resume;
   request.is_overwrite = options.is_overwrite;
+  if (!job_progress.has_saved) request.job_id = options.job_id;
   std::optional<RunRecorder> recorder(std::in_place, options, plan.nodes, options.run_directory, true);
-  // The agents delete what only their hosts see.
-  plan.prepare_start = [&](RunOptions& started_options) {
-    if (!options.is_overwrite) return;
+  plan.prepare_start = [&](const JobProgress& remote_progress, RunOptions& started_options) {
+    if (!options.job_id.empty()) {
+      job_progress.merge(remote_progress);
+      apply_job_progress(job_progress, plan.nodes.size(), started_options = given_options);
+      if (!started_options.is_resume && !started_options.is_overwrite && job_progress.has_node_directory)
+        throw_earlier_run_error(options.run_directory);
+    }
+    if (!started_options.is_overwrite) return;
+    // The agents delete what only their hosts see.
     recorder.reset();
     delete_earlier_run(started_options);
     recorder.emplace(options, plan.nodes, options.run_directory, true);

@@ -63,8 +63,7 @@ void check_run_files(const RunOptions& options, const Path& directory, const std
     throw_foreign_file_error(run_files.front());
   if (options.is_overwrite) return;
   if (is_directory_locked(directory, false)) lock_directory(directory);
-  throw std::invalid_argument(directory.string() +
-                              " holds an earlier run; pass --resume to continue it or --overwrite to delete it");
+  throw_earlier_run_error(directory);
 }
 
 bool has_separate_shared_directory(const RunOptions& options) {
@@ -126,6 +125,11 @@ bool is_recorded_as_active(const Path& directory) {
 }
 
 }  // namespace
+
+void throw_earlier_run_error(const Path& directory) {
+  throw std::invalid_argument(directory.string() +
+                              " holds an earlier run; pass --resume to continue it or --overwrite to delete it");
+}
 
 bool is_final_state(std::string_view state) { return state == "finished" || state == "failed" || state == "stopped"; }
 

@@ -49,6 +49,8 @@ void check_node_locks(const Path& run_directory, bool should_wait);
 /// Gives `directory` copies of its own of the files that a run changes in place, if `cp -al` has linked them.
 void separate_hard_links(const Path& directory);
 
+/// Refuses a command that has neither `--resume` nor `--overwrite`.
+[[noreturn]] void throw_earlier_run_error(const Path& directory);
 /// Checks the directories of a launcher's run, and returns their locks. Chooses a new run directory if `options` names
 /// none. Throws if they hold anything that the options do not allow. `is_complete`: no other host has node directories.
 std::vector<Descriptor> prepare_run_directory(RunOptions& options, bool is_complete);

@@ -33,6 +33,7 @@ struct RunOptions {
   bool is_changed_program_accepted = false;
   bool is_math_portable = false;
   bool is_overwrite = false;
+  std::string job_id;
   std::vector<std::string> overwritten_run_ids;  ///< Set by delete_earlier_run().
   std::optional<double> checkpoint_interval_seconds;
   std::string standby = "auto";

@@ -152,8 +152,13 @@ class Agent {
     }
     state_error_ = error;
     check_termination();
-    if (const auto* search = std::get_if<EpochSearch>(&state_); search != nullptr && config_.has_launcher)
-      is_done_ |= search->has_missed_outcome();
+    const auto* search = std::get_if<EpochSearch>(&state_);
+    if (search == nullptr) return;
+    if (config_.has_launcher) is_done_ |= search->has_missed_outcome();
+    if (const auto message = search->find_late_start()) {
+      exit_message_ = *message;
+      is_done_ = true;
+    }
   }
 
   /// An agent that is terminated alone leaves as a failed node. Without an epoch there is nothing to checkpoint.

@@ -66,13 +66,17 @@ struct AgentConfig {
   std::uint32_t core_percent = 100;  ///< This node's share of its machine, in percent of one core. At least 1.
   /// If set, a quorum of newly started agents treats the others as lost after this time. See can_form_epoch().
   std::optional<Duration> startup_timeout;
-  /// An agent that was paused or cut off exits once a quorum has refused its connections for so long.
-  Duration rejoin_timeout = std::chrono::hours(1);
+  /// An agent without an epoch exits once a quorum has refused its connections for so long. See EpochSearch.
+  std::optional<Duration> rejoin_timeout;
+  // The agent's own process sets these.
+  bool has_crashed = false;         ///< The previous agent of `directory` was neither interrupted nor saw its run end.
+  std::string machine_name;         ///< Tells the machines of two local runs apart, whose addresses are equal.
+  std::uint64_t journal_epoch = 0;  ///< The last one that has changed files. A copy of `directory` may have run it.
 
-  /// The directory that holds the run's checkpoints. A copy of it has another path.
+  /// The directory that holds the run's checkpoints. A copy of it has another path, or is on another machine.
   [[nodiscard]] std::string get_location() const {
-    return ((shared_directory.empty() ? Path(directory).parent_path() : Path(shared_directory)) / "")
-        .lexically_normal();
+    if (!shared_directory.empty()) return (Path(shared_directory) / "").lexically_normal();
+    return machine_name + (Path(directory).parent_path() / "").lexically_normal().string();
   }
   [[nodiscard]] Address get_address(NodeId node, Service service) const {
     return {nodes.at(node).host, static_cast<std::uint16_t>(nodes[node].port + static_cast<std::uint16_t>(service))};

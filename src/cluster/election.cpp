@@ -106,9 +106,13 @@ void Election::report_missing_nodes() {
   status.message = fmt::format("waiting for nodes: {} of {} are available; no answer from {}", responses_.size(),
                                node_count, fmt::join(names, ", "));
   if (majority_time_ && !can_form_epoch(node_.config, responses_, no_timeout)) {
-    status.message +=
-        "; they may hold the only record of the last checkpoint, because the disk of a restarted node is not trusted. "
-        "Start them, or empty replacements if they are lost";
+    const bool may_be_live =
+        choose_run(node_.config, responses_).is_overwrite && may_be_in_progress(node_.config, responses_);
+    status.message += may_be_live
+                          ? "; they may still be running this command, whose checkpoints --overwrite would delete. "
+                          : "; they may hold the only record of the last checkpoint, because the disk of a "
+                            "restarted node is not trusted. ";
+    status.message += "Start them, or empty replacements if they are lost";
     if (!node_.config.startup_timeout) status.message += ", or restart with --startup-timeout to continue without them";
   }
   node_.log(status.message);

@@ -303,6 +303,7 @@ bool can_form_epoch(const AgentConfig& config, const ProbeResponses& responses, 
     return has_intact_quorum(config, responses, is_voter, damaged_count);
   };
   if (config.startup_timeout) return wait_time >= *config.startup_timeout && tolerates_damage(0);
+  if (run.is_overwrite && may_be_in_progress(config, responses)) return false;
   if (!is_first_start && wait_time >= config.failure_timeout && tolerates_damage(2)) return true;
   if (wait_time < default_startup_timeout || !tolerates_damage(0)) return false;
   // The site's etcd holds the newest record, under the run id of any earlier one.

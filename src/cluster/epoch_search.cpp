@@ -15,21 +15,41 @@ namespace {
 
 /// Nodes below this id hold elections even while a candidate without a quorum probes them, since they may reach more.
 constexpr NodeId independent_candidate_count = 5;
+/// Machines that have rebooted refuse connections too, so this is far longer than a reboot.
+constexpr Duration default_rejoin_timeout = std::chrono::hours(1);
+/// A new agent waits so long for the other nodes of its command, although its run has ended.
+constexpr Duration ended_run_timeout = std::chrono::seconds(10);
 
 /// The root of a Succession plans at most one epoch in all its attempts, so one promise serves for all of them.
 bool is_same_succession(const SuccessionRequest& request, const SuccessionRequest& other) {
   return request.epoch == other.epoch && request.active_nodes[0] == other.active_nodes[0];
 }
 
-/// Whether `peer` has recorded the end of the program, in the last epoch of `node` or a later one. That is visible only
-/// if the nodes share the run directory.
+/// Whether `state` records an end after which the run of `node` does not go on without a new command.
+bool is_end_recorded(const Node& node, const NodeState& state) {
+  if (state.history.run_id != node.state.history.run_id || state.last_epoch < node.state.last_epoch) return false;
+  const bool has_program_ended = state.history.end_epoch >= node.state.last_epoch;
+  if (node.is_current) return has_program_ended || state.has_command_ended();
+  // The nodes of a new command may start in any order.
+  if (!node.state.checkpoint || node.config.is_overwrite || !state.has_command_ended()) return false;
+  return !node.config.is_resume || (node.is_repeated_command && node.config.resume_name.empty() && has_program_ended &&
+                                    state.history.end_exit_status == 0);
+}
+
+/// Whether the state of `node`, of `peer` or in the shared directory records the end. That of `peer` is visible only if
+/// the nodes share the run directory.
 bool has_recorded_end(const Node& node, NodeId peer) {
+  Disk& disk = node.platform.get_disk();
+  const auto is_evidence = [&](const std::optional<std::string>& body) {
+    return body && is_end_recorded(node, decode<NodeState>(*body));
+  };
   try {
-    const Path directory = Path(node.config.directory).parent_path() / fmt::format("node-{}", peer);
-    const std::optional<std::string> body = storage::read_node_state_file(node.platform.get_disk(), directory);
-    if (!body) return false;
-    const RunHistory history = decode<NodeState>(*body).history;
-    return history.run_id == node.state.history.run_id && history.end_epoch >= node.state.last_epoch;
+    const AgentConfig& config = node.config;
+    return (!node.is_current && is_end_recorded(node, node.state)) ||
+           (!config.shared_directory.empty() &&
+            is_evidence(storage::read_shared_state_file(disk, config.shared_directory))) ||
+           is_evidence(storage::read_node_state_file(
+               disk, Path(config.directory).parent_path() / fmt::format("node-{}", peer)));
   } catch (const std::exception&) {
     return false;
   }
@@ -96,7 +116,8 @@ ProbeResponse EpochSearch::create_response() const {
           config_.is_overwrite,
           !node_.state.location.empty() && node_.state.location != config_.get_location(),
           node_.command_id,
-          config_.resume_name};
+          config_.resume_name,
+          node_.is_repeated_command && !node_.is_current && node_.state.checkpoint && !node_.state.has_command_ended()};
 }
 
 std::vector<NodeId> EpochSearch::get_present_nodes() const {
@@ -118,6 +139,7 @@ void EpochSearch::handle_lost_peer(NodeId peer, bool is_refused) {
   if (is_refused) refusing_nodes_.insert(peer);
   if (!refusal_time_ && config_.is_quorum(refusing_nodes_.size(), refusing_nodes_.contains(0)))
     refusal_time_ = node_.get_time();
+  if (!first_refusal_time_) first_refusal_time_ = refusal_time_;
   if (succession_) succession_->handle_lost_peer(peer);
   // The probes of an election show whether the run has ended during the pause.
   if (is_refused && was_paused()) election_time_ = node_.get_time();
@@ -126,7 +148,7 @@ void EpochSearch::handle_lost_peer(NodeId peer, bool is_refused) {
 void EpochSearch::handle_tick() {
   if (election_) election_->handle_tick();
   if (succession_) succession_->handle_tick();
-  if (failure_ && refusal_time_) {
+  if (refusal_time_ && (failure_ || !config_.has_launcher)) {
     const NodeId peer = *std::next(refusing_nodes_.begin(), witness_index_++ % refusing_nodes_.size());
     is_end_recorded_ |= has_recorded_end(node_, peer);
   }
@@ -237,13 +259,26 @@ bool EpochSearch::was_paused() const {
   return failure_ && node_.pause_end_time && *node_.pause_end_time > start_time_ - config_.failure_timeout;
 }
 
-// An agent that has seen the others' connections close waits for their restart instead. Machines that have rebooted
-// refuse connections too, so the timeout must be long.
+// An agent that has seen the others' connections close waits for their restart instead.
 bool EpochSearch::has_missed_outcome() const {
   if (!failure_ || !refusal_time_ || !election_ || election_->has_restarted_node()) return false;
-  const bool was_isolated = was_paused() || failure_->kind == Failure::Kind::node_silent;
+  const bool was_isolated = was_paused() || failure_->kind == Failure::Kind::node_silent ||
+                            first_refusal_time_ > start_time_ + config_.failure_timeout;
   return node_.host.is_termination_requested() || is_end_recorded_ ||
-         (was_isolated && node_.get_time() - *refusal_time_ >= config_.rejoin_timeout);
+         (was_isolated && node_.get_time() - *refusal_time_ >= config_.rejoin_timeout.value_or(default_rejoin_timeout));
+}
+
+std::optional<std::string> EpochSearch::find_late_start() const {
+  if (failure_ || config_.has_launcher || !refusal_time_) return std::nullopt;
+  const Duration wait_time = node_.get_time() - *refusal_time_;
+  if (is_end_recorded_ && wait_time >= ended_run_timeout)
+    return "stopped, because the run has ended; to continue it, start all nodes with --resume";
+  if ((node_.is_repeated_command || config_.rejoin_timeout) &&
+      wait_time >= config_.rejoin_timeout.value_or(default_rejoin_timeout)) {
+    return "stopped, because the machines of most other nodes have run no agent within --rejoin-timeout; if the run "
+           "has not finished, pass --resume to continue";
+  }
+  return std::nullopt;
 }
 
 std::optional<EpochPlan> EpochSearch::advance_election() {

@@ -34,6 +34,8 @@ class EpochSearch {
   /// Whether the other agents seem to have exited while this one was paused or cut off. With a launcher, which would
   /// take an outcome for that of the run, process_events() returns none for this.
   [[nodiscard]] bool has_missed_outcome() const;
+  /// Returns the message with which an agent exits that seems to have started after the end of its run.
+  [[nodiscard]] std::optional<std::string> find_late_start() const;
 
  private:
   /// Delays grow with `order`, so that usually only one agent becomes a candidate.
@@ -65,8 +67,9 @@ class EpochSearch {
   std::optional<Election> election_;
   std::optional<Succession> succession_;
   std::set<NodeId> refusing_nodes_;
-  std::optional<Duration> refusal_time_;  ///< Since when `refusing_nodes_` have been a quorum.
-  std::size_t witness_index_ = 0;         ///< Into `refusing_nodes_`, whose states are read in turn.
+  std::optional<Duration> refusal_time_;        ///< Since when `refusing_nodes_` have been a quorum.
+  std::optional<Duration> first_refusal_time_;  ///< The first value of `refusal_time_`.
+  std::size_t witness_index_ = 0;               ///< Into `refusing_nodes_`, whose states are read in turn.
   bool is_end_recorded_ = false;
   NodeId promised_peer_ = 0;
   std::optional<SuccessionRequest> promised_request_;  ///< Set if the last promise was made in a Succession.

@@ -111,6 +111,10 @@ struct NodeState {
   LineHashes failed_run_lines{};  ///< The last lines that this agent has printed, if the run did not complete.
   std::string location{};         ///< The AgentConfig::get_location() of `last_epoch`. Empty up to version 0.4.0.
   CommandEnd command_end{};       ///< The last one that this agent has received without a launcher.
+  std::optional<std::uint64_t> command_hash{};  ///< Of the `reprise node` that took part in `last_epoch`.
+
+  /// Whether the agent has received the outcome of the command that ran `last_epoch`.
+  [[nodiscard]] bool has_command_ended() const { return command_end.epoch != 0 && command_end.epoch >= last_epoch; }
 
   [[nodiscard]] StateIdentity get_identity(NodeId node = 0) const {
     return {node, &history, checkpoint ? &checkpoint->lineage : nullptr, last_epoch};
@@ -217,9 +221,10 @@ struct ProbeResponse {
   std::map<std::string, std::uint64_t> shared_options{};  ///< From list_shared_options().
   std::optional<Duration> run_time{};
   bool is_overwrite = false;
-  bool is_relocated = false;  ///< `state` was saved at another path, so its directory may be a copy.
+  bool is_relocated = false;  ///< `state` was saved at another location, so its directory may be a copy.
   std::string command_id{};   ///< With `is_restart`, the command within which the agent has started, if it is known.
   std::string resume_name{};  ///< See AgentConfig.
+  bool may_have_survivors = false;  ///< The agent has crashed within its command, whose end it has not seen.
 };
 struct Prepare {
   std::uint64_t epoch = 0;

@@ -40,6 +40,7 @@ Node::Node(Platform& platform, const AgentConfig& config, Host& host)
       metadata_store_driver(platform, config, host, [this] { peers.wake(); }) {
   if (config.is_resume && !config.is_restart && config.shared_directory.empty())
     fallback_state = load_own_state(platform.get_disk(), config);
+  state.promised_epoch = std::max(state.promised_epoch, config.journal_epoch);
   start_storage_server();
   host.set_wake_function([this] { peers.wake(); });
 }
@@ -64,6 +65,7 @@ void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
   Disk& disk = platform.get_disk();
   clear_other_run(disk, config, host, epoch, is_coordinator, state);
   state.location = config.get_location();
+  state.command_hash = config.has_launcher ? std::nullopt : std::optional(config.command_hash);
   if (fallback_state && !(fallback_state->checkpoint && fallback_state->history.run_id == epoch.history.run_id &&
                           is_checkpoint_choosable(epoch) &&
                           is_newer(epoch.checkpoint->get_record(), fallback_state->checkpoint->get_record()) &&

@@ -52,6 +52,11 @@ RunChoice choose_run(const AgentConfig& config, const ProbeResponses& responses)
   return choice;
 }
 
+bool may_be_in_progress(const AgentConfig& config, const ProbeResponses& responses) {
+  return responses.size() < config.nodes.size() &&
+         !has_quorum(config, responses, [](const ProbeResponse& response) { return !response.may_have_survivors; });
+}
+
 std::vector<std::string> list_overwritten_runs(const AgentConfig& config, const ProbeResponses& responses) {
   std::vector<std::string> run_ids;
   const auto add_run = [&](const std::string& run_id) {

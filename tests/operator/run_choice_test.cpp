@@ -133,6 +133,22 @@ TEST_F(RunChoiceTest, OverwritesOnlyWithAQuorumAndNoSignOfALiveRun) {
   EXPECT_FALSE(choose().is_overwrite);
 }
 
+TEST_F(RunChoiceTest, OverwriteWaitsForAbsentNodesThatMayRunTheSameCommand) {
+  set_states(0, 5, old_run);
+  for (auto& [id, response] : responses) {
+    response.is_resume = false;
+    response.is_overwrite = response.may_have_survivors = true;
+  }
+  EXPECT_TRUE(can_form_epoch(config, responses, {}));
+  responses.erase(4);
+  EXPECT_FALSE(can_form_epoch(config, responses, no_timeout));
+  config.startup_timeout = std::chrono::seconds(1);
+  EXPECT_TRUE(can_form_epoch(config, responses, no_timeout));
+  config.startup_timeout.reset();
+  for (NodeId id = 0; id < 3; ++id) responses[id].may_have_survivors = false;
+  EXPECT_TRUE(can_form_epoch(config, responses, no_timeout));
+}
+
 TEST_F(RunChoiceTest, ARestartBeforeTheFirstEpochLeavesTheCommandToBeCarriedOut) {
   set_states(0, 5, old_run);
   responses[2].is_restart = true;

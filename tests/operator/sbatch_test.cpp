@@ -42,5 +42,13 @@ TEST_F(SbatchTest, OverwriteAppliesOnceEvenIfTheJobWasRequeuedBeforeItsScriptSta
   EXPECT_EQ(run_job(2, {"--overwrite"}, 40), get_expected_output(20, 40, "5"));
 }
 
+TEST_F(SbatchTest, AJobWithoutOptionsResumesOnlyItsOwnRun) {
+  EXPECT_EQ(run_job(0, {}, 20), get_expected_output(0, 20));
+  EXPECT_EQ(run_job(1, {}, 40), get_expected_output(20, 40));
+  write_inputs("5");
+  ASSERT_TRUE(has_succeeded(run_launcher({"--overwrite"}, 20)));
+  EXPECT_EQ(run_job(2, {}, 40), "");
+}
+
 }  // namespace
 }  // namespace reprise::testing

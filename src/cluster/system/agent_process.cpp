@@ -4,11 +4,13 @@
 #include <poll.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <array>
 #include <atomic>
 #include <condition_variable>
+#include <fstream>
 #include <future>
 #include <list>
 #include <mutex>
@@ -33,6 +35,27 @@ constexpr std::size_t max_queued_event_count = 4096;
 /// Blosc calls posix_memalign() for each block that the storage server receives. glibc 2.36 rarely reuses these buffers
 /// once they are freed, and keeps their pages resident until malloc_trim().
 constexpr int heap_trim_interval_milliseconds = 2000;
+
+/// In the directory of a `reprise node` that the user has interrupted, or that has seen the end of its run.
+constexpr const char* exit_marker_name = "clean-exit";
+
+void write_exit_marker(const AgentConfig& agent) {
+  if (!agent.has_launcher) std::ofstream(Path(agent.directory) / exit_marker_name).close();
+}
+
+/// Adds what only the agent's own process knows.
+AgentConfig complete_config(const ProcessConfig& config) {
+  AgentConfig agent = config.agent;
+  agent.command_hash = hash_command(config.command, agent.is_changed_program_accepted);
+  agent.has_fma = !is_math_portable();
+  std::error_code ignored;
+  agent.has_crashed = !remove(Path(agent.directory) / exit_marker_name, ignored) && !agent.has_launcher;
+  utsname system{};
+  uname(&system);
+  agent.machine_name = std::string(system.nodename) + ' ' + agent.nodes.at(agent.id).host + ':';
+  if (agent.is_resume && !agent.is_restart) agent.journal_epoch = read_journal_epoch(agent);
+  return agent;
+}
 
 /// Whether delivering `event` makes the delivery of `queued_event` unnecessary.
 bool is_superseded(const Event& queued_event, const Event& event) {
@@ -168,6 +191,7 @@ class SystemHost final : public Host {
     // Direct children die with this process, but their descendants do not.
     for (const pid_t pid : list_child_processes()) kill(-pid, SIGKILL);
     remove_etcd_files(config_.agent.directory);
+    write_exit_marker(config_.agent);
     // On separate machines, the other nodes may go on using the temporary directories.
     if (config_.agent.is_local && sources[1].revents != 0)
       output::remove_listed_directories(get_system_disk(), config_.agent.directory);
@@ -236,10 +260,10 @@ void run_agent_process(const ProcessConfig& config, const std::function<void(con
   SystemHost host(config, deliver_event, delete_earlier_run);
   Outcome outcome;
   try {
-    AgentConfig agent = config.agent;
-    agent.command_hash = hash_command(config.command, agent.is_changed_program_accepted);
-    agent.has_fma = !is_math_portable();
+    const AgentConfig agent = complete_config(config);
     outcome = run_agent(get_system_platform(), agent, host);
+    const bool is_refused = outcome.epoch == 0 && !outcome.is_stopped;
+    if (outcome.epoch != 0 || (is_refused && !agent.has_crashed)) write_exit_marker(agent);
     if (outcome.epoch != 0) remove_pinned_code(agent);
     wait_for_program_files(agent, host, outcome);
   } catch (const std::exception& error) {

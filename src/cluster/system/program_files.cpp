@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "cluster/messages.hpp"
+#include "cluster/state_file.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/file_server.hpp"
 
@@ -122,6 +123,14 @@ bool ProgramFiles::observe_message(const ProgramMessage& message) {
   for (const CheckpointId& id : list_checkpoints(decode_commit_record(request->record).value()))
     kept_positions_.push_back(id.position);
   return true;
+}
+
+std::uint64_t read_journal_epoch(const AgentConfig& agent) {
+  std::error_code ignored;
+  const files::VersionJournal journal(get_journal_parent_directory(agent),
+                                      load_state(get_system_disk(), agent).history.run_id, fs::current_path(ignored),
+                                      {});
+  return journal.read_last_epoch();
 }
 
 void prepare_program_files(const AgentConfig& agent) {

@@ -43,6 +43,9 @@ class ProgramFiles {
   std::shared_ptr<files::FileServer> server_;
 };
 
+/// The last epoch in which the run of `agent` has changed files outside tasks, or 0.
+std::uint64_t read_journal_epoch(const AgentConfig& agent);
+
 // An agent calls these at its start and at its end.
 void prepare_program_files(const AgentConfig& agent);
 /// Returns messages for the user. Throws Error.

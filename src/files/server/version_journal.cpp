@@ -43,6 +43,8 @@ constexpr const char* entries_name = "entries";
 constexpr const char* location_name = "location";
 constexpr const char* copy_flag_name = "is-copy";
 constexpr const char* markers_name = "markers";
+/// The position at which a copy of the run directory has continued a journal that it shares with its original.
+constexpr const char* fork_note_name = "fork-position";
 
 Path get_link_path(const Path& home_directory, const Path& working_directory) {
   return working_directory / fmt::format("{}files-{}", hidden_name_prefix, home_directory.filename().string());
@@ -116,6 +118,23 @@ void create_link(const Path& home_directory, const Path& working_directory) {
 void separate_entries(const Path& path) {
   if (hard_link_count(path) > 1)
     write_file_atomically(get_system_disk(), path, read_file(get_system_disk(), path), OpenMode::replace_private);
+}
+
+/// Calls `handle_entry` for the complete entries of the file `path` from `offset` on, and advances `offset`.
+void read_entries(const Path& path, std::uint64_t& offset,
+                  const std::function<void(const nlohmann::json&)>& handle_entry) {
+  // A network file system revalidates its cache when a file is opened.
+  const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const std::string bytes = file.get() < 0 ? "" : read_bytes(file, offset);
+  for (std::string_view rest = bytes; rest.size() >= sizeof(EntryHeader);) {
+    EntryHeader header{};
+    std::memcpy(&header, rest.data(), sizeof header);
+    const std::string_view payload = rest.substr(sizeof header, header.size);
+    if (payload.size() != header.size || XXH3_64bits(payload.data(), payload.size()) != header.checksum) break;
+    handle_entry(decode_message_pack(payload));
+    rest.remove_prefix(sizeof header + payload.size());
+    offset += sizeof header + payload.size();
+  }
 }
 
 std::vector<Path> list_paths(const Path& directory) {
@@ -194,23 +213,24 @@ std::optional<std::uint64_t> VersionJournal::read_note(const std::string& name) 
 
 bool VersionJournal::read_new_entries(const std::string& path) {
   open_directory();
-  // A network file system revalidates its cache when a file is opened.
-  const Descriptor file(open((directory_ / entries_name).c_str(), O_RDONLY | O_CLOEXEC));
-  const std::string bytes = file.get() < 0 ? "" : read_bytes(file, read_size_);
   bool is_concerned = false;
-  for (std::string_view rest = bytes; rest.size() >= sizeof(EntryHeader);) {
-    EntryHeader header{};
-    std::memcpy(&header, rest.data(), sizeof header);
-    const std::string_view payload = rest.substr(sizeof header, header.size);
-    if (payload.size() != header.size || XXH3_64bits(payload.data(), payload.size()) != header.checksum) break;
-    const nlohmann::json entry = decode_message_pack(payload);
+  read_entries(directory_ / entries_name, read_size_, [&](const nlohmann::json& entry) {
     apply_entry(entry);
     const std::string entry_path = expand_path(entry.at(2), working_directory_);
     is_concerned |= entry.at(0) == EntryType::claim || is_within(path, entry_path) || is_within(entry_path, path);
-    rest.remove_prefix(sizeof header + payload.size());
-    read_size_ += sizeof header + payload.size();
-  }
+  });
   return is_concerned;
+}
+
+std::uint64_t VersionJournal::read_last_epoch() const {
+  std::error_code error;
+  const Path link = get_link_path(home_directory_, working_directory_);
+  const bool is_in_working_directory = is_directory(symlink_status(link, error));
+  std::uint64_t offset = 0;
+  std::uint64_t epoch = 0;
+  read_entries((is_in_working_directory ? link : home_directory_) / entries_name, offset,
+               [&](const nlohmann::json& entry) { epoch = std::max<std::uint64_t>(epoch, entry.at(1)); });
+  return epoch;
 }
 
 void VersionJournal::apply_entry(const nlohmann::json& entry) {
@@ -324,6 +344,8 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
   if (file_size(directory_ / entries_name) > read_size_) resize_file(directory_ / entries_name, read_size_);
   append_entry({EntryType::claim, epoch, "", start_position});
   claimed_epoch_ = epoch;
+  if (is_location_of_original(read_location(home_directory_), home_directory_))
+    write_note(fork_note_name, start_position);
   for (const Path& path : list_paths(directory_)) {
     if (path.filename().string().starts_with("fence-")) remove_all(path);
   }
@@ -432,13 +454,15 @@ void VersionJournal::release_contents(std::span<const std::uint64_t> kept_positi
   if (claimed_epoch_ == 0 || expiring_versions_.empty()) return;
   read_new_entries({});
   if (writer_epoch_ != claimed_epoch_) return;
+  const std::optional<std::uint64_t> fork_position = read_note(fork_note_name);
   for (const auto& [path, position] : std::set(expiring_versions_)) {
     if (!versions_[path].contains(position)) continue;
     KeptVersion version = versions_[path][position];
     const auto needs_content = [&](std::uint64_t kept) {
       return kept >= version.version && kept <= version.expiry_position;
     };
-    if (kept_positions.front() <= version.expiry_position || std::ranges::any_of(kept_positions, needs_content))
+    if (kept_positions.front() <= version.expiry_position || std::ranges::any_of(kept_positions, needs_content) ||
+        (fork_position && needs_content(*fork_position)))
       continue;
     const std::string content_path = get_content_path(version);
     version.content_name.clear();

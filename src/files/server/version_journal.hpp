@@ -64,6 +64,8 @@ class VersionJournal {
   [[nodiscard]] bool is_linked() const { return is_linked_; }
   /// Reads the entries that other processes have added. Returns whether one concerns `path`, or a path above or below.
   bool read_new_entries(const std::string& path);
+  /// Returns the last epoch that had a writer, or 0, without creating any file.
+  [[nodiscard]] std::uint64_t read_last_epoch() const;
   /// Equal for the processes that share this journal.
   std::uint64_t get_token();
   [[nodiscard]] std::uint64_t get_writer_epoch() const { return writer_epoch_; }

@@ -7,31 +7,10 @@ restored backup is the same case.
 import shutil
 import subprocess
 
+from harness.etcd import start_etcd
 from harness.processes import require
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
-
-
-def start_etcd(scenario):
-    client_url, peer_url = "http://127.0.0.1:14900", "http://127.0.0.1:14901"
-    scenario.start_process(
-        [
-            "etcd",
-            "--data-dir",
-            scenario.directory / "etcd",
-            "--listen-client-urls",
-            client_url,
-            "--advertise-client-urls",
-            client_url,
-            "--listen-peer-urls",
-            peer_url,
-            "--initial-advertise-peer-urls",
-            peer_url,
-            "--initial-cluster",
-            f"default={peer_url}",
-        ]
-    )
-    return ["--etcd-endpoints", client_url]
 
 
 def run_steps(scenario: Scenario) -> Verdict:

@@ -1,0 +1,18 @@
+# Without a shared run directory, reprise.sbatch repeated or forgot `--overwrite`
+
+Cases: launchers-sbatch-overwrites-twice, launchers-sbatch-forgets-overwrite. A model tester of the part `identity` suspected the
+second by reading. The first showed while reproducing it.
+
+**Symptom.** A job that was requeued to another batch host deleted its own checkpoints. A job that was requeued before its nodes had
+started resumed the earlier run, and completed with that run's result.
+
+**Cause.** The script compared the run directory with a note from its first start. It saw only the batch host's disk.
+
+**Fix.** The note and the script's decisions are gone. `--job-id` becomes part of the command id, which each node saves with its epoch
+and each commit record with its lineage. The launcher asks every host for those before it deletes or starts anything.
+
+**Tests.** The cases, `SbatchTest` and the tests of Slurm.
+
+**Rejected.** Running the script's comparison on all hosts. A changed state file does not tell whether `--resume-from` has saved a checkpoint.
+
+**Cost.** One more option. Each start of a job reads the nodes' states once more.

@@ -1,0 +1,75 @@
+#include "cli/batch_job.hpp"
+
+#include <algorithm>
+#include <fstream>
+
+#include "checkpoint/stored_state.hpp"
+#include "checkpoint/temporary_files.hpp"
+#include "cli/run_directory.hpp"
+
+namespace reprise::cli {
+namespace {
+
+bool has_job(const RunCommands& commands, const std::string& job_id) {
+  return std::ranges::any_of(commands, [&](const RunCommand& command) {
+    const std::size_t separator = command.id.rfind(':');
+    return separator != std::string::npos && command.id.substr(0, separator) == job_id;
+  });
+}
+
+bool has_reported_checkpoint(const Path& run_directory) {
+  const auto status = nlohmann::json::parse(std::ifstream(run_directory / "status.json"), nullptr, false);
+  return status.is_object() && status.value("last_acknowledged_position", std::uint64_t{0}) != 0;
+}
+
+}  // namespace
+
+void JobProgress::merge(const JobProgress& other) {
+  started_nodes.insert(other.started_nodes.begin(), other.started_nodes.end());
+  has_saved |= other.has_saved;
+  has_other_state |= other.has_other_state;
+  has_node_directory |= other.has_node_directory;
+}
+
+std::string generate_command_id(const std::string& job_id) {
+  return (job_id.empty() ? "" : job_id + ':') + storage::generate_token(get_system_platform());
+}
+
+JobProgress read_job_progress(const std::string& job_id, const Path& run_directory, const Path& checkpoint_directory) {
+  JobProgress progress;
+  if (job_id.empty()) return progress;
+  Disk& disk = get_system_disk();
+  const std::vector<NodeId> ids = list_node_directories(run_directory);
+  progress.has_node_directory = !ids.empty();
+  std::vector<storage::StoredState> states = storage::read_stored_states(disk, run_directory, ids);
+  if (!checkpoint_directory.empty()) states.push_back(storage::read_shared_state(disk, checkpoint_directory));
+  for (const storage::StoredState& state : states) {
+    if (has_job(state.commands, job_id)) {
+      progress.started_nodes.insert(state.node);
+      progress.has_saved |= state.lineage && has_job(state.lineage->commands, job_id);
+    } else {
+      progress.has_other_state |= !state.run.run_id.empty();
+    }
+  }
+  return progress;
+}
+
+void apply_job_progress(const JobProgress& progress, std::size_t node_count, RunOptions& options) {
+  if (progress.has_saved) {
+    options.is_resume = true;
+    options.is_overwrite = options.may_start_over = false;
+    options.resume_name.clear();
+  }
+  if (options.is_resume) return;
+  // An --overwrite that has reached only a minority is repeated.
+  const bool has_started = 2 * progress.started_nodes.size() > node_count ||
+                           (!progress.has_other_state && (!progress.started_nodes.empty() ||
+                                                          (progress.has_node_directory && !options.is_overwrite)));
+  if (!has_started) return;
+  options.is_resume = true;
+  options.is_overwrite = false;
+  // A job whose checkpoints are lost fails instead.
+  options.may_start_over = !has_reported_checkpoint(options.run_directory);
+}
+
+}  // namespace reprise::cli

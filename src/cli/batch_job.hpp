@@ -1,0 +1,31 @@
+// A batch system starts a job again with the same command. The states of the nodes tell what is left of that command.
+#pragma once
+
+#include <set>
+
+#include "cli/run_options.hpp"
+#include "encoding/serialization.hpp"
+
+namespace reprise::cli {
+
+/// What the earlier starts of the job with one `--job-id` have left in the states of nodes.
+struct JobProgress {
+  std::set<NodeId> started_nodes;  ///< They have been in an epoch of the job.
+  bool has_saved = false;          ///< The job has saved a checkpoint.
+  bool has_other_state = false;    ///< A node has a state that precedes the job.
+  bool has_node_directory = false;
+
+  void merge(const JobProgress& other);
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, started_nodes, has_saved, has_other_state, has_node_directory)
+
+/// A new value of AgentConfig::command_id. `job_id` may be empty.
+std::string generate_command_id(const std::string& job_id);
+
+/// Reads the states that this machine sees. Returns no progress if `job_id` is empty.
+JobProgress read_job_progress(const std::string& job_id, const Path& run_directory, const Path& checkpoint_directory);
+
+/// Replaces the options that `progress` shows to be carried out by those that continue the run of `node_count` nodes.
+void apply_job_progress(const JobProgress& progress, std::size_t node_count, RunOptions& options);
+
+}  // namespace reprise::cli
