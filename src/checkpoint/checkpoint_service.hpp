@@ -43,6 +43,8 @@ struct CheckpointId {
   std::uint64_t task_count = 0;  ///< Tasks launched before the checkpoint: the position that users see.
   CheckpointKind kind = CheckpointKind::automatic;
   std::string name{};  ///< Empty unless the program has named it.
+  /// That first saved it, which tells the branches of a run apart. The writer sets it; it is 0 before version 0.5.
+  std::uint64_t origin_epoch = 0;
 };
 
 struct ResumePoint {

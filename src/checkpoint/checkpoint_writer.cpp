@@ -134,6 +134,7 @@ void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& rep
 
 void CheckpointWriter::begin_checkpoint(const CheckpointId& id) {
   id_ = id;
+  id_.origin_epoch = options_.epoch;
   log_.flush_blocks(id.position);
   insert_packs(inherited_packs_, log_.take_packs());
   covered_log_blocks_ = log_.get_blocks();

@@ -8,7 +8,7 @@
 
 namespace reprise {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointId, position, task_count, kind, name)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CheckpointId, position, task_count, kind, name, origin_epoch)
 
 namespace {
 
@@ -36,12 +36,20 @@ std::string get_checkpoint_name(const CheckpointId& id) {
   return is_final(id.kind) ? "final" : fmt::format("task-{}", id.task_count);
 }
 
-std::uint32_t find_checkpoint(const CommitRecord& record, std::string_view name) {
+std::vector<std::string> list_checkpoint_names(const CommitRecord& record) {
   std::vector<std::string> names;
-  for (const CheckpointId& id : list_checkpoints(record)) {
-    if (name.empty() || name == get_checkpoint_name(id)) return names.size();
+  bool has_final = false;
+  for (CheckpointId id : list_checkpoints(record)) {
+    if (is_final(id.kind) && std::exchange(has_final, true)) id.kind = CheckpointKind::automatic;
     names.push_back(get_checkpoint_name(id));
   }
+  return names;
+}
+
+std::uint32_t find_checkpoint(const CommitRecord& record, std::string_view name) {
+  if (name.empty()) return 0;
+  std::vector<std::string> names = list_checkpoint_names(record);
+  if (const auto match = std::ranges::find(names, name); match != names.end()) return match - names.begin();
   names.resize(std::min(names.size(), max_listed_name_count));
   throw Error(fmt::format("the run has no checkpoint called \"{}\"; its newest are {}", name, fmt::join(names, ", ")));
 }
@@ -68,6 +76,7 @@ std::string encode_commit_record(const CommitRecord& record) {
                            {"task_count", record.id.task_count},
                            {"kind", record.id.kind},
                            {"name", record.id.name},
+                           {"origin_epoch", record.id.origin_epoch},
                            {"retained", record.retained},
                            {"selected_index", record.selected_index},
                            {"manifest_location", record.manifest_location}};

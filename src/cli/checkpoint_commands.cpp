@@ -19,12 +19,13 @@ void print_checkpoints(const std::string& run_directory, bool is_json) {
   const storage::StoredRun run(run_directory);
   const std::vector<CheckpointId> ids = list_checkpoints(run.get_record());
   std::size_t name_width = 4;
-  for (const CheckpointId& id : ids) name_width = std::max(name_width, get_checkpoint_name(id).size());
+  const std::vector<std::string> names = list_checkpoint_names(run.get_record());
+  for (const std::string& name : names) name_width = std::max(name_width, name.size());
   if (!is_json) fmt::print("{:{}}  {:9}  {:>14}  {}\n", "NAME", name_width, "KIND", "TASKS", "SAVED");
   auto entries = nlohmann::ordered_json::array();
   for (std::uint32_t index = 0; index < ids.size(); ++index) {
     const CheckpointId& id = ids[index];
-    const std::string name = get_checkpoint_name(id);
+    const std::string& name = names[index];
     const auto time = std::chrono::file_clock::to_sys(run.get_time(run.read_manifest(index)));
     const std::string time_text = fmt::format("{:%FT%TZ}", fmt::gmtime(std::chrono::system_clock::to_time_t(time)));
     if (!is_json)

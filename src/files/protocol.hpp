@@ -120,7 +120,7 @@ enum class Operation : std::uint8_t {
   report_delivered_output,
 
   // From the same service. See CheckpointOutputs.
-  report_checkpoint,    ///< `value` is its position, and `flags` is 1 if an earlier epoch has saved it.
+  report_checkpoint,    ///< `value` is its position, and `flags` is 1 if the earlier epoch `size` has saved it.
   prepare_publication,  ///< The second path is the staged file, and `value` is the position of its task.
   list_outdated_outputs,
   restore_output  ///< Returns 1 unless the version is lost.

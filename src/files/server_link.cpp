@@ -148,9 +148,12 @@ std::optional<std::string> get_requested_output() {
 
 void report_delivered_output() { send_request({Operation::report_delivered_output, {Scope::runtime}}, ""); }
 
-void report_checkpoint(std::uint64_t position, bool is_resumed) {
-  if (has_server())
-    send_request({Operation::report_checkpoint, {Scope::runtime}, {}, is_resumed ? 1 : 0, position}, "");
+void report_checkpoint(std::uint64_t position) {
+  if (has_server()) send_request({Operation::report_checkpoint, {Scope::runtime}, {}, 0, position}, "");
+}
+
+void report_resumed_checkpoint(std::uint64_t position, std::uint64_t origin_epoch) {
+  if (has_server()) send_request({Operation::report_checkpoint, {Scope::runtime}, {}, 1, position, origin_epoch}, "");
 }
 
 void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position) {

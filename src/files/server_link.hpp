@@ -38,7 +38,8 @@ void report_output_service(bool is_started);
 std::optional<std::string> get_requested_output();
 void report_delivered_output();
 // See CheckpointOutputs.
-void report_checkpoint(std::uint64_t position, bool is_resumed);
+void report_checkpoint(std::uint64_t position);
+void report_resumed_checkpoint(std::uint64_t position, std::uint64_t origin_epoch);
 void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
 std::vector<OutputChange> list_outdated_outputs();
 bool restore_output(const std::string& path);

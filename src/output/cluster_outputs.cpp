@@ -145,7 +145,7 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
 
   void begin_checkpoint(std::uint64_t position) override {
     if (!publisher_) return;
-    files::report_checkpoint(position, false);
+    files::report_checkpoint(position);
     publisher_->get_catalog().begin_checkpoint(position);
   }
 

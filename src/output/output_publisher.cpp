@@ -131,14 +131,16 @@ void OutputPublisher::apply_program_changes(bool is_first_call) {
 
 void OutputPublisher::restore_uncopied_outputs() {
   for (const CheckpointId& id : list_checkpoints(context_.options.resume_record.value()))
-    files::report_checkpoint(id.position, true);
-  for (const files::OutputChange& launch : files::list_outdated_outputs()) {
+    files::report_resumed_checkpoint(id.position, id.origin_epoch);
+  for (files::OutputChange& launch : files::list_outdated_outputs()) {
     const VersionPointer version = catalog_.find_last_version(launch.path);
-    if (version && version->position >= launch.position && context_.location != OutputLocation::local &&
+    // After another branch, the catalog has that one's versions.
+    if (launch.location.empty() && version && version->position >= launch.position && context_.location != OutputLocation::local &&
         catalog_.get_current_record(*version)) {
       continue;
     }
     // The catalog is that of the last commit, which may be behind this checkpoint.
+    if (!std::exchange(launch.location, {}).empty()) launch.position = context_.options.resume_record.value().id.position;
     if (files::restore_output(launch.path)) catalog_.apply_changes({&launch, 1});
   }
 }

@@ -102,13 +102,13 @@ void ProgramFiles::observe_config(const ProgramConfig& config) {
   server_->set_role({config.epoch, config.options.node_index == 0 && !config.is_follower,
                      !record && !config.is_follower, record ? record->id.position : 0,
                      config.is_changed_program_accepted, config.options.is_sequential,
-                     config.options.are_outputs_synchronous});
+                     config.options.are_outputs_synchronous, record ? record->id.origin_epoch : 0});
 }
 
 void ProgramFiles::observe_command(const ProgramCommand& command) {
   const std::scoped_lock lock(mutex_);
-  if (!kept_positions_.empty() && command.acknowledged_position == kept_positions_.front())
-    server_->release_versions(std::exchange(kept_positions_, {}));
+  if (!kept_checkpoints_.empty() && command.acknowledged_position == kept_checkpoints_.front().position)
+    server_->release_versions(std::exchange(kept_checkpoints_, {}));
 }
 
 bool ProgramFiles::observe_message(const ProgramMessage& message) {
@@ -119,9 +119,9 @@ bool ProgramFiles::observe_message(const ProgramMessage& message) {
   // A later fsync may succeed although the data are lost.
   has_failed_sync_ |= !is_synced;
   if (has_failed_sync_) return false;
-  kept_positions_.clear();
+  kept_checkpoints_.clear();
   for (const CheckpointId& id : list_checkpoints(decode_commit_record(request->record).value()))
-    kept_positions_.push_back(id.position);
+    kept_checkpoints_.push_back({id.position, id.origin_epoch});
   return true;
 }
 

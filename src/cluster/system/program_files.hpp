@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "cluster/agent_config.hpp"
+#include "files/server/epoch_tree.hpp"
 #include "supervision/agent_link.hpp"
 
 namespace reprise::files {
@@ -38,7 +39,7 @@ class ProgramFiles {
  private:
   std::atomic<bool> can_reject_checkpoint_ = false;
   std::mutex mutex_;
-  std::vector<std::uint64_t> kept_positions_;  ///< Of the commit record that is not acknowledged yet.
+  std::vector<files::CheckpointKey> kept_checkpoints_;  ///< Of the commit record that is not acknowledged yet.
   bool has_failed_sync_ = false;
   std::shared_ptr<files::FileServer> server_;
 };

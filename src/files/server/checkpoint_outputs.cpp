@@ -18,8 +18,11 @@ constexpr const char* content_name = "content";
 constexpr const char* ahead_flag_name = "was-ahead";
 /// In an entry without content. The program has ended that version, so the real file is no longer an output.
 constexpr const char* program_flag_name = "changed-by-program";
-/// Symbolic links in the parent of the checkpoints' directories, whose modification times matter.
+/// These are beside the checkpoints' directories. This is a symbolic link to a time in nanoseconds.
 constexpr const char* first_publication_name = "first-publication";
+/// See get_creation_link().
+constexpr const char* creations_name = "creations";
+/// A symbolic link to a position. Its modification time matters too.
 constexpr const char* last_checkpoint_name = "last-checkpoint";
 /// Holds the version at which a path was found left over.
 constexpr const char* left_over_note_kind = "left-over";
@@ -73,94 +76,131 @@ std::uint64_t read_number(const Path& link) {
   return std::strtoull(read_symlink(link, ignored).c_str(), nullptr, 10);
 }
 
+void write_number(const Path& link, std::uint64_t number) {
+  std::error_code ignored;
+  remove(link, ignored);
+  create_symlink(std::to_string(number), link, ignored);
+}
+
 }  // namespace
 
 CheckpointOutputs::CheckpointOutputs(FileView& view, RealFiles& real_files) : view_(view), real_files_(real_files) {
   real_files.prepare_removal = std::bind_front(&CheckpointOutputs::prepare_removal, this);
 }
 
-bool CheckpointOutputs::is_ahead(std::uint64_t position) const {
-  return position > std::max(view_.role.start_position, begun_position_);
-}
-
-Path CheckpointOutputs::get_directory(std::uint64_t position) {
-  return view_.journal.get_output_directory() / std::to_string(position);
-}
-
-Path CheckpointOutputs::get_entry(std::uint64_t position, const std::string& path) {
-  return get_directory(position) / view_.get_note_name("path", path);
-}
-
-std::vector<std::uint64_t> CheckpointOutputs::list_checkpoints() {
-  std::vector<std::uint64_t> positions;
-  for (const auto& [name, kind] : read_directory(view_.journal.get_output_directory())) {
-    if (kind == FileKind::directory && std::isdigit(name.front()) != 0) positions.push_back(std::stoull(name));
+void CheckpointOutputs::examine_checkpoints() {
+  if (std::exchange(examined_epoch_, view_.role.epoch) == view_.role.epoch) return;
+  examination_time_ = get_file_time();
+  checkpoints_ahead_.clear();
+  view_.journal.read_new_entries({});
+  for (const CheckpointKey checkpoint : list_checkpoints()) {
+    if (is_ahead(checkpoint)) checkpoints_ahead_.insert(checkpoint);
   }
-  return positions;
 }
 
-void CheckpointOutputs::add_checkpoint(std::uint64_t position, bool is_resumed) try {
+bool CheckpointOutputs::is_ahead(CheckpointKey checkpoint) {
+  return checkpoint.epoch != view_.role.epoch && !view_.journal.get_epoch_tree().is_ancestor(checkpoint, get_start());
+}
+
+Path CheckpointOutputs::get_directory(CheckpointKey checkpoint) {
+  const std::string suffix = checkpoint.epoch != 0 ? fmt::format("-{}", checkpoint.epoch) : "";
+  return view_.journal.get_output_directory() / (std::to_string(checkpoint.position) + suffix);
+}
+
+Path CheckpointOutputs::get_entry(CheckpointKey checkpoint, const std::string& path) {
+  return get_directory(checkpoint) / view_.get_note_name("path", path);
+}
+
+Path CheckpointOutputs::get_creation_link(const std::string& path) {
+  return view_.journal.get_output_directory() / creations_name / view_.get_note_name("path", path);
+}
+
+bool CheckpointOutputs::is_created_after(CheckpointKey checkpoint, const std::string& path) {
+  return read_number(get_creation_link(path)) > checkpoint.epoch;
+}
+
+std::vector<CheckpointKey> CheckpointOutputs::list_checkpoints() {
+  std::vector<CheckpointKey> checkpoints;
+  for (const auto& [name, kind] : read_directory(view_.journal.get_output_directory())) {
+    if (kind != FileKind::directory || std::isdigit(name.front()) == 0) continue;
+    const std::size_t separator = name.find('-');
+    checkpoints.push_back({std::stoull(name), separator != std::string::npos ? std::stoull(&name[separator + 1]) : 0});
+  }
+  return checkpoints;
+}
+
+void CheckpointOutputs::add_checkpoint(CheckpointKey checkpoint, bool is_resumed) try {
   if (!view_.journal.is_created()) return;
+  examine_checkpoints();
+  const std::uint64_t position = checkpoint.position;
   std::error_code ignored;
-  const Path directory = get_directory(position);
+  const Path directory = get_directory(checkpoint);
   // A resume before the call that has requested a checkpoint starts one position earlier.
-  if (is_resumed && position == view_.role.start_position && !exists(directory, ignored))
-    duplicate_tree(get_directory(position + 1), directory, false);
+  if (is_resumed && checkpoint == get_start() && !exists(directory, ignored))
+    duplicate_tree(get_directory({position + 1, checkpoint.epoch}), directory, false);
   if (!is_resumed) {
     begun_position_ = position;
     remove_all(directory, ignored);
+    // The claim records which branch the checkpoint continues.
+    if (view_.role.is_writer() && view_.journal.get_writer_epoch() != 0) real_files_.check_epoch();
   }
   create_directories(directory, ignored);
+  if (is_ahead(checkpoint)) checkpoints_ahead_.insert(checkpoint);
   if (is_resumed) return;
   const Path link = directory.parent_path() / last_checkpoint_name;
-  const std::uint64_t highest_position = std::max(position, read_number(link));
-  remove(link, ignored);
-  create_symlink(std::to_string(highest_position), link, ignored);
+  write_number(link, std::max(position, read_number(link)));
 } catch (const std::runtime_error&) {  // Without a usable journal, a resume takes the real files.
+} catch (const RetryRequest&) {        // A later epoch has a writer.
 }
 
-void CheckpointOutputs::release_checkpoints(std::span<const std::uint64_t> kept_positions) {
+void CheckpointOutputs::release_checkpoints(std::span<const CheckpointKey> kept_checkpoints) {
   if (!view_.role.is_writer() || !view_.journal.is_created()) return;
-  for (const std::uint64_t position : list_checkpoints()) {
-    if (position < kept_positions.front() && std::ranges::count(kept_positions, position) == 0)
-      remove_all(get_directory(position));
+  for (const CheckpointKey checkpoint : list_checkpoints()) {
+    const bool is_pending =
+        checkpoint.epoch > view_.role.epoch ||
+        (checkpoint.epoch == view_.role.epoch && checkpoint.position >= kept_checkpoints.front().position);
+    if (is_pending || std::ranges::count(kept_checkpoints, checkpoint) != 0) continue;
+    remove_all(get_directory(checkpoint));
+    checkpoints_ahead_.erase(checkpoint);
   }
 }
 
 bool CheckpointOutputs::is_published_by_run(const std::string& path) {
-  const FileAttributes start = read_attributes(view_.journal.get_output_directory() / first_publication_name);
+  const Path link = view_.journal.get_output_directory() / first_publication_name;
+  const auto start_time = static_cast<std::int64_t>(read_number(link));
   const FileAttributes file = read_attributes(path);
-  if (!start.exists() || !file.exists()) return false;
-  if (file.modification_time >= start.modification_time) return true;
+  if (!file.exists() || (!is_symlink(link) && view_.role.start_position == 0)) return false;
+  if (file.modification_time >= start_time) return true;
   // The first outputs were written before that time, and renamed after it. The journal's link to an original changes
   // its status too.
   const KeptVersion* original = view_.journal.find_version(path, 0);
   struct stat status {};
   return (original == nullptr || original->version != 0 || file != *original) && lstat(path.c_str(), &status) == 0 &&
-         status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec >= start.modification_time;
+         status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec >= start_time;
 }
 
 void CheckpointOutputs::keep_output(const std::string& path, const std::string& replacement,
-                                    const std::function<bool(std::uint64_t)>& is_concerned) try {
+                                    const std::function<bool(CheckpointKey)>& is_concerned) try {
   if (!is_published_by_run(path)) return;
-  std::vector<std::uint64_t> positions = list_checkpoints();
-  std::erase_if(positions,
-                [&](std::uint64_t position) { return !is_concerned(position) || exists(get_entry(position, path)); });
-  if (positions.empty() || have_equal_trees(path, replacement)) return;
+  std::vector<CheckpointKey> checkpoints = list_checkpoints();
+  std::erase_if(checkpoints, [&](CheckpointKey checkpoint) {
+    return !is_concerned(checkpoint) || exists(get_entry(checkpoint, path)) || is_created_after(checkpoint, path);
+  });
+  if (checkpoints.empty() || have_equal_trees(path, replacement)) return;
   view_.journal.write_note(usage_note_name, 1);
   // The next version of the output must still fit.
   const bool has_space = measure_free_bytes(path) >= 2 * measure_tree(path) + reserved_bytes;
   Path source = path;
-  for (const std::uint64_t position : positions) {
-    const Path new_entry = get_directory(position).parent_path() / fmt::format("new-{}", view_.role.epoch);
+  for (const CheckpointKey checkpoint : checkpoints) {
+    const Path new_entry = view_.journal.get_output_directory() / fmt::format("new-{}", view_.role.epoch);
     remove_all(new_entry);
     create_directory(new_entry);
     // An earlier checkpoint needs its version only if the program reads it. A later one may never write it again.
-    const bool is_kept =
-        (has_space || is_ahead(position)) && duplicate_tree(source, new_entry / content_name, is_ahead(position));
-    if (is_ahead(position)) create_directory(new_entry / ahead_flag_name);
-    rename(new_entry, get_entry(position, path));
-    if (is_kept) source = get_entry(position, path) / content_name;
+    const bool is_needed = checkpoints_ahead_.contains(checkpoint);
+    const bool is_kept = (has_space || is_needed) && duplicate_tree(source, new_entry / content_name, is_needed);
+    if (is_needed) create_directory(new_entry / ahead_flag_name);
+    rename(new_entry, get_entry(checkpoint, path));
+    if (is_kept) source = get_entry(checkpoint, path) / content_name;
   }
 } catch (const std::runtime_error&) {  // The disk is full, or the file is not readable.
 }
@@ -169,13 +209,22 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
                                             std::uint64_t position) try {
   if (!view_.journal.is_created()) return;
   lost_paths_.erase(path);
-  if (!std::exchange(has_published_, true)) {
-    std::error_code ignored;
-    create_directory(view_.journal.get_output_directory(), ignored);
-    create_symlink(".", view_.journal.get_output_directory() / first_publication_name, ignored);
+  examine_checkpoints();
+  std::error_code ignored;
+  if (const Path link = view_.journal.get_output_directory() / first_publication_name;
+      !std::exchange(has_published_, true) && !is_symlink(link, ignored)) {
+    create_directory(link.parent_path(), ignored);
+    write_number(link, 0);
+    // This is the clock of the file system. A resumed run may have older outputs.
+    if (view_.role.start_position == 0)
+      write_number(link, read_attributes(link).modification_time);
   }
-  keep_output(path, staging_path, [&](std::uint64_t checkpoint_position) {
-    return checkpoint_position <= position || is_ahead(checkpoint_position);
+  if (!checkpoints_ahead_.empty() && position >= view_.role.start_position && !read_attributes(path).exists()) {
+    create_directory(get_creation_link(path).parent_path(), ignored);
+    write_number(get_creation_link(path), view_.role.epoch);
+  }
+  keep_output(path, staging_path, [&](CheckpointKey checkpoint) {
+    return checkpoint.position <= position || checkpoints_ahead_.contains(checkpoint);
   });
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
@@ -189,21 +238,18 @@ void CheckpointOutputs::mark_program_change(std::string path) {
       change.version > std::max(view_.role.start_position, begun_position_)) {
     return;
   }
-  for (const std::uint64_t position : list_checkpoints()) {
-    if (position >= change.version && !is_ahead(position) && !exists(get_entry(position, path)))
-      create_directories(get_entry(position, path) / program_flag_name);
+  for (const CheckpointKey checkpoint : list_checkpoints()) {
+    if (checkpoint.position >= change.version && !checkpoints_ahead_.contains(checkpoint) &&
+        !exists(get_entry(checkpoint, path)))
+      create_directories(get_entry(checkpoint, path) / program_flag_name);
   }
 }
 
 void CheckpointOutputs::prepare_removal(std::string path) try {
-  if (std::exchange(examined_epoch_, view_.role.epoch) != view_.role.epoch) {
-    last_position_ = 0;
-    for (const std::uint64_t position : list_checkpoints()) last_position_ = std::max(last_position_, position);
-    examination_time_ = std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
-  }
+  examine_checkpoints();
   if (get_file_name(path).starts_with(hidden_name_prefix)) return;
   mark_program_change(path);
-  if (!is_ahead(last_position_)) return;
+  if (checkpoints_ahead_.empty()) return;
   const auto is_store = [](const std::string& directory) { return read_attributes(directory + "/.zgroup").exists(); };
   for (const std::string& directory : {get_parent_path(path), get_parent_path(get_parent_path(path))}) {
     if (is_store(directory)) path = directory;
@@ -212,7 +258,7 @@ void CheckpointOutputs::prepare_removal(std::string path) try {
   if (file.is_directory() && !is_store(path)) {
     for (const auto& [name, kind] : read_directory(path)) prepare_removal(fmt::format("{}/{}", path, name));
   } else if (file.kind != FileKind::symlink && file.modification_time <= examination_time_) {
-    keep_output(path, "", std::bind_front(&CheckpointOutputs::is_ahead, this));
+    keep_output(path, "", [this](CheckpointKey checkpoint) { return checkpoints_ahead_.contains(checkpoint); });
   }
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
@@ -237,15 +283,15 @@ bool CheckpointOutputs::may_have_outdated_outputs() {
   const Path link = view_.journal.get_output_directory() / last_checkpoint_name;
   if (view_.options.writer_notes != nullptr && is_symlink(link) && read_number(link) < view_.role.start_position)
     view_.journal.write_note(left_over_note_kind, 1);
-  return view_.journal.read_note(left_over_note_kind) ||
-         !read_directory(get_directory(view_.role.start_position)).empty();
+  return view_.journal.read_note(left_over_note_kind) || !read_directory(get_directory(get_start())).empty() ||
+         exists(view_.journal.get_output_directory() / creations_name);
 }
 
 bool CheckpointOutputs::may_race_with_program() {
-  const std::uint64_t position = view_.role.start_position;
+  const auto [position, epoch] = get_start();
   // See add_checkpoint() for the next position.
-  if (!view_.journal.is_created() ||
-      (read_directory(get_directory(position)).empty() && read_directory(get_directory(position + 1)).empty())) {
+  if (!view_.journal.is_created() || (read_directory(get_directory({position, epoch})).empty() &&
+                                      read_directory(get_directory({position + 1, epoch})).empty())) {
     return false;
   }
   view_.journal.read_new_entries({});
@@ -261,12 +307,14 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
   for (const auto& [path, change] : view_.changes) {
     if (change.source != FileSource::output || change.first_path != path) continue;
     // Otherwise a missing file is one that the user has removed.
-    const Path entry = get_entry(view_.role.start_position, path);
+    const Path entry = get_entry(get_start(), path);
     if (exists(entry / program_flag_name)) continue;
     if (exists(entry) ? exists(entry / ahead_flag_name) || read_attributes(path).exists()
-                      : is_left_over(path, change.version)) {
+                      : is_left_over(path, change.version) ||
+                            (is_created_after(get_start(), path) && read_attributes(path).exists())) {
       // The program may have launched a later version already.
       outputs.push_back({path, change.version <= view_.role.start_position ? change.version - 1 : 0});
+      if (exists(entry / ahead_flag_name) && exists(entry / content_name)) outputs.back().location = entry / content_name;
     }
   }
   return outputs;
@@ -285,8 +333,8 @@ void CheckpointOutputs::add_content_to_journal(FileState file) {
 
 bool CheckpointOutputs::restore_output(const std::string& path) {
   if (!view_.role.has_rank_zero) return false;  // The epoch of the request has ended.
-  const std::uint64_t start_position = view_.role.start_position;
-  const Path content = get_entry(start_position, path) / content_name;
+  examine_checkpoints();
+  const Path content = get_entry(get_start(), path) / content_name;
   if (!exists(content)) {
     lost_paths_.insert(path);
     return false;
@@ -294,7 +342,7 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
   try {
     if (!have_equal_trees(content, path)) {
       const Path location = real_files_.allocate_location(path);
-      keep_output(path, content, [&](std::uint64_t position) { return position != start_position; });
+      keep_output(path, content, [&](CheckpointKey checkpoint) { return checkpoint != get_start(); });
       remove_all(location);
       if (!duplicate_tree(content, location, true)) throw_errno(ENOSPC);
       sync_tree(location);

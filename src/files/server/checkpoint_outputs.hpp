@@ -16,10 +16,10 @@ class CheckpointOutputs {
   CheckpointOutputs(const CheckpointOutputs&) = delete;
   CheckpointOutputs& operator=(const CheckpointOutputs&) = delete;
 
-  /// The checkpoint at `position` begins, or with `is_resumed`, an earlier epoch has saved it.
-  void add_checkpoint(std::uint64_t position, bool is_resumed);
+  /// `checkpoint` begins, or with `is_resumed`, an earlier epoch has saved it.
+  void add_checkpoint(CheckpointKey checkpoint, bool is_resumed);
   /// See FileServer::release_versions().
-  void release_checkpoints(std::span<const std::uint64_t> kept_positions);
+  void release_checkpoints(std::span<const CheckpointKey> kept_checkpoints);
   /// The file or store at `staging_path`, of the task at `position`, is about to get `path`.
   void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
 
@@ -28,6 +28,7 @@ class CheckpointOutputs {
   /// Whether restore_output() may replace a file that the program can use without waiting, since the journal has it.
   bool may_race_with_program();
   /// The outputs of the epoch's checkpoint whose real files are other versions, with the positions of their launches.
+  /// Those that another branch has replaced have the location of their content.
   std::vector<OutputChange> list_outdated_outputs();
   /// Gives one of those paths its version back. Returns false if that is not kept, so that a read must stop the run.
   bool restore_output(const std::string& path);
@@ -35,11 +36,18 @@ class CheckpointOutputs {
   void check_open(const std::string& path, int flags);
 
  private:
-  [[nodiscard]] Path get_directory(std::uint64_t position);
-  [[nodiscard]] Path get_entry(std::uint64_t position, const std::string& path);
-  std::vector<std::uint64_t> list_checkpoints();
-  /// Whether the checkpoint at `position` is one of an earlier epoch that the run has yet to pass.
-  [[nodiscard]] bool is_ahead(std::uint64_t position) const;
+  [[nodiscard]] Path get_directory(CheckpointKey checkpoint);
+  [[nodiscard]] Path get_entry(CheckpointKey checkpoint, const std::string& path);
+  std::vector<CheckpointKey> list_checkpoints();
+  [[nodiscard]] CheckpointKey get_start() const { return {view_.role.start_position, view_.role.start_epoch}; }
+  /// Whether `checkpoint` is outside this epoch's history: later than its start, or in another branch.
+  bool is_ahead(CheckpointKey checkpoint);
+  /// A symbolic link to the last epoch that has found `path` missing, and published it while a checkpoint was ahead.
+  Path get_creation_link(const std::string& path);
+  /// Whether the real `path` cannot be the output of `checkpoint`, since the user had removed that.
+  bool is_created_after(CheckpointKey checkpoint, const std::string& path);
+  /// Call this first in each epoch.
+  void examine_checkpoints();
   /// The program or an installation removes or replaces `path`, which the checkpoints ahead may need.
   void prepare_removal(std::string path);
   /// Keeps the program's file at `path` from being taken for the output that earlier checkpoints have there.
@@ -49,7 +57,7 @@ class CheckpointOutputs {
   bool is_published_by_run(const std::string& path);
   /// Adds the real `path` to the checkpoints that `is_concerned` selects, unless it equals `replacement`.
   void keep_output(const std::string& path, const std::string& replacement,
-                   const std::function<bool(std::uint64_t position)>& is_concerned);
+                   const std::function<bool(CheckpointKey)>& is_concerned);
   /// Whether another machine has published `version` of `path` since this one has had rank 0.
   bool is_left_over(const std::string& path, std::uint64_t version);
 
@@ -57,7 +65,7 @@ class CheckpointOutputs {
   RealFiles& real_files_;
   std::uint64_t begun_position_ = 0;
   std::uint64_t examined_epoch_ = 0;  ///< In which the next two members were set.
-  std::uint64_t last_position_ = 0;   ///< Of the checkpoints.
+  std::set<CheckpointKey> checkpoints_ahead_;
   std::int64_t examination_time_ = 0;
   std::set<std::string> lost_paths_;
   bool has_published_ = false;

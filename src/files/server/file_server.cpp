@@ -164,9 +164,9 @@ bool FileServer::sync_journal() try {
   return false;
 }
 
-void FileServer::release_versions(std::vector<std::uint64_t> kept_positions) {
+void FileServer::release_versions(std::vector<CheckpointKey> kept_checkpoints) {
   const std::scoped_lock lock(command_mutex_);
-  kept_positions_ = std::move(kept_positions);
+  kept_checkpoints_ = std::move(kept_checkpoints);
   eventfd_write(notifier_.get(), 1);
 }
 
@@ -198,19 +198,19 @@ void FileServer::serve_requests() {
 void FileServer::perform_maintenance() {
   if (!view_.role.is_executing) editor_.get_private_files().check_free_space();
   std::unique_lock lock(command_mutex_);
-  const std::vector<std::uint64_t> kept_positions = std::exchange(kept_positions_, {});
+  const std::vector<CheckpointKey> kept_checkpoints = std::exchange(kept_checkpoints_, {});
   lock.unlock();
-  if (!kept_positions.empty() && view_.role.is_writer() && view_.options.writer_notes != nullptr)
-    view_.options.writer_notes->drop_expired_notes(view_.role.epoch, kept_positions.front());
+  if (!kept_checkpoints.empty() && view_.role.is_writer() && view_.options.writer_notes != nullptr)
+    view_.options.writer_notes->drop_expired_notes(view_.role.epoch, kept_checkpoints.front().position);
   try {
     copies_.publish_original_sizes();
     const auto now = std::chrono::steady_clock::now();
-    if (kept_positions.empty() && (!copies_.has_published_prefixes() || now < next_prefix_update_time_)) return;
+    if (kept_checkpoints.empty() && (!copies_.has_published_prefixes() || now < next_prefix_update_time_)) return;
     next_prefix_update_time_ = now + std::chrono::milliseconds(maintenance_interval_milliseconds);
     copies_.update_prefixes();
-    if (kept_positions.empty()) return;
-    view_.journal.release_contents(kept_positions);
-    checkpoint_outputs_.release_checkpoints(kept_positions);
+    if (kept_checkpoints.empty()) return;
+    view_.journal.release_contents(kept_checkpoints);
+    checkpoint_outputs_.release_checkpoints(kept_checkpoints);
   } catch (const std::exception&) {  // The contents only take up space.
   }
 }
@@ -285,6 +285,7 @@ void FileServer::apply_next_role() {
   if (const std::scoped_lock lock(command_mutex_); next_role_) {
     has_real_files_ |= view_.role.is_writer() && editor_.get_change_count() != 0;
     view_.role = *std::exchange(next_role_, std::nullopt);
+    view_.journal.select_start(view_.role.epoch, {view_.role.start_position, view_.role.start_epoch});
     view_.published_position = 0;
     has_awaited_outputs_ = false;
   }
@@ -410,7 +411,8 @@ FileReply FileServer::handle_output_request(const Request& request) {
       view_.output_requests.report_service(request.pid, request.flags != 0);
       return {};
     case Operation::report_checkpoint:
-      checkpoint_outputs_.add_checkpoint(request.value, request.flags != 0);
+      checkpoint_outputs_.add_checkpoint({request.value, request.flags != 0 ? request.size : view_.role.epoch},
+                                         request.flags != 0);
       return {};
     case Operation::prepare_publication:
       checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1], request.value);

@@ -43,8 +43,8 @@ class FileServer {
   /// Must precede the commit of a checkpoint. Returns false, after a call of the FailureHandler, if that must not
   /// happen.
   [[nodiscard]] bool sync_journal();
-  /// `kept_positions` are those of the acknowledged checkpoint, and then of the earlier kept ones.
-  void release_versions(std::vector<std::uint64_t> kept_positions);
+  /// `kept_checkpoints` are the acknowledged checkpoint, and then the earlier kept ones.
+  void release_versions(std::vector<CheckpointKey> kept_checkpoints);
 
  private:
   struct Request : RequestHeader {
@@ -82,7 +82,7 @@ class FileServer {
   // A request may block on a disk for long, so the agent's other threads use only these.
   std::mutex command_mutex_;
   std::optional<ViewRole> next_role_;
-  std::vector<std::uint64_t> kept_positions_;
+  std::vector<CheckpointKey> kept_checkpoints_;
   std::atomic<bool> is_stopping_ = false;
 
   std::mutex view_mutex_;

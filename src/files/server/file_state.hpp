@@ -79,6 +79,7 @@ struct ViewRole {
   bool is_changed_input_accepted = false;
   bool is_sequential = false;
   bool are_outputs_synchronous = false;  ///< A launch with an output returns when that is published.
+  std::uint64_t start_epoch = 0;         ///< See CheckpointId::origin_epoch.
   /// When the agent configured the epoch, in the nanoseconds of file times.
   std::int64_t start_time = get_file_time();
 

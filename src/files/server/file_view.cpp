@@ -360,6 +360,8 @@ void FileView::resolve_output_for_program(FileState& file, const Access& access)
     wait_for_writer(file, access);
     // This node cannot read the content.
     if (const auto attributes = find_output_attributes(file, access)) static_cast<FileAttributes&>(file) = *attributes;
+    // The writer adds to its journal before it sends the note, and that journal may be this one after all.
+    if (journal.read_new_entries(file.first_path)) throw RetryRequest{};
     uncertain_path = file.path;
     file.is_complete = file.is_remote = true;
     return;
@@ -457,7 +459,7 @@ void FileView::wait_for_writer(const FileState& file, const Access& access) {
   if (!role.is_executing || role.has_rank_zero) return;
   // The writer claims the journal at the launch, and so before the output is confirmed.
   if (file.version > published_position && access.caller.can_wait) throw RetryRequest{};
-  if (journal.get_writer_epoch() < role.epoch) {
+  if (journal.get_writer_epoch() < role.epoch && options.writer_notes != nullptr) {
     // An output of an earlier epoch implies no claim by the writer of this one, which may still be starting.
     if (journal.get_writer_epoch() == 0 || file.version > role.start_position || has_claim_timed_out_) return;
     if (access.waited_milliseconds < claim_timeout_milliseconds) throw RetryRequest{};

@@ -219,7 +219,47 @@ bool VersionJournal::read_new_entries(const std::string& path) {
     const std::string entry_path = expand_path(entry.at(2), working_directory_);
     is_concerned |= entry.at(0) == EntryType::claim || is_within(path, entry_path) || is_within(entry_path, path);
   });
+  // Until this epoch has a writer, the last one may be that of another branch.
+  if (!std::exchange(is_start_selected_, true) && writer_epoch_ < own_epoch_)
+    switch_branch(epoch_tree_.get_branch(start_checkpoint_.epoch), start_checkpoint_.position);
   return is_concerned;
+}
+
+void VersionJournal::select_start(std::uint64_t epoch, CheckpointKey checkpoint) {
+  own_epoch_ = epoch;
+  start_checkpoint_ = checkpoint;
+  is_start_selected_ = false;
+}
+
+void VersionJournal::insert_version(KeptVersion version) {
+  expiring_versions_.erase({version.path, version.version});
+  if (!version.content_name.empty() && !version.is_permanent && version.expiry_position != max_position)
+    expiring_versions_.emplace(version.path, version.version);
+  if (version.version == 0 && version.link_count > 1 && version.is_permanent)
+    linked_paths_.emplace(version.inode, version.path);
+  KeptVersion& entry = versions_[version.path][version.version];
+  entry = std::move(version);
+}
+
+void VersionJournal::switch_branch(const Branch& branch, std::uint64_t max_version) {
+  const auto is_in_branch = [&](const KeptVersion& version) {
+    return version.task_epoch == branch.get_epoch(version.version);
+  };
+  std::vector<KeptVersion> candidates = std::exchange(other_versions_, {});
+  for (auto& [path, versions] : versions_) {
+    std::erase_if(versions, [&](const auto& entry) {
+      if (entry.first > max_version || is_in_branch(entry.second)) return false;
+      other_versions_.push_back(entry.second);
+      return true;
+    });
+  }
+  for (KeptVersion& version : candidates) {
+    if (version.version <= max_version && is_in_branch(version)) {
+      insert_version(std::move(version));
+    } else {
+      other_versions_.push_back(std::move(version));
+    }
+  }
 }
 
 std::uint64_t VersionJournal::read_last_epoch() const {
@@ -242,7 +282,11 @@ void VersionJournal::apply_entry(const nlohmann::json& entry) {
   const std::string path = expand_path(entry.at(2), working_directory_);
   switch (entry.at(0).get<EntryType>()) {
     case EntryType::claim:  // The tasks after the checkpoint write their files again.
-      for (auto& [key, versions] : versions_) versions.erase(versions.upper_bound(entry.at(3)), versions.end());
+      epoch_tree_.add_epoch(epoch, entry.at(3),
+                            entry.size() > 4 ? std::optional(entry.at(4).get<std::uint64_t>()) : std::nullopt);
+      writer_branch_ = epoch_tree_.get_branch(epoch);
+      switch_branch(writer_branch_, max_position);
+      is_start_selected_ = false;
       [[fallthrough]];
     case EntryType::progress:
       writer_position_ = entry.at(3);
@@ -251,12 +295,8 @@ void VersionJournal::apply_entry(const nlohmann::json& entry) {
       KeptVersion version = entry.at(3);
       version.path = path;
       version.epoch = epoch;
-      expiring_versions_.erase({path, version.version});
-      if (!version.content_name.empty() && !version.is_permanent && version.expiry_position != max_position)
-        expiring_versions_.emplace(path, version.version);
-      versions_[path][version.version] = version;
-      if (version.version == 0 && version.link_count > 1 && version.is_permanent)
-        linked_paths_.emplace(version.inode, path);
+      version.task_epoch = writer_branch_.get_epoch(version.version);
+      insert_version(std::move(version));
       break;
     }
     case EntryType::attributes:
@@ -342,7 +382,7 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
   separate_entries(directory_ / entries_name);
   // A power loss may have torn the last entry.
   if (file_size(directory_ / entries_name) > read_size_) resize_file(directory_ / entries_name, read_size_);
-  append_entry({EntryType::claim, epoch, "", start_position});
+  append_entry({EntryType::claim, epoch, "", start_position, start_checkpoint_.epoch});
   claimed_epoch_ = epoch;
   if (is_location_of_original(read_location(home_directory_), home_directory_))
     write_note(fork_note_name, start_position);
@@ -357,6 +397,7 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
       if (version.is_temporary) remove_temporary_file_(path);
     }
   }
+  for (const KeptVersion& version : other_versions_) content_names.insert(version.content_name);
   for (const Path& path : list_paths(directory_ / "content")) {
     if (!content_names.contains(path.filename())) remove(path);
   }
@@ -450,19 +491,44 @@ void VersionJournal::separate_contents(const std::string& path) {
   prepare_sync()();
 }
 
-void VersionJournal::release_contents(std::span<const std::uint64_t> kept_positions) {
-  if (claimed_epoch_ == 0 || expiring_versions_.empty()) return;
+void VersionJournal::release_other_branches(std::span<const CheckpointKey> kept_checkpoints) {
+  std::map<std::uint64_t, std::uint64_t> end_positions;  // By origin epoch.
+  for (const auto& [position, epoch] : kept_checkpoints)
+    end_positions[epoch] = std::max(end_positions[epoch], position);
+  std::vector<std::pair<Branch, std::uint64_t>> histories;
+  for (const auto& [epoch, position] : end_positions) histories.emplace_back(epoch_tree_.get_branch(epoch), position);
+  std::erase_if(other_versions_, [&](const KeptVersion& version) {
+    const bool is_needed = std::ranges::any_of(histories, [&](const auto& history) {
+      return version.version <= history.second && history.first.get_epoch(version.version) == version.task_epoch;
+    });
+    if (!is_needed && !version.content_name.empty()) unlink(get_content_path(version).c_str());
+    return !is_needed;
+  });
+}
+
+void VersionJournal::release_contents(std::span<const CheckpointKey> kept_checkpoints) {
+  if (claimed_epoch_ == 0 || (expiring_versions_.empty() && other_versions_.empty())) return;
   read_new_entries({});
   if (writer_epoch_ != claimed_epoch_) return;
   const std::optional<std::uint64_t> fork_position = read_note(fork_note_name);
+  release_other_branches(kept_checkpoints);
+  std::map<CheckpointKey, Branch> other_branches;
+  for (const CheckpointKey kept : kept_checkpoints) {
+    if (!epoch_tree_.is_ancestor(kept, kept_checkpoints.front()))
+      other_branches[kept] = epoch_tree_.get_branch(kept.epoch);
+  }
   for (const auto& [path, position] : std::set(expiring_versions_)) {
     if (!versions_[path].contains(position)) continue;
     KeptVersion version = versions_[path][position];
-    const auto needs_content = [&](std::uint64_t kept) {
-      return kept >= version.version && kept <= version.expiry_position;
+    // The expiry position does not hold for another branch that shares the version.
+    const auto needs_content = [&](CheckpointKey kept) {
+      const auto other = other_branches.find(kept);
+      return kept.position >= version.version &&
+             (other == other_branches.end() ? kept.position <= version.expiry_position
+                                            : other->second.get_epoch(version.version) == version.task_epoch);
     };
-    if (kept_positions.front() <= version.expiry_position || std::ranges::any_of(kept_positions, needs_content) ||
-        (fork_position && needs_content(*fork_position)))
+    if (kept_checkpoints.front().position <= version.expiry_position ||
+        std::ranges::any_of(kept_checkpoints, needs_content) || (fork_position && needs_content({*fork_position})))
       continue;
     const std::string content_path = get_content_path(version);
     version.content_name.clear();

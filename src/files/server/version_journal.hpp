@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "files/server/epoch_tree.hpp"
 #include "files/server/file_state.hpp"
 #include "platform/disk.hpp"
 
@@ -36,6 +37,8 @@ struct KeptVersion : FileAttributes {
   std::uint64_t epoch = 0;     ///< That wrote this entry.
   bool is_changed_by_program = false;  ///< Code outside tasks has ended this version.
 
+  std::uint64_t task_epoch = 0;  ///< In which the task of this version has run. It is derived, and not stored.
+
   bool operator==(const KeptVersion&) const = default;
 };
 
@@ -62,6 +65,9 @@ class VersionJournal {
   [[nodiscard]] bool is_created() const { return std::filesystem::exists(home_directory_); }
   /// Whether every process that has the same working directory finds the journal.
   [[nodiscard]] bool is_linked() const { return is_linked_; }
+  /// The process is in `epoch`, and sees the versions of the branch of `checkpoint`.
+  void select_start(std::uint64_t epoch, CheckpointKey checkpoint);
+  [[nodiscard]] const EpochTree& get_epoch_tree() const { return epoch_tree_; }
   /// Reads the entries that other processes have added. Returns whether one concerns `path`, or a path above or below.
   bool read_new_entries(const std::string& path);
   /// Returns the last epoch that had a writer, or 0, without creating any file.
@@ -122,14 +128,18 @@ class VersionJournal {
   std::string keep_content(const std::string& location, const std::string& path, KeepingMethod method);
   /// Replaces the kept files that are hard links of `path` by durable copies.
   void separate_contents(const std::string& path);
-  /// Deletes the content that no checkpoint at `kept_positions`, nor a later one than the first of them, needs.
-  void release_contents(std::span<const std::uint64_t> kept_positions);
+  /// Deletes the content that none of `kept_checkpoints`, nor a later one than the first of them, needs.
+  void release_contents(std::span<const CheckpointKey> kept_checkpoints);
   /// Returns a function that makes the entries so far durable, or throws Error. Any thread may call it.
   std::function<void()> prepare_sync();
 
  private:
   void open_directory();
   void apply_entry(const nlohmann::json& entry);
+  void insert_version(KeptVersion version);
+  /// Exchanges the versions up to `max_version` for those of `branch`.
+  void switch_branch(const Branch& branch, std::uint64_t max_version);
+  void release_other_branches(std::span<const CheckpointKey> kept_checkpoints);
   void append_entry(const nlohmann::json& entry);
   [[noreturn]] void throw_write_error(const std::system_error& error) const;
 
@@ -147,6 +157,12 @@ class VersionJournal {
   std::set<std::uint64_t> recent_epochs_;
   std::set<Path> unsynced_paths_;
   std::map<std::string, Versions> versions_;
+  std::vector<KeptVersion> other_versions_;  ///< Of failed epochs and other branches.
+  EpochTree epoch_tree_;
+  Branch writer_branch_;
+  std::uint64_t own_epoch_ = 0;
+  CheckpointKey start_checkpoint_;
+  bool is_start_selected_ = true;
   std::set<std::pair<std::string, std::uint64_t>> expiring_versions_;
   std::map<std::string, std::map<std::uint64_t, std::set<std::string>>> listings_;
   std::map<std::uint64_t, FirstAttributes> first_attributes_;
