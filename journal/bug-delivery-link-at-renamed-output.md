@@ -1,21 +1,13 @@
 # A recovery replaces a renamed output by a symbolic link to itself
 
-Cases: `delivery-link-at-renamed-output`. Found by a model tester of the part `delivery`.
+Cases: delivery-link-at-renamed-output, delivery-link-at-renamed-directory. Found by a model tester of the part `delivery`.
 
-## How it showed
-
-`main` renames the result of a launch, and creates a symbolic link at its old path. After a recovery, the new name is a
+**Symptom.** `main` renames the result of a launch, and creates a symbolic link at its old path. After a recovery, the new name is a
 link and the outputs are gone, with status 0.
 
-## Cause
+**Cause.** The journal had no entry for the time before the first output, so a fast-forward took the real link for an original, and resolved
+the early launch through it.
 
-By the tester's reading: the fast-forward resolves the early launch through the real link, because the journal does not
-record that the path was absent before the output.
+**Fix.** Before a symbolic link gets a real path without such an entry, the writer records that the path was absent.
 
-## Fix
-
-None yet: the bug is open. It was not tried.
-
-## Test
-
-The case.
+**Rejected.** An entry for every output path would double the journal.

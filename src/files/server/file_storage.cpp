@@ -184,6 +184,11 @@ std::string RealFiles::move_into_fence(const std::string& location) {
 void RealFiles::move_file(const std::string& location, const std::string& path) {
   create_parent_directories(path);
   journal_.mark_directory(path);
+  if (read_attributes(location).kind == FileKind::symlink && journal_.find_version(path, 0) == nullptr) {
+    // Only outputs have had this path. A repeat of their launches must not follow the link.
+    view_.keep_version({{}, path, FileSource::original, "", path}, {0, 0});
+    journal_.prepare_sync()();
+  }
   prepare_removal(path);
   const std::string fenced_location = move_into_fence(location);
   if (read_attributes(path).is_directory()) fs::remove_all(path);  // A failed epoch has left it.
