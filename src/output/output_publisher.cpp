@@ -233,8 +233,23 @@ void OutputPublisher::add_reports(ReplicatedStore& store, std::vector<OutputRepo
   if (is_awaited_.exchange(false)) context_.options.wake_runtime();
 }
 
+void OutputPublisher::inherit_mode(const Path& target, OutputRecord& record) try {
+  Disk& disk = context_.disk;
+  if (record.is_directory() || record.mode != disk.get_default_mode()) return;
+  const VersionPointer previous = catalog_.find_last_version(target);
+  if (previous && previous->position > record.position) return;
+  const auto pending = previous && !catalog_.is_published(*previous) ? catalog_.get_current_record(*previous) : std::nullopt;
+  if (pending && pending->mode != record.mode && pending->mode != 0) {
+    record.mode = pending->mode;
+  } else if (disk.exists(target)) {
+    record.mode = disk.get_status(target).mode;
+  }
+} catch (const std::system_error&) {  // The publication reports it.
+}
+
 void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
   const Path target = resolve_output_path(context_.disk, report.record.path, report.record.is_directory());
+  if (report.is_replicated) inherit_mode(target, report.record);
   const VersionPointer version = catalog_.add_version(target, report.record, report.is_replicated);
   superseded_packs_.remove_references(catalog_.release_superseded_copies(*version));
   if (auto packs = superseded_packs_.take_packs(); !packs.empty())

@@ -50,6 +50,8 @@ class OutputPublisher {
     std::atomic<bool> is_superseded = false;
   };
 
+  /// Records the mode of the file that `record` replaces, which another machine does not have.
+  void inherit_mode(const Path& target, storage::OutputRecord& record);
   void add_output(storage::ReplicatedStore& store, storage::OutputReport report);
   /// Passes the changes of code outside tasks to the catalog: those since the last call, or all.
   void apply_program_changes(bool is_first_call = false);
