@@ -9,4 +9,6 @@
 - Cause, as the tester read it: the checkpoint records `output` as absent, so the fast-forward hides it and `remove_all` removes
   nothing (src/files/server/file_view.cpp:242-245). The installation keeps the real directory
   (src/files/server/file_storage.cpp:170), whose files show from then on.
-- Fix: none yet, and none was tried. The cases are expected to fail.
+- Fix: none. The case is expected to fail.
+- Rejected: moving the files of such a directory to `replaced-files/`. The program sees no directory, so `remove_all` makes the same calls as a
+  set-up that only creates it. That program's earlier results would be moved too, and the next `--overwrite` would delete them.

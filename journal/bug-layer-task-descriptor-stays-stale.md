@@ -1,22 +1,18 @@
-# A descriptor that tasks keep open does not show later writes (open)
+# A descriptor that tasks keep open does not show later writes
 
-Cases: `layer-task-descriptor-stays-stale`. Found by a model tester of the part `layer`.
+Case: layer-task-descriptor-stays-stale. Found by a model tester of the part `layer`.
 
-## How it showed
-
-The first task opened a file of `main` and stored the descriptor in a global. Later tasks read the first content, with
+**Symptom.** The first task opened a file of `main` and stored the descriptor in a global. Later tasks read the first content, with
 status 0. In 0.4.0 they read the present one, which is right if `main` waits for each launch.
 
-## Cause
+**Cause.** A task gets a snapshot of the file, which belongs to its launch. This was a regression of the fix of clients-task-sees-later-write.
 
-A task gets a snapshot of the file, which belongs to its launch. This is a regression of the fix of
-clients-task-sees-later-write.
+**Fix.** The descriptor of a snapshot carries a token of its path and inode. At another task's first read, `fstat`, `fseek` or seek to the end,
+the server returns the snapshot of that task's launch, which replaces the descriptor at the same offset.
 
-## Fix
+**Cost.** One request for each task that uses such a descriptor.
 
-None yet. The fix stays, because the bug that it removes needs neither a global nor a kept descriptor.
+**Rejected.** Updating the snapshot in place would change it under earlier tasks. Renewing all kept descriptors when a task starts would let an
+unrelated later task move them.
 
-## Rejected and left open
-
-Updating the snapshot in place would change it under the earlier tasks that still read it. The next attempt should
-reopen such a descriptor at a later task's first read.
+**Not covered.** A kept mapping, and a file that tasks opened before `main` first wrote to it.

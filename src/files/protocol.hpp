@@ -58,7 +58,7 @@ enum class ContextPart : std::uint8_t { directory, umask };
 enum class Operation : std::uint8_t {
   // On a path. Unless stated, `flags` are the AT_ flags of the system call.
   /// `flags` are those of open(2), and `value` is the mode. For an append to an existing file of the program, the reply
-  /// also has the file's location and Counters::generation.
+  /// also has the file's location and Counters::generation. For a task's snapshot, it has a token instead.
   open,
   look_up,            ///< Returns a descriptor with the file's attributes.
   change_attributes,  ///< Returns the descriptor on which to change them.
@@ -83,6 +83,9 @@ enum class Operation : std::uint8_t {
   record_read,
   make_writable,  ///< `flags` are its status flags, with those of separation.hpp.
 
+  /// A task uses the snapshot `directories[0]`, which another task has opened with the token `value`. Returns the
+  /// snapshot of its own launch, if that differs.
+  renew_snapshot,
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,
   /// Precedes a change of `size` bytes at the offset `value` of `directories[0]`, or of its length. Returns the offset

@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <tuple>
 
+#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/server_calls.hpp"
 #include "files/preload/write_reports.hpp"
 
@@ -88,6 +89,7 @@ int stat(const char* path, struct stat* status) noexcept {
 }
 int fstat(int descriptor, struct stat* status) noexcept {
   follow_replacements();
+  renew_snapshot(descriptor);
   return translate_status(REPRISE_NEXT(fstat)(descriptor, status), status);
 }
 int lstat(const char* path, struct stat* status) noexcept {

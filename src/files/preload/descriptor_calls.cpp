@@ -15,6 +15,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/write_reports.hpp"
 
@@ -41,6 +42,7 @@ bool update_deferred_descriptor(Operation operation, int descriptor, int extra_f
 
 void report_first_read(int descriptor) {
   follow_replacements();
+  renew_snapshot(descriptor);
   if (!DescriptorTable<bool>::contains(descriptor) || !is_read_watched[descriptor].load(std::memory_order_relaxed))
       [[likely]] {
     return;
@@ -106,6 +108,7 @@ int duplicate_descriptor(int descriptor, int new_descriptor, const Call& call) {
   if (!is_input) prepare_duplication(descriptor);
   const int duplicate = call();
   if (duplicate >= 0) set_descriptor_kind(duplicate, is_input ? DescriptorKind{} : get_descriptor_kind(descriptor));
+  set_snapshot_token(duplicate, get_snapshot_token(descriptor));
   return duplicate;
 }
 
@@ -189,6 +192,12 @@ ssize_t readv(int descriptor, const iovec* parts, int part_count) {
   report_first_read(descriptor);
   return REPRISE_NEXT(readv)(descriptor, parts, part_count);
 }
+
+off_t lseek(int descriptor, off_t offset, int origin) noexcept {
+  if (origin != SEEK_SET && origin != SEEK_CUR) renew_snapshot(descriptor);
+  return REPRISE_NEXT(lseek)(descriptor, offset, origin);
+}
+REPRISE_ALIAS(lseek64, lseek);
 
 ssize_t write(int descriptor, const void* buffer, size_t size) {
   return write_range(descriptor, current_offset, size, [&] { return REPRISE_NEXT(write)(descriptor, buffer, size); });

@@ -1,6 +1,7 @@
 // The functions that write a stream's buffer to its file without adding to it.
 #include <stdio_ext.h>
 
+#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/write_reports.hpp"
 
 using namespace reprise::files;
@@ -40,11 +41,15 @@ int fclose(FILE* stream) {
   return EOF;
 }
 
-int fseek(FILE* stream, long offset, int origin) { return call_flushing(REPRISE_NEXT(fseek), stream, offset, origin); }
+int fseek(FILE* stream, long offset, int origin) {
+  renew_snapshot(stream->_fileno);
+ return call_flushing(REPRISE_NEXT(fseek), stream, offset, origin); }
 REPRISE_ALIAS(fseeko, fseek);
 REPRISE_ALIAS(fseeko64, fseek);
 
-int fsetpos(FILE* stream, const fpos_t* position) { return call_flushing(REPRISE_NEXT(fsetpos), stream, position); }
+int fsetpos(FILE* stream, const fpos_t* position) {
+  renew_snapshot(stream->_fileno);
+ return call_flushing(REPRISE_NEXT(fsetpos), stream, position); }
 REPRISE_ALIAS(fsetpos64, fsetpos);
 
 void rewind(FILE* stream) {

@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/server_calls.hpp"
 
 using namespace reprise::files;
@@ -21,6 +22,7 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
   watch_first_read(descriptor, reply.outcome == Outcome::deferred);
   watch_task_writes(descriptor, !is_in_task());
   register_descriptor(descriptor, reply, caller_address);
+  set_snapshot_token(descriptor, is_in_task() ? reply.value : 0);
   return descriptor;
 }
 

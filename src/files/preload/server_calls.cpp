@@ -100,7 +100,7 @@ bool needs_server(Operation operation, const char* path, const char* second_path
   if (operation == Operation::record_read || operation == Operation::make_writable ||
       operation == Operation::check_task_write || operation == Operation::find_replacement ||
       operation == Operation::report_failed_write || operation == Operation::report_mapping ||
-      operation == Operation::report_position)
+      operation == Operation::report_position || operation == Operation::renew_snapshot)
     return true;
   if (operation == Operation::link || operation == Operation::rename) return *second_path != '\0';
   return *path != '\0' && !is_system_path(path);

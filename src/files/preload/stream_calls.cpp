@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <fstream>
 
+#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/write_reports.hpp"
 
@@ -65,8 +66,9 @@ std::uint64_t measure_text(std::FILE* stream, const char* format, va_list argume
 }
 
 template <class Function, class... Arguments>
-auto read_stream(Function function, Arguments... arguments) {
+auto read_stream(std::FILE* stream, Function function, Arguments... arguments) {
   follow_replacements();
+  renew_snapshot(stream->_fileno);
   const auto result = function(arguments...);
   follow_replacements();
   return result;
@@ -206,15 +208,24 @@ int __overflow(FILE* stream, int character) {
 }
 
 // A stream reads through calls that cannot be interposed, and its process may wait for another on a pipe's stream.
-char* fgets(char* line, int size, FILE* stream) { return read_stream(REPRISE_NEXT(fgets), line, size, stream); }
+char* fgets(char* line, int size, FILE* stream) { return read_stream(stream, REPRISE_NEXT(fgets), line, size, stream); }
 char* __fgets_chk(char* line, size_t buffer_size, int size, FILE* stream) {
-  return read_stream(REPRISE_NEXT(__fgets_chk), line, buffer_size, size, stream);
+  return read_stream(stream, REPRISE_NEXT(__fgets_chk), line, buffer_size, size, stream);
 }
 size_t fread(void* items, size_t item_size, size_t item_count, FILE* stream) {
-  return read_stream(REPRISE_NEXT(fread), items, item_size, item_count, stream);
+  return read_stream(stream, REPRISE_NEXT(fread), items, item_size, item_count, stream);
 }
 size_t __fread_chk(void* items, size_t buffer_size, size_t item_size, size_t item_count, FILE* stream) {
-  return read_stream(REPRISE_NEXT(__fread_chk), items, buffer_size, item_size, item_count, stream);
+  return read_stream(stream, REPRISE_NEXT(__fread_chk), items, buffer_size, item_size, item_count, stream);
+}
+
+ssize_t getdelim(char** line, size_t* size, int delimiter, FILE* stream) {
+  return read_stream(stream, REPRISE_NEXT(getdelim), line, size, delimiter, stream);
+}
+REPRISE_ALIAS(__getdelim, getdelim);
+void clearerr(FILE* stream) noexcept {
+  renew_snapshot(stream->_fileno);
+  REPRISE_NEXT(clearerr)(stream);
 }
 
 size_t fwrite(const void* items, size_t item_size, size_t item_count, FILE* stream) {

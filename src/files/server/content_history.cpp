@@ -21,14 +21,14 @@ std::size_t get_max_file_snapshot_count() {
   return std::clamp<long>(sysconf(_SC_OPEN_MAX) / 4, max_memory_snapshot_count, 4096);
 }
 
-FileId get_original_id(const FileState& file) { return file.origin ? file.origin->id : read_file_id(file.location); }
-
 /// Two writes within this time may leave a file with the same `change_time`.
 std::chrono::milliseconds get_time_resolution(std::int64_t change_time) {
   return change_time % nanoseconds_per_second == 0 ? 2100ms : 25ms;
 }
 
 }  // namespace
+
+FileId get_original_id(const FileState& file) { return file.origin ? file.origin->id : read_file_id(file.location); }
 
 std::uint64_t ContentHistory::keep_range(const std::string& location, std::uint64_t position, std::uint64_t offset,
                                          std::uint64_t size) {

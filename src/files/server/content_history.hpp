@@ -10,6 +10,9 @@
 
 namespace reprise::files {
 
+/// The identity of the program's `file`, of which a task may see a copy.
+FileId get_original_id(const FileState& file);
+
 /// The content that the program's own files had at the launches of unfinished tasks. The program writes in place, so a
 /// task reads a snapshot, which is the present content with the overwritten bytes put back.
 class ContentHistory {

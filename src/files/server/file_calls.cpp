@@ -182,6 +182,25 @@ Descriptor FileCalls::open_snapshot(const FileState& file, int flags, const Acce
   return editor_.get_content_history().open_snapshot(file, access.caller.position, flags, view_.format_path(file.path));
 }
 
+std::uint64_t FileCalls::get_snapshot_token(const FileState& file) {
+  auto key = static_cast<std::uint32_t>(std::hash<std::string>()(file.path));
+  while (key == 0 || snapshot_paths_.try_emplace(key, file.path).first->second != file.path) ++key;
+  return std::uint64_t{key} << 32U | static_cast<std::uint32_t>(get_original_id(file).second);
+}
+
+FileReply FileCalls::renew_snapshot(FileId id, std::uint64_t token, const Access& access) {
+  const auto path = snapshot_paths_.find(token >> 32U);
+  if (path == snapshot_paths_.end()) return {};
+  const FileState file = resolve_path(path->second, false, access);
+  // A descriptor keeps its file if the program has given the path to another one.
+  if (!needs_snapshot(file, access) || get_snapshot_token(file) != token) return {};
+  Descriptor descriptor = open_snapshot(file, O_RDONLY, access);
+  const FileId new_id = read_file_id(get_descriptor_path(descriptor));
+  if (new_id == id) return {};
+  if (deferred_files_.contains(id)) deferred_files_[new_id] = file;
+  return {.descriptor = std::move(descriptor)};
+}
+
 Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const Access& access) {
   if (needs_snapshot(file, access)) return open_snapshot(file, flags, access);
   if (file.source == FileSource::program && (flags & O_PATH) == 0) view_.require_content(file, access);
@@ -234,7 +253,7 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.exists()) editor_.announce_task_read(file);
-  if (!is_writing && needs_snapshot(file, access)) return {.descriptor = open_snapshot(file, flags, access)};
+  if (!is_writing && needs_snapshot(file, access)) return {.descriptor = open_snapshot(file, flags, access), .value = get_snapshot_token(file)};
   if (!is_writing && is_task(access) && file.source == FileSource::output)
     return {.descriptor = open_output(view_.record_read(file, access), flags)};
   if (file.exists() && !is_writing)
@@ -253,7 +272,9 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     record_output_attributes(view_, file, access);
     deferred_files_[read_file_id(get_descriptor_path(descriptor))] = file;
     if (!is_task(access)) ++counters_.write_access_count;
-    return reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
+    FileReply reply = reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
+    if (needs_snapshot(file, access)) reply.value = get_snapshot_token(file);
+    return reply;
   }
   if (!is_task(access)) return open_for_writing(file, flags, mode, access);
   prepare_direct_change(file);

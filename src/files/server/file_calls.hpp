@@ -44,6 +44,9 @@ class FileCalls {
   /// Throws Error if what a task writes to `descriptor_path`, a link in /proc, would be lost.
   void check_task_write(const std::string& descriptor_path);
 
+  /// See Operation::renew_snapshot.
+  FileReply renew_snapshot(FileId id, std::uint64_t token, const Access& access);
+
   /// Throws Error if `descriptor_path` leads to a private copy, to which a write has failed with the errno `error`.
   void check_failed_write(const std::string& descriptor_path, int error) const;
 
@@ -78,12 +81,15 @@ class FileCalls {
   /// Whether `access` reads `file` through the ContentHistory.
   [[nodiscard]] bool needs_snapshot(const FileState& file, const Access& access) const;
   Descriptor open_snapshot(const FileState& file, int flags, const Access& access);
+  /// Identifies the path and the inode of the program's `file`. It is never 0.
+  std::uint64_t get_snapshot_token(const FileState& file);
 
   FileView& view_;
   ViewEditor& editor_;
   CopiedFiles& copies_;
   AttributeChanges& attributes_;
   Counters& counters_;
+  std::map<std::uint32_t, std::string> snapshot_paths_;  ///< By the upper half of their tokens.
   // By the identity of the descriptor.
   std::map<FileId, FileState> deferred_files_;
   std::map<FileId, FileState> read_files_;  ///< The originals and outputs that code outside tasks has opened.

@@ -346,6 +346,8 @@ FileReply FileServer::handle_request(Request request) {
       return {.value =
                   editor_.get_content_history().keep_range(location, caller.position, request.value, request.size)};
     }
+    case Operation::renew_snapshot:
+      return calls_.renew_snapshot(read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])), request.value, access);
     case Operation::report_mapping:
       editor_.get_content_history().add_mapped_file(
           read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])));

@@ -1,0 +1,14 @@
+// A task may keep a file of the program open for later tasks, each of which must see the content of its own launch.
+#pragma once
+
+#include <cstdint>
+
+namespace reprise::files {
+
+/// `token` is from the reply to Operation::open, or 0 if `descriptor` is no snapshot.
+void set_snapshot_token(int descriptor, std::uint64_t token);
+std::uint64_t get_snapshot_token(int descriptor);
+/// Call this before a use of `descriptor` that depends on its content or size. Preserves errno.
+void renew_snapshot(int descriptor);
+
+}  // namespace reprise::files
