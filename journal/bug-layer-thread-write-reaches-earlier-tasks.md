@@ -1,25 +1,19 @@
-# A write by another thread or through a mapping reaches earlier tasks (open)
+# A write by another thread or through a mapping reaches earlier tasks
 
-Cases: `layer-thread-write-reaches-earlier-tasks`, `layer-mapping-write-reaches-earlier-tasks`. Found by a model tester
-of the part `layer`.
+Cases: layer-thread-write-reaches-earlier-tasks, which is fixed, and layer-mapping-write-reaches-earlier-tasks, which is open. Found by a
+model tester of the part `layer`.
 
-## How it showed
+**Symptom.** A pool of `main`, or an `np.memmap`, changed a file in each step. All tasks read the last content, with status 0, as in 0.4.0.
 
-A pool of `main`, or an `np.memmap`, changed a file in each step. All tasks read the last content, with status 0, as in
-0.4.0.
+**Cause.** Another thread wrote at the position of the issuing thread's latest request, and launches make no request. A store to a mapping
+makes no call at all.
 
-## Cause
+**Fix.** Each launch publishes the next position in an atomic variable, and each call into the runtime publishes the oldest unfinished
+task. Another thread sends both with its requests. They are globals, because the thread may outlive the runtime.
 
-Another thread or process writes at the position of the issuing thread's latest request, and launches make no request. A
-store to a mapping makes no call at all.
+**Cost.** One load and one store on the inline path of a launch. journal/cost-of-0.5.0.md has the measurement.
 
-## Fix
+**Rejected.** Another thread cannot count the unreleased launches itself, because the issuing thread may free their fragment. A stop whenever a
+task opens a mapped file would refuse programs that wait for their tasks.
 
-None yet.
-
-## Rejected and left open
-
-Another thread cannot safely count the unreleased launches, because the issuing thread may free their fragment.
-Publishing the position at each launch would put a store on the inline path. A stop whenever a task opens a mapped file
-would refuse programs that wait for their tasks. The next attempt should restart such a run with launches that wait for
-their tasks, as for outputs.
+**Open.** Mappings, and a child process that was running before the launch.

@@ -47,6 +47,7 @@ struct Caller {
   /// Of the task, or of the program's next launch. It is max_position in another thread or process of the program.
   std::uint64_t position = max_position;
   std::uint64_t oldest_task_position = max_position;  ///< Of this node's unfinished tasks.
+  std::uint64_t seen_position = 0;                    ///< In another thread of the program: that of the next launch.
   bool is_internal = false;                           ///< The task is one of the runtime's own.
 
   [[nodiscard]] bool has_unfinished_tasks() const { return oldest_task_position < position; }

@@ -135,12 +135,13 @@ void OutputPublisher::restore_uncopied_outputs() {
   for (files::OutputChange& launch : files::list_outdated_outputs()) {
     const VersionPointer version = catalog_.find_last_version(launch.path);
     // After another branch, the catalog has that one's versions.
-    if (launch.location.empty() && version && version->position >= launch.position && context_.location != OutputLocation::local &&
-        catalog_.get_current_record(*version)) {
+    if (launch.location.empty() && version && version->position >= launch.position &&
+        context_.location != OutputLocation::local && catalog_.get_current_record(*version)) {
       continue;
     }
     // The catalog is that of the last commit, which may be behind this checkpoint.
-    if (!std::exchange(launch.location, {}).empty()) launch.position = context_.options.resume_record.value().id.position;
+    if (!std::exchange(launch.location, {}).empty())
+      launch.position = context_.options.resume_record.value().id.position;
     if (files::restore_output(launch.path)) catalog_.apply_changes({&launch, 1});
   }
 }
@@ -238,7 +239,8 @@ void OutputPublisher::inherit_mode(const Path& target, OutputRecord& record) try
   if (record.is_directory() || record.mode != disk.get_default_mode()) return;
   const VersionPointer previous = catalog_.find_last_version(target);
   if (previous && previous->position > record.position) return;
-  const auto pending = previous && !catalog_.is_published(*previous) ? catalog_.get_current_record(*previous) : std::nullopt;
+  const auto pending =
+      previous && !catalog_.is_published(*previous) ? catalog_.get_current_record(*previous) : std::nullopt;
   if (pending && pending->mode != record.mode && pending->mode != 0) {
     record.mode = pending->mode;
   } else if (disk.exists(target)) {

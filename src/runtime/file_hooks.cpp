@@ -30,10 +30,15 @@ files::Caller describe_caller() {
     caller.is_internal = active_task.type->is_internal;
   }
   detail::Frontend* frontend = hooked_frontend;
-  if (caller.position != files::max_position || frontend == nullptr || !RuntimeScope::is_issuing_thread())
-    return caller;
+  if (caller.position != files::max_position || frontend == nullptr) return caller;
   // A forked child has a copy of the runtime, which it must not use.
   if (caller.scope == files::Scope::program && getpid() != runtime_pid) return caller;
+  if (!RuntimeScope::is_issuing_thread()) {
+    if (caller.scope != files::Scope::program) return caller;
+    caller.oldest_task_position = detail::Frontend::finished_position;
+    caller.seen_position = detail::IssueState::next_position;
+    return caller;
+  }
   caller.position = frontend->position;
   if (caller.scope != files::Scope::program) return caller;
   caller.can_wait = true;

@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t no_prediction = 0;
 }
 
+std::atomic<std::uint64_t> IssueState::next_position = 0;
+
 Frontend::Frontend(IssueState& state, NodeContext context) : Stream(state, std::move(context)) {
   const RuntimeScope scope;
   state.frontend = this;
@@ -36,6 +38,14 @@ void Frontend::close(std::string reason) {
   state.cursor = &no_prediction;
 }
 
+void Frontend::publish_positions() {
+  if (std::uncaught_exceptions() != 0) return;
+  IssueState::next_position.store(position + (is_closed_ ? 0 : backend_->count_unreleased_positions()),
+                                  std::memory_order_relaxed);
+  finished_position.store(is_closed_ ? position : std::min(position, backend_->get_oldest_task_position()),
+                          std::memory_order_relaxed);
+}
+
 void Frontend::fail(const std::string& message) {
   close(message);
   diagnostics.save_final_state(RunState::failed);
@@ -46,11 +56,13 @@ void Frontend::fail(const std::string& message) {
 
 void Frontend::finish() {
   if (is_finished_) return;
-  call_backend([](Backend& backend) { backend.finish(); });
+  call_backend([this](Backend& backend) {
+    backend.finish();
+    close("the runtime was called after finish()");
+  });
   files::report_published_outputs();
   files::finish_input_hashing();
   is_finished_ = true;
-  close("the runtime was called after finish()");
 }
 
 const TaskType& Frontend::define_task(std::string_view name, TaskType task) {

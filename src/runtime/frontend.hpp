@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -28,6 +31,7 @@ class Frontend : public Stream {
     const InterpreterLockRelease release;
     const RuntimeScope scope;
     try {
+      const absl::Cleanup cleanup = [this] { publish_positions(); };
       return function(*backend_);
     } catch (const std::exception& exception) {
       fail(exception.what());
@@ -45,11 +49,14 @@ class Frontend : public Stream {
   Backend& get_backend() { return *backend_; }
 
   bool has_loaded_store = false;  ///< Since the last save_fields.
+  /// Like IssueState::next_position. This node's tasks before it have finished.
+  static inline std::atomic<std::uint64_t> finished_position = 0;
 
  private:
   [[noreturn]] void throw_unusable() const;
   [[noreturn]] void fail(const std::string& message);
   void close(std::string reason);
+  void publish_positions();
 
   std::multimap<std::string, TaskType, std::less<>> defined_tasks_;
   std::vector<std::uint64_t> launch_words_;

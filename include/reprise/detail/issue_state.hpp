@@ -1,7 +1,9 @@
 // The inline part of a launch: exact comparison with the predicted launch, and capture of the arguments.
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <atomic>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -143,6 +145,9 @@ struct IssueState {
   KeyTable fields;
   std::array<DynamicAccess, max_parameter_count> unmatched_accesses;
   std::vector<std::shared_ptr<const void>> closures;  ///< Of the local launches of the unreleased fragment.
+  /// The stream position of the next launch. Other threads read it to order their file calls among the launches, and
+  /// may outlive the runtime.
+  static std::atomic<std::uint64_t> next_position;
 
   [[nodiscard]] std::uint64_t encode_access(const DynamicAccess& access) const {
     return std::uint64_t{fields.find_key(access.field)} << field_key_shift | subsets.find_key(access.subset) |
@@ -232,6 +237,10 @@ REPRISE_INLINE std::uint64_t match_launch(IssueState& state, const TaskType& tas
       accesses.matches(state, expected)) [[likely]] {
     expected += accesses.get_count();
     state.cursor = expected + 1;
+    const std::uint64_t position_count =
+        options.form == Form::index ? std::max<std::uint64_t>(options.form_value, 1) : 1;
+    IssueState::next_position.store(IssueState::next_position.load(std::memory_order_relaxed) + position_count,
+                                    std::memory_order_relaxed);
     return *expected;
   }
   return state.append_launch(header, options.form_value, accesses.get_span(state),

@@ -15,8 +15,8 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/descriptor_kinds.hpp"
+#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/write_reports.hpp"
 
 namespace reprise::files {

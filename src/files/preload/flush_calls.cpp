@@ -43,13 +43,15 @@ int fclose(FILE* stream) {
 
 int fseek(FILE* stream, long offset, int origin) {
   renew_snapshot(stream->_fileno);
- return call_flushing(REPRISE_NEXT(fseek), stream, offset, origin); }
+  return call_flushing(REPRISE_NEXT(fseek), stream, offset, origin);
+}
 REPRISE_ALIAS(fseeko, fseek);
 REPRISE_ALIAS(fseeko64, fseek);
 
 int fsetpos(FILE* stream, const fpos_t* position) {
   renew_snapshot(stream->_fileno);
- return call_flushing(REPRISE_NEXT(fsetpos), stream, position); }
+  return call_flushing(REPRISE_NEXT(fsetpos), stream, position);
+}
 REPRISE_ALIAS(fsetpos64, fsetpos);
 
 void rewind(FILE* stream) {

@@ -42,7 +42,8 @@ std::uint64_t get_snapshot_token(int descriptor) {
 }
 
 void renew_snapshot(int descriptor) {
-  if (get_snapshot_token(descriptor) != 0) [[unlikely]] renew_for_caller(descriptor);
+  if (get_snapshot_token(descriptor) != 0) [[unlikely]]
+    renew_for_caller(descriptor);
 }
 
 }  // namespace reprise::files

@@ -6,8 +6,8 @@
 #include <cstdio>
 #include <fstream>
 
-#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/descriptor_kinds.hpp"
+#include "files/preload/kept_snapshots.hpp"
 #include "files/preload/write_reports.hpp"
 
 using namespace reprise::files;

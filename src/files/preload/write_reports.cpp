@@ -33,6 +33,7 @@ std::uint64_t find_write_position() {
   if (counters.write_access_count == 0) return 0;
   const Caller caller = describe_caller();
   if (caller.scope != Scope::program) return 0;
+  if (caller.seen_position != 0) return caller.oldest_task_position < caller.seen_position ? caller.seen_position : 0;
   if (!caller.can_wait) return counters.position_with_tasks;
   return caller.has_unfinished_tasks() ? caller.position : 0;
 }

@@ -216,8 +216,7 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
     create_directory(link.parent_path(), ignored);
     write_number(link, 0);
     // This is the clock of the file system. A resumed run may have older outputs.
-    if (view_.role.start_position == 0)
-      write_number(link, read_attributes(link).modification_time);
+    if (view_.role.start_position == 0) write_number(link, read_attributes(link).modification_time);
   }
   if (!checkpoints_ahead_.empty() && position >= view_.role.start_position && !read_attributes(path).exists()) {
     create_directory(get_creation_link(path).parent_path(), ignored);
@@ -314,7 +313,8 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
                             (is_created_after(get_start(), path) && read_attributes(path).exists())) {
       // The program may have launched a later version already.
       outputs.push_back({path, change.version <= view_.role.start_position ? change.version - 1 : 0});
-      if (exists(entry / ahead_flag_name) && exists(entry / content_name)) outputs.back().location = entry / content_name;
+      if (exists(entry / ahead_flag_name) && exists(entry / content_name))
+        outputs.back().location = entry / content_name;
     }
   }
   return outputs;

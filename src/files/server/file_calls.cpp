@@ -253,7 +253,8 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.exists()) editor_.announce_task_read(file);
-  if (!is_writing && needs_snapshot(file, access)) return {.descriptor = open_snapshot(file, flags, access), .value = get_snapshot_token(file)};
+  if (!is_writing && needs_snapshot(file, access))
+    return {.descriptor = open_snapshot(file, flags, access), .value = get_snapshot_token(file)};
   if (!is_writing && is_task(access) && file.source == FileSource::output)
     return {.descriptor = open_output(view_.record_read(file, access), flags)};
   if (file.exists() && !is_writing)

@@ -293,8 +293,8 @@ void FileServer::apply_next_role() {
 
 void FileServer::update_position(Caller& caller) {
   if (caller.position == max_position) {
-    caller.position = issuing_thread_.position;
-    return;
+    caller.position = std::max(caller.seen_position, issuing_thread_.position);
+    if (caller.position != caller.seen_position || caller.seen_position == 0) return;
   }
   if (caller.scope == Scope::task) return;
   issuing_thread_ = caller;
@@ -347,7 +347,8 @@ FileReply FileServer::handle_request(Request request) {
                   editor_.get_content_history().keep_range(location, caller.position, request.value, request.size)};
     }
     case Operation::renew_snapshot:
-      return calls_.renew_snapshot(read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])), request.value, access);
+      return calls_.renew_snapshot(read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])),
+                                   request.value, access);
     case Operation::report_mapping:
       editor_.get_content_history().add_mapped_file(
           read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])));
