@@ -165,9 +165,9 @@ struct PartContext : ReshapedContext {
 };
 
 /// Whether the changed cells of the layer that perturb_wrapped_layer() names are shifted by one row against those of
-/// the opposite layer, into a ghost row whose middle is unchanged.
+/// the opposite layer, into a ghost row. With `checks_middle`, the middle of that row must be unchanged.
 bool has_shifted_changes(const GridAccess& access, const TaskContext& before, const TaskContext& after,
-                         std::size_t axis, bool is_upper_side) {
+                         std::size_t axis, bool is_upper_side, bool checks_middle = true) {
   const ViewShape& shape = *after.access_types[access.index].shape;
   const std::size_t row_axis = access.find_row_axis(axis);
   // The rows are negated for the lower side, so that the shift is always +1.
@@ -190,7 +190,7 @@ bool has_shifted_changes(const GridAccess& access, const TaskContext& before, co
   const std::int64_t last_row = *wrapped_rows.rbegin();
   return last_row == *outer_rows.rbegin() + 1 && *wrapped_rows.begin() >= *outer_rows.begin() &&
          last_row >= (is_upper_side ? shape.end[row_axis] : 1 - shape.begin[row_axis]) &&
-         !list_changed_rows(std::midpoint(first_layer, last_layer)).contains(last_row);
+         !(checks_middle && list_changed_rows(std::midpoint(first_layer, last_layer)).contains(last_row));
 }
 
 class GridChecker {
@@ -226,6 +226,9 @@ class GridChecker {
   }
   /// Whether the result or a view that is no grid shows a read beyond one side of `input`.
   [[nodiscard]] bool has_wrapped_read(const GridAccess& input, std::size_t axis, bool is_upper_side) const;
+  /// Whether `row` as a tile of its own still has shifted changes without its first cell on the opposite side.
+  [[nodiscard]] bool has_shifted_changes_when_narrower(const GridAccess& output, std::int64_t row, std::size_t axis,
+                                                       bool is_upper_side) const;
   /// Whether a scalar of the result is the sum of those of the tile's halves along `row_axis`, but not along `axis`.
   /// `perturbed` has the result after a small change of the inputs, which gives the scale of a significant difference.
   [[nodiscard]] bool is_sum_changed_by_split(std::size_t axis, std::size_t row_axis,
@@ -448,10 +451,22 @@ void GridChecker::check_wrapped_writes(std::size_t axis, bool is_upper_side) con
     bool is_confirmed = end - begin > 2;
     for (std::int64_t row = begin; row < end && is_confirmed; ++row) {
       const PartContext part(initial_, accesses_, row_axis, row, row + 1);
-      is_confirmed = try_invoke(part) && has_shifted_changes(output, initial_, part, axis, is_upper_side);
+      is_confirmed = try_invoke(part) && has_shifted_changes(output, initial_, part, axis, is_upper_side) &&
+                     has_shifted_changes_when_narrower(output, row, axis, is_upper_side);
     }
     if (is_confirmed) throw Error("it wrote " + describe_ghost_width(output, axis));
   }
+}
+
+// The wrapped layer is then another one, in which a correct task has other changes.
+bool GridChecker::has_shifted_changes_when_narrower(const GridAccess& output, std::int64_t row, std::size_t axis,
+                                                    bool is_upper_side) const {
+  const ViewShape& shape = output.shape;
+  if (shape.end[axis] - shape.begin[axis] < 2 || !are_accesses_aligned(axis)) return true;
+  const PartContext part(initial_, accesses_, output.find_row_axis(axis), row, row + 1);
+  const PartContext narrower(part, accesses_, axis, shape.begin[axis] + (is_upper_side ? 1 : 0),
+                             shape.end[axis] - (is_upper_side ? 0 : 1));
+  return !try_invoke(narrower) || has_shifted_changes(output, initial_, narrower, axis, is_upper_side, false);
 }
 
 // If only some rows write beyond the side, a ghost cell of the opposite side changes through the previous row, and not

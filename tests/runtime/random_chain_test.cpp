@@ -20,6 +20,7 @@ struct KernelArguments {
   Word salt = 0;
   std::int64_t margin = 0;
   RowRadius radius;
+  std::int64_t diagonal_offset = 1;  ///< 0 or 1: how far the reads of other rows reach along the first axis.
 };
 
 bool is_accessible(const ViewShape& shape, Cell cell) {
@@ -44,7 +45,8 @@ Word hash_inputs(const TaskContext& context, const KernelArguments& arguments, C
     for (std::int64_t offset = -std::int64_t{arguments.radius.before}; offset <= arguments.radius.after; ++offset) {
       Cell neighbor = cell;
       neighbor[shape->axis_count - 1] += offset;
-      if (shape->axis_count > 1) neighbor[0] += static_cast<std::int64_t>(hash % 3) - 1;
+      if (shape->axis_count > 1)
+        neighbor[0] += (static_cast<std::int64_t>(hash % 3) - 1) * (offset == 0 ? 1 : arguments.diagonal_offset);
       if ((offset == 0 || shape->has_ghost_cells) && is_accessible(*shape, neighbor))
         hash = mix_words(hash, words[shape->get_offset(neighbor)]);
     }
@@ -92,12 +94,14 @@ enum class Interruption : std::uint8_t { changed_launch, read, dump, write, repl
 /// Repeats a random sequence of launches. Each interruption comes one launch later in it than the previous one.
 class ChainProgram {
  public:
-  ChainProgram(Node& node, std::uint64_t seed, bool may_use_star_stencil)
+  ChainProgram(Node& node, std::uint64_t seed, bool reads_star_corners)
       : node_(node), runtime_(node.runtime), seed_(seed), random_(seed) {
     for (std::uint64_t count = random_() % 3; count != 0; --count)
       axes_.push_back({2 + random_() % 3, 1 + random_() % 2, random_() % 3, random_() % 3 != 0});
     axes_.push_back({9 + random_() % 24, 1 + random_() % 3, (random_() % 7 + 1) / 2, random_() % 3 != 0});
-    grids_ = {runtime_.create_grid(axes_, random_() % 3 == 0 && may_use_star_stencil ? Stencil::star : Stencil::box),
+    const bool is_star = random_() % 3 == 0;
+    reads_corners_ = !is_star || reads_star_corners;
+    grids_ = {runtime_.create_grid(axes_, is_star ? Stencil::star : Stencil::box),
               runtime_.create_grid(axes_, Stencil::local)};
     for (std::size_t field = 0; field < fields_.size(); ++field) create_field(field);
     table_ = runtime_.create_field<Word>("table", table_tiles_);
@@ -128,10 +132,12 @@ class ChainProgram {
 
   void launch_kernel(std::size_t iteration) {
     const std::size_t ghost_width = axes_.back().ghost_width;
-    const std::size_t margin = random_() % (ghost_width + 1);
+    const std::size_t margin = random_() % (reads_corners_ ? ghost_width + 1 : 1);
     const auto draw_radius = [&] { return static_cast<std::uint32_t>(random_() % (ghost_width - margin + 1)); };
-    const KernelArguments arguments{
-        random_() + iteration, static_cast<std::int64_t>(margin), {draw_radius(), draw_radius()}};
+    const KernelArguments arguments{random_() + iteration,
+                                    static_cast<std::int64_t>(margin),
+                                    {draw_radius(), draw_radius()},
+                                    reads_corners_ ? 1 : 0};
     const std::size_t tile_count = grids_[0].get_tile_count();
     const bool is_index = random_() % 10 != 0;
     const std::size_t tile = random_() % tile_count;
@@ -185,6 +191,7 @@ class ChainProgram {
   Node& node_;
   Runtime& runtime_;
   std::uint64_t seed_;
+  bool reads_corners_ = true;
   std::mt19937_64 random_;
   std::vector<GridAxis> axes_;
   std::array<Partition, 2> grids_;
@@ -204,9 +211,9 @@ ClusterConfig create_chain_config(std::uint64_t seed) {
   return config;
 }
 
-Program create_program(std::uint64_t seed, Interruption interruption, bool may_use_star_stencil = true) {
+Program create_program(std::uint64_t seed, Interruption interruption, bool reads_star_corners = true) {
   return [=](Node& node) {
-    ChainProgram(node, mix_words(seed, static_cast<Word>(interruption)), may_use_star_stencil).run(interruption, 2);
+    ChainProgram(node, mix_words(seed, static_cast<Word>(interruption)), reads_star_corners).run(interruption, 2);
   };
 }
 
@@ -293,11 +300,11 @@ TEST(StoredSchedules, SaveEveryValueInACheckpoint) { check_stored_schedules(Inte
 TEST(StoredSchedules, SurviveMigrations) { check_stored_schedules(Interruption::migration); }
 
 TEST(RandomChains, PassTheCheckedMode) {
-  check_seeds(4, [](std::uint64_t seed) {
+  check_seeds(8, [](std::uint64_t seed) {
     ClusterConfig config = create_chain_config(seed);
     config.options.is_checked = true;
     config.options.worker_count = 3;
-    // The kernels read diagonal ghost cells, which the checked mode reports under the star stencil.
+    // The checked mode rightly reports a read of a diagonal ghost cell under the star stencil.
     check_against_sequential(config, create_program(seed, Interruption::dump, false));
   });
 }
