@@ -22,23 +22,42 @@ std::int64_t measure_resident_bytes() {
   return resident_pages * getpagesize();
 }
 
+struct MemoryUse {
+  std::int64_t resident_bytes = 0;
+  std::int64_t allocated_bytes = 0;
+};
+
+/// All nodes must call it. They share the process, and have no operation in flight during node 0's measurement.
+MemoryUse measure_idle_memory(Node& node) {
+  MemoryUse use;
+  node.runtime.compute_checksum();
+  if (node.index == 0) {
+    const auto heap = mallinfo2();
+    use = {measure_resident_bytes(), static_cast<std::int64_t>(heap.uordblks + heap.hblkhd)};
+  }
+  node.runtime.compute_checksum();
+  return use;
+}
+
 /// Calls `issue_step(ring, step)` for `step_count` steps. Expects the sequential result, and that the last two thirds
 /// of the steps add less than 4 MiB of memory.
 ClusterResult check_constant_memory(const ClusterConfig& config, std::size_t step_count,
                                     void (*issue_step)(Node&, const Ring&, std::size_t step)) {
   return check_against_sequential(config, [&](Node& node) {
     const Ring ring(node, 16);
-    std::int64_t baseline_bytes = 0;
+    MemoryUse baseline;
     TaskId id_count = 0;
     for (std::size_t step = 0; step < step_count; ++step) {
       node.next_id %= 1024;
       issue_step(node, ring, step);
       id_count = std::max(id_count, node.next_id);
-      if (step == step_count / 3 && node.index == 0) baseline_bytes = measure_resident_bytes();
+      if (step == step_count / 3) baseline = measure_idle_memory(node);
     }
-    if (node.index == 0) {
-      EXPECT_LT(measure_resident_bytes() - baseline_bytes, 4 * mebibyte);
-    }
+    // A leak raises both measures. A window that is full for the first time raises only the resident bytes, since the
+    // heap stays fragmented, and tiles that return to a node raise only the allocated ones.
+    const MemoryUse use = measure_idle_memory(node);
+    EXPECT_LT(std::min(use.resident_bytes - baseline.resident_bytes, use.allocated_bytes - baseline.allocated_bytes),
+              4 * mebibyte);
     node.observe_checksum();
     node.next_id = id_count;  // The harness compares and resets the digests of the ids below it.
   });
@@ -116,7 +135,11 @@ TEST(LongStream, NeverRepeatingShortLivedSubsets) {
     node.runtime.destroy(subset);
   };
   // A key takes a few bytes until 2^16 keys are recycled together, so memory is level only after that many steps.
-  check_constant_memory(create_small_cache_config(), 3 << 18, issue_step);
+  ClusterConfig config = create_small_cache_config();
+  check_constant_memory(config, 3 << 18, issue_step);
+  // A migration can free 26 MiB, which would hide a leak.
+  config.options.is_placement_static = true;
+  check_constant_memory(config, 3 << 18, issue_step);
 }
 
 TEST(LongStream, NeverRepeatingRemoteRangesOfWideElements) {

@@ -308,7 +308,8 @@ TEST(Migration, DoesNotHideADivergence) {
     const ClusterResult result = run_cluster(config, [&](Node& node) {
       const Ring ring(node, 6);
       issue_synchronized_steps(node, ring, seed);
-      if (node.index == seed % 3) ring.issue_launches(0, 1 + seed % ring.get_step_length());
+      for (std::size_t index = 0; node.index == seed % 3 && index <= seed; ++index)
+        ring.issue_launch(index % ring.get_step_length());
       issue_synchronized_steps(node, ring, 5);
     });
     for (const NodeResult& node : result.nodes) EXPECT_THAT(node.error, HasSubstr("the program diverged"));
