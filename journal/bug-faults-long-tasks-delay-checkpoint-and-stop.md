@@ -24,9 +24,8 @@ several steps ahead. With the shorter interval 1 of 200 fails (seed 128), where 
 
 **Cost.** A new type's first tasks are issued fewer at a time. Slow loops have up to four times as many collectives of the skew limit.
 
-**Limit.** The delay is still a few fragments, since boundaries may not depend on time. A known type whose tasks become long fills the window once (engine-known-type-delays-stop, still open), and a node without
-a share in a later long phase can issue past it. One index launch is never split, and tasks of 5 s with halos reach minutes through the floors alone
-(engine-halo-tasks-delay-stop, still open). In those cases a stop gives up its final checkpoint after 150 s, so that the
+**Limit.** The delay is still a few fragments, since boundaries may not depend on time, and one index launch is never split.
+bug-engine-known-type-delays-stop.md has the later fixes, which the table predates. A stop gives up its final checkpoint after 150 s, so that the
 Slurm script can still requeue the job (`LargeIndexLaunch.DoesNotBlockSigterm`). A stop that took longer used to get that checkpoint.
 
 | Program, with SIGTERM after 15 s | Seconds until the stop |

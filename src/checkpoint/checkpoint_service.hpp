@@ -80,6 +80,8 @@ class CheckpointService : public ResumeReader {
   /// acknowledged, the runtime calls Supervisor::stop_run on every node. With checkpoint_and_stand_by, it waits at the
   /// checkpoint for that, and calls Supervisor::stand_by.
   virtual Request poll_request() = 0;
+  /// Whether poll_request() would return checkpoint_and_stop. Polled on node 0 while a checkpoint is in progress.
+  virtual bool is_stop_requested() { return false; }
   /// Called at the program point that finish_resume() reaches after a restart.
   virtual void begin_checkpoint(CheckpointId id) = 0;
   /// Thread-safe. Blocks while it writes `bytes` to the local disk's cache.

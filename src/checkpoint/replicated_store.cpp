@@ -19,6 +19,7 @@ constexpr std::size_t chunk_bytes = std::size_t{1020} << 10;
 constexpr std::size_t max_reported_failures = 4;
 constexpr Duration first_retry_pause = 10ms;
 constexpr Duration max_retry_pause = 2s;
+constexpr Duration spare_exclusion_duration = 1min;
 constexpr Duration liveness_query_timeout = 500ms;
 
 /// A message may exceed a frame, and several nodes may post to one topic.
@@ -73,8 +74,9 @@ const std::vector<StoragePeer>& ReplicatedStore::get_peers() {
   peers_.resize(options_.members.size());
   std::set<NodeId> member_ids;
   for (const StoragePeer& member : peers_) member_ids.insert(member.id);
+  std::erase_if(excluded_spares_, [this](const auto& entry) { return entry.second <= clock_.get_time(); });
   for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(reply.data)) {
-    if (!member_ids.contains(peer.id)) peers_.push_back(peer);
+    if (!member_ids.contains(peer.id) && !excluded_spares_.contains(peer.id)) peers_.push_back(peer);
   }
   index_peers();
   required_copy_count_ = count_required_copies(peers_);
@@ -151,6 +153,7 @@ Reply ReplicatedStore::add_copies(Pack& pack, PackContent& content) {
       }
     }
   }
+  are_copies_missing_ = true;
   std::string message = fmt::format("checkpoint file {} is on {} of the {} required machines", format_file_name(pack),
                                     get_holder_machines(pack).size(), required_copy_count_);
   while (failures.size() > max_reported_failures) failures.erase(std::prev(failures.end()));
@@ -380,25 +383,28 @@ void ReplicatedStore::check_epoch() {
   retry_until_success("publishing an output file", [this] { return check_epoch_with_quorum(); });
 }
 
+bool ReplicatedStore::is_quorum(const std::set<NodeId>& ids) const {
+  return 2 * ids.size() + ids.count(0) > std::max<std::size_t>(options_.agent_count, options_.members.size());
+}
+
 // Any minority may be paused or cut off while the other nodes form a new epoch. Two quorums have a node in common.
 Reply ReplicatedStore::check_epoch_with_quorum() {
   const Request request{.operation = Operation::check_epoch, .epoch = options_.epoch};
   const std::size_t agent_count = std::max<std::size_t>(options_.agent_count, options_.members.size());
   const auto members = std::span(options_.members).first(std::min(options_.members.size(), agent_count / 2 + 1));
   std::set<NodeId> witnesses;
-  const auto has_quorum = [&] { return 2 * witnesses.size() + witnesses.count(0) > agent_count; };
   const std::vector<Reply> replies = channel_.call_all(members, request);
   for (std::size_t index = 0; index < members.size(); ++index) {
     if (replies[index].is_success) witnesses.insert(members[index].id);
   }
-  if (has_quorum()) return {true, {}};
+  if (is_quorum(witnesses)) return {true, {}};
 
   Reply peers = channel_.call(get_self(), {.operation = Operation::list_peers});
   if (!peers.is_success) return peers;
   for (const PeerEntry& peer : decode<std::vector<PeerEntry>>(peers.data)) {
     if (std::ranges::count(members, peer.id, &StoragePeer::id) != 0) continue;
     if (channel_.call(peer, request).is_success) witnesses.insert(peer.id);
-    if (has_quorum()) return {true, {}};
+    if (is_quorum(witnesses)) return {true, {}};
   }
   return {false, fmt::format("only {} of {} nodes confirm epoch {}", witnesses.size(), agent_count, options_.epoch)};
 }
@@ -409,6 +415,7 @@ std::string ReplicatedStore::retry_until_success(std::string_view activity, cons
   std::map<NodeId, Duration> unreachable_times;
   for (Duration pause = first_retry_pause;; pause = std::min(2 * pause, max_retry_pause)) {
     channel_.take_unreachable_servers();
+    are_copies_missing_ = false;
     Reply reply = attempt();
     if (reply.is_success) {
       if (is_reported) options_.observer->report_storage_status("");
@@ -430,12 +437,27 @@ void ReplicatedStore::report_unreachable_members(std::map<NodeId, Duration>& sta
   const std::map<NodeId, std::string> causes = channel_.take_unreachable_servers();
   std::erase_if(start_times, [&](const auto& entry) { return !causes.contains(entry.first); });
   const Duration now = clock_.get_time();
+  const bool needs_spare_copy = are_copies_missing_ && are_spares_required_;
   for (const auto& [id, cause] : causes) {
+    if (id == get_self().id || now - start_times.try_emplace(id, now).first->second < options_.unreachable_timeout)
+      continue;
     const auto member = std::ranges::find(options_.members, id, &StoragePeer::id);
-    if (member == options_.members.end() || id == get_self().id) continue;
-    if (now - start_times.try_emplace(id, now).first->second >= options_.unreachable_timeout)
+    if (member != options_.members.end())
       return options_.observer->report_unreachable_node(member - options_.members.begin(), cause);
+    if (needs_spare_copy) exclude_spare(id, cause);
   }
+}
+
+// The coordinator keeps a spare whose heartbeats arrive, although its link may drop the large packets of copies.
+void ReplicatedStore::exclude_spare(NodeId id, const std::string& cause) {
+  std::set<NodeId> remaining_ids;
+  for (const StoragePeer& peer : peers_) {
+    if (!excluded_spares_.contains(peer.id)) remaining_ids.insert(peer.id);
+  }
+  // Without a quorum, this node is the likelier one to be cut off.
+  if (remaining_ids.erase(id) == 0 || !is_quorum(remaining_ids)) return;
+  excluded_spares_[id] = clock_.get_time() + spare_exclusion_duration;
+  options_.observer->report_unreachable_spare(id, cause);
 }
 
 }  // namespace reprise::storage

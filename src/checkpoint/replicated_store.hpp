@@ -68,10 +68,13 @@ class ReplicatedStore {
 
  private:
   Reply check_epoch_with_quorum();
-  /// Call it after a failed attempt. `start_times` holds since when each member has been unreachable in all attempts.
+  /// Call it after a failed attempt. `start_times` holds since when each server has been unreachable in all attempts.
   void report_unreachable_members(std::map<NodeId, Duration>& start_times);
+  /// Treats `id` as lost for a minute, unless the remaining agents would be no quorum.
+  void exclude_spare(NodeId id, const std::string& cause);
+  [[nodiscard]] bool is_quorum(const std::set<NodeId>& ids) const;
   [[nodiscard]] const StoragePeer& get_self() const { return options_.members[options_.node_index]; }
-  /// Members in order of preference, then the other live agents.
+  /// Members in order of preference, then the other live agents, except for `excluded_spares_`.
   const std::vector<StoragePeer>& get_peers();
   void index_peers();
   [[nodiscard]] bool is_live(NodeId id) const;
@@ -95,6 +98,8 @@ class ReplicatedStore {
   std::vector<StoragePeer> peers_;
   absl::flat_hash_map<NodeId, std::size_t> peer_indices_;  ///< Into `peers_`.
   bool are_peers_current_ = false;
+  bool are_copies_missing_ = false;             ///< add_copies() has failed in this attempt of retry_until_success().
+  std::map<NodeId, Duration> excluded_spares_;  ///< With the end of the exclusion.
   Path own_directory_;
   std::unique_ptr<char[]> chunk_buffer_;  ///< Uninitialized, so that unused pages cost no memory.
   std::map<std::uint64_t, std::optional<std::uint64_t>> released_positions_;  ///< By epoch.

@@ -71,6 +71,8 @@ class StorageObserver {
   virtual void report_storage_status(const std::string& message) = 0;
   /// A request cannot succeed, and the member `node_index` has been unreachable for `unreachable_timeout`.
   virtual void report_unreachable_node(std::uint32_t /*node_index*/, const std::string& /*cause*/) {}
+  /// The same for the spare `id`. Copies no longer wait for it.
+  virtual void report_unreachable_spare(NodeId /*id*/, const std::string& /*cause*/) {}
   /// The disk of the node's directory has failed. A process that another node can replace does not return.
   virtual void report_failed_disk(const std::string& /*cause*/) {}
   /// The bytes that `activity` has left and its rate, for the user. Empty when it is over.

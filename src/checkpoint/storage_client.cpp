@@ -78,6 +78,8 @@ class Client final : public StorageClient {
     return is_due ? Request::checkpoint : Request::none;
   }
 
+  bool is_stop_requested() override { return is_stop_requested_; }
+
   void begin_checkpoint(CheckpointId id) override {
     begun_position_ = id.position;
     ++unfinished_checkpoint_count_;

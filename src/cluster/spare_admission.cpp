@@ -12,6 +12,8 @@ constexpr double min_capacity_gain = 0.01;
 // The time that a handover loses. See journal/slow-workers.md.
 constexpr Duration fixed_handover_cost = std::chrono::milliseconds(500);
 constexpr Duration handover_cost_per_node = std::chrono::milliseconds(5);
+constexpr std::uint32_t max_unanswered_admission_count = 2;
+constexpr Duration readmission_delay = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -20,6 +22,15 @@ bool is_handover_due(std::size_t active_count, std::size_t added_count, Duration
   const double gain = static_cast<double>(added_count) / static_cast<double>(active_count);
   return gain >= min_capacity_gain &&
          gain * epoch_duration >= fixed_handover_cost + static_cast<int>(active_count) * handover_cost_per_node;
+}
+
+// A link that drops large packets delivers the Join, but not the EpochStart. Checkpoints wait for each admitted spare
+// until it counts as silent.
+bool SpareAdmission::is_deferred(NodeId peer, const Join& join) const {
+  const auto entry = unanswered_admissions_.find(peer);
+  return entry != unanswered_admissions_.end() && entry->second.incarnation == join.incarnation &&
+         entry->second.count >= max_unanswered_admission_count &&
+         node_.get_time() < entry->second.last_time + readmission_delay;
 }
 
 void SpareAdmission::handle_join(NodeId peer, const Join& join) {
@@ -33,7 +44,8 @@ void SpareAdmission::handle_join(NodeId peer, const Join& join) {
       member_.fail(Failure::Kind::node_lost, peer, node_.describe(peer) + " restarted");
   } else if (std::ranges::count(state.spares, Member{peer, join.incarnation}) != 0) {
     member_.send_start(peer);
-  } else if (!pending_joins_.contains(peer) || pending_joins_[peer].incarnation != join.incarnation) {
+  } else if (!is_deferred(peer, join) &&
+             (!pending_joins_.contains(peer) || pending_joins_[peer].incarnation != join.incarnation)) {
     member_.remove_spare(peer);
     EpochState next_state = state;
     pending_joins_[peer] = {join.incarnation, ++next_state.join_count};
@@ -44,6 +56,10 @@ void SpareAdmission::handle_join(NodeId peer, const Join& join) {
 // A node with a rolled-back disk has forgotten its promises, and would take a deposed coordinator's state for current.
 // So it is admitted only after a quorum, without it, has confirmed this epoch since its request.
 void SpareAdmission::admit_spares(const SubtreeProgress& progress) {
+  std::erase_if(unanswered_admissions_, [this](const auto& entry) {
+    const auto child = member_.get_children().find(entry.first);
+    return child != member_.get_children().end() && child->second.silence.start_time;
+  });
   std::vector<Member> spares;
   for (const auto& [node, join] : pending_joins_) {
     if (progress.join_count >= join.join_count && member_.has_quorum(&SubtreeProgress::join_count, join.join_count))
@@ -54,6 +70,9 @@ void SpareAdmission::admit_spares(const SubtreeProgress& progress) {
   for (const Member& spare : spares) {
     node_.log(node_.describe(spare.node) + " has joined as a spare");
     pending_joins_.erase(spare.node);
+    UnansweredAdmissions& admissions = unanswered_admissions_[spare.node];
+    const std::uint32_t earlier_count = admissions.incarnation == spare.incarnation ? admissions.count : 0;
+    admissions = {spare.incarnation, earlier_count + 1, node_.get_time()};
   }
 }
 

@@ -23,8 +23,18 @@ class SpareAdmission {
     std::uint64_t join_count = 0;  ///< The first EpochState::join_count after the request.
   };
 
+  /// Consecutive admissions of one agent, none of which it has answered.
+  struct UnansweredAdmissions {
+    std::uint64_t incarnation = 0;
+    std::uint32_t count = 0;
+    Duration last_time{0};
+  };
+
+  [[nodiscard]] bool is_deferred(NodeId peer, const Join& join) const;
+
   Node& node_;
   EpochMember& member_;
+  std::map<NodeId, UnansweredAdmissions> unanswered_admissions_;
   std::map<NodeId, PendingJoin> pending_joins_;
 };
 

@@ -12,7 +12,8 @@ Checkpointer::Checkpointer(Stream& stream, Engine& engine, const Resumer& resume
       resumer_(resumer),
       identity_exchange_(identity_exchange),
       service_(stream.context.checkpoints.get()),
-      barrier_(engine, {Control::checkpoint_proposal, Control::checkpoint_candidate, Control::checkpoint_decision}) {}
+      barrier_(engine, {Control::checkpoint_proposal, Control::checkpoint_candidate, Control::checkpoint_decision}),
+      stop_barrier_(engine, {Control::stop_proposal, Control::stop_candidate, Control::stop_decision}) {}
 
 void Checkpointer::on_tick() {
   if (service_ == nullptr) return;
@@ -27,16 +28,23 @@ void Checkpointer::on_tick() {
     if (acknowledgement_) (*acknowledgement_)->set_ready();
     acknowledgement_.reset();
   }
-  if (stream_.layout.node_index != 0 || barrier_.is_pending() || unacknowledged_position_) return;
-  if (const auto request = service_->poll_request(); request != CheckpointService::Request::none) {
-    barrier_.propose(std::string(view_bytes(request)));
-  }
+  if (stream_.layout.node_index == 0 && !is_end_proposed_) propose_checkpoint();
 }
 
-bool Checkpointer::start_proposed_checkpoint() {
+void Checkpointer::propose_checkpoint() {
+  using Request = CheckpointService::Request;
+  const bool is_in_progress = barrier_.is_pending() || unacknowledged_position_;
+  if (is_in_progress && !service_->is_stop_requested()) return;
+  const Request request = is_in_progress ? Request::checkpoint_and_stop : service_->poll_request();
+  if (request == Request::none) return;
+  is_end_proposed_ = request != Request::checkpoint;
+  (is_in_progress ? stop_barrier_ : barrier_).propose(std::string(view_bytes(request)));
+}
+
+bool Checkpointer::start_proposed_checkpoint(StreamBarrier& barrier) {
   engine_.get_executor().run_until([this] { return !unacknowledged_position_; });
   using Request = CheckpointService::Request;
-  const auto request = parse_payload<Request>(barrier_.take_proposal());
+  const auto request = parse_payload<Request>(barrier.take_proposal());
   should_stop_ = request == Request::checkpoint_and_stop;
   start_checkpoint(resumer_.create_metadata(), CheckpointKind::automatic);
   if (request == Request::checkpoint) return false;

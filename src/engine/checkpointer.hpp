@@ -15,8 +15,12 @@ class Checkpointer {
 
   /// See StreamBarrier. Returns true if the epoch ends here for a handover: the process must then stand by.
   [[nodiscard]] bool pass_candidate() {
-    if (barrier_.pass_candidate()) [[unlikely]] {
-      return start_proposed_checkpoint();
+    const bool is_proposed = barrier_.pass_candidate();
+    if (stop_barrier_.pass_candidate()) [[unlikely]] {
+      return start_proposed_checkpoint(stop_barrier_);
+    }
+    if (is_proposed) [[unlikely]] {
+      return start_proposed_checkpoint(barrier_);
     }
     return false;
   }
@@ -30,7 +34,8 @@ class Checkpointer {
   void on_tick();
 
  private:
-  bool start_proposed_checkpoint();
+  void propose_checkpoint();
+  bool start_proposed_checkpoint(StreamBarrier& barrier);
   void start_checkpoint(CheckpointMetadata initial_metadata, CheckpointKind kind, std::string_view name = {});
   /// Blocks until no collective is open and no checkpoint is pending.
   void wait_until_idle();
@@ -41,9 +46,12 @@ class Checkpointer {
   IdentityExchange& identity_exchange_;
   CheckpointService* service_;
   StreamBarrier barrier_;
+  /// For a stop during another checkpoint. Issuing would advance until that is acknowledged, and double the delay.
+  StreamBarrier stop_barrier_;
 
   std::optional<std::uint64_t> unacknowledged_position_;
   bool should_stop_ = false;
+  bool is_end_proposed_ = false;  ///< Node 0 only: a stop or a handover.
   std::optional<FutureReference> acknowledgement_;
 };
 

@@ -143,7 +143,8 @@ void EventLoop::serve_network() {
 
 void EventLoop::wait_for_event() {
   flush_complete_frames();
-  Duration timeout = max_sleep_duration;
+  // Another worker wakes this thread only when it finishes the oldest operation.
+  Duration timeout = is_waiting_for_any_task_ && options_.worker_count > 1 ? tick_interval : max_sleep_duration;
   const Duration idle_duration = now_ - std::max(last_run_time_, last_frame_time_);
   if (idle_duration < max_spin_duration && spin_policy_.should_spin(now_)) {
     if (idle_duration > yield_delay) std::this_thread::yield();

@@ -6,6 +6,7 @@
 #include "execution/issue_limit.hpp"
 #include "execution/long_task_limit.hpp"
 #include "execution/round_schedule.hpp"
+#include "execution/unfinished_task_limit.hpp"
 #include "messaging/execution_state.hpp"
 
 namespace reprise {
@@ -34,7 +35,7 @@ class EventLoop final : public ExecutionState {
       return scheduler_.get_free_count() >= operation_count + extra_count &&
              scheduler_.get_issued_count() + joined_part_count_ - get_retired_part_count() + extra_count <
                  issue_limit_.get_limit() &&
-             !has_too_many_long_tasks();
+             !has_too_many_unfinished_tasks(extra_count) && !has_too_many_long_tasks();
     };
     if (has_room(0)) return;
     // Long tasks evict the code and the data of issuing from the cache, so it resumes for many fragments at once.
@@ -48,11 +49,13 @@ class EventLoop final : public ExecutionState {
   void count_parts(const Operation& operation) {
     earlier_joined_part_counts_[operation.index & (options_.window_size - 1)] = joined_part_count_;
     if (!operation.plan->is_transfer()) return;
+    unfinished_task_limit_.exclude_transfer();
     joined_part_count_ += operation.plan->joined_part_count;
     transfer_phase_end_ = operation.index + transfer_phase_length;
   }
   /// Call it before `plans` are issued.
   void count_long_tasks(std::span<const OperationPlan> plans, bool is_replayed) {
+    if (!is_replayed) unfinished_task_limit_.add_tile_counts(plans);
     long_task_limit_.add_operations(plans, scheduler_.get_issued_count(), is_replayed);
   }
   /// Blocks while the bytes in flight exceed `ExecutionOptions::window_bytes`.
@@ -110,12 +113,19 @@ class EventLoop final : public ExecutionState {
     return index + (scheduler_.is_drained() ? joined_part_count_
                                             : earlier_joined_part_counts_[index & (options_.window_size - 1)]);
   }
+  bool has_too_many_unfinished_tasks(std::uint64_t extra_count) {
+    // The tasks of one large tile can run consecutively only if most of a step has been issued.
+    is_waiting_for_any_task_ =
+        !scheduler_.is_ordered_by_tile() && unfinished_task_limit_.is_reached(scheduler_, extra_count);
+    return is_waiting_for_any_task_;
+  }
   /// While no task is ready for a worker, further ones may be independent. A send is issued after the tasks that
   /// precede its consumer, so nodes that exchange data would run one after another with very few operations in flight.
   bool has_too_many_long_tasks() {
-    const std::uint64_t task_count = long_task_limit_.measure_excess(scheduler_.get_first_pending());
+    const auto [task_count, may_delay_stop] = long_task_limit_.measure_excess(scheduler_.get_first_pending());
     if (task_count < 4 * std::uint64_t{options_.worker_count}) return false;
     if (task_count >= issue_limit_.get_min_limit()) return true;
+    if (may_delay_stop && task_count >= 2 * unfinished_task_limit_.get_tiles_per_node()) return true;
     const std::uint64_t issued_count = scheduler_.get_issued_count();
     const bool needs_more_transfers = issued_count < transfer_phase_end_ &&
                                       issued_count - scheduler_.get_first_pending() < issue_limit_.get_min_limit();
@@ -170,6 +180,8 @@ class EventLoop final : public ExecutionState {
   std::vector<std::uint64_t> earlier_joined_part_counts_ = std::vector<std::uint64_t>(options_.window_size);
   IssueLimit issue_limit_{options_.worker_count, now_, options_.initial_position};
   LongTaskLimit long_task_limit_;
+  UnfinishedTaskLimit unfinished_task_limit_{options_};
+  bool is_waiting_for_any_task_ = false;
   std::uint64_t transfer_phase_end_ = 0;
 
   OperationRunner runner_;

@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 /// The cost of a type's first task. It counts as one more sample, so the tasks in flight grow with the finished ones.
 constexpr Duration assumed_cost = 250ms;
+constexpr Duration max_stop_delay = 20s;
 /// The IssueLimit suffices for cheaper tasks.
 constexpr Duration min_tracked_cost = 1ms;
 /// After a longer interval, any of the tasks that have finished in it may have taken all of it.
@@ -53,17 +54,20 @@ void LongTaskLimit::retire_tasks(std::uint64_t first_pending) {
   }
 }
 
-std::uint64_t LongTaskLimit::sum_costs(std::uint64_t first_pending) {
+LongTaskLimit::Excess LongTaskLimit::sum_costs(std::uint64_t first_pending) {
   retire_tasks(first_pending);
   Duration total{0};
   Duration max_task_cost{1};
+  bool has_unmeasured_type = false;
   for (const TypeCost* cost : tracked_costs_) {
     if (cost->pending_count == 0) continue;
     const Duration task_cost = (cost->duration + assumed_cost) / static_cast<Duration::rep>(cost->finished_count + 1);
     total += task_cost * static_cast<Duration::rep>(cost->pending_count);
     max_task_cost = std::max(max_task_cost, task_cost);
+    has_unmeasured_type |= cost->finished_count == 0;
   }
-  return total > max_duration ? total / max_task_cost : 0;
+  if (total <= max_duration) return {};
+  return {static_cast<std::uint64_t>(total / max_task_cost), has_unmeasured_type || total > max_stop_delay};
 }
 
 void LongTaskLimit::update(Duration now, std::uint64_t first_pending, const TaskType* oldest_type) {

@@ -18,13 +18,18 @@ namespace reprise {
 /// the window drains.
 class LongTaskLimit {
  public:
+  struct Excess {
+    /// The cost of the tasks in flight, in multiples of the costliest one, or 0 if it is at most one second.
+    std::uint64_t task_count = 0;
+    bool may_delay_stop = false;  ///< That cost exceeds 20 s, or no task of one of their types has finished yet.
+  };
+
   /// `plans` are issued from the operation `first_index` on. Only a fresh analysis can bring a new type.
   void add_operations(std::span<const OperationPlan> plans, std::uint64_t first_index, bool is_replayed) {
     if (!is_replayed || !tracked_costs_.empty()) add_tasks(plans, first_index);
   }
-  /// The cost of the tasks in flight, in multiples of the costliest one, or 0 if it is at most one second. All
-  /// operations before `first_pending` have finished.
-  std::uint64_t measure_excess(std::uint64_t first_pending) { return tasks_.empty() ? 0 : sum_costs(first_pending); }
+  /// All operations before `first_pending` have finished.
+  Excess measure_excess(std::uint64_t first_pending) { return tasks_.empty() ? Excess{} : sum_costs(first_pending); }
   /// Call it regularly. `oldest_type` is that of the operation `first_pending`, or null unless that is a task.
   void update(Duration now, std::uint64_t first_pending, const TaskType* oldest_type);
 
@@ -46,7 +51,7 @@ class LongTaskLimit {
   void add_tasks(std::span<const OperationPlan> plans, std::uint64_t first_index);
   void track_type(TypeCost& cost, Duration duration, std::uint64_t finished_count);
   void retire_tasks(std::uint64_t first_pending);
-  std::uint64_t sum_costs(std::uint64_t first_pending);
+  Excess sum_costs(std::uint64_t first_pending);
 
   absl::node_hash_map<const TaskType*, TypeCost> costs_;
   std::vector<TypeCost*> tracked_costs_;

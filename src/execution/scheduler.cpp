@@ -216,6 +216,7 @@ template <bool IsConcurrent>
 void Scheduler::finish_chain(Operation& task, Worker& worker) {
   // In a queue, the next task would wait behind other chains although nothing of it is left to run.
   for (Operation* next = &task; next != nullptr;) {
+    worker.count_operation();
     release_successors<IsConcurrent>(*std::exchange(next, nullptr), [&](Operation& successor) {
       const bool has_run = next == nullptr && successor.plan->is_chained && chains_.has_run(successor);
       if (has_run) next = &successor;
@@ -237,6 +238,7 @@ inline void Scheduler::run_operation(Operation& operation, Worker& worker) {
     if (operation.plan->is_chained) [[unlikely]]
       return finish_chain<IsConcurrent>(operation, worker);
   }
+  worker.count_operation();
   release_successors<IsConcurrent>(operation);
 }
 
@@ -439,6 +441,12 @@ void Scheduler::record_failure() {
   if (!failure_) failure_ = std::current_exception();
   is_stopping_.store(true);
   notify_issuer();
+}
+
+std::uint64_t Scheduler::count_finished_work() const {
+  std::uint64_t total = 0;
+  for (const Worker& worker : workers_) total += worker.finished_count.load(std::memory_order_relaxed);
+  return total;
 }
 
 std::chrono::nanoseconds Scheduler::get_total_idle_time() const {

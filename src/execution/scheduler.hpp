@@ -126,6 +126,8 @@ class Scheduler {
     first_pending_ = index;
   }
 
+  /// The operations that have finished since construction, other than sends and receives.
+  [[nodiscard]] std::uint64_t count_finished_work() const;
   /// Starts to time tasks. No operation may have been issued.
   TaskSampler& create_sampler(Clock& clock) { return sampler_.emplace(clock, workers_.size()); }
   /// The time for which the workers other than the issuing thread have waited for work, summed over them.
@@ -181,10 +183,14 @@ class Scheduler {
     alignas(64) std::atomic<int> is_sleeping{0};
     /// During a wait, the time at which it began is subtracted, which makes the value negative.
     alignas(64) std::atomic<std::chrono::nanoseconds> idle_time{};
+    std::atomic<std::uint64_t> finished_count = 0;
     std::uint32_t sample_countdown = 1;  ///< Tasks until the next one to time.
     WorkerScratch scratch;
     std::optional<WorkerThread> thread;
 
+    void count_operation() {
+      finished_count.store(finished_count.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+    }
     [[nodiscard]] bool has_work() const { return ready_count.load() != 0 || head.load() < tail.load(); }
   };
 

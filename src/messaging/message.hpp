@@ -71,6 +71,9 @@ enum class Control : std::uint8_t {
   load_request,
   load_report,
   reduction,
+  stop_proposal,
+  stop_candidate,
+  stop_decision,
   count
 };
 

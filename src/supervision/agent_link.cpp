@@ -1,5 +1,6 @@
 #include "supervision/agent_link.hpp"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -81,6 +82,9 @@ class LinkSupervisor final : public Supervisor, public StorageObserver {
   void report_unreachable_node(std::uint32_t node_index, const std::string& cause) override {
     link_->send_message(UnreachablePeer{node_index, true, cause});
   }
+  void report_unreachable_spare(NodeId id, const std::string& cause) override {
+    log_message(fmt::format("the spare node {} counts as lost for checkpoint copies: {}", id, cause));
+  }
   // The agent leaves the run when it cannot save the next epoch.
   void report_failed_disk(const std::string& cause) override {
     report_storage_status(cause);
@@ -122,6 +126,7 @@ class OutputMarkingService final : public CheckpointService {
   }
 
   Request poll_request() override { return service_->poll_request(); }
+  bool is_stop_requested() override { return service_->is_stop_requested(); }
   void save_tile(TileKey key, std::string_view bytes) override { service_->save_tile(key, bytes); }
   bool reuse_tile(TileKey key) override { return service_->reuse_tile(key); }
   std::uint64_t get_acknowledged_position() override { return service_->get_acknowledged_position(); }

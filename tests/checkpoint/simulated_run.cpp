@@ -44,6 +44,7 @@ class SimulatedRun::Observer final : public StorageObserver {
   explicit Observer(SimulatedRun& run) : run_(run) {}
   void commit_checkpoint(const CommitRecord& record) override { run_.commit_checkpoint(record); }
   void report_storage_status(const std::string& message) override { run_.status_messages.push_back(message); }
+  void report_unreachable_spare(NodeId id, const std::string& /*cause*/) override { run_.lost_spares.insert(id); }
   void report_storage_progress(const std::string& activity, const std::string& text) override {
     run_.progress_messages[activity].push_back(text);
   }
@@ -110,7 +111,7 @@ void SimulatedRun::start_epoch(const std::vector<NodeId>& members, const std::ve
   options.members = get_peers(members);
   options.agent_count = options_.agent_count;
   options.kept_checkpoint_count = options_.kept_checkpoint_count;
-  options.transfer_timeout = options_.transfer_timeout;
+  options.transfer_timeout = options.unreachable_timeout = options_.transfer_timeout;
   options.is_directory_shared = options_.is_directory_shared;
   options.staging_directory = "/staging";
   options.fallback_staging_parent = options_.fallback_staging_parent;
@@ -221,7 +222,8 @@ void SimulatedRun::check_durability() {
   for (const Node& node : nodes_) {
     if (node.server != nullptr) count_copies(node.machine->get_disk());
   }
-  const std::size_t required_count = options_.is_directory_shared ? 1 : std::min<std::size_t>(3, agent_count_);
+  const std::size_t required_count =
+      options_.is_directory_shared ? 1 : std::min<std::size_t>(3, agent_count_ - lost_spares.size());
   for (const std::string& name : list_referenced_packs()) EXPECT_GE(copy_counts[name], required_count) << name;
 }
 
@@ -253,6 +255,10 @@ void SimulatedRun::lose_power(NodeId id) {
 void SimulatedRun::lose_all_power() {
   file_server_.lose_power();
   for (NodeId id = 0; id < nodes_.size(); ++id) lose_power(id);
+}
+
+void SimulatedRun::cut_link(NodeId source, NodeId destination) {
+  simulation.get_network().block_link(get_peer(source).machine, get_peer(destination).machine);
 }
 
 void SimulatedRun::set_paused(NodeId id, bool is_paused) {

@@ -48,6 +48,7 @@ class SimulatedRun {
   void lose_power(NodeId id);
   void lose_all_power();
   void set_paused(NodeId id, bool is_paused);
+  void cut_link(NodeId source, NodeId destination);
 
   simulation::SimulatedDisk& get_disk(NodeId id) { return nodes_[id].machine->get_disk(); }
   simulation::SimulatedDisk& get_shared_disk() { return file_server_.get_disk(); }
@@ -63,6 +64,7 @@ class SimulatedRun {
   std::optional<CommitRecord> record;  ///< The last acknowledged one.
   std::uint64_t resumed_step = 0;
   std::vector<std::string> status_messages;
+  std::set<NodeId> lost_spares;  ///< See StorageObserver::report_unreachable_spare.
   std::map<std::string, std::vector<std::string>> progress_messages;  ///< By activity.
   std::vector<std::string> errors;                                    ///< Thrown by the clients.
   /// Runs before every change of a disk, in the thread that makes it.

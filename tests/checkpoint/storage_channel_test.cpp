@@ -82,6 +82,27 @@ TEST(StorageFailoverTest, SlowHolderDelaysCheckpointsByOneTransferTimeout) {
   EXPECT_LT(run.simulation.get_scheduler().get_time(), collection_time + 2 * transfer_timeout);
 }
 
+TEST(StorageFailoverTest, ASpareThatNoMemberReachesCountsAsLost) {
+  SimulatedRun run({.node_count = 3, .transfer_timeout = transfer_timeout});
+  run.start_epoch({0, 1}, {2});
+  ASSERT_TRUE(run.run_to_step(2));
+  run.cut_link(0, 2);
+  ASSERT_TRUE(run.run_to_step(4));
+  EXPECT_THAT(run.lost_spares, ::testing::IsEmpty());
+  run.cut_link(1, 2);
+  ASSERT_TRUE(run.run_to_step(6));
+  EXPECT_THAT(run.lost_spares, ::testing::ElementsAre(2));
+}
+
+TEST(StorageFailoverTest, AMemberThatReachesNoSpareCommitsNothing) {
+  SimulatedRun run({.node_count = 3, .transfer_timeout = transfer_timeout});
+  run.start_epoch({0}, {1, 2});
+  ASSERT_TRUE(run.run_to_step(2));
+  run.cut_link(0, 1);
+  run.cut_link(0, 2);
+  EXPECT_FALSE(run.run_to_step(4));
+}
+
 TEST(StorageFailoverTest, CheckpointCompletesIfAllDisksExceedTheTransferTimeout) {
   SimulatedRun run({.node_count = 6, .transfer_timeout = transfer_timeout / 8});
   run.disk_hook = [&](NodeId) { run.simulation.get_scheduler().sleep_for(300ms); };

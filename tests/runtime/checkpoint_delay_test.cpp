@@ -5,6 +5,7 @@
 
 #include "runtime/memory_checkpoints.hpp"
 #include "runtime/ring.hpp"
+#include "runtime/seeds.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -62,6 +63,37 @@ TEST_P(ShortLoop, StopsAtACheckpointFromWhichItResumes) {
   }
 }
 
+// A slow node has often not reached the previous checkpoint when the stop is proposed.
+TEST(Stop, DuringAnotherCheckpointCanBeResumed) {
+  check_seeds(12, [](std::uint64_t seed) {
+    MemoryCheckpointStore store;
+    store.set_request(Request::checkpoint);
+    std::size_t step_count = 1'000'000;
+    bool is_stopped = true;
+    const Program program = [&](Node& node) {
+      const Ring ring(node, 6);
+      for (std::size_t step = 0; step < step_count; ++step) {
+        if (is_stopped && node.index == 0 && step == 20 + seed) store.set_request(Request::checkpoint_and_stop);
+        if (is_stopped && node.index == 1 + seed % 2) std::this_thread::sleep_for(200us);
+        node.next_id %= 1024;
+        ring.issue_steps(1);
+      }
+      node.observe_checksum();
+    };
+    for (const NodeResult& node : store.run(create_config(3), program).nodes)
+      EXPECT_THAT(node.error, ::testing::Not(::testing::HasSubstr("diverged")));
+    ASSERT_GE(store.count_acknowledged(), 1U);
+    const MemoryCheckpoint& checkpoint = store.get_checkpoint(store.count_acknowledged() - 1);
+    ASSERT_LT(checkpoint.point.id.task_count, step_count);
+
+    is_stopped = false;
+    step_count = checkpoint.point.id.task_count / 12 + 10;
+    const ClusterResult resumed = MemoryCheckpointStore(&checkpoint).run(create_config(2), program);
+    EXPECT_EQ(resumed.nodes[0].error, "");
+    EXPECT_EQ(resumed.nodes[0].observations, run_cluster(create_sequential_config(), program).nodes[0].observations);
+  });
+}
+
 void run_short_task(ReadWrite<Word> /*tile*/) {}
 void run_long_task(ReadWrite<Word> /*tile*/) { std::this_thread::sleep_for(50ms); }
 
@@ -102,6 +134,28 @@ TEST(LongTasks, DoNotFillTheWindowAfterAPhaseOfShortOnes) {
     }
   });
   EXPECT_LT(max_lead, 150U);  // One second of tasks, the released fragment and the next one.
+}
+
+TEST(LongTasks, OfAKnownTypeDoNotFillTheWindow) {
+  for (const std::uint32_t worker_count : {1, 2}) {
+    static std::atomic<std::size_t> finished_count;
+    finished_count = 0;
+    constexpr auto run_task = [](ReadWrite<Word> /*tile*/, bool is_long) {
+      if (!is_long) return;
+      std::this_thread::sleep_for(1ms);
+      ++finished_count;
+    };
+    std::size_t max_lead = 0;
+    run_cluster(create_config(1, worker_count), [&](Node& node) {
+      const Ring ring(node, 1);
+      for (int step = 0; step < 100'000; ++step) node.runtime.launch<run_task>(ring.fields[0][ring.tiles[0]], false);
+      for (std::size_t issued_count = 1; issued_count <= 1000; ++issued_count) {
+        node.runtime.launch<run_task>(ring.fields[0][ring.tiles[0]], true);
+        max_lead = std::max(max_lead, issued_count - finished_count);
+      }
+    });
+    EXPECT_LE(max_lead, 128 * worker_count + 2 * 32);  // The limit, the released fragment and the next one.
+  }
 }
 
 TEST(LongTasks, DelayAStopLittleIfANodeHasNone) { EXPECT_LT(count_long_tasks_before_stop(2, 1, 100'000), 400U); }

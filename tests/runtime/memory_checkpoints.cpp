@@ -16,6 +16,8 @@ class MemoryCheckpointStore::Service : public CheckpointService {
     return store_.request_;
   }
 
+  bool is_stop_requested() override { return poll_request() == Request::checkpoint_and_stop; }
+
   void begin_checkpoint(CheckpointId id) override {
     const std::lock_guard lock(store_.mutex_);
     EXPECT_EQ(begun_count_, store_.acknowledged_count_) << "the previous checkpoint is not acknowledged";
