@@ -83,7 +83,7 @@ TEST(StorageFailoverTest, SlowHolderDelaysCheckpointsByOneTransferTimeout) {
 }
 
 TEST(StorageFailoverTest, ASpareThatNoMemberReachesCountsAsLost) {
-  SimulatedRun run({.node_count = 3, .transfer_timeout = transfer_timeout});
+  SimulatedRun run({.node_count = 3, .agent_count = 3, .transfer_timeout = transfer_timeout});
   run.start_epoch({0, 1}, {2});
   ASSERT_TRUE(run.run_to_step(2));
   run.cut_link(0, 2);
@@ -95,7 +95,7 @@ TEST(StorageFailoverTest, ASpareThatNoMemberReachesCountsAsLost) {
 }
 
 TEST(StorageFailoverTest, AMemberThatReachesNoSpareCommitsNothing) {
-  SimulatedRun run({.node_count = 3, .transfer_timeout = transfer_timeout});
+  SimulatedRun run({.node_count = 3, .agent_count = 3, .transfer_timeout = transfer_timeout});
   run.start_epoch({0}, {1, 2});
   ASSERT_TRUE(run.run_to_step(2));
   run.cut_link(0, 1);
