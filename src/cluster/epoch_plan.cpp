@@ -283,6 +283,19 @@ QuorumState summarize_promises(const AgentConfig& config, const ProbeResponses& 
   return quorum;
 }
 
+/// Whether the disks are a backup from before the record in the metadata store: all nodes are present, a quorum has a
+/// checkpoint, and none has been in that record's epoch. So no node can have its files.
+bool is_stored_checkpoint_lost(const AgentConfig& config, const EpochProposal& proposal,
+                               const ProbeResponses& promises) {
+  const RunChoice run = choose_run(config, promises);
+  const auto has_checkpoint = [&](const ProbeResponse& promise) {
+    return run.has_member(promise) && promise.state.checkpoint;
+  };
+  return proposal.stored_checkpoint && config.shared_directory.empty() && promises.size() == config.nodes.size() &&
+         has_quorum(config, promises, has_checkpoint) && run.latest->state.history.node_count <= promises.size() &&
+         run.latest->state.last_epoch < proposal.stored_checkpoint->get_record().epoch;
+}
+
 Outcome create_failure_outcome(std::uint64_t epoch, std::string message, std::vector<Recovery> recoveries = {}) {
   return {epoch, 1, false, std::move(message), {}, std::move(recoveries)};
 }
@@ -389,7 +402,9 @@ EpochPlan plan_epoch(const AgentConfig& config, const EpochProposal& proposal, c
     quorum.has_current_node = quorum.is_restart = false;
     quorum.summary.failure.reset();
   }
-  EpochPlan plan = plan_epoch_state(command_config, proposal, quorum);
+  EpochProposal usable_proposal = proposal;
+  if (is_stored_checkpoint_lost(config, proposal, promises)) usable_proposal.stored_checkpoint.reset();
+  EpochPlan plan = plan_epoch_state(command_config, usable_proposal, quorum);
   if (auto* start = std::get_if<EpochStart>(&plan)) assign_roles(config, promises, quorum.last_epoch, *start);
   return plan;
 }
