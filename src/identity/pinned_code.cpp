@@ -116,6 +116,7 @@ void check_first_code(const Path& directory, const ComponentHashes& components) 
     permissions(directory, fs::perms::owner_all, error);  // The originals may be in a private directory.
     create_once(path, [&](const Path& temporary_path) {
       write_file(get_system_disk(), temporary_path, encode_components(components));
+      sync_file(get_system_disk(), temporary_path);
     });
   }
   compare_components(first_components, components, "this process and the first one of the run");

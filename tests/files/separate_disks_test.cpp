@@ -113,6 +113,18 @@ TEST_F(SeparateDisksTest, AFileOfTheLostMachineIsNotNeededIfTheProgramRemovesOrO
   EXPECT_EQ(run_shell("cat [12]/first [12]/second [12]/third [12]/*/log"), "new\nnew\nnew\nnew\nnew\n");
 }
 
+TEST_F(SeparateDisksTest, AcceptingAChangedProgramDoesNotCoverALaterTakeover) {
+  start_machines({"checkpoint:"});
+  ASSERT_EQ(wait_for_machines().exit_status, 0);
+  run_shell("echo old > 0/log");
+  start_machines({"checkpoint:", "append:log", "task:true", "checkpoint:", gate},
+                 {"--resume", "--accept-changed-program"});
+  wait_for_gate();
+  machines.erase(0);
+  open_gate();
+  expect_failure(wait_for_machines(), "the run has appended to log, which had 4 bytes");
+}
+
 TEST_F(SeparateDisksTest, LargeInputsAreComparedWhole) {
   // The first copy has no holes.
   run_shell("head -c 20M /dev/zero > 0/input; truncate -s 4T 0/input 1/input 2/input");

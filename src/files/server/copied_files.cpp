@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include "files/server/moved_paths.hpp"
 #include "files/server/writer_notes.hpp"
 #include "identity/file_hash.hpp"
 
@@ -204,7 +205,7 @@ const WriterRecords::Prefixes& CopiedFiles::update_prefixes() {
 }
 
 void CopiedFiles::verify_prefixes() {
-  if (view_.role.is_changed_input_accepted) return;
+  if (view_.role.is_changed_input_accepted && view_.records.is_resume()) return;
   const WriterRecords::Prefixes& expected_prefixes = view_.records.get_writer_records().prefixes;
   for (const auto& [name, prefix] : update_prefixes()) {
     if (prefix.is_retained && prefix.size != 0 && !expected_prefixes.contains(name) &&
@@ -232,11 +233,20 @@ void CopiedFiles::verify_prefixes() {
   }
 }
 
+bool CopiedFiles::is_linked_with_original_case(const std::string& path, const std::string& inode_path) const {
+  return std::ranges::any_of(view_.records.get_former_directories(), [&](const std::string& directory) {
+    const std::string original_path = move_path(path, view_.options.working_directory, directory);
+    return original_path != path && read_file_id(original_path) == read_file_id(inode_path);
+  });
+}
+
 void CopiedFiles::restore_inodes() {
   for (const auto& [key, copy] : copies_) {
     const std::string inode_path = view_.journal.get_inode_path(copy.original.inode);
     try {
-      if (copy.original.source == FileSource::original && has_kept_inode(copy.original)) restore_inode(key, inode_path);
+      if (copy.original.source == FileSource::original && has_kept_inode(copy.original) &&
+          !is_linked_with_original_case(copy.original.first_path, inode_path))
+        restore_inode(key, inode_path);
     } catch (const std::system_error& error) {
       throw Error(fmt::format("cannot update the other hard links of {}: {}", view_.format_path(copy.original.path),
                               error.what()));

@@ -70,6 +70,8 @@ class CopiedFiles {
   /// Throws Error if a writer on another machine has published a retained prefix of `name` other than `prefix`.
   void verify_published_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
   bool has_kept_inode(const FileState& original);
+  /// Whether the run has started in another case, of which `cp -al` has linked the file `inode_path` to `path`.
+  [[nodiscard]] bool is_linked_with_original_case(const std::string& path, const std::string& inode_path) const;
   void restore_inode(std::uint64_t key, const std::string& inode_path);
 
   FileView& view_;

@@ -4,6 +4,7 @@
 
 #include "encoding/document.hpp"
 #include "files/server/local_file_system.hpp"
+#include "files/server/moved_paths.hpp"
 
 namespace reprise::files {
 
@@ -14,6 +15,9 @@ namespace {
 // No input has these paths.
 constexpr const char* writer_records_key = "";
 constexpr const char* original_sizes_key = "/";
+constexpr const char* directories_key = ".";
+
+constexpr std::size_t max_former_directory_count = 16;
 
 nlohmann::json decode_document(std::string_view bytes) {
   return bytes.empty() ? nlohmann::json::object() : decode_message_pack(bytes);
@@ -45,7 +49,9 @@ InputRecords::InputRecords(VersionJournal& journal, const ViewRole& role, std::s
       working_directory_(std::move(working_directory)),
       record_count_(record_count),
       find_original_(std::move(find_original)),
-      has_other_machines_(has_other_machines) {}
+      has_other_machines_(has_other_machines) {
+  ++record_count_;  // Every checkpoint has the working directory.
+}
 
 void InputRecords::record_lookup(const FileState& file, std::uint64_t position) {
   InputRecord record = own_records_[file.first_path];
@@ -163,16 +169,35 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   }
   std::erase_if(known_records_,
                 [](const auto& entry) { return !entry.second.is_absent() && !entry.second.is_present(); });
+  former_directories_.clear();
+  for (const nlohmann::json& directory : document.value(directories_key, nlohmann::json::array()))
+    former_directories_.insert(directory.get<std::string>());
+  former_directories_.erase(working_directory_);
+  add_moved_records();
   for (const auto& [path, record] : own_records_) verify_record(path, record);
   if (!role_.has_rank_zero || known_records_.empty()) return;
   journal_.read_new_entries({});
   // A fast-forward runs no task, so it does not read their inputs. One that no longer exists cannot affect the result.
   for (auto& [path, known] : known_records_) {
-    if (!known.is_read() || journal_.get_versions().contains(path)) continue;
+    if (!known.is_read() || journal_.get_versions().contains(path) || assumed_paths_.contains(path)) continue;
     if (is_resume) {
       if (const FileState file = find_original_(path); file.exists()) verify_content(file, known, true);
     }
     hashes_.start_hashing(path, known.fingerprint);
+  }
+}
+
+void InputRecords::add_moved_records() {
+  assumed_paths_.clear();
+  if (former_directories_.empty()) return;
+  for (const auto& [path, known] : Records(known_records_)) {
+    if (!known.is_read()) continue;
+    for (const std::string& moved_path :
+         list_moved_paths(shorten_path(path, working_directory_), former_directories_, working_directory_)) {
+      if ((!is_resume_ || !accepted_paths_.contains(moved_path)) &&
+          known_records_.try_emplace(moved_path, known).second)
+        assumed_paths_.insert(moved_path);
+    }
   }
 }
 
@@ -188,6 +213,7 @@ std::string InputRecords::take_new_records() {
 
 void InputRecords::merge_records(std::string_view bytes) {
   for (const auto& [path, record] : decode_records(decode_document(bytes))) {
+    if (assumed_paths_.erase(path) != 0) known_records_.erase(path);  // That node has compared the two.
     InputRecord& known = known_records_[path];
     if (known.is_read() && record.is_read() && !has_equal_content(known.fingerprint, record.fingerprint))
       refuse_input(path, known, "its content differs");
@@ -234,6 +260,11 @@ const WriterRecords::Listing* InputRecords::find_listing(std::uint64_t key) cons
 
 std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& prefixes) const {
   nlohmann::json document = encode_records(known_records_);
+  for (const std::string& path : assumed_paths_) document.erase(path);
+  nlohmann::json& directories = document[directories_key] = nlohmann::json::array({working_directory_});
+  for (const std::string& directory : former_directories_) {
+    if (directories.size() <= max_former_directory_count) directories.push_back(directory);
+  }
   nlohmann::json outputs = nlohmann::json::array();
   for (const auto& [key, file] : writer_records_.outputs)
     outputs.push_back({key, file.kind, file.mode, file.size, file.modification_time});
@@ -259,7 +290,8 @@ nlohmann::json InputRecords::encode_records(const Records& records) const {
 InputRecords::Records InputRecords::decode_records(const nlohmann::json& document) const {
   Records records;
   for (const auto& entry : document.items()) {
-    if (entry.key() == writer_records_key || entry.key() == original_sizes_key) continue;
+    if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key)
+      continue;
     InputRecord& record = records[expand_path(entry.key(), working_directory_)];
     std::size_t index = 0;
     std::apply([&](auto&... fields) { (entry.value().at(index++).get_to(fields), ...); }, get_fields(record));

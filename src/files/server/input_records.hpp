@@ -78,6 +78,8 @@ class InputRecords {
   /// Has no effect if `key` has a listing.
   void record_listing(std::uint64_t key, std::uint64_t version, WriterRecords::Listing listing);
   [[nodiscard]] const WriterRecords::Listing* find_listing(std::uint64_t key) const;
+  /// The other working directories in which rank 0 has saved checkpoints of this run.
+  [[nodiscard]] const std::set<std::string>& get_former_directories() const { return former_directories_; }
   void wait_for_hashing() { hashes_.wait_for_hashing(); }
   /// Whether an earlier invocation has saved the expected records.
   [[nodiscard]] bool is_resume() const { return is_resume_; }
@@ -86,6 +88,8 @@ class InputRecords {
   using Records = std::map<std::string, InputRecord>;
 
   void add_own_record(const std::string& path, InputRecord record);
+  /// Repeats the known records of files outside the working directory for the paths to which they may have moved.
+  void add_moved_records();
   void verify_record(const std::string& path, const InputRecord& record);
   /// Replaces the fingerprint of `known` if the file is an equal copy, or has grown before a resume.
   void verify_content(const FileState& file, InputRecord& known, bool may_have_grown);
@@ -107,6 +111,8 @@ class InputRecords {
   WriterRecords writer_records_;
   std::set<std::string> unsent_paths_;
   std::set<std::string> accepted_paths_;
+  std::set<std::string> former_directories_;
+  std::set<std::string> assumed_paths_;  ///< From add_moved_records(), until some node uses them.
   bool is_resume_ = false;
 };
 

@@ -49,12 +49,13 @@ void OriginalSizes::publish_sizes() {
       std::exchange(published_epoch_, view_.role.epoch) == view_.role.epoch)
     return;
   // The encoding is [the token of the first writer's journal, sizes].
-  const std::string& recorded = view_.records.get_writer_records().original_sizes;
+  const bool is_change_accepted = view_.role.is_changed_input_accepted && view_.records.is_resume();
+  const std::string recorded = is_change_accepted ? "" : view_.records.get_writer_records().original_sizes;
   nlohmann::json document =
       notes->find_note(note_name).value_or(recorded.empty() ? nlohmann::json() : decode_json(recorded));
   if (!document.is_null() && document.at(0) != view_.journal.get_token()) {
     document.at(1).get_to(inherited_sizes_);
-  } else if (const Sizes sizes = measure_sizes(); !sizes.empty() || !document.is_null()) {
+  } else if (const Sizes sizes = measure_sizes(); !sizes.empty() || !document.is_null() || is_change_accepted) {
     document = nlohmann::json::array({view_.journal.get_token(), sizes});
   }
   if (document.is_null()) return;
@@ -75,7 +76,7 @@ bool OriginalSizes::may_have_been_removed(const FileState& file) const {
 
 void OriginalSizes::verify_size(const FileState& file) {
   publish_sizes();
-  if (!view_.role.is_writer() || view_.role.is_changed_input_accepted || file.first_path != file.path) return;
+  if (!view_.role.is_writer() || file.first_path != file.path) return;
   const auto expected = inherited_sizes_.find(hash_path(file.path));
   if (expected == inherited_sizes_.end() || expected->second == file.size || may_have_been_removed(file)) return;
   throw Error(fmt::format(

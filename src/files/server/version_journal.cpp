@@ -5,7 +5,8 @@
 //   notes/NAME       symbolic links to numbers
 //   fence-EPOCH/     see RealFiles
 // Its home in the run directory also holds `location`, the paths of the working directory and of the home itself, in
-// `markers/` a symbolic link to each result of mark_directory(), and `is-copy` once it has been used at another path.
+// `markers/` a symbolic link to each result of mark_directory(), in `former-directories/` the path of each earlier
+// working directory, and `is-copy` once it has been used at another path.
 #include "files/server/version_journal.hpp"
 
 #include <fcntl.h>
@@ -17,6 +18,7 @@
 #include <random>
 
 #include "encoding/document.hpp"
+#include "files/server/moved_paths.hpp"
 #include "files/server/system_files.hpp"
 #include "platform/file_owner.hpp"
 
@@ -43,6 +45,7 @@ constexpr const char* entries_name = "entries";
 constexpr const char* location_name = "location";
 constexpr const char* copy_flag_name = "is-copy";
 constexpr const char* markers_name = "markers";
+constexpr const char* former_directories_name = "former-directories";
 /// The position at which a copy of the run directory has continued a journal that it shares with its original.
 constexpr const char* fork_note_name = "fork-position";
 
@@ -91,6 +94,12 @@ void update_location(const Path& home_directory, const Path& working_directory) 
       // A journal that is in the working directory itself remains the original's.
       if (is_same_case && !exists(home_directory / entries_name, error)) return;
     }
+  }
+  if (const std::string former = location.working_directory; !former.empty() && !is_same_case) {
+    const Path directory = home_directory / former_directories_name;
+    create_directory(directory, error);
+    replace_path(directory / std::to_string(XXH3_64bits(former.data(), former.size())),
+                 [&](const Path& path) { std::ofstream(path) << location.working_directory; });
   }
   replace_path(home_directory / location_name,
                [&](const Path& path) { std::ofstream(path) << working_directory << ' ' << home_directory; });
@@ -184,6 +193,9 @@ void VersionJournal::open_directory() {
   }
   is_linked_ = !error;
   if (error) directory_ = home_directory_;
+  for (const Path& path : list_paths(home_directory_ / former_directories_name)) {
+    if (Path former; std::ifstream(path) >> former && former != working_directory_) former_directories_.insert(former);
+  }
   for (const char* name : {"content", "inodes", "notes"}) mkdir((directory_ / name).c_str(), 0700);
   const Descriptor entries(open((directory_ / entries_name).c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0600));
 }
@@ -214,10 +226,14 @@ std::optional<std::uint64_t> VersionJournal::read_note(const std::string& name) 
 bool VersionJournal::read_new_entries(const std::string& path) {
   open_directory();
   bool is_concerned = false;
-  read_entries(directory_ / entries_name, read_size_, [&](const nlohmann::json& entry) {
+  const auto handle_entry = [&](const nlohmann::json& entry) {
     apply_entry(entry);
     const std::string entry_path = expand_path(entry.at(2), working_directory_);
     is_concerned |= entry.at(0) == EntryType::claim || is_within(path, entry_path) || is_within(entry_path, path);
+  };
+  read_entries(directory_ / entries_name, read_size_, [&](const nlohmann::json& entry) {
+    handle_entry(entry);
+    for (const nlohmann::json& moved_entry : list_moved_entries(entry)) handle_entry(moved_entry);
   });
   // Until this epoch has a writer, the last one may be that of another branch.
   if (!std::exchange(is_start_selected_, true) && writer_epoch_ < own_epoch_)
@@ -260,6 +276,13 @@ void VersionJournal::switch_branch(const Branch& branch, std::uint64_t max_versi
       other_versions_.push_back(std::move(version));
     }
   }
+}
+
+std::vector<nlohmann::json> VersionJournal::list_moved_entries(const nlohmann::json& entry) const {
+  std::vector<nlohmann::json> entries;
+  for (const std::string& path : list_moved_paths(entry.at(2), former_directories_, working_directory_))
+    entries.emplace_back(entry).at(2) = path;
+  return entries;
 }
 
 std::uint64_t VersionJournal::read_last_epoch() const {
@@ -401,6 +424,12 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
   for (const Path& path : list_paths(directory_ / "content")) {
     if (!content_names.contains(path.filename())) remove(path);
   }
+  // The previous writer may have been killed before a checkpoint made its entries durable, and this one relies on them.
+  if (!read_note(usage_note_name)) return;
+  unsynced_paths_.insert({directory_ / entries_name, directory_ / "content", directory_, directory_.parent_path()});
+  for (const Path& path : list_paths(directory_ / "content")) {
+    if (std::error_code error; hard_link_count(path, error) == 1) unsynced_paths_.insert(path);
+  }
 } catch (const std::system_error& error) {
   throw_write_error(error);
 }
@@ -419,7 +448,8 @@ void VersionJournal::append_entry(const nlohmann::json& entry) try {
   if (entry.at(0) == EntryType::claim || entry.at(0) == EntryType::progress) return;
   if (!read_note(usage_note_name)) {
     write_note(usage_note_name, 1);
-    unsynced_paths_.insert({directory_, directory_.parent_path(), directory_.parent_path().parent_path()});
+    unsynced_paths_.insert({directory_, directory_.parent_path(), directory_.parent_path().parent_path(),
+                            home_directory_ / location_name});
   }
   unsynced_paths_.insert(directory_ / entries_name);
 } catch (const std::system_error& error) {

@@ -140,13 +140,16 @@ class VersionJournal {
   /// Exchanges the versions up to `max_version` for those of `branch`.
   void switch_branch(const Branch& branch, std::uint64_t max_version);
   void release_other_branches(std::span<const CheckpointKey> kept_checkpoints);
+  /// Copies of `entry`, with the paths that its file has if it has moved together with the working directory.
+  [[nodiscard]] std::vector<nlohmann::json> list_moved_entries(const nlohmann::json& entry) const;
   void append_entry(const nlohmann::json& entry);
   [[noreturn]] void throw_write_error(const std::system_error& error) const;
 
   const Path home_directory_;
   const std::string working_directory_;
   const TemporaryFileRemover remove_temporary_file_;
-  Path directory_;  ///< Empty until it is opened.
+  Path directory_;                            ///< Empty until it is opened.
+  std::set<std::string> former_directories_;  ///< The working directories before the case was moved or copied.
   bool is_linked_ = false;
   std::uint64_t token_ = 0;
   std::uint64_t read_size_ = 0;
