@@ -33,12 +33,14 @@ std::vector<std::string> list_names(Disk& disk, const Path& directory) {
 
 }  // namespace
 
+bool is_released_pack_name(const std::string& name, ReleasePoint point) {
+  const auto origin = name.starts_with("output-") ? parse_pack_file_name(name) : std::nullopt;
+  return origin && ReleasePoint{origin->epoch, origin->id.position} <= point;
+}
+
 void release_output_copies(Disk& disk, const Path& directory, const std::string& run_id, ReleasePoint point) {
   std::vector<std::string> names = list_names(disk, directory);
-  std::erase_if(names, [&](const std::string& name) {
-    const auto origin = name.starts_with("output-") ? parse_pack_file_name(name) : std::nullopt;
-    return !origin || ReleasePoint{origin->epoch, origin->id.position} > point;
-  });
+  std::erase_if(names, [&](const std::string& name) { return !is_released_pack_name(name, point); });
   if (names.empty()) return;
   write_file(disk, directory / fmt::format("released-outputs-{}-{}-{}", point.epoch, point.position, run_id), "");
   disk.sync_directory(directory);

@@ -27,5 +27,7 @@ ReleasePoint read_release_point(Disk& disk, const Path& directory, const std::st
 void remove_foreign_release_markers(Disk& disk, const Path& directory, const std::string& run_id,
                                     std::uint64_t end_epoch);
 bool is_release_marker_name(const std::string& name);
+/// Whether `name` is that of an output pack up to `point`.
+bool is_released_pack_name(const std::string& name, ReleasePoint point);
 
 }  // namespace reprise::storage

@@ -23,6 +23,7 @@
 #include "output/output_catalog.hpp"
 #include "output/output_copies.hpp"
 #include "output/output_files.hpp"
+#include "stream/checkpoint_metadata.hpp"
 
 namespace reprise::cli {
 namespace {
@@ -76,19 +77,20 @@ class Collector {
     insert_packs(packs_, location.packs);
     const auto manifest = decode<Manifest>(read_blob(location.manifest));
     insert_packs(packs_, manifest.packs);
+    const Path working_directory = fs::current_path();
+    const Path base_directory = find_base_directory(manifest);
+    fs::create_directories(base_directory);
+    fs::current_path(base_directory);
     std::vector<OutputRecord> files;
     std::vector<OutputRecord> stores;
     // etcd or a skipped machine may hold a later record, whose further files are not collected.
     CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
     for (OutputRecord& record : read_records(manifest)) {
-      const ReleasePoint origin = record.packs.empty()
-                                      ? ReleasePoint{record_->epoch, record.position}
-                                      : ReleasePoint{record.packs.front().id.epoch, record.packs.front().position};
-      if (origin <= released_) continue;
+      if (is_released(record)) continue;
       insert_packs(packs_, record.packs);
       std::ranges::move(output::expand_links(record, std::bind_front(&Collector::read_blocks, this)),
                         std::back_inserter(files));
-      if (record.is_directory()) release.paths.push_back(record.path);
+      if (record.is_directory()) release.paths.push_back(base_directory / record.path);
       if (record.end_position == 0 && !record.is_program_file)
         (record.is_directory() ? stores : files).push_back(std::move(record));
     }
@@ -96,12 +98,27 @@ class Collector {
     call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
     fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(),
                byte_count_.load(), record_->id.task_count);
+    fs::current_path(working_directory);
     // A minority of the machines may not know the newest checkpoint.
-    if (2 * answer_count_ > machines_.size()) call_all(release);
+    if (2 * answer_count_ > machines_.size() && may_release_) call_all(release);
     is_complete_ = true;
   }
 
  private:
+  /// The directory at which the relative paths of the outputs start.
+  [[nodiscard]] Path find_base_directory(const Manifest& manifest) const {
+    const BaseDirectoryPaths base = decode_metadata(read_blob(manifest.metadata)).base_directory;
+    return base.relative_path.empty() || base.absolute_path == fs::current_path() ? "." : base.relative_path;
+  }
+
+  [[nodiscard]] bool is_released(const OutputRecord& record) const {
+    if (record.packs.empty())
+      return ReleasePoint{record_->epoch, record.position} <= released_ && restored_names_.empty();
+    const auto is_restored = [&](const Pack& pack) { return restored_names_.contains(format_file_name(pack)); };
+    return ReleasePoint{record.packs.front().id.epoch, record.packs.front().position} <= released_ &&
+           !std::ranges::all_of(record.packs, is_restored);
+  }
+
   std::vector<OutputRecord> read_records(const Manifest& manifest) {
     std::vector<OutputRecord> records;
     for (auto& segment : output::read_catalog(manifest, std::bind_front(&Collector::read_blob, this)))
@@ -136,12 +153,19 @@ class Collector {
 
   void read_inventories() {
     std::vector<StoredState> states;
-    for (const std::string& answer : query_machines({.kind = CopyRequest::Kind::list_states})) {
+    const std::vector<std::string> state_lists = query_machines({.kind = CopyRequest::Kind::list_states});
+    for (const std::string& answer : state_lists) {
       if (!answer.empty()) std::ranges::move(deserialize<std::vector<StoredState>>(answer), std::back_inserter(states));
     }
     const StoredState run = select_stored_state(states);
     record_ = decode_commit_record(run.record);
     if (!record_) throw std::invalid_argument(run_directory_.string() + " holds no acknowledged checkpoint");
+    const bool has_rank_zero =
+        std::ranges::any_of(deserialize<std::vector<StoredState>>(state_lists[0]), [&](const auto& state) {
+          return state.has_rank_zero && !state.is_shared && state.last_epoch >= record_->epoch;
+        });
+    // A run that continues needs the copies to restore the files of rank 0's machine, or to fetch them there.
+    may_release_ = is_final(record_->id.kind) || (run.are_outputs_local && has_rank_zero);
     const std::uint64_t task_count = read_status_value(run_directory_, "last_acknowledged_position");
     if (record_->id.task_count < task_count && std::ranges::any_of(machines_, &Machine::is_skipped)) {
       throw std::runtime_error(fmt::format(
@@ -157,6 +181,7 @@ class Collector {
       const auto inventory = decode<CopyInventory>(answers[index]);
       released_ = std::max(released_, ReleasePoint{inventory.released_epoch, inventory.released_position});
       for (const std::string& name : inventory.file_names) holders_[name].push_back(index);
+      restored_names_.insert(inventory.restored_file_names.begin(), inventory.restored_file_names.end());
     }
   }
 
@@ -206,7 +231,9 @@ class Collector {
   Path run_directory_;
   std::size_t answer_count_ = 0;
   std::optional<CommitRecord> record_;
+  bool may_release_ = false;
   ReleasePoint released_;
+  std::set<std::string> restored_names_;                     ///< See CopyInventory.
   std::map<std::string, std::vector<std::size_t>> holders_;  ///< The machines that have each file name.
   PackTable packs_;
   std::atomic<std::uint64_t> byte_count_ = 0;
@@ -269,7 +296,9 @@ int run_collect_agent(const std::string& working_directory, const std::string& r
 int collect_outputs(const CollectOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   cluster::raise_descriptor_limit();
-  const RunLocation location{options.run_directory, options.checkpoint_directory};
+  // The collector changes the working directory.
+  const RunLocation location{fs::absolute(options.run_directory),
+                             options.checkpoint_directory.empty() ? "" : fs::absolute(options.checkpoint_directory)};
   const auto timeout = std::chrono::duration_cast<Duration>(std::chrono::duration<double>(options.timeout_seconds));
   std::vector<Machine> machines;
   machines.push_back({"this machine", create_local_source(location)});
@@ -288,7 +317,7 @@ int collect_outputs(const CollectOptions& options) {
   } else {
     start_remote_agents(options, timeout, machines);
   }
-  Collector(std::move(machines), options.run_directory).collect_outputs();
+  Collector(std::move(machines), location.run_directory).collect_outputs();
   return 0;
 }
 

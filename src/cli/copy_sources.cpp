@@ -72,8 +72,10 @@ class LocalSource final : public CopySource {
                                   pack_directory_name;
       if (!disk_.exists(pack_directory)) continue;
       directories_.push_back(pack_directory);
-      released = std::max(released, read_release_point(disk_, pack_directory, run_id_));
+      const ReleasePoint own_point = read_release_point(disk_, pack_directory, run_id_);
+      released = std::max(released, own_point);
       for (const std::string& name : disk_.list_directory(pack_directory)) {
+        if (is_released_pack_name(name, own_point)) inventory.restored_file_names.push_back(name);
         if (pack_directories_[name].empty()) inventory.file_names.push_back(name);
         pack_directories_[name].push_back(pack_directory);
       }

@@ -35,7 +35,11 @@ struct CopyInventory {
   std::uint64_t released_epoch = 0;
   std::uint64_t released_position = 0;
   std::vector<std::string> file_names;
-  static auto get_fields(auto& self) { return std::tie(self.released_epoch, self.released_position, self.file_names); }
+  /// The packs that are beside a marker of their own release, as after a backup was unpacked over the directory.
+  std::vector<std::string> restored_file_names;
+  static auto get_fields(auto& self) {
+    return std::tie(self.released_epoch, self.released_position, self.file_names, self.restored_file_names);
+  }
 };
 
 }  // namespace reprise::storage

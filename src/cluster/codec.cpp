@@ -27,7 +27,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LineHashes, first_index, hashes,
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CommandEnd, command_id, epoch)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeState, promised_epoch, last_epoch, rank, checkpoint, history,
                                                 printed_line_count, task_position, failed_run_lines, location,
-                                                command_end, command_hash)
+                                                command_end, command_hash, are_outputs_local)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreMember, node, incarnation, name, is_founder, is_voter)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MetadataStoreConfig, epoch, version, members)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Member, node, incarnation)

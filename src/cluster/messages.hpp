@@ -112,6 +112,7 @@ struct NodeState {
   std::string location{};         ///< The AgentConfig::get_location() of `last_epoch`. Empty up to version 0.4.0.
   CommandEnd command_end{};       ///< The last one that this agent has received without a launcher.
   std::optional<std::uint64_t> command_hash{};  ///< Of the `reprise node` that took part in `last_epoch`.
+  std::optional<bool> are_outputs_local{};      ///< In `last_epoch`. Empty up to version 0.4.0.
 
   /// Whether the agent has received the outcome of the command that ran `last_epoch`.
   [[nodiscard]] bool has_command_ended() const { return command_end.epoch != 0 && command_end.epoch >= last_epoch; }

@@ -197,6 +197,13 @@ void start_execution() {
   }
 }
 
+const std::string& get_agent_directory() {
+  // A static Runtime saves its final checkpoint during exit().
+  static const auto* const directory =
+      new std::string(has_server() ? send_request({Operation::get_agent_directory, {Scope::runtime}}, "").text : "");
+  return *directory;
+}
+
 std::string take_new_input_records() {
   static std::uint64_t record_count = 0;
   if (get_counters().record_count == record_count) return "";

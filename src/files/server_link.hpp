@@ -15,6 +15,8 @@
 namespace reprise::files {
 
 bool has_server();
+/// The working directory in which the agent has started the program. Empty without a server.
+const std::string& get_agent_directory();
 /// Returns false if the process has no server.
 bool set_runtime_hooks(const RuntimeHooks& hooks);
 

@@ -79,6 +79,8 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
   document["measurements"] = encode_measurements(metadata.measurements);
   if (!metadata.input_records.empty()) document["input_records"] = to_binary(metadata.input_records);
   if (metadata.legacy_end_position) document["legacy_end_position"] = *metadata.legacy_end_position;
+  if (const auto& [relative_path, absolute_path] = metadata.base_directory; !relative_path.empty())
+    document["base_directory"] = nlohmann::json::array({to_binary(relative_path), to_binary(absolute_path)});
   if (const auto& loop = metadata.loop) {
     document["loop"] = {{"first_call", loop->first_call},
                         {"stream", loop->stream},
@@ -112,6 +114,8 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
     if (loop->contains("declarations")) metadata.loop->declarations = decode_declarations(loop->at("declarations"));
   }
   if (document.contains("measurements")) metadata.measurements = decode_measurements(document.at("measurements"));
+  if (const auto base = document.find("base_directory"); base != document.end())
+    metadata.base_directory = {from_binary(base->at(0)), from_binary(base->at(1))};
   const auto legacy_end = document.find("legacy_end_position");
   metadata.legacy_end_position =
       legacy_end != document.end() ? std::optional(legacy_end->get<std::uint64_t>()) : std::nullopt;

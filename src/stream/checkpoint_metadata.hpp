@@ -65,6 +65,12 @@ struct SavedFieldEntry {
   std::vector<GridAxis> axes{};  ///< Empty unless its partition is a grid.
 };
 
+/// Where the relative paths of the output files start. Both are empty if that is the agent's working directory.
+struct BaseDirectoryPaths {
+  std::string relative_path;  ///< From the agent's working directory.
+  std::string absolute_path;
+};
+
 struct CheckpointMetadata {
   StreamState stream;
   std::string future_values;  ///< Entries of the live futures, keyed by stream position.
@@ -84,6 +90,7 @@ struct CheckpointMetadata {
   std::string input_records{};       ///< See files::InputRecords.
   /// Stream::legacy_end_position. Absent if Reprise 0.3 or earlier wrote this checkpoint.
   std::optional<std::uint64_t> legacy_end_position = 0;
+  BaseDirectoryPaths base_directory{};
 };
 
 std::string encode_metadata(const CheckpointMetadata& metadata);

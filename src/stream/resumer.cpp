@@ -10,6 +10,7 @@
 
 #include "data/bytes.hpp"
 #include "placement/resized_tile_map.hpp"
+#include "platform/base_directory.hpp"
 
 namespace reprise {
 namespace {
@@ -85,6 +86,10 @@ CheckpointMetadata Resumer::create_metadata() const {
     metadata.components = identity->get_known_components();
   }
   if (stream_.tile_map.get_version() != 0) metadata.tile_map = stream_.tile_map;
+  if (const auto base = get_base_directory(); !base.empty()) {
+    const auto relative_base = base.lexically_relative(files::get_agent_directory());
+    if (relative_base != ".") metadata.base_directory = {relative_base, base};
+  }
   metadata.initial_loop_values = initial_loop_values_;
   metadata.launch_samples = launch_sampler_.get_samples();
   for (const Handle handle : stream_.registry.list_live_fields()) {

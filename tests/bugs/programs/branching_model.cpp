@@ -3,7 +3,8 @@
 //   file (period of out/step-N.txt); latest (period of out/latest.txt); store (period of out/state.zarr);
 //   read (period at which `main` prints out/latest.txt); log (period of rows in log.txt);
 //   counter (period at which `main` increments counter.txt); chdir (1: work in the subdirectory `member`);
-//   parent (1: all files are in the parent directory).
+//   parent (1: all files are in the parent directory);
+//   load (period of loading out/state.zarr); remove (period of removing the file of three steps earlier).
 // After the step in the environment variable PAUSE_STEP, it waits for a signal.
 #include <sys/stat.h>
 #include <unistd.h>
@@ -60,6 +61,8 @@ int main(int argument_count, char** arguments) {
                                  prefix + "out/step-" + std::to_string(step) + ".txt");
     if (is_due("latest")) runtime.launch<write_tile>(state[tiles[step % tile_count]], step, prefix + "out/latest.txt");
     if (is_due("store")) runtime.save_fields(prefix + "out/state.zarr", {{"state", state}}, {{"step", step}});
+    if (is_due("load")) runtime.load_fields(prefix + "out/state.zarr", {{"state", state}});
+    if (is_due("remove")) std::remove((prefix + "out/step-" + std::to_string(step - 3) + ".txt").c_str());
     if (is_due("read")) {
       std::string line;
       std::getline(std::ifstream(prefix + "out/latest.txt"), line);
