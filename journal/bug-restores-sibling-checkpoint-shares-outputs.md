@@ -1,7 +1,7 @@
 # The branches of a run share one history of outputs
 
 Cases: restores-sibling-checkpoint-shares-outputs, restores-passed-checkpoint-loses-outputs, restores-return-repeats-reads-of-other-branch,
-restores-short-branch-breaks-later-checkpoint and restores-return-takes-copies-of-other-branch, found by a model tester of the part
+restores-short-branch-breaks-later-checkpoint, restores-interrupted-resume-from-breaks-newest and restores-return-takes-copies-of-other-branch, found by a model tester of the part
 `restores`; delivery-return-misses-renamed-output, found by one of the part `delivery`.
 
 **Symptom.** With no fault, `--resume-from` a checkpoint of one branch gave the files, and the reads of `main`, of another branch, with status 0.

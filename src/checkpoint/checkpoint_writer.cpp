@@ -117,8 +117,10 @@ void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& rep
   insert_packs(packs, manifest.packs);
   const auto is_member = [this](NodeId id) { return member_indices_.contains(id); };
   const bool are_members_sufficient = count_required_copies(options_.members) == replication_factor;
+  std::set<PackId> ids;
   for (const OutputSegment& segment : manifest.output_segments) {
     for (Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, segment.packs))) {
+      ids.insert(pack.id);
       if (!is_repaired_here(pack) || store_.is_released(pack)) continue;
       const std::vector<NodeId> previous_holders = pack.holders;
       // Members replace the copies on spares, which node 0 would have to verify at every checkpoint.
@@ -128,6 +130,12 @@ void CheckpointWriter::repair_output_packs(const Manifest& manifest, Report& rep
       if (is_repaired && !std::ranges::is_permutation(pack.holders, previous_holders))
         report.output_packs.push_back(std::move(pack));
       report.is_complete &= is_repaired;
+    }
+  }
+  // These lists are never rewritten, so a later read finds the new copies by asking all nodes.
+  for (const Blob& list : list_retained_output_packs(manifest)) {
+    for (Pack& pack : decode<std::vector<Pack>>(store_.read_relayed_blob(packs, list))) {
+      if (ids.insert(pack.id).second && is_repaired_here(pack) && !store_.is_released(pack)) store_.repair_copies(pack);
     }
   }
 }

@@ -133,9 +133,13 @@ struct LogGap {
 };
 
 struct RetainedCheckpoint {
+  static constexpr std::size_t required_field_count = 2;
+
   std::string manifest_location;
   std::vector<PackId> packs;  ///< Those that it references, and those of its manifest.
-  static auto get_fields(auto& self) { return std::tie(self.manifest_location, self.packs); }
+  /// The catalog that a resume from it uses, and whose copies stay. If it is empty, that of the newest checkpoint.
+  std::vector<OutputSegment> output_segments{};
+  static auto get_fields(auto& self) { return std::tie(self.manifest_location, self.packs, self.output_segments); }
 };
 
 struct Manifest {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "checkpoint/retention.hpp"
+
 namespace reprise::storage {
 namespace {
 
@@ -19,11 +21,11 @@ std::vector<std::uint32_t> hash_file_names(const std::vector<Pack>& packs) {
 }  // namespace
 
 PackReferences list_pack_references(const Manifest& manifest) {
-  PackReferences references{hash_file_names(manifest.packs), {}, {}};
+  PackReferences references{hash_file_names(manifest.packs), list_retained_output_packs(manifest), {}};
+  for (const OutputSegment& segment : manifest.output_segments) references.output_pack_lists.push_back(segment.packs);
   std::set<PackId> ids;
-  for (const OutputSegment& segment : manifest.output_segments) {
-    references.output_pack_lists.push_back(segment.packs);
-    for (const Block& block : segment.packs) ids.insert(block.pack);
+  for (const Blob& list : references.output_pack_lists) {
+    for (const Block& block : list) ids.insert(block.pack);
   }
   std::ranges::copy_if(manifest.packs, std::back_inserter(references.packs),
                        [&](const Pack& pack) { return ids.contains(pack.id); });

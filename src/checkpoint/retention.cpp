@@ -26,11 +26,20 @@ std::vector<PackId> list_own_packs(const Manifest& manifest) {
   return ids;
 }
 
+void append_ids(std::vector<PackId>& ids, const std::vector<OutputSegment>& segments) {
+  for (const OutputSegment& segment : segments) {
+    for (const Blob* blob : {&segment.records, &segment.packs}) {
+      for (const Block& block : *blob) ids.push_back(block.pack);
+    }
+  }
+}
+
 /// Describes the checkpoint whose `manifest` is at `record.manifest_location`.
 RetainedCheckpoint describe_checkpoint(const CommitRecord& record, const Manifest& manifest) {
   RetainedCheckpoint checkpoint{manifest.own_location.empty() ? record.manifest_location : manifest.own_location,
                                 list_own_packs(manifest)};
   append_ids(checkpoint.packs, get_manifest_location({record.epoch, record.id, checkpoint.manifest_location}).packs);
+  if (!record.id.name.empty()) checkpoint.output_segments = manifest.output_segments;
   return checkpoint;
 }
 
@@ -115,17 +124,34 @@ Manifest merge_manifests(const CommitRecord& record, Manifest newest, Manifest s
   const auto entry = selected.retained.begin() + record.selected_index;
   std::rotate(entry, entry + 1, selected.retained.end());
 
-  selected.own_packs = selected.retained.back().packs;
-  selected.outputs = std::move(newest.outputs);
-  selected.output_segments = std::move(newest.output_segments);
-  for (const OutputSegment& segment : selected.output_segments) {
-    for (const Blob* blob : {&segment.records, &segment.packs}) {
-      for (const Block& block : *blob) selected.own_packs.push_back(block.pack);
-    }
+  std::vector<OutputSegment> segments = selected.retained.back().output_segments;
+  // The new branch forgets the outputs that the other checkpoints still need from the newest one's catalog.
+  for (std::size_t index = 0; index < record.retained.size(); ++index) {
+    RetainedCheckpoint& other = selected.retained[index];
+    if (!other.output_segments.empty() || (segments.empty() && record.retained[index].position <= record.id.position))
+      continue;
+    other.output_segments = newest.output_segments;
+    append_ids(other.packs, other.output_segments);
   }
+  selected.outputs = segments.empty() ? std::move(newest.outputs) : Blob{};
+  selected.output_segments = std::move(segments.empty() ? newest.output_segments : segments);
+  selected.own_packs = selected.retained.back().packs;
+  append_ids(selected.own_packs, selected.output_segments);
   selected.packs = std::move(newest.packs);
   std::ranges::copy(get_manifest_location(record).packs, std::back_inserter(selected.packs));
   return selected;
+}
+
+std::vector<Blob> list_retained_output_packs(const Manifest& manifest) {
+  std::set<std::string> keys;
+  for (const OutputSegment& segment : manifest.output_segments) keys.insert(encode(segment.packs));
+  std::vector<Blob> lists;
+  for (const RetainedCheckpoint& checkpoint : manifest.retained) {
+    for (const OutputSegment& segment : checkpoint.output_segments) {
+      if (keys.insert(encode(segment.packs)).second) lists.push_back(segment.packs);
+    }
+  }
+  return lists;
 }
 
 void remove_retained_checkpoints(Manifest& manifest) {

@@ -40,8 +40,11 @@ class Retention {
 };
 
 /// Returns the manifest for `record`, a result of select_checkpoint(), from those of the `newest` and the `selected`
-/// checkpoint. It has the output files of the newest, since the copies of earlier ones may have been released.
+/// checkpoint. See RetainedCheckpoint::output_segments for its output files.
 Manifest merge_manifests(const CommitRecord& record, Manifest newest, Manifest selected);
+
+/// The OutputSegment::packs that only the retained checkpoints of `manifest` have.
+std::vector<Blob> list_retained_output_packs(const Manifest& manifest);
 
 /// Reduces `manifest` to what its own checkpoint references.
 void remove_retained_checkpoints(Manifest& manifest);

@@ -303,14 +303,17 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
   lost_paths_.clear();
   std::vector<OutputChange> outputs;
   if (!may_have_outdated_outputs()) return outputs;
+  view_.journal.read_new_entries({});
+  const std::set<std::string> removed_paths = view_.journal.list_removed_outputs(view_.role.start_position);
   for (const auto& [path, change] : view_.changes) {
     if (change.source != FileSource::output || change.first_path != path) continue;
     // Otherwise a missing file is one that the user has removed.
     const Path entry = get_entry(get_start(), path);
     if (exists(entry / program_flag_name)) continue;
-    if (exists(entry) ? exists(entry / ahead_flag_name) || read_attributes(path).exists()
-                      : is_left_over(path, change.version) ||
-                            (is_created_after(get_start(), path) && read_attributes(path).exists())) {
+    if (exists(entry)
+            ? exists(entry / ahead_flag_name) || removed_paths.contains(path) || read_attributes(path).exists()
+            : is_left_over(path, change.version) ||
+                  (is_created_after(get_start(), path) && read_attributes(path).exists())) {
       // The program may have launched a later version already.
       outputs.push_back({path, change.version <= view_.role.start_position ? change.version - 1 : 0});
       if (exists(entry / ahead_flag_name) && exists(entry / content_name))

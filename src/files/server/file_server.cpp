@@ -326,6 +326,8 @@ FileReply FileServer::handle_request(Request request) {
   if (request.operation >= Operation::list_output_changes) return handle_output_request(request);
   update_position(caller);
   const Access access = describe_access(request);
+  if (request.operation >= Operation::renew_snapshot && request.operation <= Operation::report_failed_write)
+    return handle_descriptor_request(request, access);
   const auto read_records = [&] {
     return read_bytes(open_path(get_peer_descriptor_path(request.pid, request.directories[0]), O_RDONLY));
   };
@@ -339,25 +341,6 @@ FileReply FileServer::handle_request(Request request) {
       prepare_context_change(static_cast<ContextPart>(request.flags), access);
       return {};
     case Operation::report_position:
-      return {};
-    case Operation::prepare_write: {
-      const std::string location = get_peer_descriptor_path(request.pid, request.directories[0]);
-      if (is_system_path(std::filesystem::read_symlink(location).native())) return {};
-      return {.value =
-                  editor_.get_content_history().keep_range(location, caller.position, request.value, request.size)};
-    }
-    case Operation::renew_snapshot:
-      return calls_.renew_snapshot(read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])),
-                                   request.value, access);
-    case Operation::report_mapping:
-      editor_.get_content_history().add_mapped_file(
-          read_file_id(get_peer_descriptor_path(request.pid, request.directories[0])));
-      return {};
-    case Operation::check_task_write:
-      calls_.check_task_write(get_peer_descriptor_path(request.pid, request.directories[0]));
-      return {};
-    case Operation::report_failed_write:
-      calls_.check_failed_write(get_peer_descriptor_path(request.pid, request.directories[0]), request.flags);
       return {};
     case Operation::find_replacement:
       return calls_.find_replacement(request.pid, request.value);
@@ -400,6 +383,29 @@ FileReply FileServer::handle_request(Request request) {
     default:
       outputs_.add_declared_outputs();
       return handle_path_request(request, access);
+  }
+}
+
+FileReply FileServer::handle_descriptor_request(const Request& request, const Access& access) {
+  const std::string location = get_peer_descriptor_path(request.pid, request.directories[0]);
+  ContentHistory& history = editor_.get_content_history();
+  switch (request.operation) {
+    case Operation::renew_snapshot:
+      return calls_.renew_snapshot(read_file_id(location), request.value, access);
+    case Operation::check_task_write:
+      calls_.check_task_write(location);
+      return {};
+    case Operation::prepare_write:
+      if (is_system_path(std::filesystem::read_symlink(location).native())) return {};
+      return {.value = history.keep_range(location, access.caller.position, request.value, request.size)};
+    case Operation::report_mapping:
+      history.add_mapped_file(read_file_id(location));
+      return {};
+    case Operation::report_failed_write:
+      calls_.check_failed_write(location, request.flags);
+      return {};
+    default:
+      throw_errno(ENOSYS);
   }
 }
 

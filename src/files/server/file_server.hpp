@@ -60,6 +60,7 @@ class FileServer {
   Access describe_access(const Request& request);
   FileReply handle_request(Request request);
   FileReply handle_path_request(const Request& request, const Access& access);
+  FileReply handle_descriptor_request(const Request& request, const Access& access);
   FileReply handle_output_request(const Request& request);
   FileReply start_execution(const Request& request);
   /// Completes `caller` from the issuing thread's latest request, or else records it as that.

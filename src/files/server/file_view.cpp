@@ -638,6 +638,12 @@ FileState FileView::require_content(FileState file, const Access& access) {
       wait_for_writer(file, access);
   }
   if (!file.location.empty()) return file;
+  // A longer run goes on where the earlier one has ended, before a digest shows that the checkpoint does not match.
+  if (file.source == FileSource::output && is_program && !role.is_executing) {
+    throw ChangedInputError(
+        fmt::format("the program reads the output file {}, whose version at that point this machine has not kept",
+                    format_path(file.path)));
+  }
   if (file.source == FileSource::output && is_program) {
     throw Error(
         fmt::format("code outside tasks reads the output file {}, which needs a working directory that all "

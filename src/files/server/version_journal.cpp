@@ -344,6 +344,18 @@ const KeptVersion* VersionJournal::find_version(const std::string& path, std::ui
   return &std::prev(later)->second;
 }
 
+std::set<std::string> VersionJournal::list_removed_outputs(std::uint64_t position) const {
+  std::set<std::string> paths;
+  const auto add_path = [&](const KeptVersion& version) {
+    if (version.is_changed_by_program && version.version > position) paths.insert(version.path);
+  };
+  std::ranges::for_each(other_versions_, add_path);
+  for (const auto& [path, versions] : versions_) {
+    for (const auto& [key, version] : versions) add_path(version);
+  }
+  return paths;
+}
+
 std::string VersionJournal::get_content_path(const KeptVersion& version) const {
   return version.content_name.empty() ? "" : directory_ / "content" / version.content_name;
 }
@@ -526,6 +538,7 @@ void VersionJournal::release_other_branches(std::span<const CheckpointKey> kept_
   for (const auto& [position, epoch] : kept_checkpoints)
     end_positions[epoch] = std::max(end_positions[epoch], position);
   std::vector<std::pair<Branch, std::uint64_t>> histories;
+  histories.reserve(end_positions.size());
   for (const auto& [epoch, position] : end_positions) histories.emplace_back(epoch_tree_.get_branch(epoch), position);
   std::erase_if(other_versions_, [&](const KeptVersion& version) {
     const bool is_needed = std::ranges::any_of(histories, [&](const auto& history) {

@@ -82,6 +82,8 @@ class VersionJournal {
   [[nodiscard]] const std::map<std::string, Versions>& get_versions() const { return versions_; }
   /// The version that `path` had at stream `position`, or null.
   [[nodiscard]] const KeptVersion* find_version(const std::string& path, std::uint64_t position) const;
+  /// The paths at which the program of any branch has ended an output that was launched after `position`.
+  [[nodiscard]] std::set<std::string> list_removed_outputs(std::uint64_t position) const;
   [[nodiscard]] std::string get_content_path(const KeptVersion& version) const;
   /// The original entries that listing number `ordinal` of `directory` has found, or null.
   [[nodiscard]] const std::set<std::string>* find_listing(const std::string& directory, std::uint64_t ordinal) const;

@@ -12,7 +12,7 @@ from harness.verdict import Verdict
 
 
 def check_scenario(scenario: Scenario) -> Verdict:
-    program = scenario.build_program("program.cpp")
+    program = scenario.build_program("file_operations.cpp")
     operations = ["store old.zarr", "step" if scenario.is_control else "rm old.zarr", "checkpoint first", "step"]
     _, expected_files = scenario.run_reference([program, 0, *operations], is_sequential=True)
     command = [program, 100000, *operations]

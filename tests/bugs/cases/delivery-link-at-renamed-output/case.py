@@ -11,7 +11,7 @@ from harness.verdict import Verdict
 
 
 def check_scenario(scenario: Scenario) -> Verdict:
-    program = scenario.build_program("program.cpp")
+    program = scenario.build_program("file_operations.cpp")
     operations = [
         "out latest.txt",
         "mv latest.txt day-1.txt",

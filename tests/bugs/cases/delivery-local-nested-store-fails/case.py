@@ -11,7 +11,7 @@ from harness.verdict import Verdict
 
 
 def check_scenario(scenario: Scenario) -> Verdict:
-    program = scenario.build_program("program.cpp")
+    program = scenario.build_program("file_operations.cpp")
     inner_path = "group.zarr" if scenario.is_control else "state.zarr/group"
     operations = ["store state.zarr", f"store {inner_path}", "store state.zarr", "checkpoint first"]
     _, expected_files = scenario.run_reference([program, 0, *operations], is_sequential=True)

@@ -12,7 +12,7 @@ from harness.verdict import Verdict
 
 
 def check_scenario(scenario: Scenario) -> Verdict:
-    program = scenario.build_program("program.cpp")
+    program = scenario.build_program("file_operations.cpp")
     paths = [f"region-{index}.zarr" for index in range(8)]
     saves = [f"store {path}" for path in paths]
     operations = [*saves, "checkpoint first"]

@@ -15,7 +15,7 @@ from harness.verdict import Verdict
 
 
 def check_scenario(scenario: Scenario) -> Verdict:
-    program = scenario.build_program("program.cpp")
+    program = scenario.build_program("file_operations.cpp")
     operations = ["checkpoint early", "out report.txt", "pause 1", "checkpoint late", "append report.txt"]
     _, expected_files = scenario.run_reference([program, 0, *operations], is_sequential=True)
     command = [program, 100000, *operations]

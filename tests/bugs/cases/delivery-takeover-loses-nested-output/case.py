@@ -11,7 +11,7 @@ from harness.verdict import Verdict
 
 
 def check_scenario(scenario: Scenario) -> Verdict:
-    program = scenario.build_program("program.cpp")
+    program = scenario.build_program("file_operations.cpp")
     operations = ["store state.zarr", "out state.zarr/notes.txt", "checkpoint first", "pause 1"]
     _, expected_files = scenario.run_reference([program, 0, *operations], is_sequential=True)
     command = [program, 100000, *operations]

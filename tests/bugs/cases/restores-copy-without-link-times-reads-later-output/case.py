@@ -1,8 +1,8 @@
-"""Bug: In a copy of a case whose symbolic links have new times, checkpoints lose their outputs (wrong answer, status 0).
+"""Bug: In a copy of a case whose symbolic links have new times, checkpoints lose their outputs.
 
 Trigger: an interrupted case is archived and unpacked by a tool that keeps the times of files but not those of symbolic
 links, such as Python's tarfile or unzip. It is resumed to its end, and then again from the earlier checkpoint. The
-control uses GNU tar. With REPRISE_OLD_PREFIX naming an installation of 0.4.0, that starts the run and nothing is copied.
+control uses GNU tar. With REPRISE_OLD_PREFIX naming an installation of 0.4.0, that starts the run, with no copy.
 """
 
 import os
