@@ -300,13 +300,16 @@ TEST(StoredSchedules, SaveEveryValueInACheckpoint) { check_stored_schedules(Inte
 TEST(StoredSchedules, SurviveMigrations) { check_stored_schedules(Interruption::migration); }
 
 TEST(RandomChains, PassTheCheckedMode) {
-  check_seeds(8, [](std::uint64_t seed) {
+  const auto check_seed = [](std::uint64_t seed) {
     ClusterConfig config = create_chain_config(seed);
     config.options.is_checked = true;
     config.options.worker_count = 3;
     // The checked mode rightly reports a read of a diagonal ghost cell under the star stencil.
     check_against_sequential(config, create_program(seed, Interruption::dump, false));
-  });
+  };
+  check_seeds(8, check_seed);
+  // Their random assignments resemble a read and a write beyond the ghost width.
+  for (const std::uint64_t seed : {105, 708}) check_seed(seed);
 }
 
 }  // namespace
