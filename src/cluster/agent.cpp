@@ -254,7 +254,8 @@ class Agent {
       outcome.run_id = node_.state.history.run_id;
       begin_shutdown(outcome, {.source = {}, .members = std::move(members)});
     } else if (member.get_failure()) {
-      leave_epoch(member, *member.get_failure(), true);
+      const Failure& failure = *member.get_failure();
+      leave_epoch(member, membership.coordinator ? membership.coordinator->choose_suspect(failure) : failure, true);
     }
   }
 

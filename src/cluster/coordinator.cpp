@@ -12,6 +12,9 @@ namespace reprise::cluster {
 namespace {
 
 constexpr Duration exclusion_time = std::chrono::minutes(5);
+constexpr std::uint32_t max_silent_peer_count = 3;
+/// A longer epoch shows that the coordinator's network works, even without checkpoints.
+constexpr Duration silent_peer_period = std::chrono::minutes(1);
 
 Outcome create_stop_outcome(const EpochState& state) {
   Outcome outcome{state.epoch, stopped_exit_status, true, "stopped without a checkpoint", {}, {}};
@@ -98,6 +101,7 @@ void Coordinator::update_lagging_spares() {
 void Coordinator::acknowledge_checkpoint(EpochState state) {
   const bool has_progressed = state.sequence > 1 && !program_.get_node_report().is_finishing &&
                               state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
+  if (has_progressed) node_.silent_peer_count = 0;
   if (schedule_ && state.sequence > 1) schedule_->handle_acknowledgement();
   if (node_.get_time() - start_time_ > exclusion_time) state.history.excluded_nodes.clear();
   state.history.peak_rss_bytes =
@@ -120,6 +124,20 @@ void Coordinator::acknowledge_checkpoint(EpochState state) {
   if (!is_handover_due(active_count, added_count, node_.get_time() - start_time_)) return;
   handover_cause_ = node_.describe(spares.front().node) + " rejoins the run";
   program_.request_checkpoint(CheckpointService::Request::checkpoint_and_stand_by);
+}
+
+// A machine that loses many incoming packets finds each peer silent in turn, while they still hear it.
+Failure Coordinator::choose_suspect(Failure failure) {
+  const NodeId self = node_.config.id;
+  const bool is_own_link = failure.kind == Failure::Kind::node_silent
+                               ? member_.get_children().contains(failure.suspect)
+                               : failure.kind == Failure::Kind::link_silent && failure.reporter == self;
+  if (node_.get_time() - start_time_ > silent_peer_period) node_.silent_peer_count = 0;
+  if (!is_own_link || ++node_.silent_peer_count < max_silent_peer_count) return failure;
+  return {failure.epoch, Failure::Kind::node_silent, self,
+          fmt::format("{} has lost the contact to a peer {} times in a row; {}", node_.describe(self),
+                      node_.silent_peer_count, failure.message),
+          failure.detection_time};
 }
 
 void Coordinator::hand_over() {

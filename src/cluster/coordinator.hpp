@@ -20,6 +20,8 @@ class Coordinator final : public RootObserver {
   void handle_tick();
   /// Call after EpochMember::process_events().
   void process_events();
+  /// Call once, with the failure that ends the epoch. Returns it, or one whose suspect is this node.
+  Failure choose_suspect(Failure failure);
   /// Set once the run has ended.
   [[nodiscard]] const std::optional<Outcome>& get_outcome() const { return outcome_; }
 

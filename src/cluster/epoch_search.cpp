@@ -83,6 +83,9 @@ EpochSearch::EpochSearch(Node& node, const EpochEnd& end)
   election_time_ += get_election_delay(order);
   // Below a second failed node, a SuccessionRequest arrives only with its next attempt.
   if (order > tree_fan_out) election_time_ += node.timeout.get_duration();
+  // Ranks 1 and 2 replace a coordinator that suspects its own network.
+  if (order == 0 && end.failure.kind == Failure::Kind::node_silent && end.failure.suspect == config_.id)
+    postpone_election(2 * config_.failure_timeout);
   if (!end.request) return;
   // With this agent's answer, a restarted node would claim the requested epoch in etcd, which ends that epoch.
   promised_peer_ = end.request->active_nodes[0].node;
