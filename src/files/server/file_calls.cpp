@@ -220,11 +220,18 @@ Descriptor FileCalls::open_content(const FileState& file, int flags) {
                                 : open_location(attributes_.locate_changed_file(file), flags);
 }
 
+// `cp`, for one, needs the inode that open_unread_file() has shown to the same caller.
+Descriptor FileCalls::open_visible_content(const FileState& file, int flags, bool is_for_task) {
+  const bool is_real = file.source == FileSource::output && (is_for_task || view_.role.is_writer()) &&
+                       attributes_.find_placeholder(file) == nullptr;
+  return is_real ? open_location(attributes_.locate_changed_file(file), flags) : open_content(file, flags);
+}
+
 Descriptor FileCalls::open_output(const FileState& file, int flags) {
   Descriptor descriptor;
   std::exception_ptr failure;
   try {
-    descriptor = open_content(file, flags);
+    descriptor = open_visible_content(file, flags, true);
   } catch (const std::system_error&) {
     failure = std::current_exception();
   }
@@ -258,7 +265,8 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if (!is_writing && is_task(access) && file.source == FileSource::output)
     return {.descriptor = open_output(view_.record_read(file, access), flags)};
   if (file.exists() && !is_writing)
-    return reply_with_reader(Outcome::done, open_content(view_.record_read(file, access), flags), file, access);
+    return reply_with_reader(
+        Outcome::done, open_visible_content(view_.record_read(file, access), flags, is_task(access)), file, access);
 
   if (!file.exists()) check_directory_is_writable(file);
   const std::string* placeholder = attributes_.find_placeholder(file);

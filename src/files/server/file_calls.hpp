@@ -62,6 +62,7 @@ class FileCalls {
   void check_directory_is_writable(const FileState& file);
   Descriptor open_unread_file(const FileState& file, int flags, const Access& access);
   Descriptor open_content(const FileState& file, int flags);
+  Descriptor open_visible_content(const FileState& file, int flags, bool is_for_task);
   FileReply move_to_direct_path(const FileState& source, const std::string& path, int flags, const Access& access);
   /// For a task.
   Descriptor open_output(const FileState& file, int flags);
