@@ -10,7 +10,13 @@ status 0. In 0.4.0 they read the present one, which is right if `main` waits for
 **Fix.** The descriptor of a snapshot carries a token of its path and inode. At another task's first read, `fstat`, `fseek` or seek to the end,
 the server returns the snapshot of that task's launch, which replaces the descriptor at the same offset.
 
-**Cost.** One request for each task that uses such a descriptor.
+**Cost.** One `stat` for each task that uses such a descriptor, and a request if the file has changed. Positional reads of one descriptor are serial.
+
+**Mistakes of the first fix.** A model tester of the part `branches` found three:
+
+- branches-kept-descriptor-races-between-workers: another launch replaced the snapshot between the renewal and the `pread`. A lock now covers both.
+- branches-kept-descriptor-reads-recreated-file: a new file reused the inode number. The token now includes the position of its creation.
+- branches-kept-descriptor-slows-tasks: each task made a request, which took 40 times as long. The file's change time now saves it.
 
 **Rejected.** Updating the snapshot in place would change it under earlier tasks. Renewing all kept descriptors when a task starts would let an
 unrelated later task move them.

@@ -85,7 +85,8 @@ enum class Operation : std::uint8_t {
   make_writable,  ///< `flags` are its status flags, with those of separation.hpp.
 
   /// A task uses the snapshot `directories[0]`, which another task has opened with the token `value`. Returns the
-  /// snapshot of its own launch, if that differs.
+  /// snapshot of its own launch, if that differs. With a text, it holds for later launches too while the file at that
+  /// location has the status change time `value`.
   renew_snapshot,
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,

@@ -165,6 +165,7 @@ ssize_t __read_chk(int descriptor, void* buffer, size_t size, size_t buffer_size
 
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
   report_first_read(descriptor);
+  const SnapshotLock lock(descriptor);
   return REPRISE_NEXT(pread)(descriptor, buffer, size, offset);
 }
 REPRISE_ALIAS(pread64, pread);
@@ -178,12 +179,14 @@ REPRISE_ALIAS(__pread64_chk, __pread_chk);
 
 ssize_t preadv(int descriptor, const iovec* parts, int part_count, off_t offset) {
   report_first_read(descriptor);
+  const SnapshotLock lock(descriptor);
   return REPRISE_NEXT(preadv)(descriptor, parts, part_count, offset);
 }
 REPRISE_ALIAS(preadv64, preadv);
 
 ssize_t preadv2(int descriptor, const iovec* parts, int part_count, off_t offset, int flags) {
   report_first_read(descriptor);
+  const SnapshotLock lock(descriptor);
   return REPRISE_NEXT(preadv2)(descriptor, parts, part_count, offset, flags);
 }
 REPRISE_ALIAS(preadv64v2, preadv2);

@@ -1,6 +1,7 @@
 #include "files/preload/kept_snapshots.hpp"
 
 #include <sched.h>
+#include <sys/stat.h>
 
 #include "files/preload/descriptor_kinds.hpp"
 
@@ -9,24 +10,52 @@ namespace {
 
 DescriptorTable<std::uint64_t> tokens;
 DescriptorTable<std::uint64_t> positions;  ///< Of the last task that has used each snapshot.
-/// The tasks of one index launch may reach a descriptor at the same time. A forked child takes the lock over.
-std::atomic<pid_t> locking_pid;
+DescriptorTable<pid_t> locking_pids;       ///< A forked child takes a lock over.
 
-[[gnu::noinline]] void renew_for_caller(int descriptor) {
-  const Caller caller = describe_caller();
-  if (caller.scope != Scope::task || positions[descriptor] == caller.position) return;
-  const int previous_error = errno;
-  for (const pid_t pid = getpid(); locking_pid.exchange(pid) == pid;) sched_yield();
-  // The descriptor may have been closed, and its number reused.
-  if (const DescriptorKind kind = get_descriptor_kind(descriptor); !kind.is_from_task) {
-    tokens[descriptor] = 0;
-  } else if (const ServerCall reply(Operation::renew_snapshot, {descriptor}, 0, tokens[descriptor]);
-             redirect_descriptor(descriptor, reply.descriptor)) {
-    set_descriptor_kind(descriptor, kind);
+/// The snapshot holds from `position` on, while the file at `location` is unchanged. The lock of `descriptor` guards
+/// it.
+struct Validity {
+  std::atomic<int> descriptor;  ///< Plus 1, or 0 if the entry is free.
+  std::uint64_t token;
+  FileId file_id;  ///< Of the snapshot.
+  std::uint64_t position;
+  std::int64_t change_time;
+  std::array<char, PATH_MAX> location;
+};
+constinit std::array<Validity, 64> validities{};
+
+/// Returns null if the entries are exhausted. An entry stays with its descriptor number.
+Validity* find_validity(int descriptor) {
+  for (Validity& entry : validities) {
+    int owner = 0;
+    if (entry.descriptor.compare_exchange_strong(owner, descriptor + 1) || owner == descriptor + 1) return &entry;
   }
-  positions[descriptor] = caller.position;
-  locking_pid = 0;
-  errno = previous_error;
+  return nullptr;
+}
+
+bool is_valid(const Validity& entry, std::uint64_t token, std::uint64_t position) {
+  struct stat status {};
+  return entry.token == token && entry.position <= position &&
+         syscall(SYS_newfstatat, AT_FDCWD, entry.location.data(), &status, 0) == 0 &&
+         status.st_ctim.tv_sec * nanoseconds_per_second + status.st_ctim.tv_nsec == entry.change_time;
+}
+
+void renew_for_task(int descriptor, std::uint64_t position) {
+  // The descriptor may have been closed, and its number reused.
+  const DescriptorKind kind = get_descriptor_kind(descriptor);
+  if (!kind.is_from_task) tokens[descriptor] = 0;
+  const std::uint64_t token = tokens[descriptor];
+  if (token == 0) return;
+  Validity* entry = find_validity(descriptor);
+  if (entry != nullptr && entry->file_id == read_file_id(descriptor) && is_valid(*entry, token, position)) return;
+  const ServerCall reply(Operation::renew_snapshot, {descriptor}, 0, token);
+  if (redirect_descriptor(descriptor, reply.descriptor)) set_descriptor_kind(descriptor, kind);
+  if (entry == nullptr) return;
+  entry->token = reply.text[0] != '\0' ? token : 0;
+  entry->file_id = read_file_id(descriptor);
+  entry->position = position;
+  entry->change_time = static_cast<std::int64_t>(reply.value);
+  std::strcpy(entry->location.data(), reply.text.data());  // NOLINT(*-strcpy): the sizes are equal.
 }
 
 }  // namespace
@@ -41,9 +70,22 @@ std::uint64_t get_snapshot_token(int descriptor) {
   return DescriptorTable<std::uint64_t>::contains(descriptor) ? tokens[descriptor].load(std::memory_order_relaxed) : 0;
 }
 
-void renew_snapshot(int descriptor) {
-  if (get_snapshot_token(descriptor) != 0) [[unlikely]]
-    renew_for_caller(descriptor);
+void renew_snapshot(int descriptor) { const SnapshotLock lock(descriptor); }
+
+SnapshotLock::SnapshotLock(int descriptor) {
+  if (get_snapshot_token(descriptor) == 0) [[likely]]
+    return;
+  const Caller caller = describe_caller();
+  const int previous_error = errno;
+  if (caller.scope != Scope::task) return;
+  descriptor_ = descriptor;
+  for (const pid_t pid = getpid(); locking_pids[descriptor].exchange(pid) == pid;) sched_yield();
+  if (positions[descriptor].exchange(caller.position) != caller.position) renew_for_task(descriptor, caller.position);
+  errno = previous_error;
+}
+
+SnapshotLock::~SnapshotLock() {
+  if (descriptor_ >= 0) locking_pids[descriptor_] = 0;
 }
 
 }  // namespace reprise::files

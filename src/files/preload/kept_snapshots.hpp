@@ -11,4 +11,15 @@ std::uint64_t get_snapshot_token(int descriptor);
 /// Call this before a use of `descriptor` that depends on its content or size. Preserves errno.
 void renew_snapshot(int descriptor);
 
+/// Calls renew_snapshot(), and keeps the tasks of other launches from replacing the snapshot during a positional read.
+class SnapshotLock {
+ public:
+  explicit SnapshotLock(int descriptor);
+  SnapshotLock(const SnapshotLock&) = delete;
+  ~SnapshotLock();
+
+ private:
+  int descriptor_ = -1;
+};
+
 }  // namespace reprise::files

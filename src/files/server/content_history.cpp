@@ -168,6 +168,14 @@ std::vector<ContentHistory::Record*> ContentHistory::list_records(const FileStat
   return records;
 }
 
+std::optional<std::int64_t> ContentHistory::find_current_change_time(const FileState& file, std::uint64_t position) {
+  const FileId id = get_original_id(file);
+  const auto snapshot = snapshots_.find({id, file.size, file.modification_time});
+  const bool is_current = snapshot != snapshots_.end() && snapshot->second.record_number == 0 && !file.origin &&
+                          !mapped_ids_.contains(id) && list_records(file, position).empty();
+  return is_current ? std::optional(snapshot->second.change_time) : std::nullopt;
+}
+
 std::string ContentHistory::locate_snapshot(const FileState& file, std::uint64_t position, const std::string& name) {
   const std::vector<Record*> records = list_records(file, position);
   if (records.empty()) return "";

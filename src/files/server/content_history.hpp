@@ -33,6 +33,9 @@ class ContentHistory {
   /// Opens the program's regular `file` as the task at `position` sees it. With O_PATH, only the attributes are valid.
   /// Throws Error, which names `name`, if the content was not kept.
   Descriptor open_snapshot(const FileState& file, std::uint64_t position, int flags, const std::string& name);
+  /// After open_snapshot(). Returns the status change time of `file`, if the snapshot has its present content and any
+  /// later write will change that time.
+  std::optional<std::int64_t> find_current_change_time(const FileState& file, std::uint64_t position);
   /// Returns the location of an executable copy of that snapshot, named as `file`, or an empty text if `file` is
   /// unchanged.
   std::string locate_snapshot(const FileState& file, std::uint64_t position, const std::string& name);

@@ -62,29 +62,6 @@ void back_up_abandoned_files(FileView& view, std::uint64_t final_epoch) {
   }
 }
 
-void back_up_abandoned_directories(FileView& view) {
-  const auto remove_entry = [&](const std::string& path) {
-    back_up_file(view, path);
-    unlink(view.journal.get_marker_path(path + '/').c_str());
-    std::remove(path.c_str());  // A directory stays if it has other files than the program's.
-  };
-  const auto is_abandoned = [&](const std::string& path, const VersionJournal::Versions& versions) {
-    return versions.size() == 1 && versions.contains(0) && !versions.at(0).exists() &&
-           versions.at(0).is_changed_by_program && versions.at(0).epoch < view.role.epoch &&
-           !view.changes.contains(path) && !has_link_above(path);
-  };
-  for (const auto& [directory, versions] : view.journal.get_versions()) {
-    if (!is_abandoned(directory, versions)) continue;
-    const FileAttributes attributes = read_attributes(directory);
-    if (!attributes.is_directory() || (attributes.mode & ACCESSPERMS) != S_IRWXU) continue;
-    const auto entries = get_descendants(view.journal.get_versions(), directory);
-    for (auto entry = entries.end(); entry != entries.begin();) {
-      if (--entry; is_abandoned(entry->first, entry->second)) remove_entry(entry->first);
-    }
-    remove_entry(directory);
-  }
-}
-
 std::string prune_backups(const Path& backup_directory, const Path& working_directory) {
   std::set<std::string> names;
   for (const auto& [epoch, kind] : read_directory(backup_directory))

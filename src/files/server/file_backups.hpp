@@ -13,10 +13,6 @@ void back_up_file(const FileView& view, const std::string& path, const std::stri
 /// `final_epoch` has completed them on another one.
 void back_up_abandoned_files(FileView& view, std::uint64_t final_epoch);
 
-/// For the final writer. Moves to the backup directory each private directory that only an earlier writer has created:
-/// `mktemp -d` and Python's `tempfile` choose another name in each repeat.
-void back_up_abandoned_directories(FileView& view);
-
 /// Removes the backups with whose content the real files now start. Returns a message about the others, or an empty
 /// text.
 std::string prune_backups(const Path& backup_directory, const Path& working_directory);

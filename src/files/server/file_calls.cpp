@@ -185,7 +185,8 @@ Descriptor FileCalls::open_snapshot(const FileState& file, int flags, const Acce
 std::uint64_t FileCalls::get_snapshot_token(const FileState& file) {
   auto key = static_cast<std::uint32_t>(std::hash<std::string>()(file.path));
   while (key == 0 || snapshot_paths_.try_emplace(key, file.path).first->second != file.path) ++key;
-  return std::uint64_t{key} << 32U | static_cast<std::uint32_t>(get_original_id(file).second);
+  return std::uint64_t{key} << 32U |
+         static_cast<std::uint32_t>(get_original_id(file).second + file.creation_position * 0x9e3779b1U);
 }
 
 FileReply FileCalls::renew_snapshot(FileId id, std::uint64_t token, const Access& access) {
@@ -196,9 +197,15 @@ FileReply FileCalls::renew_snapshot(FileId id, std::uint64_t token, const Access
   if (!needs_snapshot(file, access) || get_snapshot_token(file) != token) return {};
   Descriptor descriptor = open_snapshot(file, O_RDONLY, access);
   const FileId new_id = read_file_id(get_descriptor_path(descriptor));
-  if (new_id == id) return {};
+  FileReply reply;
+  if (const auto change_time = editor_.get_content_history().find_current_change_time(file, access.caller.position)) {
+    reply.text = file.location;
+    reply.value = *change_time;
+  }
+  if (new_id == id) return reply;
   if (deferred_files_.contains(id)) deferred_files_[new_id] = file;
-  return {.descriptor = std::move(descriptor)};
+  reply.descriptor = std::move(descriptor);
+  return reply;
 }
 
 Descriptor FileCalls::open_unread_file(const FileState& file, int flags, const Access& access) {

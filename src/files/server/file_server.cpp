@@ -124,7 +124,6 @@ void FileServer::stop_serving() {
 void FileServer::finish_run(std::uint64_t final_epoch, bool has_succeeded) try {
   if (view_.role.is_writer() && view_.role.epoch == final_epoch) {
     copies_.restore_inodes();
-    if (has_succeeded) back_up_abandoned_directories(view_);
   } else if (has_succeeded && view_.journal.is_created()) {
     back_up_abandoned_files(view_, final_epoch);
   }

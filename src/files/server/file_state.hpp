@@ -56,6 +56,7 @@ struct FileState : FileAttributes {
   bool is_remote = false;     ///< An output that this process knows only from the notes and records of the writer.
   bool may_exist_elsewhere = false;  ///< It seems absent, but may be an output that only another machine has.
 
+  std::uint64_t creation_position = 0;  ///< Where the program's file got its path. Inode numbers are reused.
   /// Of a copy of the program's file that is kept for tasks.
   struct Origin {
     FileId id;
