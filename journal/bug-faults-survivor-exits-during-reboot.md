@@ -17,3 +17,12 @@ survival is the brief's promise (engine-returning-node-stays-an-hour shows the c
 **Tests.** The cases. `ANodeThatReturnsAfterTheEndOfTheRunExits` is unchanged, and now covers the evidence. The simulator's schedule `shutdown` sets the timeout to the former 10 s.
 
 **Cost.** With separate disks, or without a final checkpoint, a node that returns after the end stays for an hour instead of 10 s, and so does an `srun` that waits for it.
+
+**Other evidence that was considered.** A `--checkpoint-directory` records the outcome too, and now counts
+([bug-operator-restarted-node-outlives-run.md](bug-operator-restarted-node-outlives-run.md)). With separate disks, only the finished machines know it:
+
+| Option | Why not |
+| --- | --- |
+| A process that stays behind and tells the missing nodes | After every run that has lost a machine for good, it would outlive the run by an hour. That is the more common fault |
+| The finished agents wait for the missing nodes | The same, and it holds the whole allocation |
+| The outcome in an idle connection, which the kernel retransmits after the agent's exit | Keep-alive ends such a connection 75 s into a cut, and the kernel gives up about 100 s after the exit. It would pass the case, and little else |

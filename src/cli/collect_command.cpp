@@ -18,6 +18,7 @@
 #include "cli/slurm.hpp"
 #include "cli/usage_error.hpp"
 #include "cluster/system/agent_process.hpp"
+#include "output/delivery_log.hpp"
 #include "output/final_changes.hpp"
 #include "output/local_outputs.hpp"
 #include "output/output_catalog.hpp"
@@ -85,7 +86,9 @@ class Collector {
     std::vector<OutputRecord> stores;
     // etcd or a skipped machine may hold a later record, whose further files are not collected.
     CopyRequest release{.kind = CopyRequest::Kind::release, .epoch = record_->epoch, .position = record_->id.position};
-    for (OutputRecord& record : read_records(manifest)) {
+    std::vector<OutputRecord> records = read_records(manifest);
+    if (!are_outputs_local_) erase_removed_outputs(records);
+    for (OutputRecord& record : records) {
       if (is_released(record)) continue;
       insert_packs(packs_, record.packs);
       std::ranges::move(output::expand_links(record, std::bind_front(&Collector::read_blocks, this)),
@@ -117,6 +120,22 @@ class Collector {
     const auto is_restored = [&](const Pack& pack) { return restored_names_.contains(format_file_name(pack)); };
     return ReleasePoint{record.packs.front().id.epoch, record.packs.front().position} <= released_ &&
            !std::ranges::all_of(record.packs, is_restored);
+  }
+
+  /// Erases the records of the outputs that the run has delivered to this machine, and that the user has removed.
+  void erase_removed_outputs(std::vector<OutputRecord>& records) const {
+    std::vector<DeliveryMark> marks;
+    std::ranges::transform(records, std::back_inserter(marks), &OutputRecord::delivery);
+    for (const NodeId id : list_node_directories(run_directory_)) {
+      output::DeliveryLog log(get_system_platform(), get_node_directory(run_directory_, id));
+      log.resume_log(marks);
+      // Without the output's directory, this may not be the run's working directory.
+      std::erase_if(records, [&](const OutputRecord& record) {
+        return log.has_mark(record.delivery) && record.end_position == 0 && record.links.empty() &&
+               !disk_.exists(record.path) && Path(record.path).has_parent_path() &&
+               disk_.exists(Path(record.path).parent_path());
+      });
+    }
   }
 
   std::vector<OutputRecord> read_records(const Manifest& manifest) {
@@ -164,8 +183,11 @@ class Collector {
         std::ranges::any_of(deserialize<std::vector<StoredState>>(state_lists[0]), [&](const auto& state) {
           return state.has_rank_zero && !state.is_shared && state.last_epoch >= record_->epoch;
         });
+    are_outputs_local_ = run.are_outputs_local;
     // A run that continues needs the copies to restore the files of rank 0's machine, or to fetch them there.
     may_release_ = is_final(record_->id.kind) || (run.are_outputs_local && has_rank_zero);
+    // Without --hosts, this machine is the only one that is asked.
+    if (machines_.size() == 1 && !run.is_shared && 2 * states.size() <= run.run.node_count) may_release_ = false;
     const std::uint64_t task_count = read_status_value(run_directory_, "last_acknowledged_position");
     if (record_->id.task_count < task_count && std::ranges::any_of(machines_, &Machine::is_skipped)) {
       throw std::runtime_error(fmt::format(
@@ -231,6 +253,7 @@ class Collector {
   Path run_directory_;
   std::size_t answer_count_ = 0;
   std::optional<CommitRecord> record_;
+  bool are_outputs_local_ = false;
   bool may_release_ = false;
   ReleasePoint released_;
   std::set<std::string> restored_names_;                     ///< See CopyInventory.

@@ -49,11 +49,13 @@ class LocalSource final : public CopySource {
       if (is_directory_locked(directory))
         throw std::invalid_argument(location_.run_directory + " is in use by a run that is still active");
     };
+    locks_.push_back(exclude_runs(location_.run_directory));
     check_lock(location_.run_directory);
     const std::vector<NodeId> ids = list_node_directories(location_.run_directory);
     for (const NodeId id : ids) check_lock(get_node_directory(location_.run_directory, id));
     states_ = read_stored_states(disk_, location_.run_directory, ids);
     if (const Path directory = location_.checkpoint_directory; !directory.empty()) {
+      locks_.push_back(exclude_runs(directory));
       check_lock(directory);
       if (StoredState state = read_shared_state(disk_, directory); state.is_shared) states_.push_back(std::move(state));
     }
@@ -109,6 +111,7 @@ class LocalSource final : public CopySource {
 
   Disk& disk_ = get_system_disk();
   RunLocation location_;
+  std::vector<Descriptor> locks_;
   std::vector<StoredState> states_;
   // Of the run that the collector has chosen.
   std::string run_id_;

@@ -109,9 +109,9 @@ Path create_default_directory() {
   return path;
 }
 
-flock get_whole_file_lock() {
+flock get_whole_file_lock(short type) {
   flock lock{};
-  lock.l_type = F_WRLCK;
+  lock.l_type = type;
   return lock;
 }
 
@@ -196,7 +196,7 @@ Descriptor lock_directory(const Path& directory, std::optional<NodeId> node) {
   if (std::error_code error; hard_link_count(path, error) > 1 && !error && !is_directory_locked(directory, false))
     remove(path);
   Descriptor file = cluster::open_descriptor(path, O_RDWR | O_CREAT);
-  flock lock = get_whole_file_lock();
+  flock lock = get_whole_file_lock(F_WRLCK);
   lock.l_start = node.value_or(0);
   lock.l_len = node ? 1 : 0;
   // Some parallel file systems have no locks, and report another error.
@@ -206,10 +206,18 @@ Descriptor lock_directory(const Path& directory, std::optional<NodeId> node) {
   return file;
 }
 
+Descriptor exclude_runs(const Path& directory) {
+  if (!exists(directory / lock_file_name)) return Descriptor();
+  Descriptor file = cluster::open_descriptor(directory / lock_file_name, O_RDONLY);
+  flock lock = get_whole_file_lock(F_RDLCK);
+  fcntl(file.get(), F_OFD_SETLK, &lock);
+  return file;
+}
+
 bool is_directory_locked(const Path& directory, bool should_read_status) {
   if (!exists(directory / lock_file_name)) return false;
   const Descriptor file = cluster::open_descriptor(directory / lock_file_name, O_RDONLY);
-  flock lock = get_whole_file_lock();
+  flock lock = get_whole_file_lock(F_RDLCK);
   if (fcntl(file.get(), F_OFD_GETLK, &lock) == 0) return lock.l_type != F_UNLCK;
   return should_read_status && is_recorded_as_active(directory);
 }

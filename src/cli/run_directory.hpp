@@ -39,6 +39,8 @@ Path get_diagnostics_path(const Path& run_directory, const std::string& name, st
 /// Creates `directory` and locks it until the result is destroyed. Throws if another process holds the lock.
 /// The locks of different values of `node` do not conflict.
 Descriptor lock_directory(const Path& directory, std::optional<NodeId> node = std::nullopt);
+/// Keeps a run from locking `directory` until the result is destroyed, unless one has. Any number of processes may.
+Descriptor exclude_runs(const Path& directory);
 /// Whether a run with this `state` in its status.json has ended.
 bool is_final_state(std::string_view state);
 /// On a file system without locks, true only if `should_read_status` is set and status.json shows an active run.

@@ -225,6 +225,7 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
   keep_output(path, staging_path, [&](CheckpointKey checkpoint) {
     return checkpoint.position <= position || checkpoints_ahead_.contains(checkpoint);
   });
+  samples_.add_output(path, staging_path, position);
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
 
@@ -283,7 +284,7 @@ bool CheckpointOutputs::may_have_outdated_outputs() {
   if (view_.options.writer_notes != nullptr && is_symlink(link) && read_number(link) < view_.role.start_position)
     view_.journal.write_note(left_over_note_kind, 1);
   return view_.journal.read_note(left_over_note_kind) || !read_directory(get_directory(get_start())).empty() ||
-         exists(view_.journal.get_output_directory() / creations_name);
+         exists(view_.journal.get_output_directory() / creations_name) || samples_.may_have_other_content();
 }
 
 bool CheckpointOutputs::may_race_with_program() {
@@ -305,6 +306,7 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
   if (!may_have_outdated_outputs()) return outputs;
   view_.journal.read_new_entries({});
   const std::set<std::string> removed_paths = view_.journal.list_removed_outputs(view_.role.start_position);
+  samples_.load_samples();
   for (const auto& [path, change] : view_.changes) {
     if (change.source != FileSource::output || change.first_path != path) continue;
     // Otherwise a missing file is one that the user has removed.
@@ -313,7 +315,9 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
     if (exists(entry)
             ? exists(entry / ahead_flag_name) || removed_paths.contains(path) || read_attributes(path).exists()
             : is_left_over(path, change.version) ||
-                  (is_created_after(get_start(), path) && read_attributes(path).exists())) {
+                  (is_created_after(get_start(), path) && read_attributes(path).exists()) ||
+                  (change.version <= view_.role.start_position &&
+                   samples_.has_other_content(path, change.version - 1))) {
       // The program may have launched a later version already.
       outputs.push_back({path, change.version <= view_.role.start_position ? change.version - 1 : 0});
       if (exists(entry / ahead_flag_name) && exists(entry / content_name))
@@ -344,6 +348,7 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
   }
   try {
     if (!have_equal_trees(content, path)) {
+      samples_.remove_output(path);
       const Path location = real_files_.allocate_location(path);
       keep_output(path, content, [&](CheckpointKey checkpoint) { return checkpoint != get_start(); });
       remove_all(location);

@@ -5,6 +5,7 @@
 #include "files/output_change.hpp"
 #include "files/server/file_storage.hpp"
 #include "files/server/file_view.hpp"
+#include "files/server/output_samples.hpp"
 
 namespace reprise::files {
 
@@ -63,6 +64,7 @@ class CheckpointOutputs {
 
   FileView& view_;
   RealFiles& real_files_;
+  OutputSamples samples_{view_};
   std::uint64_t begun_position_ = 0;
   std::uint64_t examined_epoch_ = 0;  ///< In which the next two members were set.
   std::set<CheckpointKey> checkpoints_ahead_;

@@ -175,6 +175,7 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   former_directories_.erase(working_directory_);
   add_moved_records();
   for (const auto& [path, record] : own_records_) verify_record(path, record);
+  if (role_.has_rank_zero && is_resume && !role_.is_changed_input_accepted) journal_.check_start_epoch();
   if (!role_.has_rank_zero || known_records_.empty()) return;
   journal_.read_new_entries({});
   // A fast-forward runs no task, so it does not read their inputs. One that no longer exists cannot affect the result.

@@ -49,6 +49,9 @@ constexpr const char* former_directories_name = "former-directories";
 /// The position at which a copy of the run directory has continued a journal that it shares with its original.
 constexpr const char* fork_note_name = "fork-position";
 
+/// Each checkpoint of `epoch` that follows this note also follows an fsync of the claim.
+std::string get_claim_note_name(std::uint64_t epoch) { return fmt::format("claim-{}", epoch); }
+
 Path get_link_path(const Path& home_directory, const Path& working_directory) {
   return working_directory / fmt::format("{}files-{}", hidden_name_prefix, home_directory.filename().string());
 }
@@ -285,6 +288,16 @@ std::vector<nlohmann::json> VersionJournal::list_moved_entries(const nlohmann::j
   return entries;
 }
 
+void VersionJournal::check_start_epoch() {
+  if (!is_created() || !read_note(get_claim_note_name(start_checkpoint_.epoch))) return;
+  read_new_entries({});
+  if (writer_epoch_ >= start_checkpoint_.epoch || writer_epoch_ == 0) return;
+  throw Error(fmt::format(
+      "cannot resume: the checkpoint is of epoch {}, but {} ends with epoch {}. A backup seems to be unpacked over a "
+      "later state of the case; unpack it into an empty directory",
+      start_checkpoint_.epoch, (directory_ / entries_name).string(), writer_epoch_));
+}
+
 std::uint64_t VersionJournal::read_last_epoch() const {
   std::error_code error;
   const Path link = get_link_path(home_directory_, working_directory_);
@@ -419,6 +432,8 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
   if (file_size(directory_ / entries_name) > read_size_) resize_file(directory_ / entries_name, read_size_);
   append_entry({EntryType::claim, epoch, "", start_position, start_checkpoint_.epoch});
   claimed_epoch_ = epoch;
+  write_note(get_claim_note_name(epoch), 1);
+  unsynced_paths_.insert(directory_ / entries_name);
   if (is_location_of_original(read_location(home_directory_), home_directory_))
     write_note(fork_note_name, start_position);
   for (const Path& path : list_paths(directory_)) {
@@ -438,7 +453,7 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
   }
   // The previous writer may have been killed before a checkpoint made its entries durable, and this one relies on them.
   if (!read_note(usage_note_name)) return;
-  unsynced_paths_.insert({directory_ / entries_name, directory_ / "content", directory_, directory_.parent_path()});
+  unsynced_paths_.insert({directory_ / "content", directory_, directory_.parent_path()});
   for (const Path& path : list_paths(directory_ / "content")) {
     if (std::error_code error; hard_link_count(path, error) == 1) unsynced_paths_.insert(path);
   }

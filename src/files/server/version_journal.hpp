@@ -70,6 +70,8 @@ class VersionJournal {
   [[nodiscard]] const EpochTree& get_epoch_tree() const { return epoch_tree_; }
   /// Reads the entries that other processes have added. Returns whether one concerns `path`, or a path above or below.
   bool read_new_entries(const std::string& path);
+  /// Throws Error if an older copy has replaced the entries since the checkpoint of select_start() was saved.
+  void check_start_epoch();
   /// Returns the last epoch that had a writer, or 0, without creating any file.
   [[nodiscard]] std::uint64_t read_last_epoch() const;
   /// Equal for the processes that share this journal.
