@@ -11,6 +11,9 @@ started resumed the earlier run, and completed with that run's result.
 **Fix.** The note and the script's decisions are gone. `--job-id` becomes part of the command id, which each node saves with its epoch
 and each commit record with its lineage. The launcher asks every host for those before it deletes or starts anything.
 
+**Regression.** The first version had no restart count in the id, so a second call of the script within one job ignored its `--overwrite`
+(requeues-sbatch-script-ignores-second-overwrite, found by a model tester of the part `requeues`). Only a start with a lower count matches now.
+
 **Tests.** The cases, `SbatchTest` and the tests of Slurm.
 
 **Rejected.** Running the script's comparison on all hosts. A changed state file does not tell whether `--resume-from` has saved a checkpoint.

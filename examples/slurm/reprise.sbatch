@@ -70,7 +70,7 @@ trap '((${#watcher_pids[@]} == 0)) || kill "${watcher_pids[@]}" 2>/dev/null' EXI
 initial_checkpoint=
 ((${SLURM_RESTART_COUNT:-0} == 0)) || initial_checkpoint=$(read_checkpoint)
 # --resume-from and --overwrite apply until they have been carried out. Later starts of the job resume.
-run_launcher --job-id "${SLURM_CLUSTER_NAME-}/$job" "$@"
+run_launcher --job-id "${SLURM_CLUSTER_NAME-}/$job:${SLURM_RESTART_COUNT:-0}" "$@"
 
 if $is_time_limit_near && ((exit_status == 143)); then
   if [[ $(read_checkpoint) != "$initial_checkpoint" ]]; then

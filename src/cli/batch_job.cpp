@@ -10,11 +10,26 @@
 namespace reprise::cli {
 namespace {
 
-bool has_job(const RunCommands& commands, const std::string& job_id) {
-  return std::ranges::any_of(commands, [&](const RunCommand& command) {
-    const std::size_t separator = command.id.rfind(':');
-    return separator != std::string::npos && command.id.substr(0, separator) == job_id;
-  });
+/// Splits `text` at its last colon.
+std::pair<std::string, std::string> split_suffix(const std::string& text) {
+  const std::size_t separator = text.rfind(':');
+  if (separator == std::string::npos) return {};
+  return {text.substr(0, separator), text.substr(separator + 1)};
+}
+
+std::uint64_t parse_restart_count(const std::string& job_id) {
+  return std::strtoull(split_suffix(job_id).second.c_str(), nullptr, 10);
+}
+
+/// Whether the job's last command is of an earlier start. One start of a job may have several commands.
+bool has_earlier_start(const RunCommands& commands, const std::string& job_id) {
+  bool is_earlier = false;
+  for (const RunCommand& command : commands) {
+    const std::string other_id = split_suffix(command.id).first;
+    if (split_suffix(other_id).first == split_suffix(job_id).first)
+      is_earlier = parse_restart_count(other_id) < parse_restart_count(job_id);
+  }
+  return is_earlier;
 }
 
 bool has_reported_checkpoint(const Path& run_directory) {
@@ -35,18 +50,20 @@ std::string generate_command_id(const std::string& job_id) {
   return (job_id.empty() ? "" : job_id + ':') + storage::generate_token(get_system_platform());
 }
 
+bool is_requeued(const std::string& job_id) { return parse_restart_count(job_id) != 0; }
+
 JobProgress read_job_progress(const std::string& job_id, const Path& run_directory, const Path& checkpoint_directory) {
   JobProgress progress;
-  if (job_id.empty()) return progress;
+  if (!is_requeued(job_id)) return progress;
   Disk& disk = get_system_disk();
   const std::vector<NodeId> ids = list_node_directories(run_directory);
   progress.has_node_directory = !ids.empty();
   std::vector<storage::StoredState> states = storage::read_stored_states(disk, run_directory, ids);
   if (!checkpoint_directory.empty()) states.push_back(storage::read_shared_state(disk, checkpoint_directory));
   for (const storage::StoredState& state : states) {
-    if (has_job(state.commands, job_id)) {
+    if (has_earlier_start(state.commands, job_id)) {
       progress.started_nodes.insert(state.node);
-      progress.has_saved |= state.lineage && has_job(state.lineage->commands, job_id);
+      progress.has_saved |= state.lineage && has_earlier_start(state.lineage->commands, job_id);
     } else {
       progress.has_other_state |= !state.run.run_id.empty();
     }

@@ -22,7 +22,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, started_nodes, has_saved, has_ot
 /// A new value of AgentConfig::command_id. `job_id` may be empty.
 std::string generate_command_id(const std::string& job_id);
 
-/// Reads the states that this machine sees. Returns no progress if `job_id` is empty.
+/// `job_id` is NAME:RESTART_COUNT, or empty.
+bool is_requeued(const std::string& job_id);
+
+/// Reads the states that this machine sees. Returns no progress unless the job is requeued.
 JobProgress read_job_progress(const std::string& job_id, const Path& run_directory, const Path& checkpoint_directory);
 
 /// Replaces the options that `progress` shows to be carried out by those that continue the run of `node_count` nodes.

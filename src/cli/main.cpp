@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cstdio>
+#include <regex>
 
 #include "cli/checkpoint_commands.hpp"
 #include "cli/collect_command.hpp"
@@ -158,7 +159,11 @@ void add_run_command(CLI::App& app, int& exit_status) {
                       "Holds checkpoints, status and logs [default: reprise-runs/DATE-TIME]");
   command
       ->add_option("--job-id", options->job_id,
-                   "Once a command with this id has been carried out, a repeat of it resumes, as a requeued job must")
+                   "If a start of this batch job with a lower restart count has carried out the command, resume")
+      ->type_name("NAME:RESTART_COUNT")
+      ->check([](const std::string& id) {
+        return std::regex_match(id, std::regex(R"(.{1,200}:\d{1,9})")) ? "" : "expected NAME:RESTART_COUNT";
+      })
       ->needs("--run-directory");
   add_run_options(*command, *options);
   command->callback([=, &exit_status] { exit_status = launch_nodes(*options, *launch); });

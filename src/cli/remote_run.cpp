@@ -87,10 +87,10 @@ int run_remote_nodes(RemotePlan plan) {
   request.node_count = plan.nodes.size();
   request.is_resume = options.is_resume;
   request.is_overwrite = options.is_overwrite;
-  if (!job_progress.has_saved) request.job_id = options.job_id;
+  if (is_requeued(options.job_id) && !job_progress.has_saved) request.job_id = options.job_id;
   std::optional<RunRecorder> recorder(std::in_place, options, plan.nodes, options.run_directory, true);
   plan.prepare_start = [&](const JobProgress& remote_progress, RunOptions& started_options) {
-    if (!options.job_id.empty()) {
+    if (is_requeued(options.job_id)) {
       job_progress.merge(remote_progress);
       apply_job_progress(job_progress, plan.nodes.size(), started_options = given_options);
       if (!started_options.is_resume && !started_options.is_overwrite && job_progress.has_node_directory)

@@ -42,6 +42,14 @@ TEST_F(SbatchTest, OverwriteAppliesOnceEvenIfTheJobWasRequeuedBeforeItsScriptSta
   EXPECT_EQ(run_job(2, {"--overwrite"}, 40), get_expected_output(20, 40, "5"));
 }
 
+TEST_F(SbatchTest, EachCallWithinOneStartAppliesItsOwnOptions) {
+  for (const int restart_count : {0, 1}) {
+    EXPECT_EQ(run_job(restart_count, {"--overwrite"}, 20), get_expected_output(restart_count * 20, 20, "100"));
+    write_inputs("100");
+    EXPECT_EQ(run_job(restart_count, {"--overwrite"}, 20), get_expected_output(0, 20, "100"));
+  }
+}
+
 TEST_F(SbatchTest, AJobWithoutOptionsResumesOnlyItsOwnRun) {
   EXPECT_EQ(run_job(0, {}, 20), get_expected_output(0, 20));
   EXPECT_EQ(run_job(1, {}, 40), get_expected_output(20, 40));
