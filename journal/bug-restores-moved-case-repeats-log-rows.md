@@ -9,6 +9,11 @@ Cases: restores-moved-case-repeats-log-rows, restores-moved-case-accepts-changed
 **Fix.** Both know the former working directories. Each such entry also counts for the path at the same distance from the present one. The
 program uses only one of the two, so nothing has to decide how it spelled the path.
 
+**Regression.** The first version took any file at the new path for the run's. When only the working directory had moved, it replaced an
+unrelated `../log.txt` (requeues-moved-directory-replaces-parent-log, found by a model tester of the part `requeues`). An entry now moves only if
+the run's marker is beside the new path, one of the two paths is missing, or one content continues the other. A copy also cleans up nothing in
+its original (requeues-copy-deletes-directory-of-original).
+
 **Tests.** The cases.
 
 **Rejected.** Storing every path as a relative one, which breaks an absolute path in a moved case instead.

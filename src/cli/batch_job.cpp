@@ -41,6 +41,7 @@ bool has_reported_checkpoint(const Path& run_directory) {
 
 void JobProgress::merge(const JobProgress& other) {
   started_nodes.insert(other.started_nodes.begin(), other.started_nodes.end());
+  if (!has_saved && !other.run_id.empty()) run_id = other.run_id;
   has_saved |= other.has_saved;
   has_other_state |= other.has_other_state;
   has_node_directory |= other.has_node_directory;
@@ -63,6 +64,7 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
   for (const storage::StoredState& state : states) {
     if (has_earlier_start(state.commands, job_id)) {
       progress.started_nodes.insert(state.node);
+      if (!progress.has_saved) progress.run_id = state.run.run_id;
       progress.has_saved |= state.lineage && has_earlier_start(state.lineage->commands, job_id);
     } else {
       progress.has_other_state |= !state.run.run_id.empty();
@@ -76,6 +78,7 @@ void apply_job_progress(const JobProgress& progress, std::size_t node_count, Run
     options.is_resume = true;
     options.is_overwrite = options.may_start_over = false;
     options.resume_name.clear();
+    options.resumed_run_id = progress.run_id;
   }
   if (options.is_resume) return;
   // An --overwrite that has reached only a minority is repeated.
@@ -85,8 +88,9 @@ void apply_job_progress(const JobProgress& progress, std::size_t node_count, Run
   if (!has_started) return;
   options.is_resume = true;
   options.is_overwrite = false;
-  // A job whose checkpoints are lost fails instead.
-  options.may_start_over = !has_reported_checkpoint(options.run_directory);
+  options.resumed_run_id = progress.run_id;
+  // A job whose states are lost after a checkpoint fails instead.
+  options.may_start_over = !progress.started_nodes.empty() || !has_reported_checkpoint(options.run_directory);
 }
 
 }  // namespace reprise::cli

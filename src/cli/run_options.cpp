@@ -78,6 +78,7 @@ cluster::ProcessConfig create_process_config(const RunOptions& options, const st
   agent.is_overwrite = options.is_overwrite;
   agent.overwritten_run_ids = options.overwritten_run_ids;
   agent.may_start_over = options.may_start_over;
+  agent.resumed_run_id = options.resumed_run_id;
   agent.resume_name = options.resume_name;
   agent.kept_checkpoint_count = options.kept_checkpoint_count;
   agent.is_changed_program_accepted = options.is_changed_program_accepted;

@@ -45,6 +45,7 @@ struct AgentConfig {
   bool is_restart = false;      ///< The launcher has restarted this agent within the run.
   bool is_overwrite = false;    ///< A quorum of such agents replaces the run on their disks, unless it is in progress.
   std::vector<std::string> overwritten_run_ids;  ///< The runs whose files the launcher has deleted.
+  std::string resumed_run_id;                    ///< Set if the launcher knows which run on the disks is meant.
   std::string command_id;  ///< A launcher gives all its agents one. Otherwise the first epoch chooses it.
   bool is_metadata_store_external = false;  ///< The site provides etcd, so the agents start no members.
   OutputLocation output_location = OutputLocation::automatic;

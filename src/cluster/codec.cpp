@@ -78,7 +78,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(AgentConfig, may_start_over, id, nodes, liste
                                    failure_timeout, startup_timeout, is_changed_program_accepted, is_math_portable,
                                    has_fma, resume_name, kept_checkpoint_count, is_checkpoint_interval_adaptive,
                                    is_failure_timeout_adaptive, standby_mode, core_percent, task_thread_count,
-                                   should_wait_for_debugger)
+                                   should_wait_for_debugger, resumed_run_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TlsFiles, authority, certificate, key)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProcessConfig, agent, command, metadata_store_endpoints, metadata_store_tls)
 

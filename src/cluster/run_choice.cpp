@@ -28,6 +28,8 @@ std::vector<StateIdentity> list_deciding_states(const AgentConfig& config, const
   for (const auto& entry : responses) {
     if (entry.second.is_current || !has_current_quorum) states.push_back(get_identity(entry));
   }
+  const auto is_meant = [&](const StateIdentity& state) { return state.run->run_id == config.resumed_run_id; };
+  if (!config.resumed_run_id.empty()) std::erase_if(states, std::not_fn(is_meant));
   return states;
 }
 

@@ -166,6 +166,21 @@ void sync_path(const Path& path) {
                           std::generic_category().message(errno)));
 }
 
+/// False if both paths exist, and differ by more than a copy and its original do once one of them has been continued.
+bool resembles_file(const std::string& path, const std::string& original_path) try {
+  const FileAttributes file = read_attributes(path);
+  const FileAttributes original = read_attributes(original_path);
+  if (!file.exists() || !original.exists()) return true;
+  if (file.kind != original.kind) return false;
+  if (file.kind == FileKind::regular) return is_prefix_of(path, original_path) || is_prefix_of(original_path, path);
+  if (!file.is_directory()) return true;
+  const auto entries = read_directory(path);
+  const auto original_entries = read_directory(original_path);
+  return std::ranges::includes(original_entries, entries);
+} catch (const std::system_error&) {
+  return false;
+}
+
 void remove_markers(const Path& home_directory) {
   std::error_code error;
   for (const Path& link : list_paths(home_directory / markers_name)) remove(read_symlink(link, error), error);
@@ -236,7 +251,12 @@ bool VersionJournal::read_new_entries(const std::string& path) {
   };
   read_entries(directory_ / entries_name, read_size_, [&](const nlohmann::json& entry) {
     handle_entry(entry);
-    for (const nlohmann::json& moved_entry : list_moved_entries(entry)) handle_entry(moved_entry);
+    if (former_directories_.empty()) return;
+    for (const std::string& moved_path : list_moved_files(entry.at(2))) {
+      nlohmann::json moved_entry = entry;
+      moved_entry.at(2) = moved_path;
+      handle_entry(moved_entry);
+    }
   });
   // Until this epoch has a writer, the last one may be that of another branch.
   if (!std::exchange(is_start_selected_, true) && writer_epoch_ < own_epoch_)
@@ -281,11 +301,29 @@ void VersionJournal::switch_branch(const Branch& branch, std::uint64_t max_versi
   }
 }
 
-std::vector<nlohmann::json> VersionJournal::list_moved_entries(const nlohmann::json& entry) const {
-  std::vector<nlohmann::json> entries;
-  for (const std::string& path : list_moved_paths(entry.at(2), former_directories_, working_directory_))
-    entries.emplace_back(entry).at(2) = path;
-  return entries;
+// The first process decides for all, before the writer changes the file.
+std::set<std::string> VersionJournal::list_moved_files(const std::string& path) {
+  std::set<std::string> moved_paths = list_moved_paths(path, former_directories_, working_directory_);
+  std::erase_if(moved_paths, [&](const std::string& moved_path) {
+    const std::string paths = path + '\0' + moved_path;
+    const std::string name = fmt::format("moved-{:016x}", XXH3_64bits(paths.data(), paths.size()));
+    const auto [decision, is_new] = move_decisions_.try_emplace(name);
+    if (is_new) {
+      std::error_code ignored;
+      if (!read_note(name))
+        write_note(name,
+                   is_symlink(Path(get_marker_path(moved_path)), ignored) || resembles_file(moved_path, path) ? 1 : 0);
+      decision->second = read_note(name) == 1;
+    }
+    return !decision->second;
+  });
+  return moved_paths;
+}
+
+bool VersionJournal::belongs_to_original_case(const std::string& path) {
+  return !former_directories_.empty() &&
+         std::ranges::any_of(list_moved_files(shorten_path(path, working_directory_)),
+                             [](const std::string& moved_path) { return read_attributes(moved_path).exists(); });
 }
 
 void VersionJournal::check_start_epoch() {
@@ -444,7 +482,7 @@ void VersionJournal::claim_epoch(std::uint64_t epoch, std::uint64_t start_positi
   for (const auto& [path, versions] : versions_) {
     for (const auto& [position, version] : versions) {
       content_names.insert(version.content_name);
-      if (version.is_temporary) remove_temporary_file_(path);
+      if (version.is_temporary && !belongs_to_original_case(path)) remove_temporary_file_(path);
     }
   }
   for (const KeptVersion& version : other_versions_) content_names.insert(version.content_name);

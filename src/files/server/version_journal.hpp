@@ -70,6 +70,8 @@ class VersionJournal {
   [[nodiscard]] const EpochTree& get_epoch_tree() const { return epoch_tree_; }
   /// Reads the entries that other processes have added. Returns whether one concerns `path`, or a path above or below.
   bool read_new_entries(const std::string& path);
+  /// Whether this case is a copy that has a file of its own in the place of `path`, outside its working directory.
+  bool belongs_to_original_case(const std::string& path);
   /// Throws Error if an older copy has replaced the entries since the checkpoint of select_start() was saved.
   void check_start_epoch();
   /// Returns the last epoch that had a writer, or 0, without creating any file.
@@ -144,16 +146,17 @@ class VersionJournal {
   /// Exchanges the versions up to `max_version` for those of `branch`.
   void switch_branch(const Branch& branch, std::uint64_t max_version);
   void release_other_branches(std::span<const CheckpointKey> kept_checkpoints);
-  /// Copies of `entry`, with the paths that its file has if it has moved together with the working directory.
-  [[nodiscard]] std::vector<nlohmann::json> list_moved_entries(const nlohmann::json& entry) const;
+  /// The results of list_moved_paths() that seem to have moved together with the working directory.
+  std::set<std::string> list_moved_files(const std::string& path);
   void append_entry(const nlohmann::json& entry);
   [[noreturn]] void throw_write_error(const std::system_error& error) const;
 
   const Path home_directory_;
   const std::string working_directory_;
   const TemporaryFileRemover remove_temporary_file_;
-  Path directory_;                            ///< Empty until it is opened.
-  std::set<std::string> former_directories_;  ///< The working directories before the case was moved or copied.
+  Path directory_;                              ///< Empty until it is opened.
+  std::set<std::string> former_directories_;    ///< The working directories before the case was moved or copied.
+  std::map<std::string, bool> move_decisions_;  ///< By the name of their note.
   bool is_linked_ = false;
   std::uint64_t token_ = 0;
   std::uint64_t read_size_ = 0;

@@ -515,7 +515,8 @@ void ViewEditor::verify_final_contents() {
   }
   view_.journal.read_new_entries({});
   for (const auto& [path, versions] : view_.journal.get_versions()) {
-    if (!is_kept_input(versions)) continue;
+    if (!is_kept_input(versions) || (!view_.usages.contains(path) && view_.journal.belongs_to_original_case(path)))
+      continue;
     const auto hash = view_.journal.read_note(get_final_note_name(view_, view_.journal.get_writer_epoch(), path));
     if (!hash || hash_real_file(view_.journal, path).value_or(*hash) == hash) continue;
     throw Error(
