@@ -435,6 +435,29 @@ void ViewEditor::install_version(const std::string& path) {
   link_version(source, path);
 }
 
+bool ViewEditor::has_kept_tree(const FileState& file) {
+  if (!file.is_directory()) return file.is_versioned() && has_kept_content(file);
+  return file.is_complete && std::ranges::all_of(view_.list_directory(file, internal_access), [&](const auto& entry) {
+           return has_kept_tree(view_.resolve_entry(file, entry.first, internal_access));
+         });
+}
+
+void ViewEditor::link_tree(const FileState& file) {
+  if (!file.is_directory()) {
+    if (read_attributes(file.path) == file) return;
+    back_up_file(view_, file.path, file.location);
+    return link_version(file, file.path);
+  }
+  for (const auto& [name, kind] : view_.list_directory(file, internal_access))
+    link_tree(view_.resolve_entry(file, name, internal_access));
+}
+
+void ViewEditor::restore_ended_output(const std::string& path, std::uint64_t version) {
+  const KeptVersion* kept = view_.journal.find_version(path, version);
+  if (kept == nullptr || kept->version != version || !kept->is_changed_by_program) return;
+  if (const FileState file = view_.resolve_path(path, false, internal_access); has_kept_tree(file)) link_tree(file);
+}
+
 void ViewEditor::install_removal(const std::string& path, const FileView::Change& change) {
   // Another file in the place of a removed original is the user's, or one that the program will write again.
   const FileAttributes real = read_attributes(path);
@@ -476,6 +499,8 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
       unlink(std::exchange(change.location, path).c_str());
     } else if (!change.first_path.empty() && (change.first_path != path || output_history_.has_link(path))) {
       install_version(path);
+    } else if (change.source == FileSource::output && view_.records.is_resume()) {
+      restore_ended_output(path, change.version);
     }
   }
   output_history_.install_hidden_files(std::bind_front(&ViewEditor::install_copy, this));

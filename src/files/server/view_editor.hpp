@@ -107,6 +107,11 @@ class ViewEditor {
   void keep_original(const std::string& path, const FileView::Change& change);
   /// Gives a renamed or linked original or output its path `path`.
   void install_version(const std::string& path);
+  /// Whether the journal has all of the output `file`.
+  bool has_kept_tree(const FileState& file);
+  void link_tree(const FileState& file);
+  /// Puts the output at `path` back, if an earlier invocation has renamed or removed it after this epoch's checkpoint.
+  void restore_ended_output(const std::string& path, std::uint64_t version);
   void install_removal(const std::string& path, const FileView::Change& change);
   void install_copy(const std::string& path, FileView::Change& change);
 
