@@ -29,6 +29,10 @@ void EpochRuntime::wait_for_value(const FutureState& future) {
   if (load_monitor_) load_monitor_->record_wait(future.position);
   block_until(
       [&] { return future.is_ready && !future_router_.has_open_replications() && identity_exchange_.is_verified(); });
+  // A restored value needs no message, so the report of the identity may still wait for its connection. The program
+  // may next join a thread that waits for node 0, which waits for that report.
+  if (!std::exchange(has_waited_, true) && stream_.layout.node_index != 0)
+    block_until([this] { return stream_.context.transport->get_queued_bytes() == 0; });
 }
 
 void EpochRuntime::wait_for_identity() {

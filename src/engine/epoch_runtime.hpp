@@ -72,6 +72,7 @@ class EpochRuntime {
   std::unique_ptr<LoadMonitor> load_monitor_;                  ///< Null with one node or static placement.
   std::unique_ptr<PlacementController> placement_controller_;  ///< Also null on other nodes than node 0.
   bool is_interruptible_ = false;
+  bool has_waited_ = false;
 };
 
 }  // namespace reprise

@@ -37,14 +37,23 @@ FilterState read_filter_state(const std::vector<FilterStage>& stages) {
     state.unread_bytes += count_unread_bytes(stage.input);
     bool has_timer = false;
     bool is_reading = false;
+    bool are_all_waiting = true;  // `xargs` keeps the lines that it has read while it waits for a command.
     for (const pid_t reader : stage.readers) {
       const ThreadActivity activity = read_thread_activity(reader);
       state.is_busy |= activity.is_running;
       has_timer |= activity.has_timer;
       is_reading |= activity.is_reading_pipe;
+      // A reader may be blocked on a pipe from its child, and not on its input.
+      for (const pid_t pid : list_process_tree(reader)) {
+        if (pid == reader || read_process_status(pid).state == 'Z') continue;
+        state.is_busy |= read_thread_activity(pid).is_running;
+        state.is_all_reading = false;
+      }
+      are_all_waiting &= activity.is_waiting_for_child && !activity.is_reading_pipe;
     }
     // A process that follows a regular file sleeps between its reads.
-    state.is_busy |= state.unread_bytes != 0 || (has_timer && !is_reading && S_ISFIFO(stage.input.mode));
+    state.is_busy |=
+        state.unread_bytes != 0 || ((are_all_waiting || has_timer) && !is_reading && S_ISFIFO(stage.input.mode));
     state.is_all_reading &= is_reading && stage.readers.size() == 1;
   }
   return state;

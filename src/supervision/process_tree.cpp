@@ -90,6 +90,7 @@ ThreadActivity read_thread_activity(pid_t pid) {
     const auto is_in = [&](std::string_view name) { return state == 'S' && function.find(name) != std::string::npos; };
     activity.is_running |= state == 'R' || state == 'D';
     activity.is_reading_pipe |= is_in("pipe_read");
+    activity.is_waiting_for_child |= is_in("do_wait");
     activity.has_timer |= is_in("nanosleep");
   }
   return activity;

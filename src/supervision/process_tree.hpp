@@ -34,6 +34,7 @@ std::set<ino_t> list_packet_connections();
 struct ThreadActivity {
   bool is_running = false;  ///< Some thread runs, or waits for a disk.
   bool is_reading_pipe = false;
+  bool is_waiting_for_child = false;
   bool has_timer = false;  ///< Some thread is in sleep().
 };
 ThreadActivity read_thread_activity(pid_t pid);

@@ -215,8 +215,9 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
       !std::exchange(has_published_, true) && !is_symlink(link, ignored)) {
     create_directory(link.parent_path(), ignored);
     write_number(link, 0);
-    // This is the clock of the file system. A resumed run may have older outputs.
-    if (view_.role.start_position == 0) write_number(link, read_attributes(link).modification_time);
+    // The epoch's start by the clock of the file system. A resumed run may have older outputs.
+    if (view_.role.start_position == 0)
+      write_number(link, read_attributes(link).modification_time - (get_file_time() - view_.role.start_time));
   }
   if (!checkpoints_ahead_.empty() && position >= view_.role.start_position && !read_attributes(path).exists()) {
     create_directory(get_creation_link(path).parent_path(), ignored);
