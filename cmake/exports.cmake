@@ -18,8 +18,11 @@ endforeach()
 
 # The mangled names are the type information of reprise::Error. See standard_units.cpp for the names of libgfortran.
 file(CONFIGURE OUTPUT exports.map CONTENT [[
-{
-  global: reprise_*; __reprise_MOD_*; _QMreprise*; _gfortran_*; _ZT?N7reprise5ErrorE; extern "C++" { @exported_patterns@; };
+GFORTRAN_8 {
+  global: _gfortran_*;
+};
+REPRISE {
+  global: reprise_*; __reprise_MOD_*; _QMreprise*; _ZT?N7reprise5ErrorE; extern "C++" { @exported_patterns@; };
   local: *;
 };
 ]])

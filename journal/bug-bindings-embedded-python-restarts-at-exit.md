@@ -8,5 +8,13 @@
   fails with a SystemError and the run ends with status 1.
 - Cause, as the tester read it: The thread-local `InterpreterFinalizer` runs before all static destructors and `atexit` handlers.
   `reprise_call_python` then finds `Py_IsInitialized() == 0` and starts another interpreter.
-- Fix: Partial. This is a regression of the fix of clients-embedded-python-unflushed. The call now stops with an error instead of
-  using a second interpreter. Undoing that fix would lose buffered data again. The case is expected to fail.
+- Fix: The interpreter ends in the ELF destructor of libreprise_python, after the program's handlers. The library replaces
+  `__cxa_atexit`, and postpones until then the handlers that are registered under the GIL, and those of HDF5 and NetCDF. While
+  the runtime exists, Python's own `atexit` handlers still run first, since they may launch tasks. Any thread may now start the
+  interpreter or call `exit`: the end clears the state of the first thread, for which the module `threading` would wait.
+- Tests: this case, and bindings-embedded-python-exit-orders, which the model that fixed it added.
+- Rejected: A late end alone closes an open dataset after HDF5 has shut down. Running the program's handlers early, with
+  `__cxa_finalize`, would destroy its objects before those of libraries that refer to them.
+- Remainder: If only a shared library links libreprise_python, the C library's `__cxa_atexit` comes first in the search order.
+  The interpreter then ends before all handlers, and a later call stops with an error that names the remedy.
+- Cost: Each `atexit` call walks the list of loaded libraries.

@@ -8,5 +8,6 @@
 - Cause, as the tester read it: A bug of gfortran 12 for a complex part that is passed to an assumed-rank dummy of a module
   procedure (typed_calls.inc.in, array_calls.inc). The former bind(c) interface did not reach it. A line in the manual may be the
   only remedy.
-- Fix: None. This is a regression of the fix of clients-fortran-allocatable-component, which stays because the old bug corrupted
-  arrays silently. The case is expected to fail.
+- Fix: None. The case is expected to fail. gfortran 12 crashes on `%im` of an array for every assumed-rank dummy that is not
+  `bind(c)`, whether it is `contiguous`, `target`, `optional` or `asynchronous`. One procedure for each rank compiles, but then
+  an assumed-rank actual argument does not, and `state%amplitudes%im` silently gets the real and imaginary parts in turn.

@@ -10,5 +10,13 @@
   assumed-rank dummy `values(..)` as an argument is now an internal compiler error.
 - Cause, as the tester read it: gfortran 12 does not pack these forms for a CONTIGUOUS dummy, but passes a correct descriptor.
   `check_packed` in bindings/fortran/launch.cpp refuses every first stride other than `elem_len`, also for an extent of 1.
-- Fix: None. This is a regression of the fix of clients-fortran-allocatable-component, which stays because the old bug corrupted
-  arrays silently. The case is expected to fail.
+- Fix: None that keeps all valid programs. The case is expected to fail. 35 forms were tried again with gfortran 12, whose
+  generated descriptors rule out each kind of dummy:
+
+| Dummy | What cannot be told apart, or is lost |
+| --- | --- |
+| `bind(c)` | It shifts the caller's array for `cells%level`, which the callee can neither see nor undo |
+| `bind(c)` and `contiguous`, as now | `cells%level`, with a wrong address, has the descriptor of a right strided section |
+| `type(*)` | All arrays are right. An `int8` scalar equals an empty text, and `z%im` crashes the compiler |
+| `class(*)` | Sections and texts are right, and components can be refused. A caller's `type(*)` dummy no longer compiles |
+| A generic name | It needs one procedure for each combination of the ranks of 8 arguments, and takes no assumed rank |

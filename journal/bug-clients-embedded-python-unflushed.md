@@ -13,8 +13,7 @@ tasks.
 **Attempts.** The first version left a file empty now and then: the function of the last task was still referenced, and
 with it the variables of its module. Those references are now dropped before the modules end.
 
-**Limits.** A call during `exit()`, after the interpreter's end, stops with an error. An interpreter that another thread
-than the main one has started is not finalized, since that hung.
+That order broke calls from static destructors. bug-bindings-embedded-python-restarts-at-exit.md has the present one.
 
 **Tests.** `Python.EmbeddedInterpreterEndsAsAScriptDoes`.
 

@@ -34,10 +34,15 @@ end subroutine
 
 ! Optional, for resuming in constant time. Call it at the top of every iteration of the outermost loop, with the loop
 ! counter and then every other variable that the loop changes: values, fields, subsets, futures, or arrays of them. On
-! resume, the first call overwrites them.
+! resume, the first call overwrites them. Omit the arguments `unused`: see TextLengths in descriptor.hpp.
 subroutine reprise_register_loop_state(variable1, variable2, variable3, variable4, variable5, variable6, variable7, &
-                                       variable8)
+                                       variable8, unused1, unused2, unused3, unused4, unused5, unused6, unused7, unused8)
   type(*), dimension(..), intent(inout), optional :: variable1, variable2, variable3, variable4
   type(*), dimension(..), intent(inout), optional :: variable5, variable6, variable7, variable8
-  call c_register_loop_state(variable1, variable2, variable3, variable4, variable5, variable6, variable7, variable8)
+  character(*), intent(in), optional :: unused1, unused2, unused3, unused4, unused5, unused6, unused7, unused8
+  if (present(unused1)) error stop 'reprise_register_loop_state takes at most 8 variables'
+  call c_register_loop_state(variable1, variable2, variable3, variable4, variable5, variable6, variable7, variable8, &
+                             [len(unused1, c_size_t), len(unused2, c_size_t), len(unused3, c_size_t), &
+                              len(unused4, c_size_t), len(unused5, c_size_t), len(unused6, c_size_t), &
+                              len(unused7, c_size_t), len(unused8, c_size_t)])
 end subroutine

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace reprise::bindings {
 namespace {
 
@@ -22,6 +24,17 @@ bool is_integral_type(CFI_type_t type) {
   return (type >= CFI_type_signed_char && type <= CFI_type_ptrdiff_t) || type == CFI_type_Bool || type == CFI_type_char;
 #endif
 }
+
+/// The bytes of one character, or 0 for another type.
+std::size_t get_character_size(Descriptor array) {
+  if (array == nullptr) return 0;
+#ifdef CFI_type_mask
+  if ((array->type & CFI_type_mask) == CFI_type_Character) return array->type >> CFI_type_kind_shift;
+#endif
+  return array->type == CFI_type_char ? 1 : 0;
+}
+
+bool is_int8_scalar(Descriptor array) { return array != nullptr && array->rank == 0 && array->type == CFI_type_int8_t; }
 
 reprise_type get_value_type(const CFI_cdesc_t& array, bool allows_handles) {
   switch (array.type) {
@@ -94,6 +107,29 @@ void ArrayPacker::copy_back() const {
     const std::byte* source = copy.data();
     visit_elements(*array, array->rank, static_cast<std::byte*>(array->base_addr),
                    [&](std::byte* element) { std::memcpy(element, std::exchange(source, source + size), size); });
+  }
+}
+
+void TextLengths::correct_descriptors(std::span<Descriptor> arguments, std::span<const std::size_t> lengths) {
+  while (!lengths.empty() && lengths.back() == 0) lengths = lengths.first(lengths.size() - 1);
+  const std::size_t variable_count = std::ranges::count_if(arguments, get_character_size);
+  const bool has_expressions = lengths.size() > variable_count;
+  if (has_expressions && lengths.size() != variable_count + std::ranges::count_if(arguments, is_int8_scalar)) {
+    throw UsageError(
+        "gfortran cannot pass a character expression together with an empty text or an int8 scalar: assign the "
+        "expression to a variable");
+  }
+  for (Descriptor& argument : arguments) {
+    const std::size_t character_size = has_expressions && is_int8_scalar(argument) ? 1 : get_character_size(argument);
+    if (character_size == 0 || lengths.empty()) continue;
+    if (argument->rank == 0) {
+      auto* text = reinterpret_cast<CFI_cdesc_t*>(&descriptors_.emplace_front());
+      text->base_addr = argument->base_addr;
+      text->elem_len = lengths.front() * character_size;
+      text->type = CFI_type_char;
+      argument = text;
+    }
+    lengths = lengths.subspan(1);
   }
 }
 

@@ -51,6 +51,21 @@ class ArrayPacker {
   std::forward_list<std::pair<const CFI_cdesc_t*, std::vector<std::byte>>> copies_;
 };
 
+/// Corrects the descriptors of the type(*) arguments of a module procedure. gfortran gives a substring the length of
+/// its parent, and a character expression the type int8. Up to version 12, it also appends the true length of each
+/// character argument to the call, although the procedure expects none. So they arrive as the lengths of the absent
+/// character arguments that end its list. Other compilers leave those at 0.
+class TextLengths {
+ public:
+  /// Replaces elements of `arguments` by descriptors that this object owns. Throws if `lengths` are ambiguous.
+  void correct_descriptors(std::span<Descriptor> arguments, std::span<const std::size_t> lengths);
+
+ private:
+  using ScalarDescriptor = CFI_CDESC_T(1);
+
+  std::forward_list<ScalarDescriptor> descriptors_;
+};
+
 /// The text of a character variable, without trailing blanks.
 std::string_view get_trimmed_text(const CFI_cdesc_t& text);
 

@@ -117,21 +117,27 @@ void reprise_fortran_wait(const reprise_future* future, Descriptor variable) {
 
 const void* reprise_fortran_get_cached(int tile, reprise_cache_builder build, void (*destroy)(void*), Descriptor input1,
                                        Descriptor input2, Descriptor input3, Descriptor input4, Descriptor input5,
-                                       Descriptor input6) {
+                                       Descriptor input6, const std::size_t* text_lengths) {
   return report_errors("reprise_get_cached", [&] {
     ArrayPacker packer;
-    const auto inputs = packer.pack_arguments(std::array{input1, input2, input3, input4, input5, input6});
+    TextLengths texts;
+    std::array descriptors{input1, input2, input3, input4, input5, input6};
+    texts.correct_descriptors(descriptors, {text_lengths, descriptors.size()});
+    const auto inputs = packer.pack_arguments(descriptors);
     return reprise_get_cached(tile, build, destroy, inputs.data(), inputs.size());
   });
 }
 
 void reprise_fortran_register_loop_state(Descriptor variable1, Descriptor variable2, Descriptor variable3,
                                          Descriptor variable4, Descriptor variable5, Descriptor variable6,
-                                         Descriptor variable7, Descriptor variable8) {
+                                         Descriptor variable7, Descriptor variable8, const std::size_t* text_lengths) {
   report_errors("reprise_register_loop_state", [&] {
     ArrayPacker packer;
     std::vector<reprise_value> values;
-    for (Descriptor variable : {variable1, variable2, variable3, variable4, variable5, variable6, variable7, variable8})
+    TextLengths texts;
+    std::array variables{variable1, variable2, variable3, variable4, variable5, variable6, variable7, variable8};
+    texts.correct_descriptors(variables, {text_lengths, variables.size()});
+    for (Descriptor variable : variables)
       if (variable != nullptr) values.push_back(packer.pack_value(*variable, true));
     reprise_register_loop_state(values.data(), values.size());
     packer.copy_back();

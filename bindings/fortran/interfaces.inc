@@ -168,7 +168,9 @@ interface
   end subroutine
 
   subroutine c_register_loop_state(variable1, variable2, variable3, variable4, variable5, variable6, variable7, &
-                                   variable8) bind(c, name='reprise_fortran_register_loop_state')
+                                   variable8, text_lengths) bind(c, name='reprise_fortran_register_loop_state')
+    import
+    integer(c_size_t), intent(in) :: text_lengths(8)
     type(*), dimension(..), intent(inout), optional :: variable1, variable2, variable3, variable4
     type(*), dimension(..), intent(inout), optional :: variable5, variable6, variable7, variable8
   end subroutine
@@ -310,9 +312,10 @@ interface
     integer(c_size_t), value :: length, element_size
   end function
 
-  type(c_ptr) function c_get_cached(tile, build, destroy, input1, input2, input3, input4, input5, input6) &
+  type(c_ptr) function c_get_cached(tile, build, destroy, input1, input2, input3, input4, input5, input6, text_lengths) &
     bind(c, name='reprise_fortran_get_cached')
     import
+    integer(c_size_t), intent(in) :: text_lengths(6)
     integer(c_int), value :: tile
     type(c_funptr), value :: build, destroy
     type(*), dimension(..), intent(in), optional :: input1, input2, input3, input4, input5, input6

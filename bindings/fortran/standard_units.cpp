@@ -1,7 +1,6 @@
 // libgfortran locks a unit for a whole statement. In `print *, reprise_compute_checksum()` the program thus waits for
 // tasks while it holds the unit that they may print to. These functions replace those of libgfortran, and give a task
-// a substitute unit while the program stalls in a statement on standard output or standard error. FLUSH is not
-// replaced: a program with -static-libgfortran would bind to the replacement, and so to another copy of the library.
+// a substitute unit while the program stalls in a statement on standard output or standard error.
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
@@ -14,7 +13,9 @@
 #include <thread>
 #include <utility>
 
+#include "c/api_call.hpp"
 #include "execution/invocation.hpp"
+#include "runtime/file_hooks.hpp"
 #include "supervision/line_stream.hpp"
 
 /// The first members of each of libgfortran's statements.
@@ -38,7 +39,9 @@ auto find_function(const char* name) {
 struct FortranLibrary {
   void (*start_write)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_write");
   void (*finish_write)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_write_done");
+  void (*run_flush)(FortranStatement*) = find_function<FortranStatement>("_gfortran_st_flush");
   void (*flush_unit)(std::int32_t*) = find_function<std::int32_t>("_gfortran_flush_i4");
+  void (*flush_int64_unit)(std::int64_t*) = find_function<std::int64_t>("_gfortran_flush_i8");
 };
 
 [[gnu::constructor]] const FortranLibrary& get_library() {
@@ -49,6 +52,14 @@ struct FortranLibrary {
 /// A statement of the program that takes longer is assumed to wait for tasks.
 constexpr std::chrono::seconds stall_timeout{2};
 
+/// Only the issuing thread can wait for tasks. Any other may belong to a task, as the threads of OpenMP do.
+bool can_wait_for_tasks() {
+  return active_task.type == nullptr && (RuntimeScope::is_issuing_thread() || binding_state == nullptr);
+}
+
+/// By descriptor, the unfinished statements of this thread that count as a task's. Those of derived types are nested.
+thread_local std::array<int, STDERR_FILENO + 1> task_statement_depths{};
+
 class StandardUnit {
  public:
   constexpr StandardUnit(std::int32_t number, int descriptor) : number_(number), descriptor_(descriptor) {}
@@ -58,7 +69,8 @@ class StandardUnit {
   /// Precedes a statement on `unit`, which it may replace. A task waits only while the program makes progress.
   void begin_statement(std::int32_t& unit) {
     if (unit != number_) return;
-    if (active_task.type == nullptr) {
+    int& depth = task_statement_depths[descriptor_];
+    if (depth == 0 && can_wait_for_tasks()) {
       ++program_statement_serial_;
       ++program_statement_count_;
       while (task_statement_count_ != 0) std::this_thread::yield();
@@ -67,7 +79,10 @@ class StandardUnit {
     std::uint64_t serial = program_statement_serial_;
     for (auto start_time = std::chrono::steady_clock::now();; std::this_thread::yield()) {
       ++task_statement_count_;
-      if (program_statement_count_ == 0) return;
+      if (program_statement_count_ == 0 || depth != 0) {
+        ++depth;
+        return;
+      }
       --task_statement_count_;
       const auto now = std::chrono::steady_clock::now();
       if (const std::uint64_t latest = program_statement_serial_; std::exchange(serial, latest) != latest)
@@ -80,7 +95,9 @@ class StandardUnit {
 
   void end_statement(std::int32_t unit) {
     if (unit == number_) {
-      --(active_task.type == nullptr ? program_statement_count_ : task_statement_count_);
+      int& depth = task_statement_depths[descriptor_];
+      --(depth == 0 ? program_statement_count_ : task_statement_count_);
+      if (depth != 0) --depth;
       return;
     }
     get_library().flush_unit(&unit);
@@ -127,14 +144,41 @@ StandardUnit* find_written_unit(const FortranStatement& statement) {
   return (statement.flags & internal_unit_flag) == 0 ? find_standard_unit(statement.unit) : nullptr;
 }
 
+/// Calls `flush`, which flushes the unit `*number`. This may replace that number.
+template <class Number, class Flush>
+void flush_numbered_unit(Number* number, const Flush& flush) {
+  StandardUnit* unit = std::in_range<std::int32_t>(*number) ? find_standard_unit(*number) : nullptr;
+  if (unit == nullptr) return flush();
+  auto chosen_number = static_cast<std::int32_t>(*number);
+  unit->begin_statement(chosen_number);
+  *number = chosen_number;
+  flush();
+  unit->end_statement(chosen_number);
+}
+
+template <class Number>
+void call_flush(void (*flush)(Number*), const Number* unit) {
+  if (unit == nullptr) return flush(nullptr);
+  Number number = *unit;
+  flush_numbered_unit(&number, [&] { flush(&number); });
+}
+
 }  // namespace
 }  // namespace reprise::bindings
 
 using namespace reprise::bindings;
 
-// NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
+// The linker ignores a symbol whose version is not the default one, and only the dynamic loader binds to it. A program
+// with -static-libgfortran thus keeps the FLUSH of its own copy of that library, whose WRITE it links anyway.
+asm(R"(
+  .symver replace_st_flush, _gfortran_st_flush@GFORTRAN_8
+  .symver replace_flush_i4, _gfortran_flush_i4@GFORTRAN_8
+  .symver replace_flush_i8, _gfortran_flush_i8@GFORTRAN_8
+)");
+
 extern "C" {
 
+// NOLINTBEGIN(*-identifier-naming,*-reserved-identifier)
 void _gfortran_st_write(FortranStatement* statement) {
   if (StandardUnit* unit = find_written_unit(*statement)) unit->begin_statement(statement->unit);
   get_library().start_write(statement);
@@ -145,5 +189,12 @@ void _gfortran_st_write_done(FortranStatement* statement) {
   get_library().finish_write(statement);
   if (StandardUnit* unit = find_written_unit(header)) unit->end_statement(header.unit);
 }
-}
 // NOLINTEND(*-identifier-naming,*-reserved-identifier)
+
+void replace_st_flush(FortranStatement* statement) {
+  flush_numbered_unit(&statement->unit, [&] { get_library().run_flush(statement); });
+}
+
+void replace_flush_i4(const std::int32_t* unit) { call_flush(get_library().flush_unit, unit); }
+void replace_flush_i8(const std::int64_t* unit) { call_flush(get_library().flush_int64_unit, unit); }
+}

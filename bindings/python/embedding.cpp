@@ -1,60 +1,17 @@
 // libreprise_python: starts an interpreter inside a compiled program, and calls a Python library's functions.
 #include <dlfcn.h>
 #include <pybind11/pybind11.h>
-#include <unistd.h>
 
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 
-#include "../c/process_exit.hpp"
+#include "interpreter_exit.hpp"
 #include "reprise/python.h"
 
 namespace {
 
 namespace py = pybind11;
-
-bool is_finalized = false;
-
-/// Ends the interpreter as the end of a script does: it joins threads, calls atexit handlers and closes files.
-class InterpreterFinalizer {
- public:
-  InterpreterFinalizer() = default;
-  InterpreterFinalizer(const InterpreterFinalizer&) = delete;
-  InterpreterFinalizer& operator=(const InterpreterFinalizer&) = delete;
-  ~InterpreterFinalizer() {
-    if (getpid() != owner_pid_ || Py_IsInitialized() == 0) return;  // A forked child would repeat buffered output.
-    std::fflush(stdout);
-    PyGILState_Ensure();
-    Py_FinalizeEx();
-    is_finalized = true;
-  }
-
- private:
-  pid_t owner_pid_ = getpid();
-};
-
-void finish_tasks() {
-  {
-    const py::gil_scoped_release release;
-    reprise_finish_at_exit();
-  }
-  // A task's function would keep the variables of its module alive, so their files would not be closed.
-  const py::object module = py::module_::import("sys").attr("modules").attr("get")("reprise._reprise");
-  if (!module.is_none()) module.attr("destroy_released_closures")();
-}
-
-void schedule_finalization() {
-  // At the end, this module waits for the thread that has imported it, which therefore must not be a worker.
-  py::module_::import("threading");
-  // The handler that is registered first runs last, so the others can still launch tasks.
-  py::module_::import("atexit").attr("register")(py::cpp_function(&finish_tasks));
-  // exit() destroys thread-local objects before it calls the handlers of libraries such as HDF5. An interpreter that
-  // another thread has started stays alive: its end would wait for that thread.
-  if (gettid() == getpid()) {
-    thread_local const InterpreterFinalizer finalizer;
-  }
-}
 
 void start_interpreter() {
   PyConfig config;
@@ -74,14 +31,14 @@ void start_interpreter() {
   dladdr(reinterpret_cast<void*>(&start_interpreter), &library);
   const auto site_directory = std::filesystem::path(library.dli_fname).parent_path() / REPRISE_LIBRARY_TO_SITE;
   py::module_::import("sys").attr("path").attr("append")(site_directory.string());
-  schedule_finalization();
+  reprise::python::schedule_finalization();
   PyEval_SaveThread();
 }
 
 }  // namespace
 
 extern "C" __attribute__((visibility("default"))) void reprise_call_python(const char* function, int64_t argument) {
-  if (is_finalized) {
+  if (reprise::python::is_finalized()) {
     std::fprintf(stderr,
                  "reprise: %s was called during exit(), after the Python interpreter had ended; call it before main "
                  "returns, or register it with Python's atexit\n",

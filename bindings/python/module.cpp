@@ -229,6 +229,13 @@ bool are_loop_values_equal(std::string_view left, std::string_view right) {
   return normalize(py::bytes(left.data(), left.size())).equal(normalize(py::bytes(right.data(), right.size())));
 }
 
+bool has_legacy_loop_format(std::string_view bytes) {
+  if (bytes.empty()) return false;
+  const py::gil_scoped_acquire gil;
+  const py::object has_format = py::module_::import("reprise._values").attr("has_legacy_loop_format");
+  return has_format(py::bytes(bytes.data(), bytes.size())).cast<bool>();
+}
+
 void define_future_calls(RuntimeClass& type) {
   type.def(
       "wait",
@@ -267,10 +274,12 @@ void define_future_calls(RuntimeClass& type) {
       "Starts the tasks launched so far. Call it before a long computation of the program.");
   // `get_types(bytes)` returns the dtype and the list flag of each future in the restored bytes.
   type.def("_exchange_loop_state",
-           [](PythonRuntime&, const std::string& bytes, std::size_t counter_size, Futures futures,
+           [](PythonRuntime&, const std::string& bytes, std::size_t counter_size, Futures futures, bool is_restorable,
               const py::function& get_types) -> py::object {
              detail::LoopState state{{}, bytes, {}, counter_size};
              state.are_values_equal = are_loop_values_equal;
+             state.has_legacy_format = has_legacy_loop_format;
+             state.is_restorable = is_restorable;
              const bool has_jumped = call_runtime([&](Runtime& runtime, CallSite site) {
                state.site = site;
                for (const PythonFuture* future : futures) state.futures.push_back(future->future);
@@ -285,6 +294,17 @@ void define_future_calls(RuntimeClass& type) {
              }
              return py::make_tuple(py::bytes(state.bytes), restored_futures);
            });
+}
+
+/// Returns whether the caller is a task that sees an earlier value of the environment variable `name`, and that value.
+std::pair<bool, std::optional<py::bytes>> find_launch_variable(const std::string& name) {
+  const char* present_value = nullptr;
+  for (char** assignment = environ; assignment != nullptr && *assignment != nullptr; ++assignment) {
+    if (present_value == nullptr && std::string_view(*assignment).starts_with(name + '='))
+      present_value = *assignment + name.size() + 1;
+  }
+  const char* value = std::getenv(name.c_str());
+  return {value != present_value, value != nullptr ? std::optional(py::bytes(value)) : std::nullopt};
 }
 
 }  // namespace
@@ -303,6 +323,7 @@ PYBIND11_MODULE(_reprise, module) {
   module.def("start_runtime", &start_runtime);
   module.def("finish_runtime", &finish_runtime);
   module.def("destroy_released_closures", &Closure::destroy_released);
+  module.def("find_launch_variable", &find_launch_variable);
   module.def("wait_for_local_tasks", &reprise_wait_at_exit);
   module.def(
       "declare_input_file", [](const std::string& path) { declare_input_file(path); },

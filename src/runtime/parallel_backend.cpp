@@ -199,6 +199,7 @@ class ParallelBackend final : public Backend {
   }
 
   bool exchange_loop_state(detail::LoopState& state) override {
+    if (!resumer_.accept_loop_state(state)) return false;
     begin_call(Call::loop_state);
     if (!resumer_.has_loop()) lifecycle_.enter_loop();
     const bool has_jumped = resumer_.exchange_loop_state(state);

@@ -90,6 +90,7 @@ class SequentialBackend final : public Backend {
   }
 
   bool exchange_loop_state(detail::LoopState& state) override {
+    if (!resumer_.accept_loop_state(state)) return false;
     stream_.add_call(Call::loop_state, 0);
     const bool has_jumped = resumer_.exchange_loop_state(state);
     restore_if_reached();

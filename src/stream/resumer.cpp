@@ -90,7 +90,7 @@ CheckpointMetadata Resumer::create_metadata() const {
     const auto relative_base = base.lexically_relative(files::get_agent_directory());
     if (relative_base != ".") metadata.base_directory = {relative_base, base};
   }
-  metadata.initial_loop_values = initial_loop_values_;
+  metadata.initial_loop_values = legacy_loop_values_.empty() ? initial_loop_values_ : legacy_loop_values_;
   metadata.launch_samples = launch_sampler_.get_samples();
   for (const Handle handle : stream_.registry.list_live_fields()) {
     const FieldEntry& field = stream_.registry.get_field(stream_.registry.find_field_key(handle));
@@ -329,6 +329,12 @@ bool Resumer::is_target_near_loop_mark() const {
   return target_->measurements.time_since_loop_mark < max_time_since_loop_mark;
 }
 
+bool Resumer::accept_loop_state(const detail::LoopState& state) {
+  if (!loop_ && target_ && state.has_legacy_format != nullptr && state.has_legacy_format(target_->initial_loop_values))
+    legacy_loop_values_ = target_->initial_loop_values;
+  return state.is_restorable || !legacy_loop_values_.empty();
+}
+
 bool Resumer::exchange_loop_state(detail::LoopState& state) {
   if (!loop_) {
     start_loop(state);
@@ -353,7 +359,7 @@ bool Resumer::exchange_loop_state(detail::LoopState& state) {
       stream_.context.supervisor->has_other_output_stream())
     loop_->guard->set_lasting_obstacle("the program has a second stream of standard output");
   // Without a mark here, a resume jumps to an earlier one and fast-forwards from there.
-  if (stream_.layout.node_index == 0 && can_mark_loop()) mark_loop(state);
+  if (stream_.layout.node_index == 0 && state.is_restorable && can_mark_loop()) mark_loop(state);
   return false;
 }
 

@@ -57,6 +57,8 @@ class Resumer {
   // See the calls of Runtime. `measure` returns the bytes of the result, and is not called during a fast-forward.
   std::vector<double> collect_times(const std::function<std::string()>& measure);
   Statistics collect_statistics(const std::function<std::string()>& measure);
+  /// Whether this call of register_loop_state is part of the stream. Call it first.
+  bool accept_loop_state(const detail::LoopState& state);
   /// See Runtime::exchange_loop_state.
   bool exchange_loop_state(detail::LoopState& state);
 
@@ -111,6 +113,7 @@ class Resumer {
   std::uint64_t last_measurement_position_ = 0;
   files::LoopWriteDetector write_detector_;
   std::string initial_loop_values_;
+  std::string legacy_loop_values_;  ///< If not empty, what checkpoints save instead. See LoopState::has_legacy_format.
   std::uint64_t log_size_ = 0;
   std::optional<Loop> loop_;
   bool has_jumped_ = false;      ///< In this fast-forward.

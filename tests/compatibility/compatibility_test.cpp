@@ -135,5 +135,23 @@ TEST(ReleasedStoreRun, ResumesTwiceAndSavesLaterStoresWithTheirTypes) {
   EXPECT_EQ(read_file(directory / "bytes_150.zarr/.zmetadata"), read_file(directory / "bytes_30.zarr/.zmetadata"));
 }
 
+// create-shared-loop-fixture.sh made this run.
+TEST(ReleasedSharedLoop, ResumesTwiceWithTheSharingOfItsVariables) {
+  if (std::string_view(REPRISE_PYTHON).empty()) GTEST_SKIP() << "the Python package is not built";
+  const fs::path sources = REPRISE_SOURCE_DIRECTORY "/tests/compatibility";
+  const TemporaryDirectory directory;
+  ASSERT_EQ(run_command({"tar", "xf", sources / "0.4.0/shared-loop.tar.xz", "-C", directory.get_path()}).exit_status,
+            0);
+  copy(sources / "shared_loop_program.py", directory.get_path());
+  for (const auto& [step_count, output] : {std::pair("20010", "20010 40020.0\n"), {"20020", "20020 40040.0\n"}}) {
+    const CommandResult result =
+        run_command({"env", ("PYTHONPATH=" REPRISE_PYTHON_PATH), get_program_path("reprise"), "run",
+                     "--run-directory=run", "--resume", "--accept-changed-program", "--nodes=2", "--workers=1", "--",
+                     REPRISE_PYTHON, "-B", "shared_loop_program.py", step_count},
+                    default_timeout, directory.get_path());
+    EXPECT_EQ(result.standard_output, output) << result;
+  }
+}
+
 }  // namespace
 }  // namespace reprise::testing

@@ -30,11 +30,12 @@ TEST_F(InstalledPackage, ProgramsUseTheInstalledLibrary) {
 TEST_F(InstalledPackage, LibraryExportsOnlyWhatTheHeadersDeclare) {
   EXPECT_THAT(run_script("nm -DC --defined-only prefix/lib/libreprise.so"), HasSubstr("reprise::Runtime::finish"));
   EXPECT_EQ(run_script(R"sh(
-    nm -DCj --defined-only prefix/lib/libreprise.so | grep -Ev '^(__)?reprise_' |
+    nm -DCj --defined-only --without-symbol-versions prefix/lib/libreprise.so | grep -Ev '^(__)?reprise_' |
       sed -E 's/^([A-Za-z ]* for )?reprise::(detail::)?(\w+).*/\3/' | LC_ALL=C sort -u | while read -r name; do
         grep -rqwF -- "$name" prefix/include || echo "$name"
       done)sh"),
             // See bindings/fortran/standard_units.cpp.
+            "GFORTRAN_8\nREPRISE\n_gfortran_flush_i4\n_gfortran_flush_i8\n_gfortran_st_flush\n"
             "_gfortran_st_write\n_gfortran_st_write_done\n"
             "create_process_context\n");
 }

@@ -7,6 +7,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ._values import encode_value
+
 # The index of the first array that is the same object, and the axes from the slowest to the fastest.
 Layout = tuple[int, list[int]]
 
@@ -28,6 +30,41 @@ def has_shared_objects(variables: tuple[Any, ...], arrays: list[NDArray[Any]]) -
         if isinstance(value, (list, dict, deque, tuple)):
             pending_values.extend(value.values() if isinstance(value, dict) else value)
     return False
+
+
+def restore_shared_objects(initial_values: tuple[Any, ...], saved_values: tuple[Any, ...]) -> tuple[Any, ...]:
+    """For a mark of Reprise 0.4.0, which does not say what was shared.
+
+    Returns `saved_values` with the sharing of `initial_values`, unless their content rules that out.
+    """
+    containers: dict[int, Any] = {}
+    array_pairs: list[tuple[NDArray[Any], NDArray[Any]]] = []
+
+    def share_value(initial: Any, saved: Any) -> Any:
+        if type(initial) is not type(saved):
+            return saved
+        if isinstance(saved, np.ndarray) and (initial.shape, initial.dtype) == (saved.shape, saved.dtype):
+            array_pairs.append((initial, saved))
+            return initial
+        if isinstance(saved, dict):
+            saved = {key: share_value(initial.get(key), value) for key, value in saved.items()}
+        elif isinstance(saved, (list, tuple)):
+            saved = type(saved)([*map(share_value, initial, saved), *saved[len(initial):]])
+        return containers.setdefault(id(initial), saved) if isinstance(saved, (list, dict, deque)) else saved
+
+    initial_arrays: list[NDArray[Any]] = []
+    encode_value(initial_values, [], initial_arrays)
+    if not has_shared_objects(initial_values, initial_arrays):
+        return saved_values
+    shared_values: tuple[Any, ...] = share_value(initial_values, saved_values)
+    assignments = [(array, saved, array.copy()) for array, saved in array_pairs if array.flags.writeable]
+    for array, saved, _ in assignments:
+        array[...] = saved
+    if encode_value(shared_values, []) == encode_value(saved_values, []):
+        return shared_values
+    for array, _, original in assignments:
+        array[...] = original
+    return saved_values
 
 
 def describe_arrays(arrays: list[NDArray[Any]]) -> list[Layout]:

@@ -17,8 +17,9 @@ from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from . import _reprise
 from ._conversion import check_box_shape, convert_values
+from ._environment import observe_environment
+from ._loop_arrays import create_array_restorer, describe_arrays, has_shared_objects, restore_shared_objects
 from ._modules import declare_modules
-from ._loop_arrays import create_array_restorer, describe_arrays, has_shared_objects
 from ._reprise import Access, Field, Future, GridAxis, Partition, Subset
 from ._values import SCALAR_DTYPES, decode_dtype, decode_value, encode_dtype, encode_value
 
@@ -102,6 +103,7 @@ def wait_before_shutdown() -> None:
 
 
 wait_before_shutdown()
+observe_environment()
 
 
 class Runtime(_reprise.Runtime):  # type: ignore[misc]
@@ -199,13 +201,12 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         futures: list[Future] = []
         arrays: list[NDArray[Any]] = []
         encoded = encode_value(variables, futures, arrays)
-        if has_shared_objects(variables, arrays):  # Without a mark, a resume repeats this iteration.
-            return counter, *variables
+        is_restorable = not has_shared_objects(variables, arrays)
         types = [(encode_dtype(future.dtype), future._is_list) for future in futures]
         counter_bytes = struct.pack("<q", int(counter)) if int(counter) == counter else struct.pack("<d", counter)
         details = encode_value(int(counter) if isinstance(counter, int) else counter), describe_arrays(arrays)
         restored = self._exchange_loop_state(
-            counter_bytes + marshal.dumps((encoded, types, details)), len(counter_bytes), futures,
+            counter_bytes + marshal.dumps((encoded, types, details)), len(counter_bytes), futures, is_restorable,
             lambda data: [(decode_dtype(dtype), is_list) for dtype, is_list in marshal.loads(data[8:])[1]])
         if restored is None:
             return counter, *variables
@@ -213,4 +214,5 @@ class Runtime(_reprise.Runtime):  # type: ignore[misc]
         encoded, _, *rest = marshal.loads(data[8:])
         # Reprise 0.4.0 saved no details.
         encoded_counter, layouts = rest[0] if rest else (struct.unpack_from("<q", data)[0], [])
-        return decode_value(encoded_counter), *decode_value(encoded, futures, create_array_restorer(layouts))
+        values = decode_value(encoded, futures, create_array_restorer(layouts))
+        return decode_value(encoded_counter), *(values if rest else restore_shared_objects(variables, values))

@@ -94,6 +94,14 @@ def normalize_loop_state(data: bytes) -> bytes:
         return data
 
 
+def has_legacy_loop_format(data: bytes) -> bool:
+    """Whether a counter and its marshalled variables lack the details that were added after Reprise 0.4.0."""
+    try:
+        return len(marshal.loads(data[8:])) == 2
+    except (EOFError, TypeError, ValueError):
+        return False
+
+
 def is_referenced(location: tuple[tuple[Any, ...], int]) -> bool:
     """Whether anything but garbage refers to the element of a tuple, apart from that tuple."""
     elements, index = location

@@ -104,6 +104,9 @@ struct LoopState {
   std::vector<std::pair<std::size_t, std::size_t>> variables{};  ///< The range of each within `bytes`, for errors.
   /// Compares two versions of `bytes`, if equal values can have different ones.
   bool (*are_values_equal)(std::string_view, std::string_view) = nullptr;
+  /// Whether Reprise 0.4.0 or earlier has saved these `bytes`. Their run counts the calls that are not restorable too.
+  bool (*has_legacy_format)(std::string_view bytes) = nullptr;
+  bool is_restorable = true;  ///< If not, the iteration gets no mark, and a resume repeats it.
 
   void end_variable() { variables.emplace_back(variables.empty() ? 0 : variables.back().second, bytes.size()); }
 
