@@ -15,7 +15,8 @@ and each commit record with its lineage. The launcher asks every host for those 
 (requeues-sbatch-script-ignores-second-overwrite, found by a model tester of the part `requeues`). Only a start with a lower count matches now.
 That tester also requeued jobs onto hosts with an earlier job's files. Their `status.json` kept a job from starting over
 (requeues-job-fails-by-older-status), and their states outvoted the job's own (requeues-job-resumes-older-run). The launcher now tells the
-agents which run is the job's.
+agents which run is the job's. A requeue before any node had a directory refused the launcher's own files
+(requeues-early-requeue-refuses-own-directory).
 
 **Tests.** The cases, `SbatchTest` and the tests of Slurm.
 

@@ -12,7 +12,8 @@ program uses only one of the two, so nothing has to decide how it spelled the pa
 **Regression.** The first version took any file at the new path for the run's. When only the working directory had moved, it replaced an
 unrelated `../log.txt` (requeues-moved-directory-replaces-parent-log, found by a model tester of the part `requeues`). An entry now moves only if
 the run's marker is beside the new path, one of the two paths is missing, or one content continues the other. A copy also cleans up nothing in
-its original (requeues-copy-deletes-directory-of-original).
+its original (requeues-copy-deletes-directory-of-original), and compares an input there only if the program reads it
+(requeues-copy-depends-on-input-of-original, requeues-copy-of-copy-is-refused).
 
 **Tests.** The cases.
 

@@ -44,7 +44,7 @@ void JobProgress::merge(const JobProgress& other) {
   if (!has_saved && !other.run_id.empty()) run_id = other.run_id;
   has_saved |= other.has_saved;
   has_other_state |= other.has_other_state;
-  has_node_directory |= other.has_node_directory;
+  has_run_files |= other.has_run_files;
 }
 
 std::string generate_command_id(const std::string& job_id) {
@@ -58,7 +58,8 @@ JobProgress read_job_progress(const std::string& job_id, const Path& run_directo
   if (!is_requeued(job_id)) return progress;
   Disk& disk = get_system_disk();
   const std::vector<NodeId> ids = list_node_directories(run_directory);
-  progress.has_node_directory = !ids.empty();
+  progress.has_run_files =
+      !ids.empty() || (exists(run_directory / lock_file_name) && !list_run_files(run_directory).empty());
   std::vector<storage::StoredState> states = storage::read_stored_states(disk, run_directory, ids);
   if (!checkpoint_directory.empty()) states.push_back(storage::read_shared_state(disk, checkpoint_directory));
   for (const storage::StoredState& state : states) {
@@ -83,8 +84,8 @@ void apply_job_progress(const JobProgress& progress, std::size_t node_count, Run
   if (options.is_resume) return;
   // An --overwrite that has reached only a minority is repeated.
   const bool has_started = 2 * progress.started_nodes.size() > node_count ||
-                           (!progress.has_other_state && (!progress.started_nodes.empty() ||
-                                                          (progress.has_node_directory && !options.is_overwrite)));
+                           (!progress.has_other_state &&
+                            (!progress.started_nodes.empty() || (progress.has_run_files && !options.is_overwrite)));
   if (!has_started) return;
   options.is_resume = true;
   options.is_overwrite = false;

@@ -13,12 +13,12 @@ struct JobProgress {
   std::set<NodeId> started_nodes;  ///< They have been in an epoch of the job.
   bool has_saved = false;          ///< The job has saved a checkpoint.
   bool has_other_state = false;    ///< A node has a state that precedes the job.
-  bool has_node_directory = false;
+  bool has_run_files = false;
   std::string run_id;  ///< Of the states in `started_nodes`.
 
   void merge(const JobProgress& other);
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, started_nodes, has_saved, has_other_state, has_node_directory, run_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobProgress, started_nodes, has_saved, has_other_state, has_run_files, run_id)
 
 /// A new value of AgentConfig::command_id. `job_id` may be empty.
 std::string generate_command_id(const std::string& job_id);

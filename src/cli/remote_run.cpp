@@ -93,7 +93,7 @@ int run_remote_nodes(RemotePlan plan) {
     if (is_requeued(options.job_id)) {
       job_progress.merge(remote_progress);
       apply_job_progress(job_progress, plan.nodes.size(), started_options = given_options);
-      if (!started_options.is_resume && !started_options.is_overwrite && job_progress.has_node_directory)
+      if (!started_options.is_resume && !started_options.is_overwrite && job_progress.has_run_files)
         throw_earlier_run_error(options.run_directory);
     }
     if (!started_options.is_overwrite) return;

@@ -181,6 +181,11 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   // A fast-forward runs no task, so it does not read their inputs. One that no longer exists cannot affect the result.
   for (auto& [path, known] : known_records_) {
     if (!known.is_read() || journal_.get_versions().contains(path) || assumed_paths_.contains(path)) continue;
+    // In a copy of a case, this may be the file of the original. It is compared if the program reads it again.
+    if (std::ranges::any_of(
+            list_moved_paths(shorten_path(path, working_directory_), former_directories_, working_directory_),
+            [this](const std::string& moved_path) { return find_original_(moved_path).exists(); }))
+      continue;
     if (is_resume) {
       if (const FileState file = find_original_(path); file.exists()) verify_content(file, known, true);
     }
