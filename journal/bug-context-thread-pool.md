@@ -1,6 +1,16 @@
-# Through a pool that the program has started, a task reads what is written after its launch
+# Through a pool that the program has started, a task read what was written after its launch
 
-- Case: context-thread-pool, which is expected to fail. It fails on 3920f81 too
-- Finder: the model that fixed a related bug noted it as a remainder
-- Cause: A thread that the program has started keeps the program's scope, unless it is OpenMP's.
-- Fix: none yet
+Case: context-thread-pool. The model that fixed a related bug noted it as a remainder.
+
+**Cause.** A thread that the program has started keeps the program's scope, and nothing tells for whom it works.
+
+**Fix.** If such a thread reads, looks up or lists a path that has changed since the launch of an unfinished task, it first waits for the earlier
+tasks that are running. Those that finish did not need it. If one is blocked on a lock after 2 s, or still runs after 30 s, the run restarts
+with synchronous launches (bug-libraries-task-misses-unflushed-hdf5.md), under which both views are equal.
+
+**Cost.** Such a call may take as long as a running task.
+
+**Rejected.** Giving the thread the view of a running task is wrong whenever it works for `main`. Restarting without the wait would make every
+program with a background thread synchronous.
+
+**Not covered.** The working directory, the umask and the environment of such a thread, and a pool of processes.

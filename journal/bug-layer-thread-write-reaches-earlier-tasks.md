@@ -1,6 +1,7 @@
 # A write by another thread or through a mapping reaches earlier tasks
 
-Cases: layer-thread-write-reaches-earlier-tasks, which is fixed, and layer-mapping-write-reaches-earlier-tasks, which is open. Found by a
+Cases: layer-thread-write-reaches-earlier-tasks, and layer-mapping-write-reaches-earlier-tasks, whose fix is in
+bug-libraries-task-misses-unflushed-hdf5.md. Found by a
 model tester of the part `layer`.
 
 **Symptom.** A pool of `main`, or an `np.memmap`, changed a file in each step. All tasks read the last content, with status 0, as in 0.4.0.
@@ -16,4 +17,4 @@ task. Another thread sends both with its requests. They are globals, because the
 **Rejected.** Another thread cannot count the unreleased launches itself, because the issuing thread may free their fragment. A stop whenever a
 task opens a mapped file would refuse programs that wait for their tasks.
 
-**Open.** Mappings, and a child process that was running before the launch.
+**Open.** A child process that was running before the launch.

@@ -101,6 +101,7 @@ std::optional<std::string> count_failure(const Failure& failure, const QuorumSta
   using Kind = Failure::Kind;
   if (failure.kind == Kind::rejoin) history.excluded_nodes.clear();
   if (failure.kind == Kind::output_conflict) history.are_outputs_synchronous = true;
+  if (failure.kind == Kind::launch_conflict) history.are_launches_synchronous = true;
   // A silent node that answers the candidate may be cut off from its neighbour in the tree alone.
   if (failure.kind >= Kind::node_silent && failure.kind <= Kind::link_silent && quorum.is_suspect_current) {
     ++history.link_failure_count;
@@ -161,6 +162,7 @@ RunHistory create_first_history(const AgentConfig& config, const EpochProposal& 
   history.acknowledged_task_count = state.history.acknowledged_task_count;
   history.first_epoch = state.epoch;
   history.are_outputs_synchronous = state.checkpoint && state.history.are_outputs_synchronous;
+  history.are_launches_synchronous = state.checkpoint && state.history.are_launches_synchronous;
   history.end_epoch = state.history.end_epoch;
   history.end_exit_status = state.history.end_exit_status;
   history.kept_checkpoint_count = config.kept_checkpoint_count.value_or(state.history.kept_checkpoint_count);

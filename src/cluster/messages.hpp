@@ -79,9 +79,10 @@ struct RunHistory : RunIdentity {
   std::uint32_t kept_checkpoint_count = 1;
   std::uint64_t end_epoch = 0;  ///< The last one in which the program saved a final checkpoint and then exited.
   int end_exit_status = 0;
-  std::uint64_t peak_rss_bytes = 0;      ///< Of the programs since `first_epoch`, up to the last checkpoint.
-  bool has_followers = false;            ///< The FollowerSchedule has started followers on the active nodes.
-  bool are_outputs_synchronous = false;  ///< An epoch has ended with Failure::Kind::output_conflict.
+  std::uint64_t peak_rss_bytes = 0;       ///< Of the programs since `first_epoch`, up to the last checkpoint.
+  bool has_followers = false;             ///< The FollowerSchedule has started followers on the active nodes.
+  bool are_outputs_synchronous = false;   ///< An epoch has ended with Failure::Kind::output_conflict.
+  bool are_launches_synchronous = false;  ///< The same for Failure::Kind::launch_conflict.
   /// The `first_epoch` of the command that went back to an earlier checkpoint, or 0. Printed lines are counted for each
   /// branch, because equal indices then have different lines.
   std::uint64_t output_branch = 0;
@@ -162,7 +163,8 @@ struct Failure {
     program_killed,
     rejoin,
     checkpoint_mismatch,
-    output_conflict  ///< No failure: the programs restart with synchronous outputs.
+    output_conflict,  ///< No failure: the programs restart with synchronous outputs.
+    launch_conflict   ///< The same with synchronous launches.
   };
   std::uint64_t epoch = 0;
   Kind kind = Kind::node_lost;

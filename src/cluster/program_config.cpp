@@ -15,6 +15,7 @@ ProgramConfig create_program_config(const Node& node, const std::vector<Member>&
   config.options.node_index = rank.value_or(0);
   config.options.node_count = rank ? active_nodes.size() : 1;
   config.options.are_outputs_synchronous |= state.history.are_outputs_synchronous || config.options.is_sequential;
+  config.options.are_launches_synchronous |= state.history.are_launches_synchronous;
   config.is_follower = !rank;
   config.secret = agent.secret;
   config.run_id = node.credentials.run_id;

@@ -128,8 +128,10 @@ void ProgramMonitor::handle_message(const ProgramMessage& message) {
                        {},
                        *mismatch};
   } else if (const auto* conflict = std::get_if<OutputConflict>(&message)) {
-    failure_ = Failure{epoch_, Failure::Kind::output_conflict, node_.config.id,
-                       conflict->message + ", so launches wait for their output files from now on"};
+    const bool is_launch = conflict->needs_synchronous_launches;
+    failure_ = Failure{
+        epoch_, is_launch ? Failure::Kind::launch_conflict : Failure::Kind::output_conflict, node_.config.id,
+        conflict->message + ", so launches wait for their " + (is_launch ? "tasks" : "output files") + " from now on"};
   } else if (const auto* cost = std::get_if<CheckpointCost>(&message)) {
     const Duration previous_time = std::exchange(server_cpu_time_, node_.storage_server->get_cpu_time());
     node_.checkpoint_cost.add_checkpoint(cost->cpu_time + server_cpu_time_ - previous_time);
@@ -171,7 +173,7 @@ void ProgramMonitor::set_error(int exit_status, const std::string& description) 
 
 void ProgramMonitor::handle_exit(const ProgramExit& exit) {
   exit_ = exit;
-  if (failure_ && failure_->kind == Failure::Kind::output_conflict) return;
+  if (failure_ && failure_->kind >= Failure::Kind::output_conflict) return;
   const int signal_number = exit.signal_number;
   if (failure_ && failure_->mismatch) return;
   if (overwritten_path_) {

@@ -16,6 +16,7 @@ inline std::map<std::string, std::uint64_t> list_shared_options(const AgentConfi
           {"--profile", options.is_profiling},
           {"--output-location", static_cast<std::uint64_t>(config.output_location)},
           {"--checkpoint-directory", !config.shared_directory.empty()},
+          {"--option are_launches_synchronous", options.are_launches_synchronous},
           {"--option mean_fragment_length", options.mean_fragment_length},
           {"--option trace_cache_bytes", options.trace_cache_bytes},
           {"--option peer_credit_bytes", options.peer_credit_bytes}};

@@ -95,6 +95,16 @@ std::optional<std::uint64_t> find_task_position(const ActiveTask* thread) {
   return std::nullopt;
 }
 
+std::vector<std::uint64_t> list_task_positions() {
+  ThreadRegistry& registry = get_registry();
+  const std::scoped_lock lock(registry.mutex);
+  std::vector<std::uint64_t> positions;
+  for (const WatchedThread& thread : registry.threads) {
+    if (load_atomically(thread.task->type) != nullptr) positions.push_back(load_atomically(thread.task->position));
+  }
+  return positions;
+}
+
 std::vector<BlockedTask> list_blocked_tasks() {
   ThreadRegistry& registry = get_registry();
   const std::scoped_lock lock(registry.mutex);

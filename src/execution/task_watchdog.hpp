@@ -16,6 +16,8 @@ void register_task_thread();
 struct ActiveTask;
 /// The position of the task that the registered `thread` is running, or with null that of any thread. Thread-safe.
 std::optional<std::uint64_t> find_task_position(const ActiveTask* thread);
+/// The positions of all running tasks.
+std::vector<std::uint64_t> list_task_positions();
 
 /// A task whose thread waits for a lock. Two samples are equal only if the thread has not run between them.
 struct BlockedTask {

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <cstdint>
 #include <cstring>
+#include <optional>
 #include <string_view>
 #include <utility>
 
@@ -93,7 +94,11 @@ enum class Operation : std::uint8_t {
   /// Precedes a change of `size` bytes at the offset `value` of `directories[0]`, or of its length. Returns the offset
   /// from which further changes before the next launch need no request.
   prepare_write,
-  report_mapping,  ///< The process maps `directories[0]` for writing.
+  // See SharedFiles.
+  report_mapping,  ///< The process maps `directories[0]` for writing, at the address `value`.
+  report_unmapping,
+  report_library_file,
+  report_library_close,
   /// A write to `directories[0]` has failed with the errno value `flags`.
   report_failed_write,
   /// Returns the copy of the first replaced file from index `value` on that the process has open or mapped, and the
@@ -141,13 +146,18 @@ struct RequestHeader {
   std::uint64_t value = 0;
   std::uint64_t size = 0;
   std::uint64_t waited_milliseconds = 0;
+  /// The result of RuntimeHooks::wait_for_running_tasks, after Outcome::ambiguous.
+  std::optional<bool> have_tasks_finished{};
 };
 
 enum class Outcome : std::uint8_t {
   done,
   deferred,  ///< The descriptor is read-only until Operation::make_writable.
   direct,    ///< The caller makes the call itself, on the reply's text if there is one. It may hold two paths.
-  retry      ///< The caller waits for output files or for rank 0, and asks again.
+  retry,     ///< The caller waits for output files or for rank 0, and asks again.
+  /// The caller is another thread of the program. It may be working for a task before the position `value`, which
+  /// would need another reply. So it waits for those that are running, and asks again.
+  ambiguous
 };
 
 /// A file that the program has opened before, and whose new copy is the reply's descriptor. Otherwise zeros.
@@ -211,6 +221,9 @@ struct RuntimeHooks {
   /// Describes the task that `thread` is running, or with null that of any thread. Otherwise the scope is the
   /// program's.
   Caller (*describe_thread)(const void* thread);
+  /// Waits for the tasks before `end_position` that are running now. Returns false if one may be waiting for the
+  /// caller.
+  bool (*wait_for_running_tasks)(std::uint64_t end_position);
 };
 
 /// The library exports one of these as `interface_symbol`.

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "execution/task_watchdog.hpp"
 #include "files/server_link.hpp"
 #include "platform/base_directory.hpp"
@@ -83,9 +85,27 @@ files::Caller describe_thread(const void* thread) {
   return position ? files::Caller{.scope = files::Scope::task, .position = *position} : files::Caller{};
 }
 
-constexpr files::RuntimeHooks hooks{describe_caller,
-                                    [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); }, is_in_task,
-                                    get_thread, describe_thread};
+bool wait_for_running_tasks(std::uint64_t end_position) {
+  using namespace std::chrono_literals;
+  const RuntimeScope scope;
+  std::vector<std::uint64_t> awaited = list_task_positions();
+  for (const auto start_time = std::chrono::steady_clock::now();;) {
+    const std::vector<std::uint64_t> running = list_task_positions();
+    std::erase_if(awaited, [&](std::uint64_t position) {
+      return position >= end_position || std::ranges::count(running, position) == 0;
+    });
+    if (awaited.empty()) return true;
+    // A task that polls for this thread's result never waits for a lock.
+    const auto duration = std::chrono::steady_clock::now() - start_time;
+    if (duration > 30s || (duration > 2s && !list_blocked_tasks().empty())) return false;
+    std::this_thread::sleep_for(duration / 8 < 20ms ? duration / 8 + 20us : 20ms);
+  }
+}
+
+constexpr files::RuntimeHooks hooks{
+    describe_caller, [](int min_milliseconds) { wait_for_outputs(min_milliseconds, false); },
+    is_in_task,      get_thread,
+    describe_thread, wait_for_running_tasks};
 
 }  // namespace
 

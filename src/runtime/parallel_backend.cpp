@@ -49,7 +49,9 @@ class ParallelBackend final : public Backend {
     const std::uint64_t offset = tracer_.count_unreleased_positions();
     resumer_.record_launch(launch, site, offset);
     const std::uint64_t position_count = offset + launch.get_position_count();
-    const Action action = tracer_.append_launch(launch, position_count >= resumer_.get_remaining_positions());
+    const bool is_last =
+        position_count >= resumer_.get_remaining_positions() || stream_.context.options.are_launches_synchronous;
+    const Action action = tracer_.append_launch(launch, is_last);
     stream_.diagnostics.get_recorder().record_launch(launch, site);
     if (!is_fast_forwarding()) get_epoch().record_task_type(launch.get_task());
     return action.word;
@@ -282,10 +284,16 @@ class ParallelBackend final : public Backend {
       const bool is_awaited = stream_.context.options.are_outputs_synchronous && occurrence.fragment->ends_with_output;
       lifecycle_.call_interruptibly([&](EpochRuntime& epoch) {
         epoch.release_fragment(occurrence);
+        if (stream_.context.options.are_launches_synchronous) wait_for_tasks(epoch);
         if (is_awaited) wait_for_publication(epoch);
       });
     }
     if (stream_.registry.should_collect()) free_retired_keys();
+  }
+
+  [[gnu::noinline]] static void wait_for_tasks(EpochRuntime& epoch) {
+    epoch.block_until([&] { return epoch.get_executor().is_drained(); });
+    epoch.get_executor().send_ready_messages();
   }
 
   /// Blocks on every node until node 0 has published the output of the launch that was just released.

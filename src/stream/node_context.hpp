@@ -33,6 +33,8 @@ struct RuntimeOptions {
   bool may_spin = false;             ///< Every worker has a core of its own, so short waits spin. May differ.
   /// A launch with an output returns when that is published. The agents set this when a program needs it.
   bool are_outputs_synchronous = false;
+  /// A launch returns when its tasks on this node have finished. The agents set this too.
+  bool are_launches_synchronous = false;
 
   std::uint32_t mean_fragment_length = 32;
   std::size_t trace_cache_bytes = std::size_t{96} << 20;

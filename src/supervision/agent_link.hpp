@@ -71,6 +71,7 @@ struct ProgramFailure {
 /// From the file server. The program can continue only with RuntimeOptions::are_outputs_synchronous.
 struct OutputConflict {
   std::string message;
+  bool needs_synchronous_launches = false;  ///< It needs RuntimeOptions::are_launches_synchronous instead.
 };
 struct CommitRequest {
   std::string record;  ///< From encode_commit_record().

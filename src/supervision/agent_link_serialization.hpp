@@ -9,7 +9,7 @@ namespace reprise {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RuntimeOptions, node_index, node_count, worker_count, is_sequential, is_tracing,
                                    is_placement_static, may_spin, mean_fragment_length, trace_cache_bytes, window_size,
                                    window_bytes, peer_credit_bytes, stall_report_interval, is_checked, is_profiling,
-                                   profile_event_limit, are_outputs_synchronous)
+                                   profile_event_limit, are_outputs_synchronous, are_launches_synchronous)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MigrationTotals, count, tile_count, bytes, duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeReport, task_position, migrations, tasks_analyzed, tasks_replayed,
                                    mismatch_count, boundary_digest, is_fast_forwarding, is_final, is_finishing,
@@ -34,7 +34,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramCommand, acknowledged_position, is_sto
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StandbyReady, position, epoch, is_at_checkpoint)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CheckpointCost, cpu_time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProgramFailure, message, is_from_own_task)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputConflict, message)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputConflict, message, needs_synchronous_launches)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeChange, path)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LogText, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CodeFile, path, inode, modification_time)

@@ -77,8 +77,8 @@ std::vector<std::string> ProgramFiles::get_variables() {
 
 void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMessage)> add_message) {
   server_->start_serving(program_pid, [=, this, add_message = std::move(add_message)](const auto& failure) {
-    if (failure.is_output_conflict) {
-      add_message(OutputConflict{failure.message});
+    if (failure.is_output_conflict || failure.is_launch_conflict) {
+      add_message(OutputConflict{failure.message, failure.is_launch_conflict});
     } else if (failure.position && can_reject_checkpoint_) {
       add_message(CheckpointMismatch{"cannot resume, because " + failure.message, *failure.position, 0});
     } else {
@@ -99,10 +99,11 @@ void ProgramFiles::stop_serving() {
 void ProgramFiles::observe_config(const ProgramConfig& config) {
   const auto record = decode_commit_record(config.resume_record);
   can_reject_checkpoint_ = config.can_reject_checkpoint;
-  server_->set_role({config.epoch, config.options.node_index == 0 && !config.is_follower,
-                     !record && !config.is_follower, record ? record->id.position : 0,
-                     config.is_changed_program_accepted, config.options.is_sequential,
-                     config.options.are_outputs_synchronous, record ? record->id.origin_epoch : 0});
+  server_->set_role(
+      {config.epoch, config.options.node_index == 0 && !config.is_follower, !record && !config.is_follower,
+       record ? record->id.position : 0, config.is_changed_program_accepted, config.options.is_sequential,
+       config.options.are_outputs_synchronous, config.options.is_sequential || config.options.are_launches_synchronous,
+       record ? record->id.origin_epoch : 0});
 }
 
 void ProgramFiles::observe_command(const ProgramCommand& command) {

@@ -17,6 +17,7 @@
 
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/kept_snapshots.hpp"
+#include "files/preload/shared_files.hpp"
 #include "files/preload/write_reports.hpp"
 
 namespace reprise::files {
@@ -51,11 +52,9 @@ void report_first_read(int descriptor) {
   report_read(descriptor);
 }
 
-/// Whether a task, as SQLite does, takes or releases a read `lock` on its snapshot of a file, which has no name.
+/// Whether a task, as SQLite does, takes or releases a read `lock` on a file of the program.
 bool is_reading_snapshot(int descriptor, const struct flock* lock) {
-  struct stat status {};
-  return lock != nullptr && lock->l_type != F_WRLCK && is_in_task() && syscall(SYS_fstat, descriptor, &status) == 0 &&
-         status.st_nlink == 0;
+  return lock != nullptr && lock->l_type != F_WRLCK && is_in_task() && get_snapshot_token(descriptor) != 0;
 }
 
 /// `read_only_error` is the errno with which `call` fails on a read-only descriptor.
@@ -338,7 +337,7 @@ int fcntl(int descriptor, int command, ...) {
   // A lock belongs to the file, so the file must not be replaced afterwards.
   if ((command == F_SETLK || command == F_SETLKW || command == F_OFD_SETLK || command == F_OFD_SETLKW) &&
       !is_reading_snapshot(descriptor, static_cast<const struct flock*>(argument))) {
-    make_writable(descriptor);
+    make_writable(descriptor, record_lock_flag);
   }
   const auto call = [&] { return REPRISE_NEXT(fcntl)(descriptor, command, argument); };
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return duplicate_descriptor(descriptor, -1, call);
@@ -369,7 +368,7 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
   void* result = map_file();
   if (result == MAP_FAILED && errno == EACCES && make_writable(descriptor)) result = map_file();
   if (result != MAP_FAILED && (protection & PROT_WRITE) != 0 && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
-    const ServerCall reply(Operation::report_mapping, {descriptor});
+    report_mapping(descriptor, result);
     prepare_write(descriptor, offset, length);
   }
   return result;

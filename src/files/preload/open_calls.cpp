@@ -9,6 +9,7 @@
 
 #include "files/preload/kept_snapshots.hpp"
 #include "files/preload/server_calls.hpp"
+#include "files/preload/shared_files.hpp"
 
 using namespace reprise::files;
 
@@ -22,6 +23,7 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
   watch_first_read(descriptor, reply.outcome == Outcome::deferred);
   watch_task_writes(descriptor, !is_in_task());
   register_descriptor(descriptor, reply, caller_address);
+  if (caller_address != nullptr) report_library_file(descriptor, flags, caller_address);
   set_snapshot_token(descriptor, is_in_task() ? reply.value : 0);
   return descriptor;
 }

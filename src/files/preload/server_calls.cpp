@@ -97,10 +97,8 @@ constinit const Counters zero_counters{};
 
 bool needs_server(Operation operation, const char* path, const char* second_path) {
   if (path == nullptr || second_path == nullptr) return false;
-  if (operation == Operation::record_read || operation == Operation::make_writable ||
-      operation == Operation::check_task_write || operation == Operation::find_replacement ||
-      operation == Operation::report_failed_write || operation == Operation::report_mapping ||
-      operation == Operation::report_position || operation == Operation::renew_snapshot)
+  if ((operation >= Operation::record_read && operation <= Operation::find_replacement) ||
+      operation == Operation::report_position)
     return true;
   if (operation == Operation::link || operation == Operation::rename) return *second_path != '\0';
   return *path != '\0' && !is_system_path(path);
@@ -118,6 +116,10 @@ void call_server(RequestHeader request, const char* path, const char* second_pat
     const int socket = create_socket(request.operation == Operation::open);
     reply.error = socket < 0 ? errno : exchange_messages(socket, request, path, second_path, reply);
     syscall(SYS_close, socket);
+    if (reply.outcome == Outcome::ambiguous) {
+      request.have_tasks_finished = runtime_hooks.load()->wait_for_running_tasks(reply.value);
+      continue;
+    }
     if (reply.outcome != Outcome::retry) break;
     const int delay_milliseconds = static_cast<int>(std::min<std::uint64_t>(request.waited_milliseconds / 8, 50));
     if (request.caller.can_wait) {

@@ -72,6 +72,11 @@ void ContentHistory::keep_bytes(const std::string& location, std::uint64_t size,
   record.failure = error.what();
 }
 
+std::uint64_t ContentHistory::get_end_position(const FileState& file) const {
+  const auto records = records_.find(get_original_id(file));
+  return records != records_.end() ? records->second.back().end_position : 0;
+}
+
 void ContentHistory::release_records(std::uint64_t position) {
   for (; !record_order_.empty(); record_order_.pop_front()) {
     std::deque<Record>& records = records_.at(record_order_.front());

@@ -27,6 +27,8 @@ class ContentHistory {
   void add_mapped_file(FileId id) { mapped_ids_.insert(id); }
   /// The number of the next record.
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
+  /// The unfinished tasks before the result see another content of the program's `file` than the present one.
+  [[nodiscard]] std::uint64_t get_end_position(const FileState& file) const;
   /// The tasks before `position` have finished.
   void release_records(std::uint64_t position);
 

@@ -174,11 +174,16 @@ FileReply FileCalls::prepare_direct_change(const FileState& file, bool is_remova
 }
 
 bool FileCalls::needs_snapshot(const FileState& file, const Access& access) const {
-  return is_task(access) && !view_.role.is_sequential && file.source == FileSource::program &&
+  return is_task(access) && !view_.role.are_launches_synchronous && file.source == FileSource::program &&
          file.kind == FileKind::regular && !file.location.empty();
 }
 
 Descriptor FileCalls::open_snapshot(const FileState& file, int flags, const Access& access) {
+  if ((flags & O_PATH) == 0 &&
+      editor_.get_shared_files().is_shared(view_.issuing_pid, get_original_id(file), access.caller.position)) {
+    throw LaunchConflictError(fmt::format("a task reads {} while the program has it mapped or open in HDF5 for writing",
+                                          view_.format_path(file.path)));
+  }
   return editor_.get_content_history().open_snapshot(file, access.caller.position, flags, view_.format_path(file.path));
 }
 
@@ -289,7 +294,8 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
     deferred_files_[read_file_id(get_descriptor_path(descriptor))] = file;
     if (!is_task(access)) ++counters_.write_access_count;
     FileReply reply = reply_with_reader(Outcome::deferred, std::move(descriptor), file, access);
-    if (needs_snapshot(file, access)) reply.value = get_snapshot_token(file);
+    if (is_task(access) && file.source == FileSource::program && !view_.role.is_sequential)
+      reply.value = get_snapshot_token(file);
     return reply;
   }
   if (!is_task(access)) return open_for_writing(file, flags, mode, access);
@@ -443,7 +449,11 @@ FileReply FileCalls::make_writable(FileId id, int flags, const Access& access) {
   if (deferred == deferred_files_.end()) return {};
   const FileState file = find_open_file(deferred->second, access);
   if (file.kind != FileKind::regular && (flags & precaution_flag) != 0) return {};
-  flags = (flags & ~(O_ACCMODE | precaution_flag)) | O_RDWR;
+  // SQLite takes the journal of the program's transaction for that of a crash unless it has the same inode open.
+  if ((flags & record_lock_flag) != 0 && needs_snapshot(file, access))
+    throw LaunchConflictError(
+        fmt::format("a task locks {}, which code outside tasks has written", view_.format_path(file.path)));
+  flags = (flags & ~(O_ACCMODE | precaution_flag | record_lock_flag)) | O_RDWR;
   if (file.kind != FileKind::regular) return {.descriptor = copy_removed_file(deferred->second, id, flags, access)};
   if (is_task(access)) return {.descriptor = open_path(prepare_direct_change(file).text, flags)};
   return open_for_writing(file, flags, 0, access);

@@ -233,7 +233,8 @@ void FileServer::serve_connection(const Descriptor& connection) {
   } catch (const std::exception& error) {
     const bool is_mismatch = !view_.role.is_executing && dynamic_cast<const ChangedInputError*>(&error) != nullptr;
     handle_failure_({error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt,
-                     dynamic_cast<const OutputConflictError*>(&error) != nullptr});
+                     dynamic_cast<const OutputConflictError*>(&error) != nullptr,
+                     dynamic_cast<const LaunchConflictError*>(&error) != nullptr});
     error_number = EIO;
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();
@@ -398,7 +399,10 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
       if (is_system_path(std::filesystem::read_symlink(location).native())) return {};
       return {.value = history.keep_range(location, access.caller.position, request.value, request.size)};
     case Operation::report_mapping:
-      history.add_mapped_file(read_file_id(location));
+    case Operation::report_unmapping:
+    case Operation::report_library_file:
+    case Operation::report_library_close:
+      record_shared_file(request);
       return {};
     case Operation::report_failed_write:
       calls_.check_failed_write(location, request.flags);
@@ -406,6 +410,55 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
     default:
       throw_errno(ENOSYS);
   }
+}
+
+void FileServer::record_shared_file(const Request& request) {
+  SharedFiles& files = editor_.get_shared_files();
+  const int descriptor = request.directories[0];
+  const std::uint64_t position = request.caller.position;
+  if (request.operation == Operation::report_library_file)
+    return files.add_descriptor(request.pid, descriptor, position);
+  if (request.operation == Operation::report_library_close)
+    return files.remove_descriptor(request.pid, descriptor, position);
+  if (request.operation == Operation::report_unmapping)
+    return files.remove_mapping(request.pid, request.value, position);
+  const FileId id = read_file_id(get_peer_descriptor_path(request.pid, descriptor));
+  editor_.get_content_history().add_mapped_file(id);
+  if (request.caller.scope == Scope::program) files.add_mapping(request.pid, request.value, id, position);
+}
+
+std::uint64_t FileServer::find_ambiguous_position(const Request& request, const std::string& path) {
+  const Caller& caller = request.caller;
+  const bool is_read = request.operation == Operation::open && (request.flags & (O_WRONLY | O_CREAT | O_TRUNC)) == 0;
+  const bool is_listing = request.operation == Operation::list_directory;
+  if (caller.seen_position == 0 || !caller.has_unfinished_tasks() || view_.role.are_launches_synchronous ||
+      request.have_tasks_finished == true || (!is_read && !is_listing && request.operation != Operation::look_up))
+    return 0;
+  std::vector<FileState> files;
+  const FileState file = view_.resolve_path(path, true, internal_access, &files);
+  files.push_back(file);
+  std::uint64_t position = 0;
+  for (const FileState& entry : files) {
+    // The thread must wait for an output anyway.
+    if (const auto states = view_.states_for_tasks.find(entry.path);
+        states != view_.states_for_tasks.end() && entry.source != FileSource::output)
+      position = std::max(position, states->second.back().end_position);
+  }
+  if (is_listing) {
+    for (const auto& [name, states] : get_descendants(view_.states_for_tasks, file.path)) {
+      if (get_parent_path(name) == file.path) position = std::max(position, states.back().end_position);
+    }
+  }
+  if (is_read && file.source == FileSource::program && file.kind == FileKind::regular) {
+    const bool is_shared = editor_.get_shared_files().is_shared(request.pid, get_original_id(file), caller.position);
+    position = std::max(position, is_shared ? caller.position : editor_.get_content_history().get_end_position(file));
+  }
+  if (position != 0 && request.have_tasks_finished == false) {
+    throw LaunchConflictError(
+        fmt::format("a thread that may work for a task uses {}, which has changed since the launch of that task",
+                    view_.format_path(file.path)));
+  }
+  return position;
 }
 
 FileReply FileServer::handle_output_request(const Request& request) {
@@ -450,6 +503,8 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
                                                        : calls_.make_writable(id, flags, access);
   }
   const std::string path = get_absolute_path(request, 0);
+  if (const std::uint64_t position = find_ambiguous_position(request, path))
+    return {.outcome = Outcome::ambiguous, .value = position};
   switch (request.operation) {
     case Operation::open:
       checkpoint_outputs_.check_open(path, flags);

@@ -20,6 +20,7 @@ class FileServer {
     std::string message;
     std::optional<std::uint64_t> position{};  ///< Set if an input has changed that the fast-forward first uses there.
     bool is_output_conflict = false;          ///< See OutputConflictError.
+    bool is_launch_conflict = false;          ///< See LaunchConflictError.
   };
   /// Must end the program.
   using FailureHandler = std::function<void(const Failure& failure)>;
@@ -61,6 +62,9 @@ class FileServer {
   FileReply handle_request(Request request);
   FileReply handle_path_request(const Request& request, const Access& access);
   FileReply handle_descriptor_request(const Request& request, const Access& access);
+  /// Returns the position for Outcome::ambiguous, or 0.
+  std::uint64_t find_ambiguous_position(const Request& request, const std::string& path);
+  void record_shared_file(const Request& request);
   FileReply handle_output_request(const Request& request);
   FileReply start_execution(const Request& request);
   /// Completes `caller` from the issuing thread's latest request, or else records it as that.

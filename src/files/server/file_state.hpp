@@ -79,8 +79,9 @@ struct ViewRole {
   std::uint64_t start_position = 0;  ///< Of the checkpoint that the epoch starts from.
   bool is_changed_input_accepted = false;
   bool is_sequential = false;
-  bool are_outputs_synchronous = false;  ///< A launch with an output returns when that is published.
-  std::uint64_t start_epoch = 0;         ///< See CheckpointId::origin_epoch.
+  bool are_outputs_synchronous = false;   ///< A launch with an output returns when that is published.
+  bool are_launches_synchronous = false;  ///< The issuing thread is in the launch of each running task.
+  std::uint64_t start_epoch = 0;          ///< See CheckpointId::origin_epoch.
   /// When the agent configured the epoch, in the nanoseconds of file times.
   std::int64_t start_time = get_file_time();
 
@@ -98,6 +99,11 @@ struct ChangedInputError : Error {
 
 /// Code needs an output in a way that is exact only with ViewRole::are_outputs_synchronous.
 struct OutputConflictError : Error {
+  using Error::Error;
+};
+
+/// A task needs a file in a way that is exact only with ViewRole::are_launches_synchronous.
+struct LaunchConflictError : Error {
   using Error::Error;
 };
 

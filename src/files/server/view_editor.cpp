@@ -52,6 +52,7 @@ void ViewEditor::add_task_state(FileView::TaskState state) {
 void ViewEditor::release_task_states(std::uint64_t position) {
   view_.oldest_task_position = position;
   content_history_.release_records(position);
+  shared_files_.release_uses(position);
   for (; !task_state_paths_.empty(); task_state_paths_.pop_front()) {
     const auto states = view_.states_for_tasks.find(task_state_paths_.front());
     const FileView::TaskState& state = states->second.front();

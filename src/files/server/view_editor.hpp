@@ -8,6 +8,7 @@
 #include "files/server/file_storage.hpp"
 #include "files/server/file_view.hpp"
 #include "files/server/output_history.hpp"
+#include "files/server/shared_files.hpp"
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -20,6 +21,7 @@ class ViewEditor {
 
   PrivateFiles& get_private_files() { return private_files_; }
   ContentHistory& get_content_history() { return content_history_; }
+  SharedFiles& get_shared_files() { return shared_files_; }
   OutputHistory& get_output_history() { return output_history_; }
   DirectoryAttributes& get_directory_attributes() { return directory_attributes_; }
   RealFiles& get_real_files() { return real_files_; }
@@ -119,6 +121,7 @@ class ViewEditor {
   Counters& counters_;
   PrivateFiles private_files_{view_.options.private_directory};
   ContentHistory content_history_{private_files_};
+  SharedFiles shared_files_;
   OutputHistory output_history_{view_, private_files_, counters_};
   RealFiles real_files_{view_};
   DirectoryAttributes directory_attributes_{view_, private_files_, real_files_};

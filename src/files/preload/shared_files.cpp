@@ -1,0 +1,68 @@
+#include "files/preload/shared_files.hpp"
+
+#include <sys/mman.h>
+
+#include "files/preload/descriptor_kinds.hpp"
+
+namespace reprise::files {
+namespace {
+
+/// The size is Linux's default for vm.max_map_count. A mapping without an entry counts as never unmapped.
+constinit std::array<std::atomic<void*>, 1 << 16> mapped_addresses{};
+std::atomic<std::size_t> used_entry_count;
+DescriptorTable<bool> is_library_file;
+pid_t initial_pid = 0;
+
+[[gnu::constructor]] void read_initial_pid() { initial_pid = getpid(); }
+
+/// Returns false if none of the first `entry_count` entries has the value `old_address`.
+bool replace_address(void* old_address, void* new_address, std::size_t entry_count) {
+  for (std::size_t index = 0; index < entry_count; ++index) {
+    void* expected = old_address;
+    if (mapped_addresses[index] != expected || !mapped_addresses[index].compare_exchange_strong(expected, new_address))
+      continue;
+    for (std::size_t count = used_entry_count; count <= index;)
+      used_entry_count.compare_exchange_weak(count, index + 1);
+    return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void report_mapping(int descriptor, void* address) {
+  if (!is_intercepting()) return;
+  if (!is_in_task()) replace_address(nullptr, address, mapped_addresses.size());
+  const ServerCall reply(Operation::report_mapping, {descriptor}, 0, reinterpret_cast<std::uintptr_t>(address));
+}
+
+void report_library_file(int descriptor, int flags, const void* caller_address) {
+  // HDF5 does not pass O_CLOEXEC. A forked child may have a locked copy of the lock that is_in_library() takes.
+  if ((flags & (O_ACCMODE | O_CLOEXEC)) != O_RDWR || !DescriptorTable<bool>::contains(descriptor) || is_in_task() ||
+      getpid() != initial_pid || !is_in_library(caller_address, {"/libhdf5"}))
+    return;
+  is_library_file[descriptor] = true;
+  const ServerCall reply(Operation::report_library_file, {descriptor});
+}
+
+}  // namespace reprise::files
+
+using namespace reprise::files;
+
+extern "C" {
+
+int munmap(void* address, size_t length) noexcept {
+  if (address != nullptr && replace_address(address, nullptr, used_entry_count))
+    const ServerCall reply(Operation::report_unmapping, {}, 0, reinterpret_cast<std::uintptr_t>(address));
+  return REPRISE_NEXT(munmap)(address, length);
+}
+
+int close(int descriptor) {
+  // The child of vfork() shares the table.
+  if (DescriptorTable<bool>::contains(descriptor) && is_library_file[descriptor] && getpid() == initial_pid) {
+    is_library_file[descriptor] = false;
+    const ServerCall reply(Operation::report_library_close, {descriptor});
+  }
+  return REPRISE_NEXT(close)(descriptor);
+}
+}

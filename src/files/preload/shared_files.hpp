@@ -1,0 +1,11 @@
+// Tells the server when the program starts and stops to change a file in its memory. All functions preserve errno.
+#pragma once
+
+namespace reprise::files {
+
+/// The process has mapped `descriptor` at `address`, shared and for writing.
+void report_mapping(int descriptor, void* address);
+/// The code at `caller_address` has opened `descriptor` with `flags`.
+void report_library_file(int descriptor, int flags, const void* caller_address);
+
+}  // namespace reprise::files
