@@ -60,7 +60,7 @@ class ClusterTransport final : public Transport {
         // open.
         endpoint_(platform, options_.credentials, std::move(listener), {.confirmation_timeout = no_timeout}),
         peers_(options_.addresses.size()) {
-    if (!options_.is_shared_memory_enabled) return;
+    if (!options_.is_shared_memory_enabled || !SharedInbox::is_within_file_size_limit(peers_.size())) return;
     channels_.emplace(platform, peers_.size(),
                       [this](std::uint32_t index) { endpoint_.send(peers_[index].connection, {}, space_frame); });
     endpoint_.set_wake_source(channels_->get_inbox(), [this] { channels_->get_inbox().clear_wakeups(); });

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <array>
 #include <bit>
@@ -84,6 +85,12 @@ SharedInbox::SharedInbox(Platform& platform, std::size_t sender_count)
   check_system_call(::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK), "cannot create a pipe");
   wake_pipe_ = Descriptor(ends[0]);
   pipe_write_end_ = Descriptor(ends[1]);
+}
+
+bool SharedInbox::is_within_file_size_limit(std::size_t sender_count) {
+  rlimit limit{};
+  check_system_call(::getrlimit(RLIMIT_FSIZE, &limit), "cannot get RLIMIT_FSIZE");
+  return (1 + sender_count) * slot_bytes <= limit.rlim_cur;
 }
 
 std::string SharedInbox::create_offer() const {

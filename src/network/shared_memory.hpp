@@ -44,6 +44,8 @@ class RemoteInbox {
 class SharedInbox final : public Pollable {
  public:
   SharedInbox(Platform& platform, std::size_t sender_count);
+  /// Whether the limit on the size of files (`ulimit -f`), which applies to shared memory too, allows such an inbox.
+  static bool is_within_file_size_limit(std::size_t sender_count);
 
   /// Describes this inbox for RemoteInbox::attach.
   [[nodiscard]] std::string create_offer() const;
