@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "data/bytes.hpp"
 #include "encoding/document.hpp"
 #include "reprise/error.hpp"
 
@@ -27,8 +28,59 @@ namespace {
 /// Also covers the formulas of the digests and the numbering of stream positions.
 constexpr int format_version = 2;
 
-nlohmann::json to_binary(const std::string& bytes) { return nlohmann::json::binary({bytes.begin(), bytes.end()}); }
+nlohmann::json to_binary(const std::string& bytes) {
+  // The encoder would omit the length, and the checkpoint could not be read.
+  if (bytes.size() > UINT32_MAX)
+    throw Error(fmt::format("cannot save {} bytes of records in a checkpoint, which holds under 4 GiB", bytes.size()));
+  return nlohmann::json::binary({bytes.begin(), bytes.end()});
+}
 std::string from_binary(const nlohmann::json& value) { return {value.get_binary().begin(), value.get_binary().end()}; }
+
+/// Starts metadata that has an appendix. No MessagePack value starts with it.
+constexpr char appendix_marker = '\xc1';
+constexpr std::size_t max_inline_bytes = std::size_t{16} << 20;
+
+/// Places the program's large values after the document, since a MessagePack binary holds under 4 GiB.
+class MetadataWriter {
+ public:
+  /// `bytes` must outlive the call of finish().
+  nlohmann::json encode_value(const std::string& bytes) {
+    if (bytes.size() <= max_inline_bytes) return to_binary(bytes);
+    values_.emplace_back(bytes);
+    return {std::exchange(appendix_size_, appendix_size_ + bytes.size()), bytes.size()};
+  }
+  [[nodiscard]] std::string finish(const nlohmann::json& document) const {
+    std::string encoded = encode_message_pack(document);
+    if (values_.empty()) return encoded;
+    std::string bytes(1, appendix_marker);
+    bytes.reserve(1 + sizeof(std::uint64_t) + encoded.size() + appendix_size_);
+    bytes.append(view_bytes(std::uint64_t{encoded.size()})).append(encoded);
+    for (const std::string_view value : values_) bytes += value;
+    return bytes;
+  }
+
+ private:
+  std::vector<std::string_view> values_;
+  std::uint64_t appendix_size_ = 0;
+};
+
+std::string_view get_range(std::string_view bytes, std::uint64_t offset, std::uint64_t size) {
+  if (offset > bytes.size() || size > bytes.size() - offset) throw Error("the checkpoint's metadata is truncated");
+  return bytes.substr(offset, size);
+}
+
+/// Returns the document and the appendix.
+std::pair<std::string_view, std::string_view> split_metadata(std::string_view bytes) {
+  if (!bytes.starts_with(appendix_marker)) return {bytes, {}};
+  constexpr std::size_t header_size = 1 + sizeof(std::uint64_t);
+  const std::string_view document =
+      get_range(bytes, header_size, parse_payload<std::uint64_t>(get_range(bytes, 1, sizeof(std::uint64_t))));
+  return {document, bytes.substr(header_size + document.size())};
+}
+
+std::string decode_value(const nlohmann::json& value, std::string_view appendix) {
+  return value.is_array() ? std::string(get_range(appendix, value.at(0), value.at(1))) : from_binary(value);
+}
 
 nlohmann::json encode_measurements(const SavedMeasurements& saved) {
   const MigrationTotals& migrations = saved.migrations;
@@ -67,12 +119,13 @@ std::vector<files::PathDeclaration> decode_declarations(const nlohmann::json& it
 }  // namespace
 
 std::string encode_metadata(const CheckpointMetadata& metadata) {
+  MetadataWriter writer;
   nlohmann::json document{{"version", format_version},
                           {"stream", metadata.stream},
-                          {"future_values", to_binary(metadata.future_values)},
+                          {"future_values", writer.encode_value(metadata.future_values)},
                           {"invocation_id", metadata.invocation_id},
                           {"components", metadata.components},
-                          {"initial_loop_values", to_binary(metadata.initial_loop_values)},
+                          {"initial_loop_values", writer.encode_value(metadata.initial_loop_values)},
                           {"launch_samples", metadata.launch_samples},
                           {"fields", metadata.fields},
                           {"digest_before_request", metadata.digest_before_request}};
@@ -84,7 +137,7 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
   if (const auto& loop = metadata.loop) {
     document["loop"] = {{"first_call", loop->first_call},
                         {"stream", loop->stream},
-                        {"bytes", to_binary(loop->bytes)},
+                        {"bytes", writer.encode_value(loop->bytes)},
                         {"futures", loop->futures},
                         {"replicated_positions", loop->replicated_positions}};
     if (loop->float_environment) document["loop"]["float_environment"] = *loop->float_environment;
@@ -95,20 +148,22 @@ std::string encode_metadata(const CheckpointMetadata& metadata) {
     for (const auto& assignment : map->get_assignments()) homes.push_back(assignment.second);
     document["tile_map"] = {{"node_count", map->get_node_count()}, {"version", map->get_version()}, {"homes", homes}};
   }
-  return encode_message_pack(document);
+  return writer.finish(document);
 }
 
 CheckpointMetadata decode_metadata(const std::string& bytes) {
-  const nlohmann::json document = decode_message_pack(bytes);
+  const auto [encoded_document, appendix] = split_metadata(bytes);
+  const nlohmann::json document = decode_message_pack(encoded_document);
   const int version = document.at("version");
   if (version < 1 || version > format_version) {
     throw Error(fmt::format("the checkpoint has metadata version {}, and this runtime reads versions 1 to {}", version,
                             format_version));
   }
-  CheckpointMetadata metadata{document.at("stream"), from_binary(document.at("future_values")), std::nullopt};
+  CheckpointMetadata metadata{document.at("stream"), decode_value(document.at("future_values"), appendix),
+                              std::nullopt};
   if (const auto loop = document.find("loop"); loop != document.end()) {
-    metadata.loop = {loop->at("first_call"), loop->at("stream"), from_binary(loop->at("bytes")), loop->at("futures"),
-                     loop->at("replicated_positions")};
+    metadata.loop = {loop->at("first_call"), loop->at("stream"), decode_value(loop->at("bytes"), appendix),
+                     loop->at("futures"), loop->at("replicated_positions")};
     if (loop->contains("float_environment"))
       metadata.loop->float_environment = loop->at("float_environment").get<FloatEnvironment>();
     if (loop->contains("declarations")) metadata.loop->declarations = decode_declarations(loop->at("declarations"));
@@ -129,7 +184,7 @@ CheckpointMetadata decode_metadata(const std::string& bytes) {
   if (version == 1) return metadata;
   document.at("invocation_id").get_to(metadata.invocation_id);
   document.at("components").get_to(metadata.components);
-  metadata.initial_loop_values = from_binary(document.at("initial_loop_values"));
+  metadata.initial_loop_values = decode_value(document.at("initial_loop_values"), appendix);
   document.at("launch_samples").get_to(metadata.launch_samples);
   if (document.contains("input_records")) metadata.input_records = from_binary(document.at("input_records"));
   document.at("fields").get_to(metadata.fields);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "runtime/memory_checkpoints.hpp"
+#include "stream/checkpoint_metadata.hpp"
 
 namespace reprise::testing {
 namespace {
@@ -35,6 +36,21 @@ TEST(LargeValues, GiveTheSequentialResultAndResumeInEitherMode) {
     expect_equal_results(
         expected, MemoryCheckpointStore(&store.get_checkpoint(0)).run(configs[1 - index], access_large_subsets), 1);
   }
+}
+
+// A MessagePack binary holds under 4 GiB, which is too much memory for a test.
+TEST(LargeValues, FollowTheMessagePackDocumentOfACheckpoint) {
+  constexpr std::size_t value_size = std::size_t{17} << 20;
+  CheckpointMetadata metadata{{}, std::string(value_size, 'f'), LoopMark{{}, {}, std::string(value_size, 'l'), {}, {}}};
+  metadata.initial_loop_values = std::string(value_size, 'i');
+  const std::string bytes = encode_metadata(metadata);
+  EXPECT_TRUE(bytes.ends_with(metadata.future_values + metadata.initial_loop_values + metadata.loop->bytes));
+  const CheckpointMetadata decoded = decode_metadata(bytes);
+  EXPECT_TRUE(decoded.future_values == metadata.future_values);
+  EXPECT_TRUE(decoded.initial_loop_values == metadata.initial_loop_values);
+  EXPECT_TRUE(decoded.loop && decoded.loop->bytes == metadata.loop->bytes);
+  for (const std::size_t size : {std::size_t{5}, std::size_t{50}, bytes.size() - 1})
+    EXPECT_THROW(decode_metadata(bytes.substr(0, size)), Error);
 }
 
 }  // namespace
