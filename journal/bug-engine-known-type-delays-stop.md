@@ -1,6 +1,6 @@
 # Tasks that become long, or take seconds and exchange halos, cost a stop its final checkpoint
 
-Cases: engine-known-type-delays-stop, engine-halo-tasks-delay-stop. Found by a model tester of the part `engine`.
+Cases: engine-known-type-delays-stop, engine-halo-tasks-delay-stop, and engine-idle-node-delays-stop, which is open. Found by a model tester of the part `engine`.
 
 **Symptom.** SIGTERM ended the run after 150 s without a final checkpoint.
 
@@ -21,6 +21,9 @@ Both cases now stop 65 to 80 s after SIGTERM.
 **Failed attempt.** Proposing the stop on the checkpoints' barrier, once node 0 had begun the previous checkpoint, ended 3 of 5 runs as "diverged": a
 slower node had not reached that checkpoint, and the new proposal replaced it.
 
+**Regression.** With the lower floors, clients-pool-reads-output-hang hung: rank 0 waited in a launch for the tasks of a node whose `main` was waiting, outside the runtime, for rank 0 to
+reach a file call. Both new limits now yield once a node has waited for a peer for 1 s, or for four of its own tasks' durations.
+
 **Rejected.**
 
 - A limit on the distance from the oldest unfinished task serializes independent long tasks that are far apart in the stream.
@@ -31,8 +34,8 @@ slower node had not reached that checkpoint, and the new proposal replaced it.
 **Tests.** The cases, `LongTasks.OfAKnownTypeDoNotFillTheWindow` and `Stop.DuringAnotherCheckpointCanBeResumed`.
 
 **Cost.** A counter for each worker. `dunmere` and `stencil` are equal within the noise of a loaded machine (three pairs in seven configurations).
-A chain of over 128 dependent tasks for each tile hides later independent tasks from idle workers, and so does a chain of over 4 for each worker that takes over 20 s.
+A chain of over 4 tasks for each worker that takes over 20 s hides later independent tasks from idle workers. bug-requeues-member-loop-runs-serially.md has the same for short tasks.
 
 **Limit.** The bound is in tasks, not in seconds. No runtime can know that the next task will be long, so one that has issued N tasks ahead waits for N long ones; fragment
 boundaries may not depend on time either. Tasks that jump from microseconds to over a second, or fragments of over 150 s, still cost a stop its final checkpoint.
-So can the jump to 200 ms if some node neither has such tasks nor depends on one, because it is up to three rounds of the skew limit ahead.
+So can the jump to 200 ms if some node neither has such tasks nor depends on one, because it is up to three rounds of the skew limit ahead (engine-idle-node-delays-stop).

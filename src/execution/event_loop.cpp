@@ -78,6 +78,7 @@ bool EventLoop::run_batch() {
   const Duration previous = std::exchange(now_, clock_.get_time());
   const bool has_progress = count != 0 || has_results || scheduler_.get_first_pending() != first_pending;
   (has_progress ? run_time_ : idle_time_) += now_ - std::exchange(counted_time_, now_);
+  if (has_progress) progress_idle_time_ = idle_time_;
   if (count != 0 && !is_loop_start_) {
     const Duration sample = std::min(now_ - previous, std::max<Duration>(1ms, 8 * task_duration_));
     task_duration_ += (sample / static_cast<int>(count) - task_duration_) / 32;

@@ -58,6 +58,10 @@ class EventLoop final : public ExecutionState {
     if (!is_replayed) unfinished_task_limit_.add_tile_counts(plans);
     long_task_limit_.add_operations(plans, scheduler_.get_issued_count(), is_replayed);
   }
+  /// Call it right after `count` operations were issued.
+  void detect_independent_chains(std::uint64_t count) {
+    unfinished_task_limit_.detect_independent_chains(scheduler_, count);
+  }
   /// Blocks while the bytes in flight exceed `ExecutionOptions::window_bytes`.
   void wait_for_memory() {
     run_until([this] { return retained_bytes_ + messenger_.get_backlog_bytes() <= options_.window_bytes; });
@@ -100,6 +104,7 @@ class EventLoop final : public ExecutionState {
  private:
   /// A node counts as exchanging data for this many operations after a transfer.
   static constexpr std::uint64_t transfer_phase_length = 1024;
+  static constexpr Duration min_stall_duration = std::chrono::seconds(1), max_stall_duration = std::chrono::seconds(20);
 
   struct Retention {
     std::uint64_t operation_limit;
@@ -113,19 +118,28 @@ class EventLoop final : public ExecutionState {
     return index + (scheduler_.is_drained() ? joined_part_count_
                                             : earlier_joined_part_counts_[index & (options_.window_size - 1)]);
   }
+  /// Whether the node has had nothing to run for `duration`. The peer's program may be waiting outside the runtime for
+  /// this one to reach a later call, so the limits that only shorten a stop must then yield.
+  bool is_stalled_by_peer(Duration duration) {
+    if (idle_time_ - progress_idle_time_ < duration || scheduler_.has_event() || scheduler_.is_drained()) return false;
+    const Operation& oldest = scheduler_.get_operation(scheduler_.get_first_pending());
+    return oldest.plan->is_transfer() || oldest.gate_count != 0;
+  }
   bool has_too_many_unfinished_tasks(std::uint64_t extra_count) {
     // The tasks of one large tile can run consecutively only if most of a step has been issued.
     is_waiting_for_any_task_ =
-        !scheduler_.is_ordered_by_tile() && unfinished_task_limit_.is_reached(scheduler_, extra_count);
+        !scheduler_.is_ordered_by_tile() && unfinished_task_limit_.is_reached(scheduler_, extra_count) && !is_stalled_by_peer(min_stall_duration);
     return is_waiting_for_any_task_;
   }
   /// While no task is ready for a worker, further ones may be independent. A send is issued after the tasks that
   /// precede its consumer, so nodes that exchange data would run one after another with very few operations in flight.
   bool has_too_many_long_tasks() {
-    const auto [task_count, may_delay_stop] = long_task_limit_.measure_excess(scheduler_.get_first_pending());
+    const auto [task_count, max_task_cost, may_delay_stop] = long_task_limit_.measure_excess(scheduler_.get_first_pending());
     if (task_count < 4 * std::uint64_t{options_.worker_count}) return false;
     if (task_count >= issue_limit_.get_min_limit()) return true;
-    if (may_delay_stop && task_count >= 2 * unfinished_task_limit_.get_tiles_per_node()) return true;
+    if (may_delay_stop && task_count >= 2 * unfinished_task_limit_.get_tiles_per_node() &&
+        !is_stalled_by_peer(std::clamp(4 * max_task_cost, min_stall_duration, max_stall_duration)))
+      return true;
     const std::uint64_t issued_count = scheduler_.get_issued_count();
     const bool needs_more_transfers = issued_count < transfer_phase_end_ &&
                                       issued_count - scheduler_.get_first_pending() < issue_limit_.get_min_limit();
@@ -169,6 +183,7 @@ class EventLoop final : public ExecutionState {
   Duration counted_time_{};  ///< The loop's time until then is in `run_time_` or `idle_time_`.
   Duration run_time_{};
   Duration idle_time_{};
+  Duration progress_idle_time_{};  ///< `idle_time_` when an operation last ran or was retired.
   Duration next_tick_time_{};
 
   SpinPolicy spin_policy_{options_.may_spin};

@@ -21,7 +21,8 @@ class LongTaskLimit {
   struct Excess {
     /// The cost of the tasks in flight, in multiples of the costliest one, or 0 if it is at most one second.
     std::uint64_t task_count = 0;
-    bool may_delay_stop = false;  ///< That cost exceeds 20 s, or no task of one of their types has finished yet.
+    Duration max_task_cost{0};
+    bool may_delay_stop = false;  ///< The total exceeds 20 s, or no task of one of their types has finished yet.
   };
 
   /// `plans` are issued from the operation `first_index` on. Only a fresh analysis can bring a new type.

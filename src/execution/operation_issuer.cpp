@@ -101,6 +101,7 @@ bool OperationIssuer::release(const Release& release, std::uint64_t position) {
       });
     }
     begin = end;
+    loop_.detect_independent_chains(count);
     scheduler_.publish();
     if (derives_rounds && release.schedule != nullptr) {
       // Later operations can change a round until its operation has finished.

@@ -1,0 +1,19 @@
+"""Bug: Promises: F22 (a checkpoint does not double a node's memory).
+
+Trigger: live futures hold 200 MiB at a checkpoint. The control has released them.
+"""
+
+from harness.processes import require
+from harness.scenario import Scenario, run_scenario
+from harness.verdict import Verdict
+
+
+def check_memory(scenario: Scenario) -> Verdict:
+    command = [scenario.build_program("model.cpp"), int(not scenario.is_control)]
+    process = scenario.complete_run("--nodes 1 --workers 1 --checkpoint-interval 0", command, scenario.directory, 90)
+    require(process.status == 0, process.describe_result())
+    size_before, size_after = map(int, process.output.split())
+    return size_after < 2 * size_before, f"a peak under {2 * size_before} MiB", f"{size_after} MiB"
+
+
+run_scenario(check_memory)
