@@ -1,6 +1,6 @@
 # A resume from an earlier checkpoint lacks an output that `main` has later removed
 
-Case: branch-misses-removed-output. Found by seed 33 of the file campaign with `--resume-from`, which the model that owns the journal ran.
+Cases: branch-misses-removed-output; branches-removed-output-reads-as-absent, which a model tester of the part `branches` found. The first was found by seed 33 of the file campaign with `--resume-from`, which the model that owns the journal ran.
 
 **Symptom.** `load_fields` failed after `--resume-from`. The campaign's program caught that, and ended with other results and status 0.
 

@@ -18,4 +18,7 @@ the status is known, and dropped after a fault. The recovery prints it.
 **Rejected.** Holding every pipe of the program keeps the end of file from a reader for which the program waits. Dropping the text
 after every crash would hide the last `printf` before a segmentation fault, so that happens only if the program feeds a further pipe.
 
-**Not covered.** A killed process in the middle of a pipeline that does not start at the program's standard output is not watched.
+**Missed at first.** Only the filters of standard output were watched. A model tester of the part `branches` killed the reader of a FIFO
+(branches-killed-fifo-reader-prints-partial-result). The script's readers of all the program's pipes are now watched.
+
+**Not covered.** A killed child of the program itself starts no recovery, since the program gets its status.

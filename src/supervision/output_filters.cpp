@@ -71,9 +71,8 @@ bool is_holding_lines(const FilterStage& stage) {
   });
 }
 
-}  // namespace
-
-std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const pid_t> pids) {
+std::vector<FilterStage> list_stages(std::span<const ProcessDescriptor> outputs, pid_t program_pid,
+                                     std::span<const pid_t> pids) {
   std::map<pid_t, std::vector<ProcessDescriptor>> descriptors;
   for (const pid_t pid : pids) {
     if (pid != program_pid) descriptors[pid] = list_process_descriptors(pid);
@@ -84,7 +83,7 @@ std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const p
         std::ranges::count(inputs, output.file_id) == 0)
       inputs.push_back(output.file_id);
   };
-  if (const auto output = read_process_descriptor(program_pid, STDOUT_FILENO)) add_input(*output);
+  std::ranges::for_each(outputs, add_input);
   std::vector<FilterStage> stages;
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     FilterStage stage;
@@ -102,18 +101,20 @@ std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const p
   return stages;
 }
 
-bool has_other_pipe_reader(pid_t program_pid, std::span<const pid_t> pids) {
-  if (pids.size() <= 1) return false;
-  std::set<std::pair<dev_t, ino_t>> pipes;
-  for (const ProcessDescriptor& output : list_process_descriptors(program_pid)) {
-    if (output.number > STDERR_FILENO && output.is_writable && S_ISFIFO(output.mode)) pipes.insert(output.file_id);
-  }
-  const auto is_input = [&](const ProcessDescriptor& input) {
-    return input.is_readable && pipes.contains(input.file_id);
-  };
-  return std::ranges::any_of(pids, [&](pid_t pid) {
-    return pid != program_pid && std::ranges::any_of(list_process_descriptors(pid), is_input);
+}  // namespace
+
+std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const pid_t> pids) {
+  const auto output = read_process_descriptor(program_pid, STDOUT_FILENO);
+  return list_stages(output ? std::vector{*output} : std::vector<ProcessDescriptor>(), program_pid, pids);
+}
+
+std::vector<FilterStage> list_other_pipe_stages(pid_t program_pid, std::span<const pid_t> pids) {
+  if (pids.size() <= 1) return {};
+  std::vector<ProcessDescriptor> outputs = list_process_descriptors(program_pid);
+  std::erase_if(outputs, [](const ProcessDescriptor& output) {
+    return output.number <= STDERR_FILENO || !S_ISFIFO(output.mode);
   });
+  return list_stages(outputs, program_pid, pids);
 }
 
 bool FilterDrainer::drain_filters(pid_t command_pid) {

@@ -17,8 +17,8 @@ struct FilterStage {
 /// The stages among `pids` behind the standard output of `program_pid`, in the order in which lines pass them.
 std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const pid_t> pids);
 
-/// Whether another of `pids` reads a pipe that `program_pid` writes besides its standard streams.
-bool has_other_pipe_reader(pid_t program_pid, std::span<const pid_t> pids);
+/// The stages behind the pipes that `program_pid` writes besides its standard streams.
+std::vector<FilterStage> list_other_pipe_stages(pid_t program_pid, std::span<const pid_t> pids);
 
 /// Waits until the filters behind this process's standard output have passed on what it has written.
 class FilterDrainer {

@@ -193,7 +193,14 @@ void CommandSupervisor::inspect_program() {
   std::vector<pid_t> pids;
   for (pid_t pid = program_pid_; pid > 1 && pid != getpid(); pid = read_process_status(pid).parent) pids.push_back(pid);
   const std::vector<pid_t> command_pids = list_processes();
-  has_other_reader_ = has_other_pipe_reader(program_pid_, command_pids);
+  const std::vector<FilterStage> other_stages = list_other_pipe_stages(program_pid_, command_pids);
+  has_other_reader_ = !other_stages.empty();
+  const std::vector<pid_t> own_pids = has_other_reader_ ? list_process_tree(program_pid_) : std::vector<pid_t>();
+  for (const FilterStage& stage : other_stages) {
+    for (const pid_t reader : stage.readers) {
+      if (S_ISFIFO(stage.input.mode) && std::ranges::count(own_pids, reader) == 0) unreported_pids_.try_emplace(reader);
+    }
+  }
   for (const FilterStage& stage : list_filter_stages(program_pid_, command_pids)) {
     if (!S_ISFIFO(stage.input.mode)) continue;
     std::ranges::copy(stage.readers, std::back_inserter(pids));
@@ -208,9 +215,9 @@ void CommandSupervisor::inspect_program() {
 }
 
 void CommandSupervisor::check_filters() {
-  for (const pid_t pid : filter_pids_) {
+  for (const auto& [pid, deadline] : std::map(unreported_pids_)) {
     const ProcessStatus status = read_process_status(pid);
-    if (status.state == 'Z') check_child_status(pid, status.wait_status);
+    if (pid != program_pid_ && status.state == 'Z') check_child_status(pid, status.wait_status);
   }
 }
 

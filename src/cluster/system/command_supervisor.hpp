@@ -94,7 +94,8 @@ class CommandSupervisor {
   Descriptor program_handle_;
   std::vector<Descriptor> held_pipes_;  ///< Write ends of the program's standard output and standard error.
   std::vector<pid_t> filter_pids_;
-  /// The program and its filters, until a wait reports them. Each has a deadline for that once it is reaped.
+  /// The program and the script's readers of its pipes, until a wait reports them. Each has a deadline for that once it
+  /// is reaped.
   std::map<pid_t, std::optional<Duration>> unreported_pids_;
   /// The program writes to a further pipe. Otherwise its last lines before a crash are safe to print.
   bool has_other_reader_ = false;
