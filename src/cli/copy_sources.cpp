@@ -13,7 +13,7 @@
 #include "cli/run_directory.hpp"
 #include "cluster/system/child_process.hpp"
 #include "network/endpoint.hpp"
-#include "output/staging_area.hpp"
+#include "files/output_change.hpp"
 #include "supervision/line_stream.hpp"
 
 namespace reprise::cli {
@@ -103,7 +103,7 @@ class LocalSource final : public CopySource {
     for (const Path& directory : directories_)
       release_output_copies(disk_, directory, run_id_, {request.epoch, request.position});
     for (const std::string& path : request.paths) {
-      const std::string prefix = disk_.resolve_path(path).string() + output::part_suffix;
+      const std::string prefix = disk_.resolve_path(path).string() + files::part_suffix;
       for (const NodeId id : node_ids_) disk_.remove(prefix + std::to_string(id));
     }
     remove_temporary_outputs(location_.run_directory);

@@ -10,6 +10,9 @@ namespace reprise::files {
 /// In the directory of the node whose program has ended as rank 0. It holds an `epoch` and its `changes`.
 inline constexpr const char* final_changes_name = "changed-outputs";
 
+/// Under `--output-location local`, a node publishes its part of a store at the store's path with this and its id.
+inline constexpr const char* part_suffix = ".part-";
+
 /// Code outside tasks has removed or replaced the output at `path`, or has given an output that further path.
 struct OutputChange {
   std::string path;  ///< Absolute, and without symbolic links. It may lie within a store.
@@ -21,8 +24,9 @@ struct OutputChange {
   std::string short_path{};  ///< `path`, relative to the working directory if it lies within.
   std::string location{};    ///< Where the file server needs a copy of that output, if it does.
 
-  /// Instead, a launch at `position` replaces the program's file, unless its task is skipped. With a `location`, this
-  /// is a query: the catalog creates an empty file there if no task has written `path` since.
+  /// Instead, a launch at `position` replaces what the program has left at `path`, unless its task is skipped. With a
+  /// `location`, this is a query. If no task has written `path` since, the catalog links `path` to the source and
+  /// restores that at `location`. Without a source, it creates an empty file there.
   bool is_launch = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputChange, path, position, source_path, source_position, short_path, location,

@@ -31,6 +31,9 @@ void report_published_outputs();
 /// For any thread. `task` waits for a lock while the issuing thread waits for outputs, so the run needs a recovery.
 void report_stalled_task(const std::string& task);
 
+/// For any thread. See note_local_output().
+void report_local_output(const std::string& path, std::uint64_t position);
+
 // For any thread of rank 0.
 /// What code outside tasks has done to outputs: the latest change of each path, or all changes since the last call.
 std::vector<OutputChange> take_output_changes(bool is_first_call);

@@ -115,30 +115,34 @@ void OutputCatalog::remove_link(const Path& path, std::uint64_t position) {
   links_.erase(link);
 }
 
+void OutputCatalog::remove_path(const Path& path, std::uint64_t position) {
+  remove_link(path, position);
+  const auto [version, name] = find_source(path, position);
+  if (!version || version->record.end_position != 0) return;
+  if (name.empty()) {
+    version->record.end_position = position;
+    version->replaced_members.clear();
+  } else {
+    version->replaced_members.insert(name);
+  }
+  record_change(version, position);
+}
+
 std::vector<OutputRecord> OutputCatalog::apply_changes(std::span<const files::OutputChange> changes) {
   const std::scoped_lock lock(*monitor_);
   std::map<VersionPointer, std::vector<OutputLink>> restorations;
   for (const files::OutputChange& change : changes) {
-    if (change.is_launch) {
-      if (change.location.empty()) {
-        insert_version(change.path, {.path = change.short_path, .position = change.position, .is_program_file = true},
-                       true);
-      } else if (const VersionPointer last = find_source(change.path, UINT64_MAX).first;
-                 last && last->record.is_program_file && last->record.end_position == 0) {
-        restorations[last].push_back({change.location, ""});
-      }
+    if (change.is_launch && change.location.empty()) {
+      insert_version(change.path, {.path = change.short_path, .position = change.position, .is_program_file = true},
+                     true);
       continue;
     }
-    remove_link(change.path, change.position);
-    if (const auto [version, name] = find_source(change.path, change.position);
-        version && version->record.end_position == 0) {
-      if (name.empty()) {
-        version->record.end_position = change.position;
-        version->replaced_members.clear();
-      } else {
-        version->replaced_members.insert(name);
-      }
-      record_change(version, change.position);
+    if (change.is_launch) {
+      const VersionPointer last = find_source(change.path, UINT64_MAX).first;
+      if (!last || !last->record.is_program_file || last->record.end_position != 0) continue;
+      if (change.source_path.empty()) restorations[last].push_back({change.location, ""});
+    } else {
+      remove_path(change.path, change.position);
     }
     const auto [source, name] = find_source(change.source_path, change.source_position);
     if (!source || source->record.is_program_file) continue;
@@ -305,7 +309,7 @@ std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_new_versions(std:
     std::vector<Path> link_paths;
     for (auto link = links_.lower_bound(version->target);
          link != links_.end() && files::is_within(link->first.native(), version->target.native()); ++link) {
-      link_paths.push_back(link->first);
+      if (!version->record.is_program_file) link_paths.push_back(link->first);
     }
     for (const Path& path : link_paths) remove_link(path, version->position);
 

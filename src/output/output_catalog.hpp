@@ -99,6 +99,8 @@ class OutputCatalog {
   std::pair<VersionPointer, std::string> find_source(const Path& path, std::uint64_t position);
   /// Removes the link at `path` unless it is later than `position`.
   void remove_link(const Path& path, std::uint64_t position);
+  /// The program removes or replaces what `path` holds at `position`.
+  void remove_path(const Path& path, std::uint64_t position);
   void record_change(const VersionPointer& version, std::uint64_t position);
   /// Whether a checkpoint that has begun needs `version`, which has a path until `end_position`.
   [[nodiscard]] bool is_needed(const Version& version, std::uint64_t end_position) const;

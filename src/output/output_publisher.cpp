@@ -165,6 +165,7 @@ void OutputPublisher::serve_requests() {
       pool_.submit_job([this, version](ReplicatedStore& store) { verify_version(store, version); });
       pool_.finish_jobs();
       remove_markers(0);
+      if (!is_cancelled_ && catalog_.get_current_record(*version)) files::report_local_output(*path, version->position);
     }
     if (!is_cancelled_) files::report_delivered_output();
   }
@@ -257,7 +258,9 @@ void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
   if (auto packs = superseded_packs_.take_packs(); !packs.empty())
     pool_.submit_job([packs = std::move(packs)](ReplicatedStore& store) { store.remove_copies(packs); });
   if (report.is_replicated && !report.is_staged) {
-    if (context_.location != OutputLocation::local) start_delivery(version, std::move(report.record));
+    if (context_.location != OutputLocation::local) return start_delivery(version, std::move(report.record));
+    if (std::exchange(local_directory_, target.parent_path()) != target.parent_path())
+      files::report_local_output(target, files::max_position);
     return;
   }
   if (!report.is_staged) {

@@ -88,6 +88,7 @@ class OutputPublisher {
   storage::ProgressMeter progress_;
   std::map<std::uint64_t, storage::OutputReport> partial_directories_;  ///< By position.
   std::vector<VersionPointer> removed_versions_;  ///< The last release_removed_files() has found them missing.
+  Path local_directory_;  ///< Of the last output that a node has published on its own machine.
   std::atomic<std::size_t> open_delivery_count_ = 0;
   std::atomic<std::uint64_t> added_task_count_ = 0;
   std::atomic<bool> is_used_by_program_ = false;

@@ -43,7 +43,7 @@ struct OutputRecord {
   std::uint64_t end_position = 0;               ///< Where the version has lost `path`, or 0.
   std::vector<std::string> replaced_members{};  ///< The program has removed or changed them. Sorted.
   std::vector<OutputLink> links{};
-  /// It has no content: the program has written `path`, and the launch at `position` has not replaced that file.
+  /// It has no content: the program has changed `path`, and the launch at `position` has not replaced that file.
   bool is_program_file = false;
 
   static constexpr std::size_t required_field_count = 9;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "files/server_link.hpp"
 #include "output/output_fence.hpp"
 #include "output/output_files.hpp"
 
@@ -165,10 +166,11 @@ void OutputWriter::publish_output(const StagedOutput& output) {
   const auto rename_to = [&](const Path& target) { rename_output(context_.disk, output.staging_path, target); };
   if (output.point_count != 0) {
     const NodeId id = context_.options.members[context_.options.node_index].id;
-    return rename_to(output.target.string() + part_suffix + std::to_string(id));
+    return rename_to(output.target.string() + files::part_suffix + std::to_string(id));
   }
   supersede_older_versions(output);
-  if (call_if_present([&] { rename_to(output.target); })) return;
+  if (call_if_present([&] { rename_to(output.target); }))
+    return files::report_local_output(output.target, output.position);
   open_staged_file(output);  // Throws unless the file was superseded.
 }
 

@@ -8,6 +8,7 @@
 
 #include "checkpoint/replicated_store.hpp"
 #include "checkpoint/temporary_files.hpp"
+#include "files/output_change.hpp"
 #include "output/output_copies.hpp"
 #include "output/output_files.hpp"
 #include "reprise/error.hpp"
@@ -157,7 +158,7 @@ bool StagingArea::try_stage_beside_target(StagedOutput& output, std::uint64_t mi
 
   const bool is_own_part = !is_shared && output.point_count != 0;
   const Path staging_path = context_.directories.get_staging_path(
-      target, output.position, is_own_part ? part_suffix + std::to_string(context_.options.node_index) : "");
+      target, output.position, is_own_part ? files::part_suffix + std::to_string(context_.options.node_index) : "");
   try {
     context_.directories.create_entry(staging_path.parent_path());
   } catch (const std::system_error& error) {

@@ -74,7 +74,4 @@ class StagingArea {
   std::uint64_t taken_task_count_ = 0;
 };
 
-/// The name beside which a node publishes its part of a directory, under OutputLocation::local.
-inline constexpr const char* part_suffix = ".part-";
-
 }  // namespace reprise::output

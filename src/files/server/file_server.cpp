@@ -11,6 +11,7 @@
 
 #include "files/process_status.hpp"
 #include "files/server/file_backups.hpp"
+#include "files/server/local_publications.hpp"
 #include "files/server/writer_notes.hpp"
 
 namespace reprise::files {
@@ -487,6 +488,9 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {.text = view_.options.working_directory};
     case Operation::get_requested_output:
       return {.text = view_.output_requests.get_requested_path()};
+    case Operation::report_local_output:
+      if (view_.options.are_outputs_local) note_local_output(view_, request.paths[0], request.value);
+      return {};
     case Operation::report_delivered_output:
       view_.output_requests.finish_request();
       return {};

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "files/server/file_backups.hpp"
+#include "files/server/local_publications.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/writer_notes.hpp"
 
@@ -18,6 +19,8 @@ constexpr int max_symlink_count = 40;
 /// A task of another node may be about to read a replaced file. One up to this size is copied if it cannot be linked.
 constexpr std::uint64_t max_unread_kept_bytes = std::uint64_t{16} << 20;
 constexpr const char* task_read_note_kind = "read";
+/// The token of the journal of the writer, once that has used an output.
+constexpr const char* token_note_name = "journal-token";
 /// A thread or a process cannot make the runtime publish an output. After this time, it asks for synchronous outputs.
 constexpr std::uint64_t publication_timeout_milliseconds = 2000;
 constexpr std::uint64_t writer_timeout_milliseconds = 600'000;
@@ -322,8 +325,14 @@ void FileView::require_local_output(const FileState& file, const Access& access)
   // The writer claims the journal at the launch of an output.
   const std::uint64_t min_epoch = file.version > role.start_position ? role.epoch : 1;
   const bool has_other_directory = !role.has_rank_zero && journal.get_writer_epoch() < min_epoch;
-  const bool is_left_over =
-      has_other_directory && !options.are_outputs_local && is_within(file.first_path, options.working_directory);
+  bool is_left_over = has_other_directory && is_within(file.first_path, options.working_directory);
+  if (options.are_outputs_local) {
+    // Rank 0 has fetched its version.
+    is_left_over = !role.has_rank_zero && changes.contains(file.path) &&
+                   ((is_left_over && get_file_system_key(file.first_path) == 0) ||
+                    is_in_local_directory(*this, file.first_path)) &&
+                   !has_local_version(*this, file, access.caller.position);
+  }
   // A store has no other members than those of a visible directory.
   const bool is_missing =
       !file.exists() && changes.contains(file.path) && (has_other_directory || options.are_outputs_local);
@@ -392,6 +401,7 @@ void FileView::publish_output_attributes(const FileState& file, const Access& ac
   // A repeat assumes that an output without a record exists.
   if (!file.exists()) records.record_output(key, file);
   if (options.writer_notes == nullptr) return;
+  options.writer_notes->publish_note(token_note_name, role.epoch, journal.get_token());
   options.writer_notes->publish_note(get_output_note_name(key), role.epoch, encode_attributes(file),
                                      compute_note_expiry(access));
 }
@@ -463,6 +473,10 @@ void FileView::wait_for_writer(const FileState& file, const Access& access) {
   if (journal.get_writer_epoch() < role.epoch && options.writer_notes != nullptr) {
     // An output of an earlier epoch implies no claim by the writer of this one, which may still be starting.
     if (journal.get_writer_epoch() == 0 || file.version > role.start_position || has_claim_timed_out_) return;
+    // A former coordinator has a journal with an earlier writer, but does not share it with this one.
+    if (const auto token = options.writer_notes->find_note(token_note_name, role.epoch)) {
+      if (*token != journal.get_token()) return;
+    }
     if (access.waited_milliseconds < claim_timeout_milliseconds) throw RetryRequest{};
     has_claim_timed_out_ = true;
     return;

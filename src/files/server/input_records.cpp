@@ -15,6 +15,7 @@ namespace {
 // No input has these paths.
 constexpr const char* writer_records_key = "";
 constexpr const char* original_sizes_key = "/";
+constexpr const char* skipped_versions_key = "..";
 constexpr const char* directories_key = ".";
 
 constexpr std::size_t max_former_directory_count = 16;
@@ -157,6 +158,9 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   }
   if (const auto sizes = document.find(original_sizes_key); sizes != document.end())
     sizes->get_to(writer_records_.original_sizes);
+  if (const auto versions = document.find(skipped_versions_key); versions != document.end())
+    versions->get_to(writer_records_.skipped_versions);
+  std::erase_if(writer_records_.skipped_versions, [&](std::uint64_t version) { return version > position; });
   is_resume_ = is_resume;
   ++record_count_;
   for (auto& [path, known] : known_records_) {
@@ -245,6 +249,10 @@ void InputRecords::record_output(std::uint64_t key, const FileAttributes& attrib
   if (std::exchange(entry->second, attributes) != attributes || is_new) ++record_count_;
 }
 
+void InputRecords::record_skipped_version(std::uint64_t version) {
+  if (writer_records_.skipped_versions.insert(version).second) ++record_count_;
+}
+
 void InputRecords::record_original_sizes(std::string sizes) {
   writer_records_.original_sizes = std::move(sizes);
   ++record_count_;
@@ -280,6 +288,7 @@ std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& pr
     document[writer_records_key].push_back(writer_records_.listings);
     document[writer_records_key].push_back(writer_records_.store_directories);
   }
+  if (!writer_records_.skipped_versions.empty()) document[skipped_versions_key] = writer_records_.skipped_versions;
   if (!writer_records_.original_sizes.empty()) document[original_sizes_key] = writer_records_.original_sizes;
   return encode_document(document);
 }
@@ -296,7 +305,7 @@ nlohmann::json InputRecords::encode_records(const Records& records) const {
 InputRecords::Records InputRecords::decode_records(const nlohmann::json& document) const {
   Records records;
   for (const auto& entry : document.items()) {
-    if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key)
+    if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key || entry.key() == skipped_versions_key)
       continue;
     InputRecord& record = records[expand_path(entry.key(), working_directory_)];
     std::size_t index = 0;

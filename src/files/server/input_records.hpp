@@ -40,6 +40,8 @@ struct WriterRecords {
   std::vector<Listing> listings;
   /// The store's version and the index in `listings`, by the content key of the directory.
   std::map<std::uint64_t, std::pair<std::uint64_t, std::size_t>> store_directories;
+  /// The outputs that the program has renamed or linked although their tasks were skipped. See OutputHistory.
+  std::set<std::uint64_t> skipped_versions;
   std::string original_sizes;  ///< See OriginalSizes.
 };
 
@@ -74,6 +76,7 @@ class InputRecords {
   /// Those of the checkpoint, and the outputs that this process has recorded.
   [[nodiscard]] const WriterRecords& get_writer_records() const { return writer_records_; }
   void record_output(std::uint64_t key, const FileAttributes& attributes);
+  void record_skipped_version(std::uint64_t version);
   void record_original_sizes(std::string sizes);
   /// Has no effect if `key` has a listing.
   void record_listing(std::uint64_t key, std::uint64_t version, WriterRecords::Listing listing);

@@ -1,5 +1,7 @@
 #include "files/server/output_history.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "files/server/system_files.hpp"
 
 namespace reprise::files {
@@ -22,15 +24,15 @@ bool OutputHistory::holds_output(const std::string& path) const {
 }
 
 void OutputHistory::remove_link(Entry& entry) {
-  if (entry.source_version == 0) return;
-  const auto source = sources_.find({entry.change.source_path, entry.source_version});
+  if (!entry.source) return;
+  const auto source = sources_.find(*entry.source);
   if (--source->second.link_count == 0) sources_.erase(source);
   entry = {{entry.change.path, entry.change.position}};
 }
 
 bool OutputHistory::has_link(const std::string& path) const {
   const auto entry = entries_.find(path);
-  return entry != entries_.end() && entry->second.source_version != 0;
+  return entry != entries_.end() && entry->second.source;
 }
 
 void OutputHistory::add_new_change(OutputChange change) {
@@ -39,27 +41,54 @@ void OutputHistory::add_new_change(OutputChange change) {
   counters_.has_output_changes = true;
 }
 
+OutputChange OutputHistory::describe_launch(const std::string& path, std::uint64_t position) const {
+  return {.path = path, .position = position, .short_path = view_.format_path(path), .is_launch = true};
+}
+
 // Only the catalog learns whether the task runs.
 void OutputHistory::record_launch(const std::string& path, FileView::Change& previous, std::uint64_t position) {
-  if (const auto entry = entries_.find(path); entry != entries_.end()) remove_link(entry->second);
-  for (auto& [member_path, entry] : get_descendants(entries_, path)) remove_link(entry);
-  if (previous.location.empty() || view_.options.writer_notes == nullptr) return;
-  add_new_change({.path = path, .position = position, .short_path = view_.format_path(path), .is_launch = true});
-  if (previous.location != path) hidden_files_[path] = {std::exchange(previous, {})};
+  const auto entry = entries_.find(path);
+  const Entry link = entry != entries_.end() ? entry->second : Entry{};
+  const bool is_renamed_original = previous.source == FileSource::original;
+  if (view_.options.writer_notes != nullptr &&
+      (link.source || is_renamed_original || previous.was_original || !previous.location.empty())) {
+    add_new_change(describe_launch(path, position));
+    HiddenFile& file = hidden_files_[path] = {link.source ? sources_.at(*link.source).content : nullptr, position};
+    if (view_.role.is_writer()) file.real_attributes = read_attributes(path);
+    if (previous.location == path) previous.location.clear();
+    if (!file.content) file.content = std::make_shared<HiddenContent>(std::exchange(previous, {}), link.change);
+  }
+  if (entry != entries_.end()) remove_link(entry->second);
+  for (auto& [member_path, member] : get_descendants(entries_, path)) remove_link(member);
+}
+
+void OutputHistory::prepare_link(const FileState& file) {
+  const auto hidden = hidden_files_.find(file.path);
+  if (hidden == hidden_files_.end() || file.source != FileSource::output || !view_.role.is_writer()) return;
+  const std::optional<FileAttributes>& real = hidden->second.real_attributes;
+  if (real && real->inode == file.inode && real->modification_time == file.modification_time)
+    view_.records.record_skipped_version(file.version);
 }
 
 void OutputHistory::record_change(const std::string& path, FileView::Change& previous, const FileView::Change& change,
                                   std::uint64_t position) {
   const bool is_output = change.source == FileSource::output;
-  if (is_output && change.first_path == path && !sources_.contains({path, change.version}))
+  const SourceKey key{change.first_path, change.version};
+  if (is_output && change.first_path == path && !sources_.contains(key))
     return record_launch(path, previous, change.version - 1);
-  if (const auto hidden = hidden_files_.extract(path)) unlink(hidden.mapped().change.location.c_str());
+  hidden_files_.erase(path);
   if (!is_output && !holds_output(path)) return;
   Entry new_entry{{path, position}};
   if (is_output) {
-    Source& source = sources_.try_emplace({change.first_path, change.version}, Source{position}).first->second;
+    const auto [element, is_first_link] = sources_.try_emplace(key, Source{position});
+    Source& source = element->second;
     ++source.link_count;
-    new_entry = {{path, position, change.first_path, source.position, view_.format_path(path)}, change.version};
+    if (const auto hidden = hidden_files_.find(change.first_path); is_first_link && hidden != hidden_files_.end() &&
+        view_.records.get_writer_records().skipped_versions.contains(change.version))
+      source.content = hidden->second.content;
+    new_entry = {{path, position, source.content ? source.content->link.source_path : change.first_path,
+                  source.content ? source.content->link.source_position : source.position, view_.format_path(path)},
+                 key};
   }
   Entry& entry = entries_[path];
   remove_link(entry);
@@ -69,10 +98,12 @@ void OutputHistory::record_change(const std::string& path, FileView::Change& pre
 
 bool OutputHistory::needs_restoration(const Entry& link) try {
   if (has_kept_content(view_.resolve_path(link.change.path, false, internal_access))) return false;
+  if (sources_.at(link.source.value()).content) return true;
   // A version that still has the path of its launch is restored there.
-  const FileState first = view_.resolve_path(link.change.source_path, false, internal_access);
-  return first.source != FileSource::output || first.version != link.source_version ||
-         (entries_.contains(first.path) && entries_.at(first.path).change.position >= link.source_version);
+  const auto& [first_path, version] = link.source.value();
+  const FileState first = view_.resolve_path(first_path, false, internal_access);
+  return first.source != FileSource::output || first.version != version ||
+         (entries_.contains(first.path) && entries_.at(first.path).change.position >= version);
 } catch (const std::system_error&) {  // The first path has become a loop of symbolic links.
   return true;
 }
@@ -81,13 +112,16 @@ std::vector<OutputChange> OutputHistory::list_changes() {
   take_new_changes();
   std::vector<OutputChange> changes;
   for (auto& [path, entry] : entries_) {
-    if (entry.source_version != 0)
-      entry.change.location = needs_restoration(entry) ? private_files_.allocate_location() : "";
+    if (entry.source) entry.change.location = needs_restoration(entry) ? private_files_.allocate_location() : "";
     changes.push_back(entry.change);
   }
   for (auto& [path, file] : hidden_files_) {
+    // A fast-forward may end between the declaration of an output and its launch.
+    if (file.position >= view_.role.start_position) changes.push_back(describe_launch(path, file.position));
     file.marker_location = private_files_.allocate_location();
-    changes.push_back({.path = path, .location = file.marker_location, .is_launch = true});
+    const OutputChange& link = file.content->link;
+    changes.push_back({path, file.position, link.source_path, link.source_position, view_.format_path(path),
+                       file.marker_location, true});
   }
   return changes;
 }
@@ -100,23 +134,49 @@ std::vector<OutputChange> OutputHistory::take_new_changes() {
 void OutputHistory::save_final_changes() const try {
   if (!view_.role.is_writer() || entries_.empty()) return;
   std::vector<OutputChange> changes;
-  for (const auto& [path, entry] : entries_) changes.push_back(entry.change);
+  for (const auto& [path, entry] : entries_) {
+    // A launch has followed that change, so the final checkpoint knows what the path holds.
+    if (!hidden_files_.contains(path)) changes.push_back(entry.change);
+  }
   write_file_atomically(get_system_disk(), Path(view_.options.backup_directory).parent_path() / final_changes_name,
                         encode_message_pack({{"epoch", view_.role.epoch}, {"changes", changes}}),
                         OpenMode::replace_private);
 } catch (const std::system_error&) {  // The disk is full, and only `reprise collect` needs the file.
 }
 
+std::string OutputHistory::locate_content(const HiddenContent& content) {
+  const FileView::Change& change = content.change;
+  return change.source == FileSource::original ? view_.find_original(change.first_path).location : change.location;
+}
+
 std::string OutputHistory::take_restored_file(const std::string& path) {
   const auto entry = entries_.find(path);
-  const std::string location = entry != entries_.end() ? std::exchange(entry->second.change.location, {}) : "";
-  return !location.empty() && read_attributes(location).exists() ? location : "";
+  if (entry == entries_.end() || !entry->second.source) return "";
+  const std::string location = std::exchange(entry->second.change.location, {});
+  if (location.empty()) return "";
+  if (const auto& content = sources_.at(*entry->second.source).content) {
+    if (const std::string source = locate_content(*content); read_attributes(source).exists())
+      link_or_copy_file(source, location, view_.format_path(path));
+  }
+  return read_attributes(location).exists() ? location : "";
 }
 
 void OutputHistory::install_hidden_files(const std::function<void(const std::string&, FileView::Change&)>& install) {
-  for (auto& [path, file] : std::exchange(hidden_files_, {})) {
-    if (unlink(file.marker_location.c_str()) == 0) install(path, file.change);
-    unlink(file.change.location.c_str());
+  for (auto entry = hidden_files_.begin(); entry != hidden_files_.end();) {
+    auto& [path, file] = *entry;
+    const std::string marker_location = std::exchange(file.marker_location, {});
+    const absl::Cleanup cleanup = [&] { unlink(marker_location.c_str()); };
+    if (!read_attributes(marker_location).exists()) {
+      entry = hidden_files_.erase(entry);
+      continue;
+    }
+    if (!file.real_attributes) {
+      FileView::Change change = file.content->change;
+      change.location = file.content->link.source_path.empty() ? locate_content(*file.content) : marker_location;
+      if (change.was_original || read_attributes(change.location).exists()) install(path, change);
+      file.real_attributes = view_.resolve_path(path, false, internal_access);
+    }
+    ++entry;
   }
 }
 

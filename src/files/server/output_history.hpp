@@ -1,7 +1,10 @@
 #pragma once
 
+#include <unistd.h>
+
 #include <functional>
 #include <map>
+#include <memory>
 #include <vector>
 
 #include "files/output_change.hpp"
@@ -26,6 +29,8 @@ class OutputHistory {
   /// private copy of `previous`.
   void record_change(const std::string& path, FileView::Change& previous, const FileView::Change& change,
                      std::uint64_t position);
+  /// Call this before the program gives the resolved `file` a further path.
+  void prepare_link(const FileState& file);
   [[nodiscard]] bool is_empty() const { return entries_.empty() && hidden_files_.empty(); }
   /// Whether the program has given an output the name `path`.
   [[nodiscard]] bool has_link(const std::string& path) const;
@@ -37,26 +42,44 @@ class OutputHistory {
   void save_final_changes() const;
   /// Returns the file that the catalog has restored for the link `path`, or an empty text. The caller removes it.
   std::string take_restored_file(const std::string& path);
-  /// Passes the program's files that launches have replaced in the view, but whose tasks were all skipped, to
-  /// `install`.
+  /// Passes the program's changes that launches have replaced in the view, but whose tasks were all skipped, to
+  /// `install`. Each has a location, or is a removal.
   void install_hidden_files(const std::function<void(const std::string& path, FileView::Change& change)>& install);
 
  private:
-  struct Entry {
-    OutputChange change;
-    std::uint64_t source_version = 0;
+  /// What the program had left at the path of a launch. It owns the private copy of `change`.
+  struct HiddenContent {
+    HiddenContent(FileView::Change hidden_change, OutputChange hidden_link)
+        : change(std::move(hidden_change)), link(std::move(hidden_link)) {}
+    HiddenContent(const HiddenContent&) = delete;
+    HiddenContent& operator=(const HiddenContent&) = delete;
+    ~HiddenContent() { unlink(change.location.c_str()); }
+
+    const FileView::Change change;
+    const OutputChange link;  ///< It has a source if `change` is an output.
   };
+  using SourceKey = std::pair<std::string, std::uint64_t>;  ///< The first path and the version.
   /// A version that has other paths than that of its launch.
   struct Source {
-    std::uint64_t position = 0;  ///< Of its first link.
+    std::uint64_t position = 0;                      ///< Of its first link.
+    std::shared_ptr<const HiddenContent> content{};  ///< Set if its task was skipped.
     std::size_t link_count = 0;
+  };
+  struct Entry {
+    OutputChange change;
+    std::optional<SourceKey> source{};
   };
 
   struct HiddenFile {
-    FileView::Change change;
-    std::string marker_location{};  ///< See OutputChange::is_launch.
+    std::shared_ptr<const HiddenContent> content;
+    std::uint64_t position = 0;                       ///< Of the first launch since the program's change.
+    std::optional<FileAttributes> real_attributes{};  ///< For the writer: the file that stays until a task runs.
+    std::string marker_location{};                    ///< See OutputChange::is_launch.
   };
 
+  /// Returns the file with `content`, or an empty text if only the catalog has it.
+  std::string locate_content(const HiddenContent& content);
+  [[nodiscard]] OutputChange describe_launch(const std::string& path, std::uint64_t position) const;
   void record_launch(const std::string& path, FileView::Change& previous, std::uint64_t position);
   void add_new_change(OutputChange change);
   [[nodiscard]] bool holds_output(const std::string& path) const;
@@ -66,9 +89,9 @@ class OutputHistory {
   FileView& view_;
   PrivateFiles& private_files_;
   Counters& counters_;
-  std::map<std::string, Entry> entries_;                             ///< By path.
-  std::map<std::pair<std::string, std::uint64_t>, Source> sources_;  ///< By first path and version.
-  std::map<std::string, HiddenFile> hidden_files_;                   ///< By path.
+  std::map<std::string, Entry> entries_;  ///< By path.
+  std::map<SourceKey, Source> sources_;
+  std::map<std::string, HiddenFile> hidden_files_;  ///< By path.
   std::vector<OutputChange> new_changes_;
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "files/server/removed_originals.hpp"
+
 namespace reprise::files {
 namespace {
 
@@ -140,6 +142,7 @@ void TaskOutputs::add_declared_outputs() {
 void TaskOutputs::keep_replaced_inputs() {
   add_declared_outputs();
   if (!view_.role.has_rank_zero) return;
+  remove_noted_originals(view_, editor_.get_real_files());
   for (const auto& [file, position] : replaced_inputs_) {
     // The installation may have added it already, but only for the checkpoints before the output.
     if (read_attributes(file.path) == file)

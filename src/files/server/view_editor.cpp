@@ -6,6 +6,8 @@
 #include <sys/stat.h>
 
 #include "files/server/file_backups.hpp"
+#include "files/server/local_publications.hpp"
+#include "files/server/removed_originals.hpp"
 
 namespace reprise::files {
 namespace {
@@ -275,6 +277,8 @@ void ViewEditor::create_directory(const FileState& file, const Access& access, m
 void ViewEditor::remove_entry(const FileState& file, const Access& access) {
   if (file.is_directory()) directory_attributes_.keep_time(file.path);
   retire_entry(file, access);
+  remove_store_part(view_, file);
+  note_removed_original(view_, file, access.caller.position);
   if (changes_real_entries()) real_files_.remove_file(file.path);
   mark_removed(file);
 }
@@ -349,6 +353,7 @@ void ViewEditor::move_tree(const FileState& source, const FileState& destination
     private_files_.rename_proxy(source.path, destination.path);
     return remove_entry(source, access);
   }
+  output_history_.prepare_link(source);
   retire_entry(source, access, Retirement::moved);
   retire_entry(destination, access);
   const bool is_writer = changes_real_entries();
@@ -376,6 +381,7 @@ void ViewEditor::link_entry(const FileState& source, const FileState& destinatio
     if (source.source == FileSource::program) copy_origin(view_.changes[source.path], view_.changes[destination.path]);
     return;
   }
+  output_history_.prepare_link(source);
   retire_entry(destination, access);
   view_.usages[source.first_path].is_read_by_program = true;  // Its content must outlast either path.
   if (view_.role.is_writer()) {
@@ -504,7 +510,9 @@ std::vector<std::pair<int, std::string>> ViewEditor::install_changes(const std::
       restore_ended_output(path, change.version);
     }
   }
-  output_history_.install_hidden_files(std::bind_front(&ViewEditor::install_copy, this));
+  output_history_.install_hidden_files([this](const std::string& path, FileView::Change& change) {
+    change.was_original ? install_removal(path, change) : install_copy(path, change);
+  });
   for (auto entry = view_.changes.rbegin(); entry != view_.changes.rend(); ++entry) {
     const auto& [path, change] = *entry;
     if (change.source == FileSource::program && change.kind == FileKind::absent) install_removal(path, change);

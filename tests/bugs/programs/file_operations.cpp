@@ -13,6 +13,18 @@ void write_output(int index, reprise::OutputFile file) {
   std::ofstream(file.staging_path) << "task " << index << std::string(index, '.') << '\n';
 }
 
+void write_large_output(int index, reprise::OutputFile file) {
+  std::ofstream(file.staging_path) << "task " << index << '\n' << std::string(100 << 20, '.');
+}
+
+void write_at_tile(reprise::ReadWrite<double>, int index, reprise::OutputFile file) { write_output(index, file); }
+
+int read_at_tile(reprise::ReadWrite<double>, char name) {
+  std::string line;
+  getline(std::ifstream(std::string(1, name)), line);
+  return int(line.size());
+}
+
 double advance(reprise::ReadWrite<double> level, int microseconds) {
   usleep(microseconds);
   return level[0] += 1;
@@ -29,6 +41,10 @@ int main(int argument_count, char** arguments) {
     std::string name, path, other;
     std::istringstream(arguments[index]) >> name >> path >> other;
     if (name == "out") runtime.launch<write_output>(index, path);
+    if (name == "large") runtime.launch<write_large_output>(index, path);
+    if (name == "tile-out") runtime.launch<write_at_tile>(level[tiles[std::stoi(other)]], index, path);
+    if (name == "tile-read")  // The path has one letter.
+      std::printf("length %d\n", runtime.wait(runtime.launch<read_at_tile>(level[tiles[std::stoi(other)]], path[0])));
     if (name == "points") runtime.launch_index<write_output>(3, index, path);
     if (name == "skip") runtime.launch_if<write_output>(reprise::Predicate(run_step(0), 1e9), index, path);
     if (name == "store") run_step(0), runtime.save_fields(path, {{"level", level}}, {{"index", double(index)}});
