@@ -1,30 +1,18 @@
-# With `coordinator`, an unclosed output was published without its data
+# An output that its task had not closed lacked its data
 
-Cases: `connectors-unclosed-output-published-empty`. Found by a model tester of the part `connectors`.
+Cases: connectors-unclosed-output-published-empty, delivery-checkpoint-precedes-open-output, and delivery-checkpoint-precedes-library-buffer, which is still open. Found by a model tester of the part `connectors`.
 
-## How it showed
+**Symptom.** With `coordinator`, a Fortran task without `CLOSE` left an empty file, with status 0. On a shared file system, the file stayed empty if the
+program was killed after the next checkpoint.
 
-A Fortran task without `CLOSE` left an empty file, with status 0.
+**Cause.** The file was copied or synced when the task returned, and the buffer was written at the end of the program.
 
-## Cause
+**Fix.** After a task with an output, the Fortran binding closes the unit that has the file open, and the Python binding flushes the file and collects garbage if it is
+open. A file that is still open is an error where it is copied. On a shared file system, its C stream is flushed.
 
-The file was copied and unlinked when the task returned, and the flush at the end of the program went to the unlinked
-inode.
+**Test.** The first two cases.
 
-## Fix
+**Cost.** A listing of the process's descriptors for each output file.
 
-Where a file is copied, a writable descriptor of it is an error of the task that names the file. The case has the
-outcome `stops`.
-
-## Test
-
-The case.
-
-## Cost
-
-A listing of the process's descriptors for each such file.
-
-## Other attempts, and what remains
-
-The runtime cannot flush the buffers of an arbitrary library, and waiting for the end of the program would prevent every
-checkpoint. On a shared file system such a program still succeeds, and a checkpoint may precede the data.
+**What remains.** The runtime cannot flush a `std::ofstream` or an HDF5 file that outlives its task. An error on a shared file system would refuse programs that
+are right without a fault, or that only leak an unbuffered descriptor. Waiting for the file to be closed would prevent every checkpoint.

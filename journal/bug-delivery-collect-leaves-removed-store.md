@@ -1,20 +1,13 @@
-# With `local`, the chunks of a removed store stay after `reprise collect`
+# With `local`, the chunks of a removed store stayed
 
-Cases: `delivery-collect-leaves-removed-store`. Found by a model tester of the part `delivery`.
+Cases: delivery-collect-leaves-removed-store. Found by a model tester of the part `delivery`.
 
-## How it showed
+**Symptom.** `old.zarr.part-0` remained after `main` had removed the store, also after `reprise collect`.
 
-`old.zarr.part-0` remained on the machine that had written it. Release 0.4.0 stopped at the removal.
+**Cause.** The removal reached only the store that rank 0 had fetched, and the record left the catalog before `collect` could name its parts.
 
-## Cause
+**Fix.** Every node removes its own part when its program removes or renames the store. The copies still have the data.
 
-The removal reaches only the store that rank 0 has fetched, and the record leaves the catalog before `collect` could
-name its parts.
+**Test.** The case.
 
-## Fix
-
-None yet: the bug is open. The publisher would have to tell the writers to remove their parts.
-
-## Test
-
-The case.
+**Cost.** None.

@@ -1,11 +1,13 @@
-# The whole run pauses for 30 s when a former coordinator rejoins
+# The whole run paused for 30 s when a former coordinator rejoined
 
-- Cases: files-former-coordinator-stalls
-- Finder: a model tester of the part `files`
-- Trigger: separate disks. `main` removes the restart file of three days ago. Node 0 fails, returns, and rejoins in a handover. In
-  the control, node 3 does.
-- Expected: no pause above 13 s (the control has 0.5 s).
-- Got: a pause of 29.6 s without a message. By reading, it recurs in each new process of that node.
-- Cause, as the tester read it: its own journal has an earlier writer, so it waits `claim_timeout_milliseconds` for a claim that
-  never comes at the first use of an output from before the checkpoint (src/files/server/file_view.cpp:22, 366-370).
-- Fix: none yet, and none was tried. The cases are expected to fail.
+Cases: files-former-coordinator-stalls. Found by a model tester of the part `files`.
+
+**Symptom.** On separate disks, node 0 failed and returned. Its first use of an output from before the checkpoint took 30 s.
+
+**Cause.** Its journal has an earlier writer, so it waited for the present one's claim, as if they shared that journal.
+
+**Fix.** The writer sends its journal's token with its notes about outputs. A node with another token does not wait.
+
+**Test.** The case.
+
+**Cost.** One note in each epoch.

@@ -1,14 +1,21 @@
-# A new rank 0 does not clear an output directory that the former rank 0 did not have
+# A new rank 0 did not clear an output directory that the former rank 0 did not have
 
-- Cases: files-takeover-keeps-previous-job-files
-- Finder: a model tester of the part `files`
-- Trigger: separate disks. The previous job has left `output/` on other machines than node 0, as after its own takeover. The
-  set-up, after creating the runtime, clears `output/`. Node 0 is lost. In the control, node 0 has the old files too.
-- Expected: 100 files, as with `--sequential` on either machine.
-- Got: `120 files` with status 0: 20 files of the previous job lie among the results.
-- Cause, as the tester read it: the checkpoint records `output` as absent, so the fast-forward hides it and `remove_all` removes
-  nothing (src/files/server/file_view.cpp:242-245). The installation keeps the real directory
-  (src/files/server/file_storage.cpp:170), whose files show from then on.
-- Fix: none. The case is expected to fail.
-- Rejected: moving the files of such a directory to `replaced-files/`. The program sees no directory, so `remove_all` makes the same calls as a
-  set-up that only creates it. That program's earlier results would be moved too, and the next `--overwrite` would delete them.
+Cases: files-takeover-keeps-previous-job-files, and files-spare-keeps-previous-job-files, which is still open. Found by a model tester of the part `files`.
+
+**Symptom.** On separate disks, the previous job has left `output/` on another machine than node 0. The set-up clears it. After a takeover, 20 files
+of the previous job lay among the results, with status 0.
+
+**Cause.** The checkpoint records `output` as absent, so the fast-forward hides it and removes nothing. The real files show once it has ended.
+
+**Fix.** A node without rank 0 notes in its machine's journal each unread original that its program removes. When that machine gets rank 0, it
+moves the noted files below the paths that the checkpoint records as absent to `replaced-files/`.
+
+**Test.** The first case.
+
+**Cost.** A symbolic link for each removed original, in runs on several machines.
+
+**What remains.** A spare first runs the set-up with the records of a checkpoint, so it never sees the directory and notes nothing.
+
+**Rejected.** Moving all files of such a directory: `remove_all` of a hidden directory makes the same calls as a set-up that only creates it, whose
+earlier results would be moved too. Showing the directory to the fast-forward: a program that loads `restart.zarr` if it exists would diverge on
+a spare that has the previous job's store, where it is right today.

@@ -3,16 +3,26 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
+
 #include "c/api_call.hpp"
 
 using namespace reprise;
 using namespace reprise::bindings;
+
+/// Returns the IOSTAT of closing the unit that has `path` open, or 0. It is in reprise.f90, which a build may omit.
+extern "C" [[gnu::weak]] int reprise_fortran_close_unit(const char* path, std::size_t length);
 
 namespace {
 
 void call_task_function(const TaskContext& context) {
   const reprise_task task{&context};
   reinterpret_cast<reprise_task_function>(context.user_data)(&task);
+  // A Fortran program may leave its units to be closed at its end. Only Fortran counts points from 1.
+  if (context.staging_path != nullptr && active_task.type->first_point == 1) {
+    if (const int status = reprise_fortran_close_unit(context.staging_path, std::strlen(context.staging_path)))
+      throw Error(fmt::format("closing its output file has failed with IOSTAT {}", status));
+  }
   if (active_task.type->result_type.size != 0 && context.result->empty())
     throw Error("it returned without calling reprise_set_result");
 }

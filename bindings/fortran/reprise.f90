@@ -426,6 +426,18 @@ contains
     if (status /= 0) open_unit = 0
   end function
 
+  ! For call_task_function() of the C binding.
+  integer(c_int) function close_unit(path, length) bind(c, name='reprise_fortran_close_unit')
+    integer(c_size_t), value :: length
+    character(kind=c_char), intent(in) :: path(length)
+    integer :: unit, status
+    logical :: is_open
+    close_unit = 0
+    inquire (file=transfer(path, repeat(' ', length)), opened=is_open, number=unit, iostat=status)
+    if (status /= 0) return
+    if (is_open) close (unit, iostat=close_unit)
+  end function
+
   integer(c_size_t) function get_count(optional_count)
     integer, intent(in), optional :: optional_count
     get_count = 1

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "closure.hpp"
+#include "output/open_files.hpp"
 
 namespace reprise::python {
 namespace {
@@ -213,6 +214,10 @@ void invoke_task(const TaskContext& context) {
   try {
     const py::tuple arguments = decode_arguments(task, context);
     set_result(task, context, static_cast<const Closure*>(context.get_closure())->call_function(arguments));
+    if (context.staging_path != nullptr) {
+      for (const int descriptor : output::list_writable_descriptors(context.staging_path))
+        call_package("reprise._open_files", "release_descriptor", py::int_(descriptor));
+    }
     check_views_released(task, arguments);
   } catch (const py::error_already_set& error) {
     throw Error(error.what());

@@ -97,6 +97,7 @@ class Collector {
       if (record.end_position == 0 && !record.is_program_file)
         (record.is_directory() ? stores : files).push_back(std::move(record));
     }
+    std::ranges::sort(stores, {}, &OutputRecord::position);          // One may be inside an earlier one.
     for (const OutputRecord& store : stores) restore_output(store);  // The program may have moved a file into one.
     call_concurrently(files.size(), [&](std::size_t index) { restore_output(files[index]); });
     fmt::print("collected {} files and {} stores, {} bytes, up to task {}\n", files.size(), stores.size(),

@@ -12,8 +12,8 @@
 #include "cli/remote_protocol.hpp"
 #include "cli/run_directory.hpp"
 #include "cluster/system/child_process.hpp"
-#include "network/endpoint.hpp"
 #include "files/output_change.hpp"
+#include "network/endpoint.hpp"
 #include "supervision/line_stream.hpp"
 
 namespace reprise::cli {

@@ -132,8 +132,9 @@ enum class Operation : std::uint8_t {
   report_local_output,  ///< From any node. `value` is the position. See note_local_output().
 
   // From the same service. See CheckpointOutputs.
-  report_checkpoint,    ///< `value` is its position, and `flags` is 1 if the earlier epoch `size` has saved it.
-  prepare_publication,  ///< The second path is the staged file, and `value` is the position of its task.
+  report_checkpoint,      ///< `value` is its position, and `flags` is 1 if the earlier epoch `size` has saved it.
+  prepare_publication,    ///< The second path is the staged file, and `value` is the position of its task.
+  keep_overtaken_output,  ///< As the former, and `size` is the position of the next task with that path.
   list_outdated_outputs,
   restore_output  ///< Returns 1 unless the version is lost.
 };

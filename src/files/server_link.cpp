@@ -165,6 +165,13 @@ void prepare_publication(const std::string& path, const std::string& staging_pat
     send_request({Operation::prepare_publication, {Scope::runtime}, {}, 0, position}, path, staging_path);
 }
 
+void keep_overtaken_output(const std::string& path, const std::string& staging_path, std::uint64_t position,
+                           std::uint64_t end_position) {
+  if (has_server())
+    send_request({Operation::keep_overtaken_output, {Scope::runtime}, {}, 0, position, end_position}, path,
+                 staging_path);
+}
+
 std::vector<OutputChange> list_outdated_outputs() {
   if (!has_server()) return {};
   return decode_message_pack(read_bytes(send_request({Operation::list_outdated_outputs, {Scope::runtime}}, "").file));

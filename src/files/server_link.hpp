@@ -46,6 +46,8 @@ void report_delivered_output();
 void report_checkpoint(std::uint64_t position);
 void report_resumed_checkpoint(std::uint64_t position, std::uint64_t origin_epoch);
 void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
+void keep_overtaken_output(const std::string& path, const std::string& staging_path, std::uint64_t position,
+                           std::uint64_t end_position);
 std::vector<OutputChange> list_outdated_outputs();
 bool restore_output(const std::string& path);
 

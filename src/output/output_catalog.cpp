@@ -78,6 +78,7 @@ OutputCatalog::VersionPointer OutputCatalog::insert_version(const Path& target, 
   record.replaced_members.clear();
   record.links.clear();
   if (record.end_position >= written_position_) record.end_position = 0;
+  version->is_placed = record.is_program_file || !record.delivery.disk_token.empty();
   if (has_copies) version->record = std::move(record);
   if (const VersionPointer program_file = std::exchange(histories_[target].versions[position], version))
     take_copies(*program_file);
@@ -182,6 +183,37 @@ std::optional<OutputRecord> OutputCatalog::get_current_record(const Version& ver
   return version.has_copies && !version.record.is_program_file ? std::optional(version.get_record()) : std::nullopt;
 }
 
+std::optional<std::uint64_t> OutputCatalog::find_end_position(const Version& version) {
+  const std::scoped_lock lock(*monitor_);
+  const auto history = histories_.find(version.target);
+  if (history == histories_.end()) return std::nullopt;
+  const auto next = history->second.versions.upper_bound(version.position);
+  if (next == history->second.versions.end() || !is_needed(version, next->first)) return std::nullopt;
+  return next->first;
+}
+
+std::optional<OutputRecord> OutputCatalog::get_overtaken_record(const Version& version) {
+  if (!find_end_position(version)) return std::nullopt;
+  const std::scoped_lock lock(*monitor_);
+  if (!version.has_copies || version.is_placed || version.change_position != 0) return std::nullopt;
+  return version.record;
+}
+
+OutputCatalog::VersionPointer OutputCatalog::find_unplaced_predecessor(const Version& version) {
+  const std::scoped_lock lock(*monitor_);
+  const auto history = histories_.find(version.target);
+  if (history == histories_.end()) return nullptr;
+  const auto next = history->second.versions.lower_bound(version.position);
+  if (next == history->second.versions.begin()) return nullptr;
+  const VersionPointer& previous = std::prev(next)->second;
+  return previous->is_placed || previous->change_position != 0 ? nullptr : previous;
+}
+
+void OutputCatalog::mark_placed(Version& version) {
+  const std::scoped_lock lock(*monitor_);
+  version.is_placed = true;
+}
+
 bool OutputCatalog::begin_publication(const Version& version) {
   const std::scoped_lock lock(*monitor_);
   const auto history = histories_.find(version.target);
@@ -193,10 +225,16 @@ bool OutputCatalog::begin_publication(const Version& version) {
   return true;
 }
 
-void OutputCatalog::set_delivery(Version& version, const DeliveryMark& mark) {
+void OutputCatalog::set_delivery(Version& version, const DeliveryMark& mark, const std::string& mount_point) {
   const std::scoped_lock lock(*monitor_);
   version.record.delivery = mark;
+  version.record.mount_point = mount_point;
   version.is_changed = true;
+}
+
+std::string OutputCatalog::get_mount_point(const Version& version) {
+  const std::scoped_lock lock(*monitor_);
+  return version.record.mount_point;
 }
 
 void OutputCatalog::release_copies(Version& version) {
@@ -299,6 +337,17 @@ void OutputCatalog::forget_version(const Version& version) {
   if (history->second.versions.empty()) histories_.erase(history);
 }
 
+void OutputCatalog::end_nested_versions(const Version& store) {
+  for (auto history = histories_.upper_bound(store.target);
+       history != histories_.end() && files::is_within(history->first.native(), store.target.native()); ++history) {
+    for (const auto& [position, nested] : history->second.versions) {
+      if (position >= store.position || !nested->has_copies || nested->record.end_position != 0) continue;
+      nested->record.end_position = store.position;
+      nested->is_changed = true;
+    }
+  }
+}
+
 std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_new_versions(std::uint64_t position) {
   std::ranges::sort(new_versions_, {}, [](const VersionPointer& version) { return version->position; });
   const auto first_later =
@@ -312,6 +361,8 @@ std::vector<OutputCatalog::VersionPointer> OutputCatalog::take_new_versions(std:
       if (!version->record.is_program_file) link_paths.push_back(link->first);
     }
     for (const Path& path : link_paths) remove_link(path, version->position);
+
+    if (version->record.is_directory()) end_nested_versions(*version);
 
     auto& history = histories_.at(version->target).versions;
     const auto entry = history.find(version->position);

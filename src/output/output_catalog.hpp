@@ -35,6 +35,7 @@ class OutputCatalog {
     std::map<Path, storage::OutputLink> links{};
     std::uint64_t change_position = 0;  ///< Where it last gained or lost a path.
     bool was_linked = false;
+    bool is_placed = false;  ///< The real path has had it, or the checkpoints that need it have got it.
 
     [[nodiscard]] storage::OutputRecord get_record() const;
     [[nodiscard]] bool has_path() const { return record.end_position == 0 || !links.empty(); }
@@ -54,10 +55,18 @@ class OutputCatalog {
   std::optional<storage::OutputRecord> get_current_record(const Version& version);
   /// Also true if the program has removed or replaced `version`.
   bool has_later_version(const Version& version);
+  /// Returns the record of `version` if a later one has replaced it before its delivery, but a checkpoint needs it.
+  std::optional<storage::OutputRecord> get_overtaken_record(const Version& version);
+  /// The position of the next version of the path, unless there is none or a checkpoint cannot lie between the two.
+  std::optional<std::uint64_t> find_end_position(const Version& version);
+  /// Returns the version that precedes `version` unless that is placed, or null.
+  VersionPointer find_unplaced_predecessor(const Version& version);
+  void mark_placed(Version& version);
   /// Returns false if a later version of the path is published. Otherwise notes `version` as published.
   bool begin_publication(const Version& version);
   bool is_published(const Version& version);
-  void set_delivery(Version& version, const storage::DeliveryMark& mark);
+  void set_delivery(Version& version, const storage::DeliveryMark& mark, const std::string& mount_point);
+  std::string get_mount_point(const Version& version);
   /// The next checkpoint no longer references the copies of `version`.
   void release_copies(Version& version);
   /// Releases the copies of `version` if its path has a later one, and otherwise those of its predecessor, unless a
@@ -104,6 +113,8 @@ class OutputCatalog {
   void record_change(const VersionPointer& version, std::uint64_t position);
   /// Whether a checkpoint that has begun needs `version`, which has a path until `end_position`.
   [[nodiscard]] bool is_needed(const Version& version, std::uint64_t end_position) const;
+  /// A store replaces its whole directory, with the earlier outputs inside it.
+  void end_nested_versions(const Version& store);
   /// Returns the versions before `position` that no segment has yet, and forgets those that they supersede.
   std::vector<VersionPointer> take_new_versions(std::uint64_t position);
   storage::PackTable select_packs_to_verify(std::size_t required_copy_count);

@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cstring>
 #include <exception>
 #include <set>
 #include <system_error>
 
+#include "files/output_change.hpp"
+#include "files/protocol.hpp"
 #include "reprise/error.hpp"
 
 namespace reprise::output {
@@ -16,33 +20,62 @@ constexpr std::string_view replaced_directory_name = ".reprise-replaced";
 /// What a staged or replaced store is renamed to before it loses a file, so that no part of it can be published.
 constexpr std::string_view removed_name = ".reprise-removed";
 
+bool is_metadata(std::string_view name) { return name == ".zarray" || name == ".zattrs" || name == ".zmetadata"; }
+
+/// Whether `path` is a directory that has only metadata and chunks.
+bool is_array(Disk& disk, const Path& path) {
+  // A directory of separate arrays, such as a.zarr and b.zarr, has no .zgroup either.
+  if (!disk.get_status(path).is_directory || path.native().ends_with(".zarr")) return false;
+  return std::ranges::all_of(disk.list_directory(path), [&](const std::string& member) {
+    const bool is_chunk = member.find_first_not_of("0123456789.") == std::string::npos;
+    return (is_chunk || is_metadata(member)) && !disk.get_status(path / member).is_directory;
+  });
+}
+
 /// Whether `path` is what remains of a store whose removal a failure has interrupted: it has only metadata and chunks.
 /// A user's directory of arrays looks the same, so a group's metadata or the extension .zarr must show a store.
 bool is_partial_store(Disk& disk, const Path& path) {
-  const auto is_metadata = [](std::string_view name) {
-    return name == ".zarray" || name == ".zattrs" || name == ".zmetadata";
-  };
   bool is_store = path.extension() == ".zarr";
   for (const std::string& name : disk.list_directory(path)) {
     if (is_metadata(name) && name != ".zarray") {
       is_store = true;
-      continue;
-    }
-    // A directory of separate arrays, such as a.zarr and b.zarr, has no .zgroup either.
-    if (!disk.get_status(path / name).is_directory || name.ends_with(".zarr")) return false;
-    for (const std::string& member : disk.list_directory(path / name)) {
-      const bool is_chunk = member.find_first_not_of("0123456789.") == std::string::npos;
-      if ((!is_chunk && !is_metadata(member)) || disk.get_status(path / name / member).is_directory) return false;
+    } else if (!is_array(disk, path / name)) {
+      return false;
     }
   }
   return is_store;
+}
+
+/// Whether `path` holds the chunks that one node has written of a store.
+bool is_store_part(Disk& disk, const Path& path) {
+  const std::string extension = path.extension();
+  if (!extension.starts_with(files::part_suffix) || !disk.get_status(path).is_directory ||
+      extension.find_first_not_of("0123456789", std::strlen(files::part_suffix)) != std::string::npos) {
+    return false;
+  }
+  const std::vector<std::string> names = disk.list_directory(path);
+  return !names.empty() && std::ranges::all_of(names, [&](const std::string& name) {
+    return name == ".zgroup" || is_metadata(name) || is_array(disk, path / name);
+  });
+}
+
+/// Under OutputLocation::local, a store exists only in parts, and its path holds just the outputs inside it.
+bool is_uncollected_store(Disk& disk, const Path& path) {
+  const auto is_inner_part = [&](const std::string& name) {
+    return name.starts_with(files::hidden_name_prefix) || is_store_part(disk, path / name);
+  };
+  const auto is_own_part = [&](const std::string& name) {
+    return Path(name).stem() == path.filename() && is_store_part(disk, path.parent_path() / name);
+  };
+  return std::ranges::all_of(disk.list_directory(path), is_inner_part) ||
+         std::ranges::any_of(disk.list_directory(path.parent_path()), is_own_part);
 }
 
 bool is_replaceable_by_store(Disk& disk, const Path& path) {
   try {
     // Another node may be replacing the store, and removing the files of the old one.
     return !disk.exists(path) || disk.exists(path / ".zgroup") || disk.list_directory(path).empty() ||
-           is_partial_store(disk, path) || disk.exists(path / ".zgroup");
+           is_partial_store(disk, path) || is_uncollected_store(disk, path) || disk.exists(path / ".zgroup");
   } catch (const std::system_error& error) {
     return error.code() == std::errc::no_such_file_or_directory;
   }

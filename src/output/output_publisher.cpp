@@ -30,6 +30,17 @@ void throw_if_superseded(OutputCatalog& catalog, const OutputCatalog::Version& v
   if (catalog.has_later_version(version)) throw Superseded{};
 }
 
+bool is_mount_point(Disk& disk, const Path& directory) {
+  return disk.exists(directory) && disk.get_status(directory).device != disk.get_status(directory.parent_path()).device;
+}
+
+std::string find_mount_point(Disk& disk, Path directory) try {
+  while (directory.has_relative_path() && !is_mount_point(disk, directory)) directory = directory.parent_path();
+  return directory.has_relative_path() ? directory.native() : "";
+} catch (const std::system_error&) {  // The program has just removed the directory.
+  return "";
+}
+
 void merge_part(OutputReport& merged, OutputReport part) {
   merged.is_staged &= part.is_staged;
   merged.is_replicated &= part.is_replicated;
@@ -90,6 +101,7 @@ void OutputPublisher::resume_catalog(ReplicatedStore& store, const Manifest& man
       const bool has_copies = record.packs.empty() || !store.is_released(record.packs.front());
       const Path target = context_.disk.resolve_path(record.path);
       versions.push_back(catalog_.add_version(target, std::move(record), has_copies));
+      if (!has_copies) catalog_.mark_placed(*versions.back());
       if (has_copies && context_.location != OutputLocation::local) copied_versions.push_back(versions.back());
     }
     if (index < manifest.output_segments.size() && !is_reduced)
@@ -174,7 +186,7 @@ void OutputPublisher::serve_requests() {
 void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointer& version) {
   apply_program_changes();
   std::optional<OutputRecord> record = catalog_.get_current_record(*version);
-  if (!record) return;
+  if (!record) return deliver_if_overtaken(version);
   Disk& disk = context_.disk;
   const Path& target = version->target;
   const bool is_delivered = !record->delivery.disk_token.empty();
@@ -198,8 +210,11 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
     }
   });
   apply_program_changes();
-  if (catalog_.has_later_version(*version)) return;
+  if (catalog_.has_later_version(*version)) return deliver_if_overtaken(version);
   if (is_intact) {
+    if (const std::scoped_lock lock(*rename_monitor_); !catalog_.has_later_version(*version))
+      catalog_.mark_placed(*version);
+    deliver_if_overtaken(version);
     // An older epoch may have crashed before syncing its rename.
     if (!is_delivered) add_unsynced_version(version, !context_.is_shared(record->path, target));
     return;
@@ -216,6 +231,17 @@ void OutputPublisher::verify_version(ReplicatedStore& store, const VersionPointe
     }
   });
   start_delivery(version, std::move(*record));
+}
+
+void OutputPublisher::deliver_if_overtaken(const VersionPointer& version) {
+  if (context_.location == OutputLocation::local) return;
+  if (auto record = catalog_.get_overtaken_record(*version)) start_delivery(version, std::move(*record));
+}
+
+void OutputPublisher::keep_overtaken_version(const OutputCatalog::Version& version, const Path& staging_path) {
+  if (context_.location == OutputLocation::local) return;
+  if (const auto end_position = catalog_.find_end_position(version))
+    files::keep_overtaken_output(version.target, staging_path, version.position, *end_position);
 }
 
 void OutputPublisher::add_reports(ReplicatedStore& store, std::vector<OutputReport> reports) {
@@ -254,6 +280,12 @@ void OutputPublisher::add_output(ReplicatedStore& store, OutputReport report) {
   const Path target = resolve_output_path(context_.disk, report.record.path, report.record.is_directory());
   if (report.is_replicated) inherit_mode(target, report.record);
   const VersionPointer version = catalog_.add_version(target, report.record, report.is_replicated);
+  // Until their delivery ends, the real file is an older version than the checkpoints after these have.
+  if (const VersionPointer previous = catalog_.find_unplaced_predecessor(*version)) {
+    const std::scoped_lock lock(*rename_monitor_);
+    if (catalog_.find_unplaced_predecessor(*version)) keep_overtaken_version(*previous, "");
+  }
+  keep_overtaken_version(*version, "");
   superseded_packs_.remove_references(catalog_.release_superseded_copies(*version));
   if (auto packs = superseded_packs_.take_packs(); !packs.empty())
     pool_.submit_job([packs = std::move(packs)](ReplicatedStore& store) { store.remove_copies(packs); });
@@ -324,7 +356,12 @@ bool OutputPublisher::fetch_all_pieces(ReplicatedStore& store, Delivery& deliver
 }
 
 bool OutputPublisher::fetch_piece(ReplicatedStore& store, Delivery& delivery, std::size_t piece_index) {
-  const auto check_version = [&] { throw_if_superseded(catalog_, *delivery.version); };
+  bool has_failed = false;  // An overtaken version does not wait for space, which the later one needs.
+  const auto check_version = [&] {
+    if (catalog_.has_later_version(*delivery.version) &&
+        (has_failed || !catalog_.get_overtaken_record(*delivery.version)))
+      throw Superseded{};
+  };
   const BlockReader read_blocks = [&](const Blob& blob, const std::function<void(std::string_view)>& consume) {
     const auto consume_and_count = [&](std::string_view bytes) {
       consume(bytes);
@@ -334,7 +371,9 @@ bool OutputPublisher::fetch_piece(ReplicatedStore& store, Delivery& delivery, st
   };
   const Path staging_path = get_staging_path(delivery.version);
   try {
+    bool is_retry = false;
     retry_while_full(store, delivery.record.path, [&] {
+      has_failed = std::exchange(is_retry, true);
       check_version();
       context_.directories.create_entry(staging_path.parent_path());
       context_.directories.sync_list();
@@ -359,6 +398,8 @@ void OutputPublisher::rename_version(ReplicatedStore& store, const VersionPointe
   };
   retry_while_full(store, version->target, [&] {
     const std::scoped_lock lock(*rename_monitor_);
+    keep_overtaken_version(*version, staging_path);
+    catalog_.mark_placed(*version);
     if (!catalog_.begin_publication(*version)) return;
     fence_.confirm_directory(store, directory);
     check_complete(staging_path);
@@ -396,9 +437,13 @@ void OutputPublisher::sync_outputs() {
   // The copies of a file on this machine's own disk protect it from the loss of the machine, until the run ends.
   const bool needs_mark = std::ranges::any_of(versions, [](const auto& entry) { return entry.second; });
   const std::optional<DeliveryMark> mark = needs_mark ? log_.write_mark() : std::nullopt;
+  std::map<Path, std::string> mount_points;  // By directory.
   for (const auto& [version, should_keep_copies] : versions) {
     if (!should_keep_copies) catalog_.release_copies(*version);
-    if (should_keep_copies && mark) catalog_.set_delivery(*version, *mark);
+    if (!should_keep_copies || !mark) continue;
+    const auto [entry, is_new] = mount_points.try_emplace(version->target.parent_path());
+    if (is_new) entry->second = find_mount_point(context_.disk, entry->first);
+    catalog_.set_delivery(*version, *mark, entry->second);
   }
 }
 
@@ -407,7 +452,11 @@ void OutputPublisher::release_removed_files() {
   apply_program_changes();
   const auto is_removed = [this](const VersionPointer& version) {
     try {
-      return !context_.disk.exists(version->target) && !catalog_.has_later_version(*version);
+      if (context_.disk.exists(version->target) || catalog_.has_later_version(*version)) return false;
+      const std::string mount_point = catalog_.get_mount_point(*version);
+      // A case that has been moved is no longer below it.
+      return !files::is_within(version->target.native(), mount_point) || mount_point.empty() ||
+             is_mount_point(context_.disk, mount_point);
     } catch (const std::system_error&) {
       return false;
     }

@@ -64,6 +64,10 @@ class OutputPublisher {
   /// Under OutputLocation::local, delivers the outputs that the program or its tasks use on this machine.
   void serve_requests();
   void verify_version(storage::ReplicatedStore& store, const VersionPointer& version);
+  /// A later version does not end the delivery of one that a checkpoint needs.
+  void deliver_if_overtaken(const VersionPointer& version);
+  /// See CheckpointOutputs::keep_overtaken_output(). Does nothing unless `version` has a successor.
+  void keep_overtaken_version(const OutputCatalog::Version& version, const Path& staging_path);
   void start_delivery(const VersionPointer& version, storage::OutputRecord record);
   void add_progress(Delivery& delivery, std::uint64_t byte_count);
   void deliver_piece(storage::ReplicatedStore& store, Delivery& delivery, std::size_t piece_index);
@@ -88,7 +92,7 @@ class OutputPublisher {
   storage::ProgressMeter progress_;
   std::map<std::uint64_t, storage::OutputReport> partial_directories_;  ///< By position.
   std::vector<VersionPointer> removed_versions_;  ///< The last release_removed_files() has found them missing.
-  Path local_directory_;  ///< Of the last output that a node has published on its own machine.
+  Path local_directory_;                          ///< Of the last output that a node has published on its own machine.
   std::atomic<std::size_t> open_delivery_count_ = 0;
   std::atomic<std::uint64_t> added_task_count_ = 0;
   std::atomic<bool> is_used_by_program_ = false;

@@ -45,6 +45,7 @@ struct OutputRecord {
   std::vector<OutputLink> links{};
   /// It has no content: the program has changed `path`, and the launch at `position` has not replaced that file.
   bool is_program_file = false;
+  std::string mount_point{};  ///< Of the file system to which it was delivered. Empty for the root.
 
   static constexpr std::size_t required_field_count = 9;
 
@@ -52,7 +53,7 @@ struct OutputRecord {
   static auto get_fields(auto& self) {
     return std::tie(self.path, self.position, self.size, self.mode, self.point_count, self.content, self.parts,
                     self.packs, self.delivery, self.end_position, self.replaced_members, self.links,
-                    self.is_program_file);
+                    self.is_program_file, self.mount_point);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstdio>
 #include <mutex>
 #include <optional>
 #include <system_error>
@@ -9,9 +10,22 @@
 #include "checkpoint/replicated_store.hpp"
 #include "checkpoint/temporary_files.hpp"
 #include "files/output_change.hpp"
+#include "output/open_files.hpp"
 #include "output/output_copies.hpp"
 #include "output/output_files.hpp"
 #include "reprise/error.hpp"
+
+// glibc exports these functions for its list of streams, but no longer declares them.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" {
+void _IO_list_lock();
+void _IO_list_unlock();
+void* _IO_iter_begin();
+void* _IO_iter_end();
+void* _IO_iter_next(void* entry);
+std::FILE* _IO_iter_file(void* entry);
+}
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace reprise::output {
 namespace {
@@ -27,19 +41,18 @@ std::string remove_digits(std::string path) {
   return path;
 }
 
-/// Whether this process has a writable descriptor of the file `path`.
-bool is_open_for_writing(const Path& path) {
-  namespace fs = std::filesystem;
-  std::error_code error;
-  if (!fs::exists(path, error)) return false;
-  const Path file = fs::canonical(path, error);
-  for (fs::directory_iterator link("/proc/self/fd", error), end; link != end; link.increment(error)) {
-    if (fs::read_symlink(*link, error) == file &&
-        (fs::symlink_status(*link, error).permissions() & fs::perms::owner_write) != fs::perms::none) {
-      return true;
-    }
+/// Writes the buffer of the C stream on `descriptor`, if there is one. A flush of all streams could wait for the
+/// program.
+void flush_stream(int descriptor, const std::string& final_path) {
+  int error = 0;
+  _IO_list_lock();
+  for (void* entry = _IO_iter_begin(); entry != _IO_iter_end(); entry = _IO_iter_next(entry)) {
+    std::FILE* stream = _IO_iter_file(entry);
+    if (fileno_unlocked(stream) == descriptor && std::fflush(stream) != 0) error = errno;
   }
-  return false;
+  _IO_list_unlock();
+  if (error != 0)
+    throw Error(fmt::format("cannot write output file '{}': {}", final_path, std::generic_category().message(error)));
 }
 
 }  // namespace
@@ -206,10 +219,11 @@ StagedOutput& StagingArea::get_file(std::uint64_t position) {
 
 void StagingArea::stage_output(std::uint64_t position) {
   StagedOutput& output = get_file(position);
-  // Whatever the program flushes later would not reach the copies.
-  if ((output.location != Location::shared_target || context_.location == OutputLocation::local) &&
-      is_open_for_writing(output.staging_path)) {
-    throw Error(fmt::format("it has not closed its output file '{}'", output.final_path));
+  for (const int descriptor : list_writable_descriptors(output.staging_path)) {
+    // Whatever the program flushes later would not reach the copies.
+    if (output.location != Location::shared_target || context_.location == OutputLocation::local)
+      throw Error(fmt::format("it has not closed its output file '{}'", output.final_path));
+    flush_stream(descriptor, output.final_path);
   }
   std::string cause;
   try {

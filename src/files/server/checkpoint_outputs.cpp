@@ -18,6 +18,8 @@ constexpr const char* content_name = "content";
 constexpr const char* ahead_flag_name = "was-ahead";
 /// In an entry without content. The program has ended that version, so the real file is no longer an output.
 constexpr const char* program_flag_name = "changed-by-program";
+/// In an entry. The real file may never have been that version, so its absence is no removal by the user.
+constexpr const char* overtaken_flag_name = "was-overtaken";
 /// These are beside the checkpoints' directories. This is a symbolic link to a time in nanoseconds.
 constexpr const char* first_publication_name = "first-publication";
 /// See get_creation_link().
@@ -36,6 +38,11 @@ std::uint64_t measure_tree(const std::string& path) {
   std::uint64_t size = 0;
   for (const auto& [name, kind] : read_directory(path)) size += measure_tree(fmt::format("{}/{}", path, name));
   return size;
+}
+
+/// The next version of the output must still fit.
+bool has_space_to_keep(const std::string& path) {
+  return measure_free_bytes(path) >= 2 * measure_tree(path) + reserved_bytes;
 }
 
 bool have_equal_trees(const std::string& path, const std::string& other_path) {
@@ -188,8 +195,7 @@ void CheckpointOutputs::keep_output(const std::string& path, const std::string& 
   });
   if (checkpoints.empty() || have_equal_trees(path, replacement)) return;
   view_.journal.write_note(usage_note_name, 1);
-  // The next version of the output must still fit.
-  const bool has_space = measure_free_bytes(path) >= 2 * measure_tree(path) + reserved_bytes;
+  const bool has_space = has_space_to_keep(path);
   Path source = path;
   for (const CheckpointKey checkpoint : checkpoints) {
     const Path new_entry = view_.journal.get_output_directory() / fmt::format("new-{}", view_.role.epoch);
@@ -227,6 +233,24 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
     return checkpoint.position <= position || checkpoints_ahead_.contains(checkpoint);
   });
   samples_.add_output(path, staging_path, position);
+} catch (const std::runtime_error&) {  // As in add_checkpoint().
+}
+
+void CheckpointOutputs::keep_overtaken_output(const std::string& path, const std::string& staging_path,
+                                              std::uint64_t position, std::uint64_t end_position) try {
+  if (!view_.journal.is_created()) return;
+  examine_checkpoints();
+  for (const CheckpointKey checkpoint : list_checkpoints()) {
+    if (checkpoint.position <= position || checkpoint.position > end_position || is_ahead(checkpoint)) continue;
+    const Path entry = get_entry(checkpoint, path);
+    if (exists(entry / program_flag_name)) continue;
+    view_.journal.write_note(usage_note_name, 1);
+    remove_all(entry);
+    create_directories(entry / overtaken_flag_name);
+    const Path new_content = entry / overtaken_flag_name / content_name;
+    if (!staging_path.empty() && has_space_to_keep(staging_path) && duplicate_tree(staging_path, new_content, false))
+      rename(new_content, entry / content_name);
+  }
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
 
@@ -313,12 +337,12 @@ std::vector<OutputChange> CheckpointOutputs::list_outdated_outputs() {
     // Otherwise a missing file is one that the user has removed.
     const Path entry = get_entry(get_start(), path);
     if (exists(entry / program_flag_name)) continue;
-    if (exists(entry)
-            ? exists(entry / ahead_flag_name) || removed_paths.contains(path) || read_attributes(path).exists()
-            : is_left_over(path, change.version) ||
-                  (is_created_after(get_start(), path) && read_attributes(path).exists()) ||
-                  (change.version <= view_.role.start_position &&
-                   samples_.has_other_content(path, change.version - 1))) {
+    if (exists(entry) ? exists(entry / ahead_flag_name) || exists(entry / overtaken_flag_name) ||
+                            removed_paths.contains(path) || read_attributes(path).exists()
+                      : is_left_over(path, change.version) ||
+                            (is_created_after(get_start(), path) && read_attributes(path).exists()) ||
+                            (change.version <= view_.role.start_position &&
+                             samples_.has_other_content(path, change.version - 1))) {
       // The program may have launched a later version already.
       outputs.push_back({path, change.version <= view_.role.start_position ? change.version - 1 : 0});
       if (exists(entry / ahead_flag_name) && exists(entry / content_name))
@@ -376,9 +400,7 @@ void CheckpointOutputs::check_open(const std::string& path, int flags) {
                             ((flags & O_ACCMODE) == O_RDONLY || (flags & O_APPEND) != 0);
   if (lost_paths_.empty() || !uses_content) return;
   const FileState file = view_.resolve_path(path, true, internal_access);
-  if (file.source != FileSource::output || file.version > view_.role.start_position || !file.exists() ||
-      has_kept_content(file))
-    return;
+  if (file.source != FileSource::output || file.version > view_.role.start_position || has_kept_content(file)) return;
   for (std::string prefix = file.first_path; !prefix.empty(); prefix = get_parent_path(prefix)) {
     if (!lost_paths_.contains(prefix)) continue;
     throw Error(

@@ -23,6 +23,10 @@ class CheckpointOutputs {
   void release_checkpoints(std::span<const CheckpointKey> kept_checkpoints);
   /// The file or store at `staging_path`, of the task at `position`, is about to get `path`.
   void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
+  /// The task at `end_position` writes `path` again, and the version of the task at `position` may never get that path.
+  /// The checkpoints between them get the file at `staging_path`, or with an empty text count that version as lost.
+  void keep_overtaken_output(const std::string& path, const std::string& staging_path, std::uint64_t position,
+                             std::uint64_t end_position);
 
   /// Whether list_outdated_outputs() may find any, and so needs the declared outputs in the view.
   bool may_have_outdated_outputs();

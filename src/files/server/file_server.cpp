@@ -479,6 +479,9 @@ FileReply FileServer::handle_output_request(const Request& request) {
     case Operation::prepare_publication:
       checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1], request.value);
       return {};
+    case Operation::keep_overtaken_output:
+      checkpoint_outputs_.keep_overtaken_output(request.paths[0], request.paths[1], request.value, request.size);
+      return {};
     case Operation::list_outdated_outputs:
       if (checkpoint_outputs_.may_have_outdated_outputs()) outputs_.add_declared_outputs();
       return {.descriptor = create_memory_file(encode_message_pack(checkpoint_outputs_.list_outdated_outputs()))};

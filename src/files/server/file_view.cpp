@@ -327,10 +327,11 @@ void FileView::require_local_output(const FileState& file, const Access& access)
   const bool has_other_directory = !role.has_rank_zero && journal.get_writer_epoch() < min_epoch;
   bool is_left_over = has_other_directory && is_within(file.first_path, options.working_directory);
   if (options.are_outputs_local) {
-    // Rank 0 has fetched its version.
-    is_left_over = !role.has_rank_zero && changes.contains(file.path) &&
-                   ((is_left_over && get_file_system_key(file.first_path) == 0) ||
-                    is_in_local_directory(*this, file.first_path)) &&
+    const bool is_declared = changes.contains(file.path);
+    const bool may_differ = (is_left_over && get_file_system_key(file.first_path) == 0) ||
+                            (is_declared && is_in_local_directory(*this, file.first_path));
+    // Rank 0 has fetched its version. The directory of a store may hold just the outputs inside it.
+    is_left_over = !role.has_rank_zero && file.kind == FileKind::regular && may_differ &&
                    !has_local_version(*this, file, access.caller.position);
   }
   // A store has no other members than those of a visible directory.

@@ -305,7 +305,8 @@ nlohmann::json InputRecords::encode_records(const Records& records) const {
 InputRecords::Records InputRecords::decode_records(const nlohmann::json& document) const {
   Records records;
   for (const auto& entry : document.items()) {
-    if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key || entry.key() == skipped_versions_key)
+    if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key ||
+        entry.key() == skipped_versions_key)
       continue;
     InputRecord& record = records[expand_path(entry.key(), working_directory_)];
     std::size_t index = 0;

@@ -83,7 +83,8 @@ void OutputHistory::record_change(const std::string& path, FileView::Change& pre
     const auto [element, is_first_link] = sources_.try_emplace(key, Source{position});
     Source& source = element->second;
     ++source.link_count;
-    if (const auto hidden = hidden_files_.find(change.first_path); is_first_link && hidden != hidden_files_.end() &&
+    if (const auto hidden = hidden_files_.find(change.first_path);
+        is_first_link && hidden != hidden_files_.end() &&
         view_.records.get_writer_records().skipped_versions.contains(change.version))
       source.content = hidden->second.content;
     new_entry = {{path, position, source.content ? source.content->link.source_path : change.first_path,

@@ -35,6 +35,7 @@ std::string TaskOutputs::declare_output(const std::string& path, std::uint64_t p
   OutputDeclaration output{path, point_count, access.caller.position, is_store, false, access.caller.position};
   const std::string first_path = format_point_path(path, point_count, 0);
   check_enclosing_stores(output);
+  fetch_enclosing_stores(first_path);
   bool is_visible = false;
   if (view_.role.is_writer()) {
     try {
@@ -89,6 +90,18 @@ void TaskOutputs::check_enclosing_stores(const OutputDeclaration& output) {
       throw OutputConflictError(fmt::format("the output {} is inside an earlier store", view_.format_path(path)));
   }
   if (output.is_store) store_paths_.insert(path);
+}
+
+// Without synchronous outputs, the task that stages a file inside a store restarts the run with them.
+void TaskOutputs::fetch_enclosing_stores(const std::string& path) {
+  if (!view_.options.are_outputs_local || !view_.role.is_writer() || !view_.role.are_outputs_synchronous) return;
+  add_declared_outputs();
+  Path directory;
+  for (const Path& name : Path(view_.resolve_path(path, true, internal_access).path).parent_path()) {
+    const FileState parent = view_.resolve_path(directory /= name, false, internal_access);
+    if (parent.source == FileSource::output && view_.changes.contains(parent.path))
+      view_.output_requests.require_delivery(parent);
+  }
 }
 
 void TaskOutputs::prepare_real_path(const std::string& path, const std::string& resolved_path, bool is_store,

@@ -37,6 +37,9 @@ class TaskOutputs {
   std::string resolve_program_links(const std::string& path, std::uint64_t point_count);
   /// Throws OutputConflictError if `output` is inside a store, which may be yet to be published.
   void check_enclosing_stores(const OutputDeclaration& output);
+  /// Under `--output-location local`, throws RetryRequest until the writer's machine has the stores above `path`. A
+  /// later delivery would replace the directory in which the task stages its file.
+  void fetch_enclosing_stores(const std::string& path);
   /// Whether the view may know the path of any point of an index launch.
   bool has_used_point(const OutputDeclaration& output);
   void add_output(const OutputDeclaration& output, bool should_keep_versions);

@@ -1,7 +1,7 @@
 """Bug: A new rank 0 loses what `main` had left at the path of a skipped task, or restores what a task has replaced.
 
-Trigger: separate disks. Skipped tasks declare the paths of written, renamed, linked and removed files, which `main` then
-moves on. Two machines of rank 0 are lost in a row. The control loses none.
+Trigger: separate disks. Skipped tasks declare the paths of written, renamed, linked and removed files, which `main`
+then moves on. Two machines of rank 0 are lost in a row. The control loses none.
 """
 
 from harness.runs import Cluster, format_outcome

@@ -13,7 +13,8 @@ from harness.verdict import Verdict
 def check_scenario(scenario: Scenario) -> Verdict:
     program = scenario.build_program("file_operations.cpp")
     old_files = {name: "previous job\n" for name in ("cleared/a", "cleared/sub/b", "kept/c", "stale.txt")}
-    operations = ["rm cleared", "rm stale.txt", "mkdir kept", "out cleared/a", "out kept/a", "checkpoint first", "pause 1"]
+    operations = ["rm cleared", "rm stale.txt", "mkdir kept", "out cleared/a", "out kept/a"]
+    operations += ["checkpoint first", "pause 1"]
     _, expected_files = scenario.run_reference([program, 0, *operations], old_files, is_sequential=True)
     run = Cluster(scenario, 4)
     for index in range(0 if scenario.is_control else 1, 4):
