@@ -1,6 +1,6 @@
 # `--resume-from` leaves a later version of an output that `main` rotates
 
-Case: branches-rotated-output-not-restored. Found by a model tester of the part `branches`.
+Cases: branches-rotated-output-not-restored, and branches-repeat-loses-inherited-mode, in which a repeated task found no file to take the mode from. Found by a model tester of the part `branches`.
 
 **Symptom.** `main` renames or removes `restart.txt` before each new version. A short run from an earlier checkpoint ended with the first run's
 last version, or without the file, and status 0.

@@ -10,4 +10,8 @@ the early launch through it.
 
 **Fix.** Before a symbolic link gets a real path without such an entry, the writer records that the path was absent.
 
+**Missed at first.** With two launches of the path, the second resolved the first one's output to the real link
+(branches-link-replaces-rewritten-output, found by a model tester of the part `branches`). A real link no longer stands for an output whose
+path the program has changed.
+
 **Rejected.** An entry for every output path would double the journal.

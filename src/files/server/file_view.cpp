@@ -299,6 +299,13 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
       records.was_absent(path, access.caller.position)) {
     attributes = {};
   }
+  // No output is a symbolic link. The program has put this one at its path later.
+  if (const auto versions = journal.get_versions().find(path);
+      attributes.kind == FileKind::symlink && file.source == FileSource::output &&
+      versions != journal.get_versions().end() &&
+      std::ranges::any_of(versions->second, [](const auto& entry) { return entry.second.is_changed_by_program; })) {
+    return true;
+  }
   // An earlier invocation may have changed the file through another link.
   if (const KeptVersion* kept = journal.find_linked_original(attributes.inode);
       kept != nullptr && read_file_id(journal.get_inode_path(kept->inode)) == read_file_id(path)) {

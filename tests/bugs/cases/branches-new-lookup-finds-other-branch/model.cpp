@@ -28,6 +28,7 @@ int main(int, char** arguments) {
     if (step == 10) runtime.wait(runtime.request_checkpoint("spin-up"));
     if (step == std::atoi(arguments[1])) runtime.launch<write_alarm>(level[tiles[0]], std::string("alarm.txt"));
     if (step == std::atoi(arguments[2]))
-      std::printf("%ld\n", is_in_task ? runtime.wait(runtime.launch<read_alarm_in_task>(level[tiles[0]])) : read_alarm());
+      std::printf("%ld\n",
+                  is_in_task ? runtime.wait(runtime.launch<read_alarm_in_task>(level[tiles[0]])) : read_alarm());
   }
 }

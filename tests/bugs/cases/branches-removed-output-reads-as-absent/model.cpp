@@ -1,5 +1,5 @@
-// Writes state.txt in steps 5 and 15, requests the checkpoint "spin-up" after step 10, and may remove the file at the end.
-// Usage: model READ_STEP remove|keep
+// Writes state.txt in steps 5 and 15, requests the checkpoint "spin-up" after step 10, and may remove the file at the
+// end. Usage: model READ_STEP remove|keep
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
