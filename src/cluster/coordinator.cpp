@@ -12,7 +12,7 @@ namespace reprise::cluster {
 namespace {
 
 constexpr Duration exclusion_time = std::chrono::minutes(5);
-constexpr std::uint32_t max_silent_peer_count = 3;
+constexpr std::size_t max_returned_peer_count = 3;
 /// A longer epoch shows that the coordinator's network works, even without checkpoints.
 constexpr Duration silent_peer_period = std::chrono::minutes(1);
 
@@ -101,7 +101,7 @@ void Coordinator::update_lagging_spares() {
 void Coordinator::acknowledge_checkpoint(EpochState state) {
   const bool has_progressed = state.sequence > 1 && !program_.get_node_report().is_finishing &&
                               state.history.acknowledged_task_count != state_.history.acknowledged_task_count;
-  if (has_progressed) node_.silent_peer_count = 0;
+  if (has_progressed) node_.silent_peers = {};
   if (schedule_ && state.sequence > 1) schedule_->handle_acknowledgement();
   if (node_.get_time() - start_time_ > exclusion_time) state.history.excluded_nodes.clear();
   state.history.peak_rss_bytes =
@@ -132,11 +132,22 @@ Failure Coordinator::choose_suspect(Failure failure) {
   const bool is_own_link = failure.kind == Failure::Kind::node_silent
                                ? member_.get_children().contains(failure.suspect)
                                : failure.kind == Failure::Kind::link_silent && failure.reporter == self;
-  if (node_.get_time() - start_time_ > silent_peer_period) node_.silent_peer_count = 0;
-  if (!is_own_link || ++node_.silent_peer_count < max_silent_peer_count) return failure;
+  if (node_.get_time() - start_time_ > silent_peer_period) node_.silent_peers = {};
+  auto& [silent_members, returned_nodes] = node_.silent_peers;
+  for (const auto* members : {&member_.get_active_nodes(), &state_.spares}) {
+    for (const Member& member : *members) {
+      if (std::ranges::count(silent_members, member) != 0) returned_nodes.insert(member.node);
+    }
+  }
+  const auto suspect = std::ranges::find(member_.get_active_nodes(), failure.suspect, &Member::node);
+  if (!is_own_link || suspect == member_.get_active_nodes().end()) return failure;
+  if (std::ranges::count(silent_members, *suspect) == 0) silent_members.push_back(*suspect);
+  // A peer that has not returned may really have failed, and a single one may have a bad link of its own.
+  if (returned_nodes.size() < std::clamp<std::size_t>(node_.config.nodes.size() - 1, 2, max_returned_peer_count))
+    return failure;
   return {failure.epoch, Failure::Kind::node_silent, self,
-          fmt::format("{} has lost the contact to a peer {} times in a row; {}", node_.describe(self),
-                      node_.silent_peer_count, failure.message),
+          fmt::format("{} has found {} running peers silent in a row; {}", node_.describe(self), returned_nodes.size(),
+                      failure.message),
           failure.detection_time};
 }
 

@@ -75,8 +75,11 @@ class Node {
   std::unique_ptr<StorageServer> storage_server;
   FailureTimeout timeout{config};
   CheckpointCostMeter checkpoint_cost{config.core_percent};
-  /// The epochs that this agent has coordinated and ended for a silent peer, in a row and with no new checkpoint.
-  std::uint32_t silent_peer_count = 0;
+  /// The peers whose silence has ended an epoch that this agent coordinated, since the last new checkpoint.
+  struct SilentPeers {
+    std::vector<Member> members;
+    std::set<NodeId> returned_nodes;  ///< Those that were members again, without a restart.
+  } silent_peers;
   std::optional<Duration> failure_time;      ///< When this agent last entered an epoch that began with a recovery.
   std::optional<Duration> failure_interval;  ///< Between the last two values of `failure_time`.
   StandbyPool standbys{host, platform.get_clock()};

@@ -11,7 +11,7 @@ from harness.processes import poll_until, require, run_checked
 from harness.scenario import Scenario, run_scenario
 from harness.verdict import Verdict
 
-NODE_COUNT, MAX_RESTART_COUNT, TIMEOUT_SECONDS = 5, 6, 60
+NODE_COUNT, MAX_RESTART_COUNT, TIMEOUT_SECONDS = 5, 10, 60
 
 
 def check_recovery(scenario: Scenario) -> Verdict:
@@ -33,8 +33,11 @@ def check_recovery(scenario: Scenario) -> Verdict:
         return read_newest_status()
 
     status = wait_for_epoch_after(0)
+    fault_counts = [0] * NODE_COUNT
     for _ in range(MAX_RESTART_COUNT):
-        drop_packets("" if scenario.is_control else f"ip saddr {machines.hosts[status['workers'][-1]]}")
+        peer = min(reversed(status["workers"][1:]), key=fault_counts.__getitem__)
+        fault_counts[peer] += 1
+        drop_packets("" if scenario.is_control else f"ip saddr {machines.hosts[peer]}")
         status = wait_for_epoch_after(status["epoch"])
         if status["workers"][0] != 0:
             break
