@@ -139,12 +139,13 @@ bool MetadataStoreDriver::advance(const Goal& goal, Result& result) {
 
   connect(goal, result.config);
   result.contents = metadata_store_->claim_epoch(goal.claim);
-  success_time_ = platform_.get_clock().get_time();
   has_succeeded_ = true;
   const bool is_claimed = result.contents->claim == goal.claim;
   const bool needs_commit = is_claimed && !goal.record.empty() && result.contents->record != goal.record;
   if (needs_commit && metadata_store_->commit_record(*result.contents, goal.record))
     result.contents->record = goal.record;
+  // Not before the commit: a leader whose link drops large packets still answers the small requests.
+  success_time_ = platform_.get_clock().get_time();
   founder_count_ = 0;
   outage_time_ = {};
   if (!is_claimed) return true;
