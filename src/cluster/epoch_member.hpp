@@ -37,6 +37,8 @@ class EpochMember {
   /// Ignores messages of other epochs and from nodes that are not neighbours in the tree.
   void handle_message(NodeId peer, const Message& message);
   void handle_lost_peer(NodeId peer);
+  /// The member fails if the write does.
+  void save_state();
   /// Call once in each heartbeat interval.
   void handle_tick();
   /// Call after every event.
@@ -93,7 +95,6 @@ class EpochMember {
   void probe_former_neighbours();
   [[nodiscard]] StandbyState get_standby_state() const;
   void update_standbys(const CommitRecord& record);
-  void save_state();
   void update_storage_membership();
   void report_to_parent(bool is_forced);
 

@@ -16,6 +16,8 @@ using storage::shared_state_directory_name;
 using storage::state_copy_names;
 
 constexpr std::size_t reserved_bytes = std::size_t{64} << 10;
+constexpr Duration max_idle_duration = std::chrono::seconds(10);
+constexpr Duration min_write_timeout = std::chrono::seconds(30);
 
 using StateReader = std::optional<std::string> (*)(Disk&, const Path&);
 
@@ -123,6 +125,7 @@ StateFile::~StateFile() {
 std::uint64_t StateFile::save_state(const NodeState& state) {
   const std::scoped_lock lock(*monitor_);
   state_ = state;
+  if (version_ == saved_version_) tick_count_ = 0;
   monitor_->notify_all();
   return ++version_;
 }
@@ -135,6 +138,17 @@ bool StateFile::is_saved(std::uint64_t version) {
 std::string StateFile::get_error() {
   const std::scoped_lock lock(*monitor_);
   return error_;
+}
+
+bool StateFile::handle_tick() {
+  const std::scoped_lock lock(*monitor_);
+  const Duration duration = ++tick_count_ * config_.get_heartbeat_interval();
+  const Duration timeout = std::max(min_write_timeout, 8 * config_.failure_timeout);
+  const bool is_idle = version_ == saved_version_;
+  if (!is_idle && error_.empty() && duration >= timeout)
+    error_ =
+        fmt::format("a write to {} has not returned after {} s", config_.directory, timeout / std::chrono::seconds(1));
+  return duration >= max_idle_duration && (is_idle || !error_.empty());
 }
 
 void StateFile::write_states() {
@@ -153,7 +167,10 @@ void StateFile::write_states() {
     }
     lock.lock();
     error_ = error;
-    if (error.empty()) saved_version_ = version;
+    if (error.empty()) {
+      saved_version_ = version;
+      tick_count_ = 0;
+    }
     wake_();
     if (!error.empty() && monitor_->wait_for(config_.get_heartbeat_interval(), [&] { return is_closing_; })) return;
   }

@@ -31,8 +31,11 @@ class StateFile {
   /// Returns the version to pass to is_saved(). The coordinator also writes a copy into the shared directory.
   std::uint64_t save_state(const NodeState& state);
   bool is_saved(std::uint64_t version);
-  /// Why the last write failed, or an empty string. A failed write is retried.
+  /// Why the last write failed or that it hangs, or an empty string. A failed write is retried.
   std::string get_error();
+  /// Call once in each heartbeat interval. Returns whether no write has succeeded for so long that the disk may have
+  /// failed, and a write should decide.
+  bool handle_tick();
 
  private:
   void write_states();
@@ -46,6 +49,7 @@ class StateFile {
   std::uint64_t version_ = 0;
   std::uint64_t saved_version_ = 0;
   std::string error_;
+  std::uint32_t tick_count_ = 0;  ///< Since a write last succeeded or ended an idle period. Pauses do not count.
   bool is_closing_ = false;
   bool is_directory_synced_ = false;  ///< Used by the background thread only.
   std::unique_ptr<Thread> thread_;
