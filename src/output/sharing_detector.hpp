@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "checkpoint/storage.hpp"
 #include "output/temporary_directories.hpp"
@@ -10,7 +11,7 @@
 namespace reprise::output {
 
 /// Finds out whether the nodes see the same file system: this node creates a directory with a random name, and asks
-/// two other machines and node 0 whether it exists. In doubt the answer is no, which is always safe. Thread-safe.
+/// other machines and node 0 whether it exists. In doubt the answer is no, which is always safe. Thread-safe.
 class SharingDetector {
  public:
   /// `options` and `directories` must outlive this object.
@@ -21,6 +22,8 @@ class SharingDetector {
   bool is_shared(const std::string& final_path, const Path& target);
 
  private:
+  /// Asks the first of `peers`, and ignores those that do not answer.
+  bool is_missing_on_successor(std::vector<StoragePeer> peers, const Path& path);
   bool is_visible_to_witnesses(const Path& path);
 
   Platform& platform_;
