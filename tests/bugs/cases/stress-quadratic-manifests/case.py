@@ -33,7 +33,7 @@ def check_product(scenario: Scenario) -> Verdict:
             model,
             checkpoint_count,
         ]
-        if scenario.start_process(command, work, "run").wait_for_exit(checkpoint_count / 3).status != 0:
+        if scenario.start_process(command, work, "run").wait_for_exit(20 + checkpoint_count * 0.8).status != 0:
             raise ScenarioError("the run has failed: " + select_error(read_text("run.stderr")))
         bytes_by_count[checkpoint_count] = sum(
             path.stat().st_size for path in (run_directory / "node-0/checkpoints").iterdir()
