@@ -18,6 +18,7 @@
 #include "cli/slurm.hpp"
 #include "cli/usage_error.hpp"
 #include "cluster/system/agent_process.hpp"
+#include "files/server/input_records.hpp"
 #include "output/delivery_log.hpp"
 #include "output/final_changes.hpp"
 #include "output/local_outputs.hpp"
@@ -79,7 +80,8 @@ class Collector {
     const auto manifest = decode<Manifest>(read_blob(location.manifest));
     insert_packs(packs_, manifest.packs);
     const Path working_directory = fs::current_path();
-    const Path base_directory = find_base_directory(manifest);
+    const CheckpointMetadata metadata = decode_metadata(read_blob(manifest.metadata));
+    const Path base_directory = find_base_directory(metadata.base_directory);
     fs::create_directories(base_directory);
     fs::current_path(base_directory);
     std::vector<OutputRecord> files;
@@ -104,15 +106,20 @@ class Collector {
                byte_count_.load(), record_->id.task_count);
     fs::current_path(working_directory);
     // A minority of the machines may not know the newest checkpoint.
-    if (2 * answer_count_ > machines_.size() && may_release_) call_all(release);
+    if (2 * answer_count_ > machines_.size() && has_node_majority_ && !needs_copies(metadata)) call_all(release);
     is_complete_ = true;
   }
 
  private:
   /// The directory at which the relative paths of the outputs start.
-  [[nodiscard]] Path find_base_directory(const Manifest& manifest) const {
-    const BaseDirectoryPaths base = decode_metadata(read_blob(manifest.metadata)).base_directory;
+  [[nodiscard]] static Path find_base_directory(const BaseDirectoryPaths& base) {
     return base.relative_path.empty() || base.absolute_path == fs::current_path() ? "." : base.relative_path;
+  }
+
+  /// A run that is resumed or extended restores the files of rank 0's machine from the copies, or fetches them there.
+  [[nodiscard]] bool needs_copies(const CheckpointMetadata& metadata) const {
+    if (!are_outputs_local_) return !is_final(record_->id.kind);
+    return !has_rank_zero_ && (!is_final(record_->id.kind) || files::has_used_outputs(metadata.input_records));
   }
 
   [[nodiscard]] bool is_released(const OutputRecord& record) const {
@@ -180,15 +187,12 @@ class Collector {
     const StoredState run = select_stored_state(states);
     record_ = decode_commit_record(run.record);
     if (!record_) throw std::invalid_argument(run_directory_.string() + " holds no acknowledged checkpoint");
-    const bool has_rank_zero =
-        std::ranges::any_of(deserialize<std::vector<StoredState>>(state_lists[0]), [&](const auto& state) {
-          return state.has_rank_zero && !state.is_shared && state.last_epoch >= record_->epoch;
-        });
+    has_rank_zero_ = std::ranges::any_of(deserialize<std::vector<StoredState>>(state_lists[0]), [&](const auto& state) {
+      return state.has_rank_zero && !state.is_shared && state.last_epoch >= record_->epoch;
+    });
     are_outputs_local_ = run.are_outputs_local;
-    // A run that continues needs the copies to restore the files of rank 0's machine, or to fetch them there.
-    may_release_ = is_final(record_->id.kind) || (run.are_outputs_local && has_rank_zero);
     // Without --hosts, this machine is the only one that is asked.
-    if (machines_.size() == 1 && !run.is_shared && 2 * states.size() <= run.run.node_count) may_release_ = false;
+    has_node_majority_ = machines_.size() > 1 || run.is_shared || 2 * states.size() > run.run.node_count;
     const std::uint64_t task_count = read_status_value(run_directory_, "last_acknowledged_position");
     if (record_->id.task_count < task_count && std::ranges::any_of(machines_, &Machine::is_skipped)) {
       throw std::runtime_error(fmt::format(
@@ -255,7 +259,8 @@ class Collector {
   std::size_t answer_count_ = 0;
   std::optional<CommitRecord> record_;
   bool are_outputs_local_ = false;
-  bool may_release_ = false;
+  bool has_rank_zero_ = false;  ///< This machine sees the directory of the last rank 0.
+  bool has_node_majority_ = false;
   ReleasePoint released_;
   std::set<std::string> restored_names_;                     ///< See CopyInventory.
   std::map<std::string, std::vector<std::size_t>> holders_;  ///< The machines that have each file name.

@@ -369,6 +369,7 @@ void FileView::require_delivery(const FileState& file, const Access& access) {
   // The members of a store come with it.
   if (options.are_outputs_local && role.is_writer() && file.source == FileSource::output &&
       access.caller.scope != Scope::runtime && changes.contains(file.path) && file.path == file.first_path) {
+    records.record_output_use();
     output_requests.require_delivery(file);
   }
 }

@@ -17,6 +17,7 @@ constexpr const char* writer_records_key = "";
 constexpr const char* original_sizes_key = "/";
 constexpr const char* skipped_versions_key = "..";
 constexpr const char* directories_key = ".";
+constexpr const char* output_use_key = "./";
 
 constexpr std::size_t max_former_directory_count = 16;
 
@@ -41,6 +42,8 @@ bool has_equal_content(const Fingerprint& left, const Fingerprint& right) {
 }
 
 }  // namespace
+
+bool has_used_outputs(std::string_view bytes) { return decode_document(bytes).contains(output_use_key); }
 
 InputRecords::InputRecords(VersionJournal& journal, const ViewRole& role, std::string working_directory,
                            std::atomic<std::uint64_t>& record_count, OriginalLookup find_original,
@@ -161,6 +164,7 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
   if (const auto versions = document.find(skipped_versions_key); versions != document.end())
     versions->get_to(writer_records_.skipped_versions);
   std::erase_if(writer_records_.skipped_versions, [&](std::uint64_t version) { return version > position; });
+  has_used_outputs_ |= document.contains(output_use_key);
   is_resume_ = is_resume;
   ++record_count_;
   for (auto& [path, known] : known_records_) {
@@ -253,6 +257,10 @@ void InputRecords::record_skipped_version(std::uint64_t version) {
   if (writer_records_.skipped_versions.insert(version).second) ++record_count_;
 }
 
+void InputRecords::record_output_use() {
+  if (!std::exchange(has_used_outputs_, true)) ++record_count_;
+}
+
 void InputRecords::record_original_sizes(std::string sizes) {
   writer_records_.original_sizes = std::move(sizes);
   ++record_count_;
@@ -275,6 +283,7 @@ const WriterRecords::Listing* InputRecords::find_listing(std::uint64_t key) cons
 std::string InputRecords::encode_known_records(const WriterRecords::Prefixes& prefixes) const {
   nlohmann::json document = encode_records(known_records_);
   for (const std::string& path : assumed_paths_) document.erase(path);
+  if (has_used_outputs_) document[output_use_key] = true;
   nlohmann::json& directories = document[directories_key] = nlohmann::json::array({working_directory_});
   for (const std::string& directory : former_directories_) {
     if (directories.size() <= max_former_directory_count) directories.push_back(directory);
@@ -306,7 +315,7 @@ InputRecords::Records InputRecords::decode_records(const nlohmann::json& documen
   Records records;
   for (const auto& entry : document.items()) {
     if (entry.key() == writer_records_key || entry.key() == original_sizes_key || entry.key() == directories_key ||
-        entry.key() == skipped_versions_key)
+        entry.key() == skipped_versions_key || entry.key() == output_use_key)
       continue;
     InputRecord& record = records[expand_path(entry.key(), working_directory_)];
     std::size_t index = 0;

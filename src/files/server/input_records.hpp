@@ -45,6 +45,9 @@ struct WriterRecords {
   std::string original_sizes;  ///< See OriginalSizes.
 };
 
+/// Whether the encoded records of a checkpoint follow a call of record_output_use().
+bool has_used_outputs(std::string_view bytes);
+
 /// Records the inputs of one process, and compares them with those of the checkpoint and of the other nodes. A
 /// difference throws ChangedInputError. docs/checkpoint-format.md describes the encoding.
 class InputRecords {
@@ -77,6 +80,8 @@ class InputRecords {
   [[nodiscard]] const WriterRecords& get_writer_records() const { return writer_records_; }
   void record_output(std::uint64_t key, const FileAttributes& attributes);
   void record_skipped_version(std::uint64_t version);
+  /// Rank 0 fetches an output of `--output-location local`.
+  void record_output_use();
   void record_original_sizes(std::string sizes);
   /// Has no effect if `key` has a listing.
   void record_listing(std::uint64_t key, std::uint64_t version, WriterRecords::Listing listing);
@@ -116,6 +121,7 @@ class InputRecords {
   std::set<std::string> accepted_paths_;
   std::set<std::string> former_directories_;
   std::set<std::string> assumed_paths_;  ///< From add_moved_records(), until some node uses them.
+  bool has_used_outputs_ = false;
   bool is_resume_ = false;
 };
 
