@@ -16,7 +16,8 @@ and each commit record with its lineage. The launcher asks every host for those 
 That tester also requeued jobs onto hosts with an earlier job's files. Their `status.json` kept a job from starting over
 (requeues-job-fails-by-older-status), and their states outvoted the job's own (requeues-job-resumes-older-run). The launcher now tells the
 agents which run is the job's. A requeue before any node had a directory refused the launcher's own files
-(requeues-early-requeue-refuses-own-directory).
+(requeues-early-requeue-refuses-own-directory). A job that inherited `SLURM_RESTART_COUNT` had one count in two starts, and overwrote its own
+run (requeues-inherited-restart-count-overwrites), so the script asks `squeue`.
 
 **Tests.** The cases, `SbatchTest` and the tests of Slurm.
 

@@ -67,10 +67,15 @@ if [[ -n ${SLURM_JOB_NODELIST-} ]]; then
 fi
 trap '((${#watcher_pids[@]} == 0)) || kill "${watcher_pids[@]}" 2>/dev/null' EXIT
 
+# A job inherits this variable from a requeued job that has submitted it, so Slurm's own count comes first.
+restart_count=${SLURM_RESTART_COUNT:-0}
+if [[ -n ${SLURM_JOB_NODELIST-} ]] && count=$(squeue --noheader --job="$job" --Format=RestartCnt) && [[ -n $count ]]; then
+  restart_count=${count// /}
+fi
 initial_checkpoint=
-((${SLURM_RESTART_COUNT:-0} == 0)) || initial_checkpoint=$(read_checkpoint)
+((restart_count == 0)) || initial_checkpoint=$(read_checkpoint)
 # --resume-from and --overwrite apply until they have been carried out. Later starts of the job resume.
-run_launcher --job-id "${SLURM_CLUSTER_NAME-}/$job:${SLURM_RESTART_COUNT:-0}" "$@"
+run_launcher --job-id "${SLURM_CLUSTER_NAME-}/$job:$restart_count" "$@"
 
 if $is_time_limit_near && ((exit_status == 143)); then
   if [[ $(read_checkpoint) != "$initial_checkpoint" ]]; then
