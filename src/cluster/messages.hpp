@@ -26,6 +26,8 @@ struct OutputPosition {
   std::uint64_t line_count = 0;
   std::string partial_line;
   std::uint64_t branch = 0;  ///< See RunHistory::output_branch.
+  /// Behind a filter: one more than the number of lines before the program joined the run. Otherwise 0.
+  std::uint64_t first_line_number = 0;
 };
 
 struct Checkpoint {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "supervision/agent_link.hpp"
+
 namespace reprise::cluster {
 namespace {
 
@@ -16,6 +18,15 @@ OutputTracker::OutputTracker(std::optional<OutputPosition> resume_position)
 OutputTracker::OutputTracker(std::optional<OutputPosition> resume_position, OutputTracker earlier_output, Duration time)
     : OutputTracker(std::move(resume_position)) {
   position_.line_count = earlier_output.get_taken_line_count();
+  const std::uint64_t own_number = earlier_output.position_.first_line_number;
+  if (!resume_position_) position_.first_line_number = own_number;
+  if (resume_position_ && own_number != 0) {
+    for (; position_.line_count + 1 < own_number; ++position_.line_count) earlier_output.lines_.pop_front();
+    const std::uint64_t program_line_count = position_.line_count + 1 - own_number;
+    position_.line_count = own_number - 1;
+    mark_start();
+    position_.line_count += program_line_count;
+  }
   for (const auto& [arrival_time, line] : earlier_output.lines_) append_text(line, time);
   position_.partial_line = std::move(earlier_output.position_.partial_line);
 }
@@ -41,7 +52,17 @@ void OutputTracker::complete_line(Duration time) {
   lines_.emplace_back(time, std::move(line));
 }
 
+// A script may print another number of lines before each start of the program, as `env` does.
+void OutputTracker::mark_start() {
+  position_.first_line_number = resume_position_ ? resume_position_->first_line_number : position_.line_count + 1;
+  if (!resume_position_ || position_.first_line_number == 0) return;
+  position_.line_count = position_.first_line_number - 1;
+  lines_.clear();
+  pending_bytes_ = 0;
+}
+
 void OutputTracker::add_mark(std::uint64_t stream_position, std::optional<FilteredOutput> filter) {
+  if (stream_position == start_mark_position) return mark_start();
   if (const auto resume_position = std::exchange(resume_position_, std::nullopt)) {
     if (filter) {
       // A filter may have held lines back at the checkpoint. The higher index loses no line.

@@ -33,6 +33,7 @@ class OutputTracker {
 
  private:
   void complete_line(Duration time);
+  void mark_start();
 
   OutputPosition position_;
   std::uint64_t first_index_;                      ///< Earlier lines precede the checkpoint.

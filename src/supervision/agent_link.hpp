@@ -14,6 +14,8 @@
 
 namespace reprise {
 
+/// The position of the mark that a program behind a filter writes when it joins the run.
+inline constexpr std::uint64_t start_mark_position = ~std::uint64_t{0};
 /// Follows the position in a mark if other processes pass the program's standard output on.
 inline constexpr std::string_view filtered_mark_suffix = " filtered";
 /// Replaces it if those hold lines back, so that counting the lines is more exact than the mark.

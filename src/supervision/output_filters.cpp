@@ -46,7 +46,8 @@ FilterState read_filter_state(const std::vector<FilterStage>& stages) {
       // A reader may be blocked on a pipe from its child, and not on its input.
       for (const pid_t pid : list_process_tree(reader)) {
         if (pid == reader || read_process_status(pid).state == 'Z') continue;
-        state.is_busy |= read_thread_activity(pid).is_running;
+        const ThreadActivity child_activity = read_thread_activity(pid);
+        state.is_busy |= child_activity.is_running || (child_activity.has_timer && S_ISFIFO(stage.input.mode));
         state.is_all_reading = false;
       }
       are_all_waiting &= activity.is_waiting_for_child && !activity.is_reading_pipe;

@@ -263,10 +263,16 @@ NodeContext join_run(const std::string& socket_name) {
   std::signal(SIGPIPE, [](int) {});
   std::fflush(stdout);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  // With a buffer of its own, the order of its lines and those of stdout would depend on the flush at each checkpoint.
+  if (!std::ios::sync_with_stdio(true)) std::cout << std::unitbuf << std::flush;  // That argument changes nothing.
 
   // The identity's thread keeps the link, whose destructor would wait for the agent, until the process ends.
   const auto link = std::make_shared<ProcessAgentLink>();
   const ProgramConfig config = link->wait_for_config();
+  std::error_code ignored;
+  // A process that follows a file may not have passed on the earlier lines.
+  if (is_output_redirected() && std::filesystem::is_fifo("/proc/self/fd/1", ignored))
+    link->mark_output(start_mark_position);
   auto identity = create_identity(config, link);
   link->get_timer()->pause();  // A follower may have to wait for another checkpoint.
   NodeContext context = create_supervised_context(get_system_platform(), config, link);

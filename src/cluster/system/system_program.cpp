@@ -94,6 +94,8 @@ class SystemProgram final : public Program {
       recent_output_.append_text(output->text, {});
       recent_output_.drop_lines(max_recent_output_bytes);
     }
+    if (const auto* mark = std::get_if<OutputMark>(&event); mark != nullptr && mark->position == start_mark_position)
+      recent_output_.add_mark(mark->position);
     return event;
   }
 
