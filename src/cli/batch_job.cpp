@@ -90,8 +90,9 @@ void apply_job_progress(const JobProgress& progress, std::size_t node_count, Run
   options.is_resume = true;
   options.is_overwrite = false;
   options.resumed_run_id = progress.run_id;
-  // A job whose states are lost after a checkpoint fails instead.
-  options.may_start_over = !progress.started_nodes.empty() || !has_reported_checkpoint(options.run_directory);
+  // A job that has lost most of its states after a checkpoint fails instead.
+  options.may_start_over =
+      2 * progress.started_nodes.size() > node_count || !has_reported_checkpoint(options.run_directory);
 }
 
 }  // namespace reprise::cli

@@ -125,7 +125,8 @@ enum class Operation : std::uint8_t {
   // From the output service of rank 0. See OutputHistory and OutputRequests.
   list_output_changes,
   take_output_changes,
-  get_agent_directory,    ///< At which the relative paths of outputs start, unless the program has left it.
+  get_agent_directory,  ///< At which the relative paths of outputs start, unless the program has left it.
+  has_all_inputs,
   report_output_service,  ///< `flags` is 1 when it starts to serve requests, and 0 when it stops.
   get_requested_output,
   report_delivered_output,

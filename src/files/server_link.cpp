@@ -208,6 +208,10 @@ void start_execution() {
   }
 }
 
+bool has_all_inputs() {
+  return has_server() && send_request({Operation::has_all_inputs, {Scope::runtime}}, "").value != 0;
+}
+
 const std::string& get_agent_directory() {
   // A static Runtime saves its final checkpoint during exit().
   static const auto* const directory =

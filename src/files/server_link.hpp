@@ -17,6 +17,8 @@ namespace reprise::files {
 bool has_server();
 /// The working directory in which the agent has started the program. Empty without a server.
 const std::string& get_agent_directory();
+/// After expect_input_records(): whether every file that the run has read still exists. False without a server.
+bool has_all_inputs();
 /// Returns false if the process has no server.
 bool set_runtime_hooks(const RuntimeHooks& hooks);
 

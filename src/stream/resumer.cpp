@@ -70,11 +70,12 @@ void Resumer::load_target(const ResumePoint& point) {
   ProgramIdentity* identity = stream_.context.identity.get();
   if (identity == nullptr) return;
   is_recovery_ = target_->invocation_id == identity->get_invocation_id();
-  // Reprise 0.4.0 set marks in loops that use files, and saved too little for an exact jump.
-  if (target_->loop && !target_->loop->declarations && point.is_log_complete && !is_recovery_ && files::has_server())
-    target_->loop.reset();
   identity->add_components_of_checkpoint(target_->components, target_->invocation_id);
   files::expect_input_records(target_->input_records, target_->stream.position, !is_recovery_);
+  // Reprise 0.4.0 set marks in loops that use files, and saved too little for an exact jump.
+  if (target_->loop && !target_->loop->declarations && point.is_log_complete && !is_recovery_ &&
+      files::has_all_inputs())
+    target_->loop.reset();
 }
 
 CheckpointMetadata Resumer::create_metadata() const {

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: create-loop-fixture.sh PREFIX DIRECTORY
-# Saves a case with loop state of the release that is installed in PREFIX, in loop.tar.xz. Never replace an existing one.
+# Saves two cases with loop state of the release that is installed in PREFIX, in loop.tar.xz. Never replace an existing one.
 set -euo pipefail
 sources=$(realpath "$(dirname "$0")")
 target=$(realpath "$2")
@@ -11,6 +11,10 @@ cd "$work"
 read -ra flags <<<"$(pkg-config --cflags --libs reprise)"
 cp "$sources/forcing_program.cpp" .
 g++ -std=c++20 -O2 forcing_program.cpp -o program "${flags[@]}"
-seq 100 >wind.txt
-reprise run --nodes 2 --workers 1 --run-directory run -- ./program 40
-tar cJf "$target/loop.tar.xz" --owner=0 --group=0 --exclude={diagnostics,tls,pinned-code} run wind.txt
+mkdir open consumed
+seq 100 >open/wind.txt
+for index in 0 1 2 3; do echo $((index + 1)) >consumed/wind-$index.txt; done
+for case in open consumed; do
+  (cd $case && reprise run --nodes 2 --workers 1 --run-directory run -- ../program 40)
+done
+tar cJf "$target/loop.tar.xz" --owner=0 --group=0 --exclude={diagnostics,tls,pinned-code} open consumed

@@ -1,5 +1,5 @@
 // Wrote 0.4.0/loop.tar.xz, so its calls must not change. Its loop has loop state, and reads one record of an open file
-// in each step. Usage: forcing_program STEP_COUNT
+// in each step, or else of one file for each 20 steps. Usage: forcing_program STEP_COUNT
 #include <cstdint>
 #include <cstdio>
 #include <fstream>
@@ -23,7 +23,7 @@ int main(int /*argument_count*/, char** arguments) {
   for (int step = 1; step <= step_count; ++step) {
     runtime.register_loop_state(step);
     std::int64_t wind = 0;
-    forcing >> wind;
+    if (!(forcing >> wind)) std::ifstream("wind-" + std::to_string(step / 20) + ".txt") >> wind;
     total = runtime.wait(runtime.launch<tide::add_wind>(momentum[tiles[0]], wind));
     if (step % 20 == 0) runtime.wait(runtime.request_checkpoint());
   }

@@ -107,18 +107,33 @@ TEST_P(ReleasedCase, KeptCheckpointsAreEqualAfterAResume) {
   EXPECT_EQ(export_checkpoints("after"), stores);
 }
 
-// create-loop-fixture.sh made this case.
-TEST(ReleasedLoop, ResumeReadsTheNextRecordOfAnOpenFile) {
-  const TemporaryDirectory directory;
-  const std::string archive = REPRISE_SOURCE_DIRECTORY "/tests/compatibility/0.4.0/loop.tar.xz";
-  ASSERT_EQ(run_command({"tar", "xf", archive, "-C", directory.get_path()}).exit_status, 0);
-  for (const auto& [step_count, output] : {std::pair("60", "1830\n"), std::pair("80", "3240\n")}) {
+/// create-loop-fixture.sh made these cases.
+class ReleasedLoop : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    const std::string archive = REPRISE_SOURCE_DIRECTORY "/tests/compatibility/0.4.0/loop.tar.xz";
+    ASSERT_EQ(run_command({"tar", "xf", archive, "-C", directory.get_path()}).exit_status, 0);
+  }
+
+  void expect_total(const std::string& name, const std::string& step_count, const std::string& total) const {
     const CommandResult result = run_command(
         {get_program_path("reprise"), "run", "--run-directory=run", "--nodes=2", "--workers=1", "--resume",
          "--accept-changed-program", "--", (REPRISE_BINARY_DIRECTORY "/test-bin/forcing_program_cpp"), step_count},
-        default_timeout, directory.get_path());
-    EXPECT_EQ(result.standard_output, output) << result;
+        default_timeout, directory / name);
+    EXPECT_EQ(result.standard_output, total + '\n') << result;
   }
+
+  TemporaryDirectory directory;
+};
+
+TEST_F(ReleasedLoop, ResumeReadsTheNextRecordOfAnOpenFile) {
+  expect_total("open", "60", "1830");
+  expect_total("open", "80", "3240");
+}
+
+TEST_F(ReleasedLoop, ResumeJumpsIfAConsumedInputIsGone) {
+  fs::remove(directory / "consumed/wind-0.txt");
+  expect_total("consumed", "60", "123");
 }
 
 }  // namespace

@@ -487,6 +487,8 @@ FileReply FileServer::handle_output_request(const Request& request) {
       return {.descriptor = create_memory_file(encode_message_pack(checkpoint_outputs_.list_outdated_outputs()))};
     case Operation::restore_output:
       return {.value = checkpoint_outputs_.restore_output(request.paths[0]) ? 1U : 0U};
+    case Operation::has_all_inputs:
+      return {.value = view_.records.has_all_inputs() ? 1U : 0U};
     case Operation::get_agent_directory:
       return {.text = view_.options.working_directory};
     case Operation::get_requested_output:

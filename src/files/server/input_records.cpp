@@ -172,6 +172,7 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
     for (std::uint64_t* first : {&known.absent_position, &known.present_position, &known.read_position}) {
       if (*first >= position) *first = max_position;
     }
+    if (is_resume && known.is_read()) read_paths_.insert(path);
     const bool is_accepted = role_.is_changed_input_accepted || accepted_paths_.contains(path);
     if (is_resume && is_accepted && !known.is_declared && known.is_present()) known = {};
   }
@@ -199,6 +200,10 @@ void InputRecords::expect_records(std::string_view bytes, std::uint64_t position
     }
     hashes_.start_hashing(path, known.fingerprint);
   }
+}
+
+bool InputRecords::has_all_inputs() const {
+  return std::ranges::all_of(read_paths_, [this](const std::string& path) { return find_original_(path).exists(); });
 }
 
 void InputRecords::add_moved_records() {

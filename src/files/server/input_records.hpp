@@ -70,6 +70,8 @@ class InputRecords {
 
   /// Sets the records of the checkpoint at `position`. With `is_resume`, an earlier invocation has saved it.
   void expect_records(std::string_view bytes, std::uint64_t position, bool is_resume);
+  /// Whether every file that an earlier invocation has read still exists.
+  [[nodiscard]] bool has_all_inputs() const;
   /// Returns an empty text if this process has seen nothing new since the last call. Throws RetryRequest while a
   /// file is being hashed.
   std::string take_new_records();
@@ -119,6 +121,7 @@ class InputRecords {
   WriterRecords writer_records_;
   std::set<std::string> unsent_paths_;
   std::set<std::string> accepted_paths_;
+  std::set<std::string> read_paths_;  ///< By an earlier invocation, even if their changes are accepted.
   std::set<std::string> former_directories_;
   std::set<std::string> assumed_paths_;  ///< From add_moved_records(), until some node uses them.
   bool has_used_outputs_ = false;
