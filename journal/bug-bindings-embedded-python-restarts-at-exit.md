@@ -17,4 +17,5 @@
   `__cxa_finalize`, would destroy its objects before those of libraries that refer to them.
 - Remainder: If only a shared library links libreprise_python, the C library's `__cxa_atexit` comes first in the search order.
   The interpreter then ends before all handlers, and a later call stops with an error that names the remedy.
+  The case bindings-embedded-python-library-late-call shows that, and is expected to fail.
 - Cost: Each `atexit` call walks the list of loaded libraries.

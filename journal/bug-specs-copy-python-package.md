@@ -9,4 +9,6 @@
   docs/files.md says that such paths are direct, but not that copying a tree fails.
 - Cause, as the tester read it: src/files/server/file_view.cpp:91 makes every `__pycache__` direct, also below a directory that
   exists only in the process's view.
-- Fix: none yet, and none was tried. The cases are expected to fail.
+- Fix: none yet. The cases are expected to fail. A draft passes them, but has had no independent test:
+  in a directory that the program has created, every process but the writer gets a private `__pycache__`.
+- Rejected: As part of the view, bytecode that tasks write would become an input that differs between nodes.
