@@ -17,7 +17,8 @@ evicted, and all of them when space is short.
 
 ## Test
 
-The case stays listed as open: it took 1.9, 3.8 and 3.8 s against its limit of 4 s, and 0.8 s on 3920f81.
+The case took 1.9, 3.8 and 3.8 s against its limit of 4 s, and 0.8 s on 3920f81. Its tasks now read the files in place, with no copy: see
+bug-layer-growing-input-copied-each-step.md.
 
 ## Cost
 

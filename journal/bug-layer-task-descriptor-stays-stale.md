@@ -21,4 +21,4 @@ the server returns the snapshot of that task's launch, which replaces the descri
 **Rejected.** Updating the snapshot in place would change it under earlier tasks. Renewing all kept descriptors when a task starts would let an
 unrelated later task move them.
 
-**Not covered.** A kept mapping, and a file that tasks opened before `main` first wrote to it.
+**Not covered.** A file that tasks opened before `main` first wrote to it.

@@ -16,5 +16,3 @@ task. Another thread sends both with its requests. They are globals, because the
 
 **Rejected.** Another thread cannot count the unreleased launches itself, because the issuing thread may free their fragment. A stop whenever a
 task opens a mapped file would refuse programs that wait for their tasks.
-
-**Open.** A child process that was running before the launch.

@@ -35,6 +35,14 @@ inline constexpr int program_descriptor_signal = SIGIO;
 
 using FileId = std::pair<dev_t, ino_t>;
 
+inline std::uint32_t hash_file_id(FileId id) {
+  return static_cast<std::uint32_t>((id.second ^ (id.second >> 32U)) + id.first * 0x9e3779b1U);
+}
+
+/// In the flags of Operation::open: the caller accepts a live descriptor, for which the reply has a status. See
+/// live_files.hpp.
+inline constexpr int live_flag = 1 << 27;
+
 /// The code that makes a call.
 enum class Scope : std::uint8_t {
   program,  ///< Code outside tasks.
@@ -88,14 +96,18 @@ enum class Operation : std::uint8_t {
   /// A task uses the snapshot `directories[0]`, which another task has opened with the token `value`. Returns the
   /// snapshot of its own launch, if that differs. With a text, it holds for later launches too while the file at that
   /// location has the status change time `value`.
+  /// With the `flags` O_PATH, it always returns a descriptor, which has only the attributes.
   renew_snapshot,
+  /// A task has read `size` bytes at the offset `value` of `directories[0]`, which the program has opened.
+  check_task_read,
   /// A task writes to `directories[0]`, which the program may have opened.
   check_task_write,
   /// Precedes a change of `size` bytes at the offset `value` of `directories[0]`, or of its length. Returns the offset
   /// from which further changes before the next launch need no request.
   prepare_write,
   // See SharedFiles.
-  report_mapping,  ///< The process maps `directories[0]` for writing, at the address `value`.
+  report_mapping,           ///< The process maps `directories[0]` for writing, at the address `value`.
+  report_snapshot_mapping,  ///< A task maps the snapshot with the token `size` at the address `value`.
   report_unmapping,
   report_library_file,
   report_library_close,
@@ -198,6 +210,8 @@ struct ReceivedReply : ReplyHeader {
   std::array<char, PATH_MAX> text;
 };
 
+inline constexpr std::size_t change_index_count = 4096;
+
 /// Shared memory, from which a process learns whether a request is necessary.
 struct Counters {
   std::atomic<std::uint64_t> record_count;        ///< Grows with each new or changed input record.
@@ -209,8 +223,13 @@ struct Counters {
   std::atomic<std::uint64_t> generation;
   /// The position of the issuing thread at its latest request, or 0 if it had no unfinished task.
   std::atomic<std::uint64_t> position_with_tasks;
-  std::atomic<bool> has_output_changes;  ///< See Operation::take_output_changes.
-  std::atomic<bool> has_output_request;  ///< See Operation::get_requested_output.
+  /// By the hash_file_id() of the program's files: the latest position at which one has changed while tasks were
+  /// unfinished.
+  std::array<std::atomic<std::uint64_t>, change_index_count> change_positions;
+  std::array<std::atomic<std::uint64_t>, change_index_count> overwrite_positions;  ///< The same without appends.
+  std::atomic<bool> has_snapshot_mappings;  ///< Then writes are reported even if no task is unfinished.
+  std::atomic<bool> has_output_changes;     ///< See Operation::take_output_changes.
+  std::atomic<bool> has_output_request;     ///< See Operation::get_requested_output.
 };
 
 struct RuntimeHooks {

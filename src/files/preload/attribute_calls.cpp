@@ -10,7 +10,9 @@
 #include <cstdlib>
 #include <tuple>
 
+#include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/kept_snapshots.hpp"
+#include "files/preload/live_files.hpp"
 #include "files/preload/server_calls.hpp"
 #include "files/preload/write_reports.hpp"
 
@@ -34,6 +36,7 @@ auto look_up_with(Function function, const char* path, Arguments... arguments) {
 
 template <class Function, class... Arguments>
 int change_open_file(Function function, int descriptor, Arguments... arguments) {
+  renew_snapshot(descriptor);
   prepare_write(descriptor, 0, 0);
   return separate_descriptor(descriptor, Separation::attributes) ? function(descriptor, arguments...) : 0;
 }
@@ -68,6 +71,7 @@ int translate_status(int result, struct statx* status, const FileStatus& expecte
 /// `call` fills `status`. See call_on_file().
 template <class Status, class Call>
 int read_status(PathAt target, int flags, Status* status, const Call& call) {
+  if (target.path == nullptr || *target.path == '\0') renew_snapshot(target.directory);
   FileStatus expected;
   const int result = call_on_file(Operation::look_up, target, flags, call, &expected);
   return translate_status(result, status, expected);
@@ -89,8 +93,11 @@ int stat(const char* path, struct stat* status) noexcept {
 }
 int fstat(int descriptor, struct stat* status) noexcept {
   follow_replacements();
+  if (const std::optional<int> result = read_live_status(descriptor, status)) return *result;
   renew_snapshot(descriptor);
-  return translate_status(REPRISE_NEXT(fstat)(descriptor, status), status);
+  const int result = REPRISE_NEXT(fstat)(descriptor, status);
+  check_task_read(descriptor);
+  return translate_status(result, status);
 }
 int lstat(const char* path, struct stat* status) noexcept {
   return fstatat(AT_FDCWD, path, status, AT_SYMLINK_NOFOLLOW);

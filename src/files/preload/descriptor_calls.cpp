@@ -17,6 +17,7 @@
 
 #include "files/preload/descriptor_kinds.hpp"
 #include "files/preload/kept_snapshots.hpp"
+#include "files/preload/live_files.hpp"
 #include "files/preload/shared_files.hpp"
 #include "files/preload/write_reports.hpp"
 
@@ -55,6 +56,22 @@ void report_first_read(int descriptor) {
 /// Whether a task, as SQLite does, takes or releases a read `lock` on a file of the program.
 bool is_reading_snapshot(int descriptor, const struct flock* lock) {
   return lock != nullptr && lock->l_type != F_WRLCK && is_in_task() && get_snapshot_token(descriptor) != 0;
+}
+
+/// Returns the result of `call`, which reads up to `size` bytes at `offset`.
+template <class Call>
+ssize_t read_range(int descriptor, off_t offset, std::uint64_t size, const Call& call) {
+  report_first_read(descriptor);
+  const SnapshotLock lock(descriptor);
+  const ssize_t result = call();
+  check_task_read(descriptor, offset, size);
+  return result;
+}
+
+/// Precedes a lock, which must not reach the program's own file through a live descriptor.
+void prepare_lock(int descriptor, bool is_record_lock) {
+  renew_snapshot(descriptor);
+  if (is_record_lock && !is_in_task() && get_descriptor_kind(descriptor).is_known) disable_live_files();
 }
 
 /// `read_only_error` is the errno with which `call` fails on a read-only descriptor.
@@ -151,8 +168,10 @@ using namespace reprise::files;
 extern "C" {
 
 ssize_t read(int descriptor, void* buffer, size_t size) {
+  if (const auto result = read_live_file(descriptor, buffer, size, current_offset)) return *result;
   report_first_read(descriptor);
   const ssize_t result = REPRISE_NEXT(read)(descriptor, buffer, size);
+  check_task_read(descriptor);
   follow_replacements();  // The data may come from a process that has just written a file.
   return result;
 }
@@ -163,9 +182,8 @@ ssize_t __read_chk(int descriptor, void* buffer, size_t size, size_t buffer_size
 }
 
 ssize_t pread(int descriptor, void* buffer, size_t size, off_t offset) {
-  report_first_read(descriptor);
-  const SnapshotLock lock(descriptor);
-  return REPRISE_NEXT(pread)(descriptor, buffer, size, offset);
+  if (const auto result = offset >= 0 ? read_live_file(descriptor, buffer, size, offset) : std::nullopt) return *result;
+  return read_range(descriptor, offset, size, [&] { return REPRISE_NEXT(pread)(descriptor, buffer, size, offset); });
 }
 REPRISE_ALIAS(pread64, pread);
 
@@ -177,27 +195,32 @@ ssize_t __pread_chk(int descriptor, void* buffer, size_t size, off_t offset,  //
 REPRISE_ALIAS(__pread64_chk, __pread_chk);
 
 ssize_t preadv(int descriptor, const iovec* parts, int part_count, off_t offset) {
-  report_first_read(descriptor);
-  const SnapshotLock lock(descriptor);
-  return REPRISE_NEXT(preadv)(descriptor, parts, part_count, offset);
+  return read_range(descriptor, offset, sum_sizes(parts, part_count),
+                    [&] { return REPRISE_NEXT(preadv)(descriptor, parts, part_count, offset); });
 }
 REPRISE_ALIAS(preadv64, preadv);
 
 ssize_t preadv2(int descriptor, const iovec* parts, int part_count, off_t offset, int flags) {
-  report_first_read(descriptor);
-  const SnapshotLock lock(descriptor);
-  return REPRISE_NEXT(preadv2)(descriptor, parts, part_count, offset, flags);
+  return read_range(descriptor, offset, sum_sizes(parts, part_count),
+                    [&] { return REPRISE_NEXT(preadv2)(descriptor, parts, part_count, offset, flags); });
 }
 REPRISE_ALIAS(preadv64v2, preadv2);
 
 ssize_t readv(int descriptor, const iovec* parts, int part_count) {
   report_first_read(descriptor);
-  return REPRISE_NEXT(readv)(descriptor, parts, part_count);
+  const ssize_t result = REPRISE_NEXT(readv)(descriptor, parts, part_count);
+  check_task_read(descriptor);
+  return result;
 }
 
 off_t lseek(int descriptor, off_t offset, int origin) noexcept {
-  if (origin != SEEK_SET && origin != SEEK_CUR) renew_snapshot(descriptor);
-  return REPRISE_NEXT(lseek)(descriptor, offset, origin);
+  if (origin == SEEK_SET || origin == SEEK_CUR) return REPRISE_NEXT(lseek)(descriptor, offset, origin);
+  if (const auto size = origin == SEEK_END ? find_live_size(descriptor) : std::nullopt)
+    return REPRISE_NEXT(lseek)(descriptor, static_cast<off_t>(*size + offset), SEEK_SET);
+  renew_snapshot(descriptor);
+  const off_t result = REPRISE_NEXT(lseek)(descriptor, offset, origin);
+  check_task_read(descriptor);
+  return result;
 }
 REPRISE_ALIAS(lseek64, lseek);
 
@@ -261,6 +284,7 @@ int ioctl(int descriptor, unsigned long request, ...) noexcept {
   void* argument = va_arg(arguments, void*);
   va_end(arguments);
   const auto call = [&] { return REPRISE_NEXT(ioctl)(descriptor, request, argument); };
+  if (request == FIONREAD) renew_snapshot(descriptor);
   if (request != FICLONE && request != FICLONERANGE) return call();
   report_first_read(static_cast<int>(request == FICLONE ? reinterpret_cast<std::intptr_t>(argument)
                                                         : static_cast<file_clone_range*>(argument)->src_fd));
@@ -316,6 +340,7 @@ int posix_fallocate(int descriptor, off_t offset, off_t length) {
 REPRISE_ALIAS(posix_fallocate64, posix_fallocate);
 
 int flock(int descriptor, int operation) noexcept {
+  prepare_lock(descriptor, false);
   if ((operation & LOCK_EX) != 0) make_writable(descriptor);  // Other nodes have the same original open.
   if ((operation & (LOCK_EX | LOCK_SH)) != 0 &&
       !separate_descriptor(descriptor,
@@ -325,6 +350,7 @@ int flock(int descriptor, int operation) noexcept {
 }
 
 int lockf(int descriptor, int command, off_t length) {
+  prepare_lock(descriptor, true);
   return call_writing(descriptor, EBADF, [&] { return REPRISE_NEXT(lockf)(descriptor, command, length); });
 }
 REPRISE_ALIAS(lockf64, lockf);
@@ -335,9 +361,10 @@ int fcntl(int descriptor, int command, ...) {
   void* argument = va_arg(arguments, void*);
   va_end(arguments);
   // A lock belongs to the file, so the file must not be replaced afterwards.
-  if ((command == F_SETLK || command == F_SETLKW || command == F_OFD_SETLK || command == F_OFD_SETLKW) &&
-      !is_reading_snapshot(descriptor, static_cast<const struct flock*>(argument))) {
-    make_writable(descriptor, record_lock_flag);
+  if (command == F_SETLK || command == F_SETLKW || command == F_OFD_SETLK || command == F_OFD_SETLKW) {
+    prepare_lock(descriptor, true);
+    if (!is_reading_snapshot(descriptor, static_cast<const struct flock*>(argument)))
+      make_writable(descriptor, record_lock_flag);
   }
   const auto call = [&] { return REPRISE_NEXT(fcntl)(descriptor, command, argument); };
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) return duplicate_descriptor(descriptor, -1, call);
@@ -370,6 +397,8 @@ void* mmap(void* address, size_t length, int protection, int flags, int descript
   if (result != MAP_FAILED && (protection & PROT_WRITE) != 0 && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
     report_mapping(descriptor, result);
     prepare_write(descriptor, offset, length);
+  } else if (result != MAP_FAILED && (flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED) {
+    report_snapshot_mapping(descriptor, result);
   }
   return result;
 }

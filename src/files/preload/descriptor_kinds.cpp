@@ -16,9 +16,9 @@ std::atomic<bool> has_deferred_entry;
 
 std::uint32_t hash_file(int descriptor) {
   const int previous_error = errno;
-  const auto [device, inode] = read_file_id(descriptor);
+  const FileId id = read_file_id(descriptor);
   errno = previous_error;
-  return static_cast<std::uint32_t>((inode ^ (inode >> 32U)) + device * 0x9e3779b1U);
+  return hash_file_id(id);
 }
 
 }  // namespace
@@ -36,6 +36,20 @@ void set_descriptor_kind(int descriptor, DescriptorKind kind) {
   if (kind.is_deferred) has_deferred_entry = true;
   if (DescriptorTable<Entry>::contains(descriptor))
     entries[descriptor] = Entry{kind.is_known ? hash_file(descriptor) : 0, std::bit_cast<std::uint8_t>(kind)};
+}
+
+std::size_t get_change_index(int descriptor) { return entries[descriptor].load().file_hash % change_index_count; }
+
+void check_task_read(int descriptor, std::uint64_t offset, std::uint64_t size) {
+  if (!DescriptorTable<Entry>::contains(descriptor)) return;
+  const auto is_from_program = [](DescriptorKind kind) { return kind.is_known && !kind.is_from_task; };
+  if (!is_from_program(std::bit_cast<DescriptorKind>(entries[descriptor].load().kind)) || !is_in_task()) return;
+  const Caller caller = describe_caller();
+  if (get_counters().change_positions[get_change_index(descriptor)] <= caller.position ||
+      !is_from_program(get_descriptor_kind(descriptor)))
+    return;
+  ReceivedReply reply;
+  call_server({Operation::check_task_read, caller, {descriptor}, 0, offset, size}, "", "", reply);
 }
 
 bool has_deferred_descriptors() { return has_deferred_entry; }

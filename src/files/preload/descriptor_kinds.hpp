@@ -35,6 +35,10 @@ struct DescriptorKind {
 DescriptorKind get_descriptor_kind(int descriptor);
 /// The kind holds until the descriptor refers to another file.
 void set_descriptor_kind(int descriptor, DescriptorKind kind);
+/// The index in Counters::change_positions of the file of `descriptor`, whose kind is known.
+std::size_t get_change_index(int descriptor);
+/// Call this after a read. If a task has got what the program has written since its launch, the run restarts.
+void check_task_read(int descriptor, std::uint64_t offset = 0, std::uint64_t size = unknown_size);
 /// Whether any descriptor of this process has been deferred.
 bool has_deferred_descriptors();
 

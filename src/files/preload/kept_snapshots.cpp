@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "files/preload/descriptor_kinds.hpp"
+#include "files/preload/live_files.hpp"
 
 namespace reprise::files {
 namespace {
@@ -48,8 +49,11 @@ void renew_for_task(int descriptor, std::uint64_t position) {
   if (token == 0) return;
   Validity* entry = find_validity(descriptor);
   if (entry != nullptr && entry->file_id == read_file_id(descriptor) && is_valid(*entry, token, position)) return;
-  const ServerCall reply(Operation::renew_snapshot, {descriptor}, 0, token);
+  ReceivedReply reply;
+  call_server({Operation::renew_snapshot, {.scope = Scope::task, .position = position}, {descriptor}, 0, token}, "", "",
+              reply);
   if (redirect_descriptor(descriptor, reply.descriptor)) set_descriptor_kind(descriptor, kind);
+  syscall(SYS_close, reply.descriptor);
   if (entry == nullptr) return;
   entry->token = reply.text[0] != '\0' ? token : 0;
   entry->file_id = read_file_id(descriptor);
@@ -62,6 +66,7 @@ void renew_for_task(int descriptor, std::uint64_t position) {
 
 void set_snapshot_token(int descriptor, std::uint64_t token) {
   if (!DescriptorTable<std::uint64_t>::contains(descriptor) || (token == 0 && tokens[descriptor] == 0)) return;
+  end_live_file(descriptor);
   positions[descriptor] = describe_caller().position;
   tokens[descriptor] = token;
 }
@@ -70,6 +75,8 @@ std::uint64_t get_snapshot_token(int descriptor) {
   return DescriptorTable<std::uint64_t>::contains(descriptor) ? tokens[descriptor].load(std::memory_order_relaxed) : 0;
 }
 
+std::uint64_t get_snapshot_position(int descriptor) { return positions[descriptor]; }
+
 void renew_snapshot(int descriptor) { const SnapshotLock lock(descriptor); }
 
 SnapshotLock::SnapshotLock(int descriptor) {
@@ -77,10 +84,17 @@ SnapshotLock::SnapshotLock(int descriptor) {
     return;
   const Caller caller = describe_caller();
   const int previous_error = errno;
-  if (caller.scope != Scope::task) return;
+  if (caller.scope != Scope::task) {
+    // A task may pass its descriptor to a thread of the program.
+    if (end_live_file(descriptor)) renew_for_task(descriptor, positions[descriptor]);
+    errno = previous_error;
+    return;
+  }
   descriptor_ = descriptor;
   for (const pid_t pid = getpid(); locking_pids[descriptor].exchange(pid) == pid;) sched_yield();
-  if (positions[descriptor].exchange(caller.position) != caller.position) renew_for_task(descriptor, caller.position);
+  const bool was_live = end_live_file(descriptor);
+  if (positions[descriptor].exchange(caller.position) != caller.position || was_live)
+    renew_for_task(descriptor, caller.position);
   errno = previous_error;
 }
 

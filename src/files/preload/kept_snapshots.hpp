@@ -8,6 +8,8 @@ namespace reprise::files {
 /// `token` is from the reply to Operation::open, or 0 if `descriptor` is no snapshot.
 void set_snapshot_token(int descriptor, std::uint64_t token);
 std::uint64_t get_snapshot_token(int descriptor);
+/// Of the last task that has used the snapshot `descriptor`.
+std::uint64_t get_snapshot_position(int descriptor);
 /// Call this before a use of `descriptor` that depends on its content or size. Preserves errno.
 void renew_snapshot(int descriptor);
 

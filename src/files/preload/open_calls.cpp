@@ -8,6 +8,7 @@
 #include <cstdlib>
 
 #include "files/preload/kept_snapshots.hpp"
+#include "files/preload/live_files.hpp"
 #include "files/preload/server_calls.hpp"
 #include "files/preload/shared_files.hpp"
 
@@ -25,6 +26,7 @@ int take_descriptor(ServerCall& reply, int flags, const void* caller_address = n
   register_descriptor(descriptor, reply, caller_address);
   if (caller_address != nullptr) report_library_file(descriptor, flags, caller_address);
   set_snapshot_token(descriptor, is_in_task() ? reply.value : 0);
+  register_live_file(descriptor, reply);
   return descriptor;
 }
 
@@ -41,7 +43,7 @@ FILE* mark_direct_input(FILE* stream, int flags) {
 }
 
 int open_file(PathAt target, int flags, mode_t mode) {
-  ServerCall reply(Operation::open, target, flags, mode);
+  ServerCall reply(Operation::open, target, flags | get_live_flag(), mode);
   if (reply.is_direct())
     return mark_direct_input(REPRISE_NEXT(openat)(target.directory, reply.get_path(), flags, mode), flags);
   return take_descriptor(reply, flags);
@@ -126,7 +128,7 @@ int open(const char* path, int flags, ...) {
   const mode_t mode = has_mode_argument(flags) ? va_arg(arguments, mode_t) : 0;
   va_end(arguments);
   if ((flags & O_ACCMODE) == O_RDONLY) record_python_source(path);
-  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, mode);
+  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags | get_live_flag(), mode);
   if (reply.is_direct()) return mark_direct_input(REPRISE_NEXT(open)(reply.get_path(), flags, mode), flags);
   return take_descriptor(reply, flags, __builtin_return_address(0));
 }
@@ -142,10 +144,12 @@ REPRISE_ALIAS(creat64, creat);
 FILE* fopen(const char* path, const char* mode) {
   const int flags = parse_stream_mode(mode);
   if (flags < 0) return REPRISE_NEXT(fopen)(path, mode);
-  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags, 0666);
+  ServerCall reply(Operation::open, {AT_FDCWD, path}, flags == O_RDONLY ? get_live_flag() : flags, 0666);
   if (reply.is_direct()) return mark_direct_input(REPRISE_NEXT(fopen)(reply.get_path(), mode), flags);
   const int descriptor = take_stream_descriptor(reply, flags);
   if (descriptor < 0) return nullptr;
+  // std::filebuf uses only the descriptor of its stream.
+  if (reply.status.is_set && !is_in_library(__builtin_return_address(0), {"/libstdc++"})) renew_snapshot(descriptor);
   FILE* stream = REPRISE_NEXT(fdopen)(descriptor, mode);
   if (stream == nullptr) close(descriptor);
   return stream;

@@ -8,6 +8,8 @@
 #include <new>
 
 #include "files/preload/descriptor_kinds.hpp"
+#include "files/preload/kept_snapshots.hpp"
+#include "files/preload/live_files.hpp"
 
 namespace reprise::files {
 namespace {
@@ -122,7 +124,10 @@ void follow_replacements_of_child() {
   follow_replacements();
 }
 
-void prepare_duplication(int descriptor) { share_descriptor(descriptor, 0); }
+void prepare_duplication(int descriptor) {
+  if (find_live_size(descriptor)) renew_snapshot(descriptor);
+  share_descriptor(descriptor, 0);
+}
 
 void prepare_inherited_descriptors() {
   if (!has_deferred_descriptors()) return;

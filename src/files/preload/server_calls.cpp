@@ -12,6 +12,8 @@
 #include <cstdlib>
 #include <ctime>
 
+#include "files/preload/live_files.hpp"
+
 namespace reprise::files {
 namespace {
 
@@ -20,6 +22,7 @@ enum class Connection : std::uint8_t { unknown, absent, present };
 std::atomic<Connection> connection = Connection::unknown;
 std::array<char, 96> server_assignment;
 bool is_task_process = false;
+std::atomic<bool> has_children;
 std::uint64_t task_process_position = max_position;
 std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 
@@ -177,9 +180,21 @@ const Counters& get_counters() {
 bool is_intercepting() { return get_server_assignment() != nullptr && describe_caller().scope != Scope::runtime; }
 
 void prepare_child_process() {
+  end_live_files();
+  if (!is_in_task()) has_children = true;
   prepare_inherited_descriptors();
   if (is_intercepting() && describe_caller().can_wait) runtime_hooks.load()->wait_for_outputs(0);
 }
+
+void report_position_to_children() {
+  static std::atomic<std::uint64_t> reported_position;
+  const Caller caller = describe_caller();
+  const std::uint64_t position = caller.can_wait ? caller.position : caller.seen_position;
+  if (caller.scope == Scope::program && position != 0 && reported_position.exchange(position) != position)
+    const ServerCall reply(Operation::report_position, {});
+}
+
+bool has_started_child() { return has_children; }
 
 bool is_in_library(const void* address, std::initializer_list<const char*> names) {
   std::pair query(reinterpret_cast<std::uintptr_t>(address), names);

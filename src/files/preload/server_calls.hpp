@@ -42,6 +42,10 @@ const Counters& get_counters();
 bool is_intercepting();
 /// Lets a new process see the output files of all earlier launches.
 void prepare_child_process();
+/// Whether code outside tasks has called that.
+bool has_started_child();
+/// Precedes a message to a running child, whose file calls the server orders at the program's last known position.
+void report_position_to_children();
 
 /// Call this before the process's `part` changes.
 void prepare_context_change(ContextPart part);

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include "files/preload/descriptor_kinds.hpp"
+#include "files/preload/kept_snapshots.hpp"
 
 namespace reprise::files {
 namespace {
@@ -34,6 +35,21 @@ void report_mapping(int descriptor, void* address) {
   if (!is_intercepting()) return;
   if (!is_in_task()) replace_address(nullptr, address, mapped_addresses.size());
   const ServerCall reply(Operation::report_mapping, {descriptor}, 0, reinterpret_cast<std::uintptr_t>(address));
+}
+
+void report_snapshot_mapping(int descriptor, void* address) {
+  const std::uint64_t token = get_snapshot_token(descriptor);
+  if (token == 0 || !is_in_task() || getpid() != initial_pid ||
+      !replace_address(nullptr, address, mapped_addresses.size()))
+    return;
+  ReceivedReply reply;
+  call_server({Operation::report_snapshot_mapping,
+               describe_caller(),
+               {descriptor},
+               0,
+               reinterpret_cast<std::uintptr_t>(address),
+               token},
+              "", "", reply);
 }
 
 void report_library_file(int descriptor, int flags, const void* caller_address) {

@@ -70,6 +70,7 @@ auto read_stream(std::FILE* stream, Function function, Arguments... arguments) {
   follow_replacements();
   renew_snapshot(stream->_fileno);
   const auto result = function(arguments...);
+  check_task_read(stream->_fileno);
   follow_replacements();
   return result;
 }

@@ -33,6 +33,8 @@ std::uint64_t find_write_position() {
   if (counters.write_access_count == 0) return 0;
   const Caller caller = describe_caller();
   if (caller.scope != Scope::program) return 0;
+  if (counters.has_snapshot_mappings && (caller.can_wait || caller.seen_position != 0))
+    return caller.can_wait ? caller.position : caller.seen_position;
   if (caller.seen_position != 0) return caller.oldest_task_position < caller.seen_position ? caller.seen_position : 0;
   if (!caller.can_wait) return counters.position_with_tasks;
   return caller.has_unfinished_tasks() ? caller.position : 0;
@@ -41,8 +43,12 @@ std::uint64_t find_write_position() {
 /// The write starts `backward_size` bytes before `offset`.
 void prepare_range(int descriptor, off_t offset, std::uint64_t size, std::uint64_t backward_size) {
   const std::uint64_t position = find_write_position();
+  const bool may_reach_child =
+      descriptor > STDERR_FILENO && has_started_child() && describe_caller().scope == Scope::program;
   struct stat status {};
-  if (position == 0 || syscall(SYS_fstat, descriptor, &status) != 0 || !S_ISREG(status.st_mode)) return;
+  if ((position == 0 && !may_reach_child) || syscall(SYS_fstat, descriptor, &status) != 0) return;
+  if (may_reach_child && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode))) report_position_to_children();
+  if (position == 0 || !S_ISREG(status.st_mode)) return;
   if (offset == current_offset) {
     const bool is_append = (syscall(SYS_fcntl, descriptor, F_GETFL) & O_APPEND) != 0;
     offset = is_append ? status.st_size : syscall(SYS_lseek, descriptor, 0L, SEEK_CUR) - backward_size;
@@ -73,7 +79,7 @@ void prepare_write(int descriptor, off_t offset, std::uint64_t size) {
 }
 
 void prepare_stream_write(FILE* stream, std::uint64_t size) {
-  if (stream->_fileno < 0 || get_counters().write_access_count == 0) return;
+  if (stream->_fileno < 0 || (get_counters().write_access_count == 0 && !has_started_child())) return;
   const int previous_error = errno;
   flockfile(stream);
   const std::uint64_t pending_size = __fpending(stream);

@@ -44,9 +44,29 @@ FileState AttributeChanges::locate_changed_file(FileState file) {
   return file;
 }
 
-std::string AttributeChanges::prepare_change(const FileState& file) {
+const std::string* AttributeChanges::find_earlier_file(const FileState& file, const Access& access,
+                                                       bool needs_content) {
+  if (access.caller.scope != Scope::task || earlier_attributes_.empty() || !is_concerned(file)) return nullptr;
+  const auto history = earlier_attributes_.find(view_.get_content_key(file));
+  if (history == earlier_attributes_.end()) return nullptr;
+  const auto entry = history->second.upper_bound(access.caller.position);
+  if (entry == history->second.end()) return nullptr;
+  const FileAttributes& attributes = entry->second;
+  if (attributes == get_attributes(file)) return nullptr;
+  const std::uint64_t key = history->first ^ (entry->first * 0x9e3779b97f4a7c15U);
+  PrivateFiles& private_files = editor_.get_private_files();
+  const std::string& location = private_files.get_placeholder(key, attributes);
+  return needs_content ? private_files.fill_placeholder(key, file) : &location;
+}
+
+std::string AttributeChanges::prepare_change(const FileState& file, const Access& access) {
   const std::uint64_t key = view_.get_content_key(file);
   const FileAttributes attributes = get_attributes(file);
+  if (access.caller.scope == Scope::program && view_.oldest_task_position < access.caller.position) {
+    auto& history = earlier_attributes_[key];
+    history.erase(history.begin(), history.upper_bound(view_.oldest_task_position));
+    history.try_emplace(access.caller.position, attributes);
+  }
   view_.usages[file.first_path].has_changed_attributes = true;
   has_changed_outputs_ |= file.source == FileSource::output;
   if (!view_.role.is_writer() || file.location.empty())
@@ -70,7 +90,7 @@ void AttributeChanges::install_changes() {
   }
   for (const std::string& path : paths) {
     if (const FileState file = view_.resolve_path(path, false, internal_access); find_placeholder(file) != nullptr)
-      prepare_change(file);
+      prepare_change(file, internal_access);
   }
 }
 

@@ -51,6 +51,10 @@ std::uint64_t ContentHistory::keep_range(const std::string& location, std::uint6
   } else {
     record.offset = offset;
   }
+  record.size = size;
+  const std::size_t index = hash_file_id(id) % change_index_count;
+  counters_.change_positions[index] = std::max(counters_.change_positions[index].load(), record.end_position);
+  if (size != 0) counters_.overwrite_positions[index] = counters_.change_positions[index].load();
   if (size != 0) keep_bytes(get_descriptor_path(file), size, record);
   ++record_count_;
   record_order_.push_back(id);
@@ -75,6 +79,29 @@ void ContentHistory::keep_bytes(const std::string& location, std::uint64_t size,
 std::uint64_t ContentHistory::get_end_position(const FileState& file) const {
   const auto records = records_.find(get_original_id(file));
   return records != records_.end() ? records->second.back().end_position : 0;
+}
+
+bool ContentHistory::has_changed(FileId id, std::uint64_t position, std::uint64_t offset, std::uint64_t size) const {
+  const auto entry = records_.find(id);
+  if (entry == records_.end()) return false;
+  const auto first = std::ranges::upper_bound(entry->second, position, {}, &Record::end_position);
+  if (first == entry->second.end()) return false;
+  return offset > first->attributes.size || size > first->attributes.size - offset ||
+         std::any_of(first, entry->second.end(), [&](const Record& record) {
+           return record.size != 0 && record.offset < offset + size && offset < record.offset + record.size;
+         });
+}
+
+std::optional<std::uint64_t> ContentHistory::find_live_size(const FileState& file, std::uint64_t position) {
+  const FileId id = get_original_id(file);
+  const std::vector<Record*> records = list_records(file, position);
+  const FileAttributes& attributes =
+      records.empty() ? static_cast<const FileAttributes&>(file) : records.front()->attributes;
+  const auto snapshot = snapshots_.find({id, attributes.size, attributes.modification_time});
+  const bool is_live = attributes.size > max_memory_snapshot_bytes && !file.origin && !mapped_ids_.contains(id) &&
+                       counters_.overwrite_positions[hash_file_id(id) % change_index_count] <= position &&
+                       (snapshot == snapshots_.end() || !snapshot->second.is_filled);
+  return is_live ? std::optional(attributes.size) : std::nullopt;
 }
 
 void ContentHistory::release_records(std::uint64_t position) {

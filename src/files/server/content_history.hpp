@@ -17,7 +17,8 @@ FileId get_original_id(const FileState& file);
 /// task reads a snapshot, which is the present content with the overwritten bytes put back.
 class ContentHistory {
  public:
-  explicit ContentHistory(PrivateFiles& private_files) : private_files_(private_files) {}
+  ContentHistory(PrivateFiles& private_files, Counters& counters)
+      : private_files_(private_files), counters_(counters) {}
 
   /// At stream `position`, the program is about to change `size` bytes at `offset` of the file at `location`, or its
   /// length. Returns the offset from which further changes at that position need no call.
@@ -29,6 +30,12 @@ class ContentHistory {
   [[nodiscard]] std::uint64_t get_record_count() const { return record_count_; }
   /// The unfinished tasks before the result see another content of the program's `file` than the present one.
   [[nodiscard]] std::uint64_t get_end_position(const FileState& file) const;
+  /// Whether reading `size` bytes at `offset` of `id` gives another result than at the launch at `position`. With
+  /// `unknown_size`, that is whether the file has changed.
+  [[nodiscard]] bool has_changed(FileId id, std::uint64_t position, std::uint64_t offset, std::uint64_t size) const;
+  /// Returns the size of `file` at the launch at `position`, if it is worthwhile and exact to read that many bytes of
+  /// the file itself.
+  std::optional<std::uint64_t> find_live_size(const FileState& file, std::uint64_t position);
   /// The tasks before `position` have finished.
   void release_records(std::uint64_t position);
 
@@ -54,6 +61,7 @@ class ContentHistory {
     std::string location{};             ///< Holds the bytes instead, if there are many.
     std::string executable_location{};  ///< A result of locate_snapshot(), in a directory of its own.
     std::string failure{};              ///< Why they could not be kept.
+    std::uint64_t size = 0;
   };
   struct Snapshot {
     Descriptor file{};
@@ -78,6 +86,7 @@ class ContentHistory {
                        const std::vector<Record*>& records);
 
   PrivateFiles& private_files_;
+  Counters& counters_;
   std::uint64_t record_count_ = 1;
   std::map<FileId, std::deque<Record>> records_;
   std::deque<FileId> record_order_;

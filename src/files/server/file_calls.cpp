@@ -194,12 +194,44 @@ std::uint64_t FileCalls::get_snapshot_token(const FileState& file) {
          static_cast<std::uint32_t>(get_original_id(file).second + file.creation_position * 0x9e3779b1U);
 }
 
-FileReply FileCalls::renew_snapshot(FileId id, std::uint64_t token, const Access& access) {
+FileReply FileCalls::open_for_task(const FileState& file, int flags, const Access& access) {
+  ContentHistory& history = editor_.get_content_history();
+  const bool may_be_live =
+      (flags & live_flag) != 0 && access.pid == view_.issuing_pid &&
+      !editor_.get_shared_files().is_shared(access.pid, get_original_id(file), access.caller.position) &&
+      ::access(file.location.c_str(), R_OK) == 0;
+  const auto live_size = may_be_live ? history.find_live_size(file, access.caller.position) : std::nullopt;
+  flags &= ~live_flag;
+  if (!live_size) return {.descriptor = open_snapshot(file, flags, access), .value = get_snapshot_token(file)};
+  return {.descriptor = open_location(file, flags & ~O_DIRECT),
+          .value = get_snapshot_token(file),
+          .status = {.is_set = true, .size = *live_size}};
+}
+
+std::optional<FileState> FileCalls::find_snapshot_file(std::uint64_t token, const Access& access) {
   const auto path = snapshot_paths_.find(token >> 32U);
-  if (path == snapshot_paths_.end()) return {};
-  const FileState file = resolve_path(path->second, false, access);
+  if (path == snapshot_paths_.end()) return std::nullopt;
+  FileState file = resolve_path(path->second, false, access);
   // A descriptor keeps its file if the program has given the path to another one.
-  if (!needs_snapshot(file, access) || get_snapshot_token(file) != token) return {};
+  if (!needs_snapshot(file, access) || get_snapshot_token(file) != token) return std::nullopt;
+  return file;
+}
+
+void FileCalls::add_snapshot_mapping(std::uint64_t address, std::uint64_t token, const Access& access) {
+  const std::optional<FileState> file = find_snapshot_file(token, access);
+  if (!file) return;
+  SharedFiles& shared_files = editor_.get_shared_files();
+  const FileId id = get_original_id(*file);
+  shared_files.add_snapshot_mapping(access.pid, address, id, access.caller.position, view_.format_path(file->path));
+  if (editor_.get_content_history().has_changed(id, access.caller.position, 0, unknown_size))
+    shared_files.record_change(id);
+}
+
+FileReply FileCalls::renew_snapshot(FileId id, std::uint64_t token, int flags, const Access& access) {
+  const std::optional<FileState> found_file = find_snapshot_file(token, access);
+  if (!found_file) return {};
+  const FileState& file = *found_file;
+  if (flags == O_PATH) return {.descriptor = open_snapshot(file, O_PATH, access)};
   Descriptor descriptor = open_snapshot(file, O_RDONLY, access);
   const FileId new_id = read_file_id(get_descriptor_path(descriptor));
   FileReply reply;
@@ -254,6 +286,8 @@ Descriptor FileCalls::open_output(const FileState& file, int flags) {
 }
 
 FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, const Access& access) {
+  const int live_flags = flags & live_flag;
+  flags &= ~live_flag;
   const bool is_exclusive = (flags & (O_CREAT | O_EXCL)) == (O_CREAT | O_EXCL);
   const bool is_writing = (flags & O_ACCMODE) != O_RDONLY && (flags & O_PATH) == 0;
   const FileState file = resolve_path(path, (flags & O_NOFOLLOW) == 0 && !is_exclusive, access);
@@ -272,8 +306,10 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
   if ((flags & O_PATH) != 0) return look_up_file(file.path, AT_SYMLINK_NOFOLLOW, false, access);
   if (file.kind == FileKind::symlink) throw_errno(ELOOP);
   if (is_task(access) && file.exists()) editor_.announce_task_read(file);
-  if (!is_writing && needs_snapshot(file, access))
-    return {.descriptor = open_snapshot(file, flags, access), .value = get_snapshot_token(file)};
+  if (!is_writing && needs_snapshot(file, access)) return open_for_task(file, flags | live_flags, access);
+  if (!is_writing && attributes_.find_earlier_file(file, access, false) != nullptr)
+    return {.descriptor =
+                open_path(*attributes_.find_earlier_file(view_.record_read(file, access), access, true), flags)};
   if (!is_writing && is_task(access) && file.source == FileSource::output)
     return {.descriptor = open_output(view_.record_read(file, access), flags)};
   if (file.exists() && !is_writing)
@@ -286,6 +322,12 @@ FileReply FileCalls::open_file(const std::string& path, int flags, mode_t mode, 
       errno != ENOENT)
     throw_errno(errno);
   const bool may_only_read = file.exists() && (flags & (O_ACCMODE | O_TRUNC | O_APPEND)) == O_RDWR;
+  if (may_only_read && needs_snapshot(file, access)) {
+    FileReply reply = open_for_task(file, (flags & ~(O_ACCMODE | O_CREAT)) | live_flags, access);
+    deferred_files_[read_file_id(get_descriptor_path(reply.descriptor))] = file;
+    reply.outcome = Outcome::deferred;
+    return reply;
+  }
   if (may_only_read && (file.is_versioned() || (is_task(access) && file.source == FileSource::program))) {
     // A library may open a file that it then replaces without reading it, as HDF5 does.
     Descriptor descriptor = open_unread_file(file, flags & ~(O_ACCMODE | O_CREAT), access);
@@ -338,6 +380,9 @@ FileReply FileCalls::open_for_writing(const FileState& file, int flags, mode_t m
     if (descriptor.get() < 0) descriptor = open_copy(source, flags, access);
     if (is_truncated) check_system_call(ftruncate(descriptor.get(), 0), "ftruncate");
     if (file.is_versioned()) copies_.add_copy(file, is_truncated, access);
+    // Tasks may read through a descriptor of the program, which now moves to the empty file.
+    if (is_truncated && !is_unread && view_.oldest_task_position < access.caller.position)
+      editor_.get_content_history().keep_range(get_descriptor_path(descriptor), access.caller.position, 0, 0);
   } else {
     editor_.replace_file(file, access, (flags & O_EXCL) != 0, [&](const std::string& location) {
       descriptor = open_path(location, flags | O_CREAT | O_EXCL, mode);
@@ -424,7 +469,7 @@ FileReply FileCalls::separate_descriptor(FileId id, int flags, Separation separa
     return {.value = 1};
   if (is_lock) {
     private_files.get_placeholder(key, attributes_.get_attributes(file), true);
-  } else if (read_file_id(attributes_.prepare_change(file)) == id && view_.role.is_writer()) {
+  } else if (read_file_id(attributes_.prepare_change(file, access)) == id && view_.role.is_writer()) {
     return {};
   }
   Descriptor descriptor = open_content(view_.require_content(file, access), flags);
@@ -513,7 +558,9 @@ FileReply FileCalls::look_up_file(const std::string& path, int flags, bool is_ch
     editor_.get_content_history().keep_range(file.location, access.caller.position, 0, 0);
   }
   const bool is_version = file.is_versioned() && file.kind == FileKind::regular;
-  if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file), O_PATH)};
+  if (is_changing && is_version) return {.descriptor = open_path(attributes_.prepare_change(file, access), O_PATH)};
+  if (const std::string* location = attributes_.find_earlier_file(file, access, false))
+    return {.descriptor = open_path(*location, O_PATH)};
   if (is_changing && file.source != FileSource::program && !view_.role.is_writer())
     return {.descriptor = create_memory_file({})};
   const FileAttributes attributes = attributes_.get_attributes(file);

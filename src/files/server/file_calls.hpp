@@ -45,7 +45,9 @@ class FileCalls {
   void check_task_write(const std::string& descriptor_path);
 
   /// See Operation::renew_snapshot.
-  FileReply renew_snapshot(FileId id, std::uint64_t token, const Access& access);
+  FileReply renew_snapshot(FileId id, std::uint64_t token, int flags, const Access& access);
+  /// See Operation::report_snapshot_mapping.
+  void add_snapshot_mapping(std::uint64_t address, std::uint64_t token, const Access& access);
 
   /// Throws Error if `descriptor_path` leads to a private copy, to which a write has failed with the errno `error`.
   void check_failed_write(const std::string& descriptor_path, int error) const;
@@ -82,6 +84,10 @@ class FileCalls {
   /// Whether `access` reads `file` through the ContentHistory.
   [[nodiscard]] bool needs_snapshot(const FileState& file, const Access& access) const;
   Descriptor open_snapshot(const FileState& file, int flags, const Access& access);
+  /// For Operation::open. The result has a snapshot, or a live descriptor if `flags` permit one.
+  FileReply open_for_task(const FileState& file, int flags, const Access& access);
+  /// Returns the file of `token`, or nothing if the task of `access` sees another one at that path.
+  std::optional<FileState> find_snapshot_file(std::uint64_t token, const Access& access);
   /// Identifies the path and the inode of the program's `file`. It is never 0.
   std::uint64_t get_snapshot_token(const FileState& file);
 

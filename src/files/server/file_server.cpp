@@ -392,12 +392,22 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
   ContentHistory& history = editor_.get_content_history();
   switch (request.operation) {
     case Operation::renew_snapshot:
-      return calls_.renew_snapshot(read_file_id(location), request.value, access);
+      return calls_.renew_snapshot(read_file_id(location), request.value, request.flags, access);
+    case Operation::report_snapshot_mapping:
+      calls_.add_snapshot_mapping(request.value, request.size, access);
+      return {};
+    case Operation::check_task_read:
+      if (view_.role.are_launches_synchronous ||
+          !history.has_changed(read_file_id(location), access.caller.position, request.value, request.size))
+        return {};
+      throw LaunchConflictError(
+          "a task reads through a descriptor of the program, whose file has changed since its launch");
     case Operation::check_task_write:
       calls_.check_task_write(location);
       return {};
     case Operation::prepare_write:
       if (is_system_path(std::filesystem::read_symlink(location).native())) return {};
+      editor_.get_shared_files().record_change(read_file_id(location));
       return {.value = history.keep_range(location, access.caller.position, request.value, request.size)};
     case Operation::report_mapping:
     case Operation::report_unmapping:

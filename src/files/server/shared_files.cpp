@@ -19,6 +19,8 @@ void SharedFiles::add_mapping(pid_t pid, std::uint64_t address, FileId id, std::
 }
 
 void SharedFiles::remove_mapping(pid_t pid, std::uint64_t address, std::uint64_t position) {
+  snapshot_mappings_.erase({pid, address});
+  counters_.has_snapshot_mappings = !snapshot_mappings_.empty();
   const auto entry = mappings_.extract({pid, address});
   if (!entry.empty() && entry.mapped().start_position < position)
     ended_uses_.emplace_back(entry.mapped()).end_position = position;
@@ -34,7 +36,28 @@ void SharedFiles::remove_descriptor(pid_t pid, int descriptor, std::uint64_t pos
     ended_uses_.push_back({pid, read_descriptor_id(pid, descriptor), entry.mapped(), position});
 }
 
+void SharedFiles::add_snapshot_mapping(pid_t pid, std::uint64_t address, FileId id, std::uint64_t position,
+                                       std::string name) {
+  snapshot_mappings_[{pid, address}] = {id, position, std::move(name)};
+  counters_.has_snapshot_mappings = true;
+}
+
+void SharedFiles::record_change(FileId id) {
+  for (auto& [key, mapping] : snapshot_mappings_) mapping.is_outdated |= mapping.id == id;
+  check_snapshot_mappings();
+}
+
+void SharedFiles::check_snapshot_mappings() const {
+  for (const auto& [key, mapping] : snapshot_mappings_) {
+    if (mapping.is_outdated && mapping.position < oldest_task_position_)
+      throw LaunchConflictError(
+          fmt::format("the program changes {}, which a finished task has left mapped", mapping.name));
+  }
+}
+
 void SharedFiles::release_uses(std::uint64_t position) {
+  oldest_task_position_ = position;
+  check_snapshot_mappings();
   while (!ended_uses_.empty() && ended_uses_.front().end_position <= position) ended_uses_.pop_front();
 }
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <map>
 
-#include "files/protocol.hpp"
+#include "files/server/file_state.hpp"
 
 namespace reprise::files {
 
@@ -11,6 +11,8 @@ namespace reprise::files {
 /// content: through a shared mapping, or in the cache of HDF5, which all users of a file in one process share.
 class SharedFiles {
  public:
+  explicit SharedFiles(Counters& counters) : counters_(counters) {}
+
   /// From the launch at `position` on, the process `pid` has `id` mapped at `address`.
   void add_mapping(pid_t pid, std::uint64_t address, FileId id, std::uint64_t position);
   void remove_mapping(pid_t pid, std::uint64_t address, std::uint64_t position);
@@ -18,7 +20,11 @@ class SharedFiles {
   void add_descriptor(pid_t pid, int descriptor, std::uint64_t position);
   /// The descriptor must still be open.
   void remove_descriptor(pid_t pid, int descriptor, std::uint64_t position);
-  /// The tasks before `position` have finished.
+  /// The task at `position` maps a snapshot of `id`, which is called `name`.
+  void add_snapshot_mapping(pid_t pid, std::uint64_t address, FileId id, std::uint64_t position, std::string name);
+  /// The program changes `id`. Throws LaunchConflictError if later tasks may use an outdated mapping of it.
+  void record_change(FileId id);
+  /// The tasks before `position` have finished. Throws as record_change() does.
   void release_uses(std::uint64_t position);
 
   /// Whether the process `pid` had `id` mapped or open in that way at the launch at `position`.
@@ -32,6 +38,18 @@ class SharedFiles {
     std::uint64_t end_position = max_position;
   };
 
+  struct SnapshotMapping {
+    FileId id;
+    std::uint64_t position = 0;
+    std::string name;
+    bool is_outdated = false;
+  };
+
+  void check_snapshot_mappings() const;
+
+  Counters& counters_;
+  std::uint64_t oldest_task_position_ = 0;
+  std::map<std::pair<pid_t, std::uint64_t>, SnapshotMapping> snapshot_mappings_;
   std::map<std::pair<pid_t, std::uint64_t>, Use> mappings_;
   std::map<std::pair<pid_t, int>, std::uint64_t> descriptors_;  ///< With their start positions.
   std::deque<Use> ended_uses_;
