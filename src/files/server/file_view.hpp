@@ -150,6 +150,10 @@ class FileView {
   [[nodiscard]] std::string format_path(const std::string& path) const {
     return shorten_path(path, options.working_directory);
   }
+  /// See VersionJournal::mark_directory(). The nodes of one machine share the journal, and need no marker.
+  void mark_directory(const std::string& path) {
+    if (options.writer_notes != nullptr) journal.mark_directory(path);
+  }
   /// Identifies an original or an output under all its names, among the processes that share the journal.
   [[nodiscard]] std::uint64_t get_content_key(const FileState& file) const;
   /// Identifies the file system of the real file `path`. It is 0 for that of the working directory.

@@ -233,7 +233,7 @@ Descriptor ViewEditor::adopt_original(const FileState& file, const Access& acces
   view_.keep_version(file, {.end_position = position, .expiry_position = position, .is_modified_in_place = true});
   if (!is_read_from_copies && view_.has_task_inputs(get_parent_path(file.path))) return Descriptor();
   retire_entry(file, access, Retirement::modified);
-  view_.journal.mark_directory(file.path);
+  view_.mark_directory(file.path);
   if (is_irreplaceable(file.path)) real_files_.mark_written_in_place(file.path);
   set_change(file.path, {.kind = FileKind::regular, .location = file.path});
   return descriptor;
