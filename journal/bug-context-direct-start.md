@@ -4,3 +4,5 @@
 - Finder: the model that fixed a related bug noted it as a remainder
 - Cause: A direct start has no file server, so nothing keeps the version of a launch.
 - Fix: none yet
+- Rejected: Synchronous launches would be exact, but without the preloaded library nothing tells which programs need them. Every direct start
+  would lose the parallelism between its launches.

@@ -1,6 +1,7 @@
 # Another hard link got the content only when the run succeeded
 
-Cases: `known-1.4-hard-link-updated-late`. Found by a model tester of the part `known`.
+Cases: `known-1.4-hard-link-updated-late`, and `layer-hard-link-stays-old-after-kill`, which is open.
+Found by a model tester of the part `known`.
 
 ## How it showed
 

@@ -17,7 +17,7 @@ def check_scenario(scenario: Scenario) -> Verdict:
     run = LocalRun(scenario, {"model.log": "job 1\n"})
     other_link = run.directory / "other-link.log"
     os.link(run.working_directory / "model.log", other_link)
-    run.start_launcher(["--nodes", "2", "--checkpoint-interval", "1"], [scenario.build_program("program.cpp")])
+    run.start_launcher(["--nodes", "2", "--checkpoint-interval", "1"], [scenario.build_program("linked_log.cpp")])
     wait_until(lambda: run.get_checkpoint_position() > 0, "the first checkpoint")
     if not scenario.is_control:
         run.launcher.send_signal(signal.SIGTERM)
