@@ -33,6 +33,8 @@ def map_flux() -> mmap.mmap:
 
 
 def read_flux() -> int:
+    if KIND == "running-child":
+        time.sleep(0.1)  # The next write precedes the open.
     with open("flux.bin", "rb", buffering=0) as file:
         time.sleep(0.05)
         if KIND == "program-descriptor":
