@@ -127,14 +127,16 @@ class EventLoop final : public ExecutionState {
   }
   bool has_too_many_unfinished_tasks(std::uint64_t extra_count) {
     // The tasks of one large tile can run consecutively only if most of a step has been issued.
-    is_waiting_for_any_task_ =
-        !scheduler_.is_ordered_by_tile() && unfinished_task_limit_.is_reached(scheduler_, extra_count) && !is_stalled_by_peer(min_stall_duration);
+    is_waiting_for_any_task_ = !scheduler_.is_ordered_by_tile() &&
+                               unfinished_task_limit_.is_reached(scheduler_, extra_count) &&
+                               !is_stalled_by_peer(min_stall_duration);
     return is_waiting_for_any_task_;
   }
   /// While no task is ready for a worker, further ones may be independent. A send is issued after the tasks that
   /// precede its consumer, so nodes that exchange data would run one after another with very few operations in flight.
   bool has_too_many_long_tasks() {
-    const auto [task_count, max_task_cost, may_delay_stop] = long_task_limit_.measure_excess(scheduler_.get_first_pending());
+    const auto [task_count, max_task_cost, may_delay_stop] =
+        long_task_limit_.measure_excess(scheduler_.get_first_pending());
     if (task_count < 4 * std::uint64_t{options_.worker_count}) return false;
     if (task_count >= issue_limit_.get_min_limit()) return true;
     if (may_delay_stop && task_count >= 2 * unfinished_task_limit_.get_tiles_per_node() &&

@@ -67,7 +67,8 @@ LongTaskLimit::Excess LongTaskLimit::sum_costs(std::uint64_t first_pending) {
     has_unmeasured_type |= cost->finished_count == 0;
   }
   if (total <= max_duration) return {};
-  return {static_cast<std::uint64_t>(total / max_task_cost), max_task_cost, has_unmeasured_type || total > max_stop_delay};
+  return {static_cast<std::uint64_t>(total / max_task_cost), max_task_cost,
+          has_unmeasured_type || total > max_stop_delay};
 }
 
 void LongTaskLimit::update(Duration now, std::uint64_t first_pending, const TaskType* oldest_type) {

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "checkpoint/checkpoint_participant.hpp"
+#include "checkpoint/disk_probe.hpp"
 #include "checkpoint/temporary_files.hpp"
 #include "files/server_link.hpp"
 #include "output/output_publisher.hpp"
@@ -203,17 +204,9 @@ class ClusterOutputs final : public OutputService, public CheckpointParticipant 
   }
 
  private:
-  /// An error that the node's own disk has caused must end only this node, not the run.
   void check_disk() {
-    const Path path = context_.node_directory / "disk-probe";
-    try {
-      write_file(context_.disk, path, "probe");
-      sync_file(context_.disk, path);
-    } catch (const std::system_error& error) {
-      if (error.code() == std::errc::io_error || error.code() == std::errc::read_only_file_system)
-        context_.options.observer->report_failed_disk(fmt::format("its disk has failed: {}", error.what()));
-    }
-    try_remove(context_.disk, path);
+    if (const auto message = storage::find_disk_failure(context_.disk, context_.node_directory))
+      context_.options.observer->report_failed_disk(*message);
   }
 
   template <class Function>

@@ -5,6 +5,7 @@
 
 #include <csignal>
 
+#include "checkpoint/disk_probe.hpp"
 #include "cluster/messages.hpp"
 #include "cluster/state_file.hpp"
 #include "files/server/file_backups.hpp"
@@ -62,7 +63,8 @@ files::ViewOptions create_view_options(const AgentConfig& agent, const ProgramCo
 }  // namespace
 
 ProgramFiles::ProgramFiles(const AgentConfig& agent, const ProgramConfig& config, files::WriterNotes& writer_notes)
-    : server_(std::make_shared<files::FileServer>(create_view_options(agent, config, writer_notes))) {
+    : node_directory_(agent.directory),
+      server_(std::make_shared<files::FileServer>(create_view_options(agent, config, writer_notes))) {
   observe_config(config);
 }
 
@@ -79,6 +81,8 @@ void ProgramFiles::start_serving(pid_t program_pid, std::function<void(ProgramMe
   server_->start_serving(program_pid, [=, this, add_message = std::move(add_message)](const auto& failure) {
     if (failure.is_output_conflict || failure.is_launch_conflict) {
       add_message(OutputConflict{failure.message, failure.is_launch_conflict});
+    } else if (const auto message = storage::find_disk_failure(get_system_disk(), node_directory_)) {
+      add_message(StorageStatus{*message});  // The agent leaves the run when it cannot save the next epoch.
     } else if (failure.position && can_reject_checkpoint_) {
       add_message(CheckpointMismatch{"cannot resume, because " + failure.message, *failure.position, 0});
     } else {

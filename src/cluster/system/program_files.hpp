@@ -37,6 +37,7 @@ class ProgramFiles {
   [[nodiscard]] bool observe_message(const ProgramMessage& message);
 
  private:
+  const std::string node_directory_;
   std::atomic<bool> can_reject_checkpoint_ = false;
   std::mutex mutex_;
   std::vector<files::CheckpointKey> kept_checkpoints_;  ///< Of the commit record that is not acknowledged yet.

@@ -1,6 +1,6 @@
 """Bug: With several workers, a task reads another launch's snapshot through a descriptor that tasks keep (status 0).
 
-Trigger: Before each index launch, `main` rewrites table.bin in place. Tasks read it with `pread` through one descriptor.
+Trigger: Before each index launch, `main` rewrites table.bin in place. Tasks `pread` it through one descriptor.
 
 Control: Each task opens the file.
 """

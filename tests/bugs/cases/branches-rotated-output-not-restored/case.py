@@ -1,4 +1,4 @@
-"""Bug: `--resume-from` does not restore an output that `main` renamed or removed before it was written again (status 0).
+"""Bug: `--resume-from` does not restore an output that `main` renamed or removed before it was written again.
 
 Trigger: The model renames restart.txt to restart.old before each new version. A run of 50 steps is followed by one of
 22 steps from the checkpoint of step 20. There is no fault.

@@ -1,7 +1,7 @@
 """Bug: Ctrl-C during the first second of `--resume-from` makes the newest checkpoint impossible to resume (status 1).
 
 Trigger: `main` reads an output every 5 steps. A run is stopped after step 22. A `--resume-from step-10` is interrupted
-before its first commit, so step 20 remains the newest checkpoint, and `--resume` follows. The control omits that command.
+before its first commit, so step 20 remains the newest checkpoint, and `--resume` follows. The control omits it.
 """
 
 from harness.branching import Model
