@@ -14,7 +14,8 @@ int main() {
   const auto tiles = runtime.create_partition(6, 6);
   const auto level = runtime.create_field<long>("level", tiles);
   for (int step = 0; step < 400; ++step) {
-    const auto sum = runtime.reduce(reprise::Reduction::sum, runtime.launch_index<advance_level>(6, level[tiles], step));
+    const auto sum =
+        runtime.reduce(reprise::Reduction::sum, runtime.launch_index<advance_level>(6, level[tiles], step));
     const long value = runtime.wait(sum);
     std::ofstream("log.txt", std::ios::app) << step << ' ' << value << '\n';
   }
