@@ -19,3 +19,5 @@
   The interpreter then ends before all handlers, and a later call stops with an error that names the remedy.
   The case bindings-embedded-python-library-late-call shows that, and is expected to fail.
 - Cost: Each `atexit` call walks the list of loaded libraries.
+- Failed attempt: The first replacement crashed programs under ThreadSanitizer, which calls it before its own start is complete.
+  It now uses no guarded static variable and no intercepted function for that call.

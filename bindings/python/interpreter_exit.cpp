@@ -105,9 +105,10 @@ bool may_python_need(ExitFunction function) {
 }
 
 int register_with_libc(ExitFunction function, void* argument, void* library) {
-  static const auto register_handler =
-      reinterpret_cast<decltype(&register_with_libc)>(dlsym(RTLD_NEXT, "__cxa_atexit"));
-  return register_handler(function, argument, library);
+  // ThreadSanitizer calls this before it can handle the guard of a static variable.
+  static constinit std::atomic<void*> address = nullptr;
+  if (address == nullptr) address = dlsym(RTLD_NEXT, "__cxa_atexit");
+  return reinterpret_cast<decltype(&register_with_libc)>(address.load())(function, argument, library);
 }
 
 /// exit() destroys it before the thread-local object that finishes the runtime, and before it calls any handler.
@@ -169,7 +170,8 @@ extern "C" [[gnu::visibility("default")]] int __cxa_atexit(void (*function)(void
                                                            void* library) noexcept {
   using namespace reprise::python;
   is_interposed = true;
-  if (!may_python_need(function)) return register_with_libc(function, argument, library);
+  // Only the executable and the runtime of a sanitizer, which may be starting, pass no library.
+  if (library == nullptr || !may_python_need(function)) return register_with_libc(function, argument, library);
   auto* handler = new (std::nothrow) ExitHandler{function, argument};
   const int result = handler != nullptr ? register_with_libc(call_or_postpone_handler, handler, library) : -1;
   // Whichever thread calls exit(), this precedes the handler.
