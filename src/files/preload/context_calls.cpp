@@ -151,6 +151,7 @@ int clearenv() noexcept { return change_variable(nullptr, REPRISE_NEXT(clearenv)
 
 mode_t umask(mode_t mask) noexcept {
   prepare_context_change(ContextPart::umask);
+  if (!is_in_task()) wait_for_task_creations();
   return REPRISE_NEXT(umask)(mask);
 }
 

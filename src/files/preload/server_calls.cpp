@@ -25,6 +25,7 @@ bool is_task_process = false;
 std::atomic<bool> has_children;
 std::uint64_t task_process_position = max_position;
 std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
+std::atomic<int> task_creation_count;
 
 /// The constructor of another library may open a file before that of this one runs.
 [[gnu::constructor]] void read_environment() {
@@ -233,6 +234,10 @@ ServerCall::ServerCall(Operation operation, PathAt target, int flags, std::uint6
   outcome = Outcome::direct;
   text[0] = '\0';
   if (!needs_server(operation, target.path, second_target.path) || !is_intercepting()) return;
+  is_task_creation_ =
+      (operation == Operation::make_directory || (operation == Operation::open && (flags & O_CREAT) != 0)) &&
+      is_in_task();
+  if (is_task_creation_) ++task_creation_count;
   const bool is_cacheable = operation == Operation::open && target.directory == AT_FDCWD && !is_in_task() &&
                             (flags & (O_APPEND | O_TRUNC | O_EXCL | O_NOFOLLOW)) == O_APPEND;
   if (is_cacheable) descriptor = open_cached_file(target.path, flags);
@@ -246,7 +251,16 @@ ServerCall::ServerCall(Operation operation, PathAt target, int flags, std::uint6
   if (is_cacheable && descriptor >= 0 && text[0] != '\0') add_cached_file(target.path, *this, request_time);
 }
 
+// The timeout covers a task that waits in the open() of a FIFO, and the child of fork().
+void wait_for_task_creations() {
+  constexpr std::uint64_t timeout_milliseconds = 1000;
+  for (const std::uint64_t start_time = get_milliseconds();
+       task_creation_count != 0 && get_milliseconds() - start_time < timeout_milliseconds;)
+    usleep(100);
+}
+
 ServerCall::~ServerCall() {
+  if (is_task_creation_) --task_creation_count;
   const int previous_error = errno;
   if (descriptor >= 0) syscall(SYS_close, descriptor);
   errno = previous_error;

@@ -49,6 +49,8 @@ void report_position_to_children();
 
 /// Call this before the process's `part` changes.
 void prepare_context_change(ContextPart part);
+/// Waits for the tasks that the server has told to create a file with the present umask.
+void wait_for_task_creations();
 /// An upper bound of the number of variables in the environment of the calling task's launch.
 std::size_t count_launch_variables();
 /// Copies up to `capacity` of their assignments to `variables`, and returns the number.
@@ -90,6 +92,7 @@ class ServerCall : public ReceivedReply {
  private:
   const char* path_;
   const char* second_path_;
+  bool is_task_creation_ = false;
 };
 
 /// Returns `call(directory, path, flags)` for the file that `target` and the AT_ `flags` name in this process's view.
