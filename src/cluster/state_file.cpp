@@ -145,7 +145,7 @@ bool StateFile::handle_tick() {
   const Duration duration = ++tick_count_ * config_.get_heartbeat_interval();
   const Duration timeout = std::max(min_write_timeout, 8 * config_.failure_timeout);
   const bool is_idle = version_ == saved_version_;
-  if (!is_idle && error_.empty() && duration >= timeout)
+  if (!is_idle && !is_writing_shared_copy_ && error_.empty() && duration >= timeout)
     error_ =
         fmt::format("a write to {} has not returned after {} s", config_.directory, timeout / std::chrono::seconds(1));
   return duration >= max_idle_duration && (is_idle || !error_.empty());
@@ -167,6 +167,7 @@ void StateFile::write_states() {
     }
     lock.lock();
     error_ = error;
+    is_writing_shared_copy_ = false;
     if (error.empty()) {
       saved_version_ = version;
       tick_count_ = 0;
@@ -188,6 +189,7 @@ void StateFile::write_state(const NodeState& state) {
   is_directory_synced_ = true;
   if (config_.shared_directory.empty() || state.rank != 0) return;
 
+  is_writing_shared_copy_ = true;
   // One file for each epoch, so that a deposed coordinator cannot overwrite the record of its successor.
   const Path directory = Path(config_.shared_directory) / shared_state_directory_name;
   const std::string name = fmt::format("{:020}", state.last_epoch);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 
@@ -50,6 +51,8 @@ class StateFile {
   std::uint64_t saved_version_ = 0;
   std::string error_;
   std::uint32_t tick_count_ = 0;  ///< Since a write last succeeded or ended an idle period. Pauses do not count.
+  /// That write has no timeout, since any other coordinator would need the same directory.
+  std::atomic<bool> is_writing_shared_copy_ = false;
   bool is_closing_ = false;
   bool is_directory_synced_ = false;  ///< Used by the background thread only.
   std::unique_ptr<Thread> thread_;
