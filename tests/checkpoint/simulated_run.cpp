@@ -44,7 +44,12 @@ class SimulatedRun::Observer final : public StorageObserver {
   explicit Observer(SimulatedRun& run) : run_(run) {}
   void commit_checkpoint(const CommitRecord& record) override { run_.commit_checkpoint(record); }
   void report_storage_status(const std::string& message) override { run_.status_messages.push_back(message); }
-  void report_unreachable_spare(NodeId id, const std::string& /*cause*/) override { run_.lost_spares.insert(id); }
+  void report_unreachable_spare(NodeId id, const std::string& /*cause*/) override {
+    const Node& node = run_.nodes_[id];
+    if (!node.is_cut && !node.is_paused && node.server != nullptr)
+      return run_.simulation.report_failure(fmt::format("the healthy spare {} counts as lost", id));
+    run_.lost_spares.insert(id);
+  }
   void report_storage_progress(const std::string& activity, const std::string& text) override {
     run_.progress_messages[activity].push_back(text);
   }
@@ -258,6 +263,7 @@ void SimulatedRun::lose_all_power() {
 }
 
 void SimulatedRun::cut_link(NodeId source, NodeId destination) {
+  nodes_[destination].is_cut = true;
   simulation.get_network().block_link(get_peer(source).machine, get_peer(destination).machine);
 }
 

@@ -81,6 +81,7 @@ class SimulatedRun {
     StorageClient* client = nullptr;
     DiskCounters counters;
     bool is_paused = false;
+    bool is_cut = false;
   };
 
   void start_agent(NodeId id);

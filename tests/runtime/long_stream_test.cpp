@@ -40,24 +40,30 @@ MemoryUse measure_idle_memory(Node& node) {
 }
 
 /// Calls `issue_step(ring, step)` for `step_count` steps. Expects the sequential result, and that the last two thirds
-/// of the steps add less than 4 MiB of memory.
+/// of the steps add less than 4 MiB of memory. With `should_drain`, both measurements are those of measure_idle_memory.
 ClusterResult check_constant_memory(const ClusterConfig& config, std::size_t step_count,
-                                    void (*issue_step)(Node&, const Ring&, std::size_t step)) {
+                                    void (*issue_step)(Node&, const Ring&, std::size_t step),
+                                    bool should_drain = false) {
   return check_against_sequential(config, [&](Node& node) {
     const Ring ring(node, 16);
+    const auto measure_memory = [&] {
+      if (should_drain) return measure_idle_memory(node);
+      return MemoryUse{node.index == 0 ? measure_resident_bytes() : 0};
+    };
     MemoryUse baseline;
     TaskId id_count = 0;
     for (std::size_t step = 0; step < step_count; ++step) {
       node.next_id %= 1024;
       issue_step(node, ring, step);
       id_count = std::max(id_count, node.next_id);
-      if (step == step_count / 3) baseline = measure_idle_memory(node);
+      if (step == step_count / 3) baseline = measure_memory();
     }
     // A leak raises both measures. A window that is full for the first time raises only the resident bytes, since the
     // heap stays fragmented, and tiles that return to a node raise only the allocated ones.
-    const MemoryUse use = measure_idle_memory(node);
-    EXPECT_LT(std::min(use.resident_bytes - baseline.resident_bytes, use.allocated_bytes - baseline.allocated_bytes),
-              4 * mebibyte);
+    const MemoryUse use = measure_memory();
+    std::int64_t added_bytes = use.resident_bytes - baseline.resident_bytes;
+    if (should_drain) added_bytes = std::min(added_bytes, use.allocated_bytes - baseline.allocated_bytes);
+    EXPECT_LT(added_bytes, 4 * mebibyte);
     node.observe_checksum();
     node.next_id = id_count;  // The harness compares and resets the digests of the ids below it.
   });
@@ -136,10 +142,10 @@ TEST(LongStream, NeverRepeatingShortLivedSubsets) {
   };
   // A key takes a few bytes until 2^16 keys are recycled together, so memory is level only after that many steps.
   ClusterConfig config = create_small_cache_config();
-  check_constant_memory(config, 3 << 18, issue_step);
+  check_constant_memory(config, 3 << 18, issue_step, true);
   // A migration can free 26 MiB, which would hide a leak.
   config.options.is_placement_static = true;
-  check_constant_memory(config, 3 << 18, issue_step);
+  check_constant_memory(config, 3 << 18, issue_step, true);
 }
 
 TEST(LongStream, NeverRepeatingRemoteRangesOfWideElements) {
