@@ -14,3 +14,5 @@ counts as an error until it returns.
 **Tests.** The cases.
 
 **Cost.** Two fsyncs on each node every 10 s if checkpoints are rarer. A file system that stalls for over 30 s now costs a restart, where the run used to wait.
+
+The same fix covers traces-spare-failed-disk-blocks-stop, of the same tester, in which the spare's disk returns EIO and SIGTERM did not stop the run.

@@ -39,6 +39,8 @@ class EpochMember {
   void handle_lost_peer(NodeId peer);
   /// The member fails if the write does.
   void save_state();
+  /// This node fails unless its disk accepts a write.
+  void test_disk() { state_version_ = node_.state_file.repeat_write(); }
   /// Call once in each heartbeat interval.
   void handle_tick();
   /// Call after every event.

@@ -130,6 +130,14 @@ std::uint64_t StateFile::save_state(const NodeState& state) {
   return ++version_;
 }
 
+std::uint64_t StateFile::repeat_write() {
+  const std::scoped_lock lock(*monitor_);
+  if (version_ != saved_version_ || version_ == 0) return version_;
+  tick_count_ = 0;
+  monitor_->notify_all();
+  return ++version_;
+}
+
 bool StateFile::is_saved(std::uint64_t version) {
   const std::scoped_lock lock(*monitor_);
   return saved_version_ >= version;
@@ -187,7 +195,8 @@ void StateFile::write_state(const NodeState& state) {
   for (const char* name : state_copy_names) overwrite_copy(disk_, node_directory / name, text);
   if (!is_directory_synced_) disk_.sync_directory(config_.directory);
   is_directory_synced_ = true;
-  if (config_.shared_directory.empty() || state.rank != 0) return;
+  // A periodic write must not need space in the shared directory.
+  if (config_.shared_directory.empty() || state.rank != 0 || text == shared_text_) return;
 
   is_writing_shared_copy_ = true;
   // One file for each epoch, so that a deposed coordinator cannot overwrite the record of its successor.
@@ -198,6 +207,7 @@ void StateFile::write_state(const NodeState& state) {
   for (const auto& other_name : disk_.list_directory(directory)) {
     if (other_name < name) disk_.remove(directory / other_name);
   }
+  shared_text_ = text;
 }
 
 }  // namespace reprise::cluster

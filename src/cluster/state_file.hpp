@@ -31,6 +31,8 @@ class StateFile {
 
   /// Returns the version to pass to is_saved(). The coordinator also writes a copy into the shared directory.
   std::uint64_t save_state(const NodeState& state);
+  /// Writes the last state again, to test the disk. Returns a version as save_state() does.
+  std::uint64_t repeat_write();
   bool is_saved(std::uint64_t version);
   /// Why the last write failed or that it hangs, or an empty string. A failed write is retried.
   std::string get_error();
@@ -55,6 +57,7 @@ class StateFile {
   std::atomic<bool> is_writing_shared_copy_ = false;
   bool is_closing_ = false;
   bool is_directory_synced_ = false;  ///< Used by the background thread only.
+  std::string shared_text_;           ///< Of the last shared copy. Used by that thread only.
   std::unique_ptr<Thread> thread_;
 };
 
