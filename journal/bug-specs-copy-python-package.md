@@ -1,6 +1,6 @@
 # Copying a directory that contains __pycache__ fails on one of the nodes
 
-- Cases: specs-copy-python-package, reports-pycache-in-new-directory
+- Cases: specs-copy-python-package, reports-pycache-in-new-directory, clients-renamed-bytecode-cache
 - Finder: a model tester of the part `reports`
 - Trigger: a wrapper script saves the Python sources with the results: `cp -r diagnostics results/sources`. The package has been
   imported before, so it has a `__pycache__`.
@@ -9,6 +9,9 @@
   docs/files.md says that such paths are direct, but not that copying a tree fails.
 - Cause, as the tester read it: src/files/server/file_view.cpp:91 makes every `__pycache__` direct, also below a directory that
   exists only in the process's view.
-- Fix: none yet. The cases are expected to fail. A draft passes them, but has had no independent test:
-  in a directory that the program has created, every process but the writer gets a private `__pycache__`.
+- Fix: In a directory that the program has created, every process but the writer gets a private `__pycache__`, which follows a
+  rename of that directory.
+- Remainder: The writer records a renamed `__pycache__` in its view, and then cannot remove the parent directory.
+  clients-renamed-bytecode-cache is expected to fail.
+- Cost: Each node compiles the modules of such a directory. A fast-forward does not install its bytecode.
 - Rejected: As part of the view, bytecode that tasks write would become an input that differs between nodes.

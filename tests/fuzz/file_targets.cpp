@@ -4,6 +4,7 @@
 
 #include "data/bytes.hpp"
 #include "encoding/document.hpp"
+#include "files/server/elf_files.hpp"
 #include "files/server/input_records.hpp"
 #include "files/server/system_files.hpp"
 #include "files/server/writer_notes.hpp"

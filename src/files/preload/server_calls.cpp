@@ -2,6 +2,7 @@
 
 #include <link.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
@@ -21,38 +22,78 @@ enum class Connection : std::uint8_t { unknown, absent, present };
 
 std::atomic<Connection> connection = Connection::unknown;
 std::array<char, 96> server_assignment;
+bool is_in_container = false;
 bool is_task_process = false;
 std::atomic<bool> has_children;
 std::uint64_t task_process_position = max_position;
 std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 std::atomic<int> task_creation_count;
 
+/// The system calls bypass the interceptors of sanitizers, and are no cancellation points.
+bool connect_to_server(int socket) {
+  sockaddr_un address{AF_UNIX, {}};
+  const char* address_end = stpcpy(&address.sun_path[1], std::strchr(server_assignment.data(), '=') + 1);
+  return TEMP_FAILURE_RETRY(syscall(SYS_connect, socket, &address, address_end - reinterpret_cast<char*>(&address))) ==
+         0;
+}
+
+bool is_connection_refused() {
+  const auto socket = static_cast<int>(syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
+  const bool is_refused = !connect_to_server(socket) && errno == ECONNREFUSED;
+  syscall(SYS_close, socket);
+  return is_refused;
+}
+
+/// A descendant of the program must not act on the real files after its server has ended, but a job that was submitted
+/// with the program's environment must. Only the former inherits RLIMIT_LOCKS, which the kernel does not enforce.
+bool is_part_of_run() {
+  constexpr rlim_t descendant_marker = 0x7e9a15e0;
+  rlimit limit{};
+  getrlimit(RLIMIT_LOCKS, &limit);
+  if (limit.rlim_max < descendant_marker || limit.rlim_cur == descendant_marker) return true;
+  if (is_connection_refused()) return false;
+  limit.rlim_cur = descendant_marker;
+  setrlimit(RLIMIT_LOCKS, &limit);
+  return true;
+}
+
+/// A container with a network namespace cannot reach the server. With "/" as the direct path, it may create the
+/// runtime.
+bool can_serve_container() {
+  const char* direct_paths = std::getenv(direct_paths_variable);
+  return (direct_paths == nullptr || std::strcmp(direct_paths, "/") != 0) && !is_connection_refused();
+}
+
 /// The constructor of another library may open a file before that of this one runs.
 [[gnu::constructor]] void read_environment() {
   if (connection != Connection::unknown || environ == nullptr) return;
   const char* address = std::getenv(server_variable);
-  struct stat mount_namespace {};
-  // In another mount namespace, a path does not name the same file as it does for the server.
-  if (address == nullptr || std::strlen(server_variable) + std::strlen(address) + 2 > server_assignment.size() ||
-      syscall(SYS_newfstatat, AT_FDCWD, "/proc/self/ns/mnt", &mount_namespace, 0) != 0 ||
-      mount_namespace.st_ino != std::strtoull(address, nullptr, 10)) {
+  if (address == nullptr || std::strlen(server_variable) + std::strlen(address) + 2 > server_assignment.size()) {
     connection = Connection::absent;
     return;
   }
   stpcpy(stpcpy(stpcpy(server_assignment.data(), server_variable), "="), address);
+  const int previous_error = errno;
+  struct stat mount_namespace {};
+  const bool has_procfs = syscall(SYS_newfstatat, AT_FDCWD, "/proc/self/ns/mnt", &mount_namespace, 0) == 0;
+  is_in_container = mount_namespace.st_ino != std::strtoull(address, nullptr, 10);
+  // The wrappers need /proc/self/fd.
+  const bool is_served = has_procfs && (is_in_container ? can_serve_container() : is_part_of_run());
+  errno = previous_error;
+  if (!is_served) {
+    connection = Connection::absent;
+    return;
+  }
   const char* position = std::getenv(task_process_variable);
   is_task_process = position != nullptr;
   if (is_task_process) task_process_position = std::strtoull(position, nullptr, 10);
   connection = Connection::present;
 }
 
-/// Returns an errno value. The system calls bypass the interceptors of sanitizers, and are no cancellation points.
+/// Returns an errno value.
 int exchange_messages(int socket, RequestHeader& request, const char* path, const char* second_path,
                       ReceivedReply& reply) {
-  sockaddr_un address{AF_UNIX, {}};
-  const char* address_end = stpcpy(&address.sun_path[1], std::strchr(server_assignment.data(), '=') + 1);
-  if (TEMP_FAILURE_RETRY(syscall(SYS_connect, socket, &address, address_end - reinterpret_cast<char*>(&address))) != 0)
-    return EIO;
+  if (!connect_to_server(socket)) return EIO;
   std::array parts{iovec{&request, sizeof request}, iovec{const_cast<char*>(path), std::strlen(path) + 1},
                    iovec{const_cast<char*>(second_path), std::strlen(second_path) + 1}};
   if (parts[1].iov_len > PATH_MAX || parts[2].iov_len > PATH_MAX) return ENAMETOOLONG;
@@ -84,13 +125,14 @@ int create_socket(bool should_free_lowest) {
   return duplicate;
 }
 
-bool has_server() { return get_server_assignment() != nullptr; }
+/// For the runtime, whose output files and checkpoints need the paths of the agent.
+bool has_server() { return get_server_assignment() != nullptr && !is_in_container; }
 void set_hooks(const RuntimeHooks* hooks) { runtime_hooks = hooks; }
 
 constinit const Counters zero_counters{};
 
 [[gnu::noinline]] const Counters* map_counters() {
-  if (!has_server()) return &zero_counters;
+  if (get_server_assignment() == nullptr) return &zero_counters;
   ReceivedReply reply;
   call_server({Operation::get_counters}, "", "", reply);
   if (reply.descriptor < 0) return nullptr;

@@ -9,6 +9,7 @@
 #include <random>
 
 #include "files/process_status.hpp"
+#include "files/server/elf_files.hpp"
 
 namespace reprise::files {
 namespace {
@@ -595,12 +596,19 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.
   if (file.location == file.path && !has_placeholder)
     return {.text = read_file_id(path) == read_file_id(file.path) && !access.has_other_directory ? "" : file.path};
-  const std::string directory = editor_.get_private_files().allocate_location();
-  fs::create_directory(directory);
+  const FileState content = view_.require_content(file, access);
+  const auto libraries = list_origin_libraries(view_, content, access);
+  const std::string root = editor_.get_private_files().allocate_location();
+  const std::string directory = libraries.empty() ? root : root + get_parent_path(file.path);
+  fs::create_directories(directory);
   const std::string location = directory + '/' + get_file_name(path);
-  (has_placeholder ? copy_file : link_or_copy_file)(view_.require_content(file, access).location, location,
-                                                    view_.format_path(file.path));
+  (has_placeholder ? copy_file : link_or_copy_file)(content.location, location, view_.format_path(file.path));
   if (has_placeholder) set_attributes(location, attributes_.get_attributes(file));
+  for (const auto& [library_path, library] : libraries) {
+    if (root + library_path == location) continue;
+    fs::create_directories(get_parent_path(root + library_path));
+    fs::create_symlink(library.location, root + library_path);
+  }
   return {.text = location};
 }
 
@@ -620,6 +628,8 @@ FileReply FileCalls::list_directory(const std::string& path, const Access& acces
   if (directory.is_directory()) {
     for (const auto& [name, kind] : view_.list_directory(directory, access))
       append_directory_record(records, name, kind);
+    if (const std::string cache = view_.get_private_bytecode_cache(directory); read_attributes(cache).is_directory())
+      append_directory_record(records, bytecode_cache_name, FileKind::directory);
   }
   records.append(sizeof(dirent64),
                  '\0');  // It ends the list, and lets a caller copy the last record as a whole struct.
@@ -704,6 +714,7 @@ FileReply FileCalls::rename_file(const std::string& old_path, const std::string&
   check_directory_is_writable(destination);
   resolve_tree(view_, editor_, source, access);
   editor_.move_entry(source, destination, access);
+  if (source.is_directory()) view_.move_private_bytecode_caches(source.path, destination.path);
   return {};
 }
 

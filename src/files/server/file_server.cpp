@@ -10,6 +10,7 @@
 #include <random>
 
 #include "files/process_status.hpp"
+#include "files/server/container_mounts.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/local_publications.hpp"
 #include "files/server/writer_notes.hpp"
@@ -74,6 +75,12 @@ bool is_machine_failure(int error) {
 bool uses_file(const RequestHeader& request) {
   if (request.operation == Operation::declare_input) return request.caller.position == max_position;
   return request.operation <= Operation::traverse_tree && request.operation != Operation::get_working_directory;
+}
+
+bool changes_file(const RequestHeader& request) {
+  if (request.operation == Operation::open) return (request.flags & (O_WRONLY | O_RDWR | O_CREAT | O_TRUNC)) != 0;
+  return request.operation == Operation::change_attributes ||
+         (request.operation >= Operation::make_directory && request.operation <= Operation::symlink);
 }
 
 /// The agent also holds the write end of a pipe to a filter, which does not count.
@@ -329,6 +336,10 @@ FileReply FileServer::handle_request(Request request) {
   const Access access = describe_access(request);
   if (request.operation >= Operation::renew_snapshot && request.operation <= Operation::report_failed_write)
     return handle_descriptor_request(request, access);
+  if (request.operation <= Operation::traverse_tree) {
+    if (const auto mounts = ContainerMounts::read_mounts(request.pid))
+      return handle_container_request(request, access, *mounts);
+  }
   const auto read_records = [&] {
     return read_bytes(open_path(get_peer_descriptor_path(request.pid, request.directories[0]), O_RDONLY));
   };
@@ -385,6 +396,32 @@ FileReply FileServer::handle_request(Request request) {
       outputs_.add_declared_outputs();
       return handle_path_request(request, access);
   }
+}
+
+FileReply FileServer::handle_container_request(Request request, Access access, const ContainerMounts& mounts) {
+  const Operation operation = request.operation;
+  const std::string& working_directory = view_.options.working_directory;
+  const bool returns_path = operation == Operation::locate || operation == Operation::canonicalize ||
+                            operation == Operation::get_working_directory;
+  const std::size_t path_count = operation == Operation::rename || operation == Operation::link ? 2 : 1;
+  bool is_translated = false;
+  for (std::size_t index = 0; index < path_count; ++index) {
+    const bool starts_at_descriptor = request.directories[index] != AT_FDCWD && !request.paths[index].starts_with('/');
+    std::string& path = request.paths[index] = get_absolute_path(request, index);
+    if (changes_file(request) && mounts.is_read_only(path)) return {.outcome = Outcome::direct};  // The call fails.
+    // A descriptor from this server has the server's path.
+    if (mounts.is_shared(path) || (starts_at_descriptor && is_within(path, working_directory))) continue;
+    const std::optional<std::string> own_path = mounts.find_path_within(path, working_directory);
+    if (!own_path || returns_path) return {.outcome = Outcome::direct};
+    path = *own_path;
+    is_translated = true;
+  }
+  if (operation == Operation::get_working_directory) return {.text = request.paths[0]};
+  access.container = &mounts;
+  outputs_.add_declared_outputs();
+  FileReply reply = handle_path_request(request, access);
+  if (is_translated && reply.outcome == Outcome::direct) return {.outcome = Outcome::direct};
+  return reply;
 }
 
 FileReply FileServer::handle_descriptor_request(const Request& request, const Access& access) {

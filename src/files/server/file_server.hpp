@@ -61,6 +61,8 @@ class FileServer {
   Access describe_access(const Request& request);
   FileReply handle_request(Request request);
   FileReply handle_path_request(const Request& request, const Access& access);
+  /// For a path call of a process in another mount namespace.
+  FileReply handle_container_request(Request request, Access access, const ContainerMounts& mounts);
   FileReply handle_descriptor_request(const Request& request, const Access& access);
   /// Returns the position for Outcome::ambiguous, or 0.
   std::uint64_t find_ambiguous_position(const Request& request, const std::string& path);

@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "files/server/container_mounts.hpp"
 #include "files/server/file_backups.hpp"
 #include "files/server/local_publications.hpp"
 #include "files/server/system_files.hpp"
@@ -122,9 +123,26 @@ void FileView::check_original(const FileState& file, bool is_required) {
                   file.first_path));
 }
 
+std::string FileView::get_private_bytecode_cache(const FileState& directory) const {
+  if (role.is_writer() || directory.source != FileSource::program) return {};
+  return get_bytecode_directory(directory.path) + '/' + bytecode_cache_name;
+}
+
+std::string FileView::get_bytecode_directory(const std::string& path) const {
+  return options.private_directory + "/bytecode" + path;
+}
+
+void FileView::move_private_bytecode_caches(const std::string& old_path, const std::string& new_path) const {
+  if (!read_attributes(get_bytecode_directory(old_path)).exists()) return;
+  const std::string destination = get_bytecode_directory(new_path);
+  std::filesystem::remove_all(destination);
+  std::filesystem::create_directories(destination);
+  std::filesystem::rename(get_bytecode_directory(old_path), destination);
+}
+
 bool FileView::is_direct(const std::string& path) const {
   const std::string name = get_file_name(path);
-  return name.starts_with(hidden_name_prefix) || name == "__pycache__" || path.ends_with("-packages/reprise") ||
+  return name.starts_with(hidden_name_prefix) || name == bytecode_cache_name || path.ends_with("-packages/reprise") ||
          path == options.journal_parent_directory ||
          (is_node_directory_name(name) && get_parent_path(path) == options.run_directory) ||
          std::ranges::count(options.direct_paths, path) != 0;
@@ -149,7 +167,16 @@ FileState FileView::resolve_path(const std::string& path, bool should_follow, co
     const std::string entry_path = directory.path + '/' + name;
     std::string whole_path = entry_path;
     for (const std::string& later_name : names) whole_path += '/' + later_name;
-    if ((is_direct(entry_path) || is_system_path(whole_path)) && !is_within(options.working_directory, entry_path))
+    if (name == bytecode_cache_name && access.caller.scope != Scope::runtime) {
+      if (const std::string cache = get_private_bytecode_cache(directory); !cache.empty()) {
+        std::filesystem::create_directories(get_parent_path(cache));
+        return {{}, cache + whole_path.substr(entry_path.size()), FileSource::direct};
+      }
+    }
+    const bool is_in_container = access.container != nullptr && !is_within(whole_path, options.working_directory) &&
+                                 !access.container->is_shared(whole_path);
+    if ((is_direct(entry_path) || is_system_path(whole_path) || is_in_container) &&
+        !is_within(options.working_directory, entry_path))
       return {{}, path.ends_with('/') ? whole_path + '/' : whole_path, FileSource::direct};
     FileState state = resolve_entry(directory, name, access);
     if (state.kind != FileKind::symlink || (names.empty() && !should_follow)) {
@@ -522,6 +549,7 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     }
   }
   add_names(journal.get_versions());
+  if (!get_private_bytecode_cache(directory).empty()) entries.erase(bytecode_cache_name);
 
   // Python's importer caches its listings, so rank 0 may never make this one.
   const bool has_modules = std::ranges::any_of(entries, [](const auto& entry) { return is_python_entry(entry.first); });

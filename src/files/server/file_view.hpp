@@ -25,6 +25,8 @@ struct ViewOptions {
   bool are_outputs_local = false;  ///< An output stays on the machine of its task, which may not be that of rank 0.
 };
 
+class ContainerMounts;
+
 /// The request that is being served.
 struct Access {
   Caller caller{};  ///< With a position. Scope::runtime looks at files without recording or waiting.
@@ -32,9 +34,11 @@ struct Access {
   std::uint64_t waited_milliseconds = 0;
   std::optional<mode_t> umask{};     ///< That of a task's launch, if its process may have another one.
   bool has_other_directory = false;  ///< The kernel would resolve a relative path from another directory than the view.
+  const ContainerMounts* container = nullptr;  ///< Set if the process has another mount namespace.
 };
 
 inline constexpr Access internal_access{{Scope::runtime}};
+inline constexpr const char* bytecode_cache_name = "__pycache__";
 
 /// Identifies an original within its file system.
 std::uint64_t compute_inode_key(const FileAttributes& file);
@@ -160,8 +164,13 @@ class FileView {
   [[nodiscard]] std::uint64_t get_file_system_key(const std::string& path) const;
   /// The name of the journal's note of the given `kind` about `path`.
   [[nodiscard]] std::string get_note_name(std::string_view kind, const std::string& path) const;
+  /// Where this process has the `__pycache__` of `directory`, or an empty text if it uses the real one. Only the writer
+  /// knows when a directory that the program creates really exists.
+  [[nodiscard]] std::string get_private_bytecode_cache(const FileState& directory) const;
+  void move_private_bytecode_caches(const std::string& old_path, const std::string& new_path) const;
 
  private:
+  [[nodiscard]] std::string get_bytecode_directory(const std::string& path) const;
   [[nodiscard]] bool is_direct(const std::string& path) const;
   /// Returns null unless the caller is a task, and the program has changed `path` since its launch.
   [[nodiscard]] const TaskState* find_task_state(const std::string& path, const Access& access) const;

@@ -1,6 +1,5 @@
 #include "files/server/system_files.hpp"
 
-#include <elf.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/sendfile.h>
@@ -232,18 +231,6 @@ bool is_irreplaceable(const std::string& path) {
 bool is_owned(const std::string& path) {
   struct stat status {};
   return stat(path.c_str(), &status) != 0 || status.st_uid == geteuid();
-}
-
-bool is_statically_linked(const std::string& path) {
-  std::ifstream file(path);
-  Elf64_Ehdr header{};
-  if (!file.read(reinterpret_cast<char*>(&header), sizeof header) ||
-      std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0 || header.e_ident[EI_CLASS] != ELFCLASS64) {
-    return false;
-  }
-  std::vector<Elf64_Phdr> segments(header.e_phnum);
-  file.seekg(header.e_phoff).read(reinterpret_cast<char*>(segments.data()), segments.size() * sizeof(Elf64_Phdr));
-  return std::ranges::count(segments, Elf64_Word{PT_INTERP}, &Elf64_Phdr::p_type) == 0;
 }
 
 void copy_file(const std::string& source, const std::string& destination, const std::string& path) {

@@ -56,7 +56,6 @@ void sync_regular_file(const std::string& path);
 /// Whether this user may write to the file `path`, but may not put another file in its place.
 bool is_irreplaceable(const std::string& path);
 bool is_owned(const std::string& path);
-bool is_statically_linked(const std::string& path);
 
 /// Copies a regular file or a symbolic link, with its mode and time. `destination` must not exist. Throws Error, which
 /// names `path`, if its disk lacks the space.
