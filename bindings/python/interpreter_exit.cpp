@@ -55,6 +55,7 @@ void finalize_interpreter() {
     if (py::reinterpret_steal<py::object>(reinterpret_cast<PyObject*>(PyThreadState_GetFrame(first_thread_state))))
       return PyGILState_Release(lock_state);
     PyThreadState_Clear(first_thread_state);
+    PyThreadState_Delete(first_thread_state);  // Py_FinalizeEx() would clear it again, and use a freed lock.
   }
   Py_FinalizeEx();
   stage = Stage::finalized;

@@ -25,9 +25,11 @@ def check_files(scenario: Scenario) -> Verdict:
     for mode in modes:
         directory = scenario.create_directory(mode)
         command = [scenario.directory / "driver" if mode == "library" else program, mode]
-        status = scenario.complete_run("--nodes 1 --workers 1", command, directory).status
-        last_step = run_checked(PYTHON, "-c", READ_DATASET, directory / "levels.nc") if status == 0 else ""
-        results[mode] = status, read_text(directory / "table.csv"), last_step.strip()
+        result = scenario.complete_run("--nodes 1 --workers 1", command, directory)
+        if result.status != 0:
+            return False, f"status 0 in the mode {mode}", result.describe_result()
+        last_step = run_checked(PYTHON, "-c", READ_DATASET, directory / "levels.nc")
+        results[mode] = result.status, read_text(directory / "table.csv"), last_step.strip()
     expected = dict.fromkeys(modes, (0, "1\n2\nend\n", "2"))
     return results == expected, expected, results
 
