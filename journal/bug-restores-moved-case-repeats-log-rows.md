@@ -15,6 +15,9 @@ the run's marker is beside the new path, one of the two paths is missing, or one
 its original (requeues-copy-deletes-directory-of-original), and compares an input there only if the program reads it
 (requeues-copy-depends-on-input-of-original, requeues-copy-of-copy-is-refused).
 
+**Second regression.** That comparison used only the file of the first case, so a copy of a resumed copy was refused again if the program
+rewrites the file (requeues-copy-of-copy-is-refused, found by CI). It now also uses each case to which the entry has moved before.
+
 **Tests.** The cases.
 
 **Rejected.** Storing every path as a relative one, which breaks an absolute path in a moved case instead.

@@ -52,6 +52,12 @@ constexpr const char* fork_note_name = "fork-position";
 /// Each checkpoint of `epoch` that follows this note also follows an fsync of the claim.
 std::string get_claim_note_name(std::uint64_t epoch) { return fmt::format("claim-{}", epoch); }
 
+/// The note is 1 if the entries of `path` also count for `moved_path`.
+std::string get_move_note_name(const std::string& path, const std::string& moved_path) {
+  const std::string paths = path + '\0' + moved_path;
+  return fmt::format("moved-{:016x}", XXH3_64bits(paths.data(), paths.size()));
+}
+
 Path get_link_path(const Path& home_directory, const Path& working_directory) {
   return working_directory / fmt::format("{}files-{}", hidden_name_prefix, home_directory.filename().string());
 }
@@ -305,14 +311,20 @@ void VersionJournal::switch_branch(const Branch& branch, std::uint64_t max_versi
 std::set<std::string> VersionJournal::list_moved_files(const std::string& path) {
   std::set<std::string> moved_paths = list_moved_paths(path, former_directories_, working_directory_);
   std::erase_if(moved_paths, [&](const std::string& moved_path) {
-    const std::string paths = path + '\0' + moved_path;
-    const std::string name = fmt::format("moved-{:016x}", XXH3_64bits(paths.data(), paths.size()));
+    // In a copy of a copy, the run has last continued the file in another case than that of the entry.
+    const auto resembles_former_file = [&](const std::string& former_directory) {
+      const std::string former_path = move_path(moved_path, working_directory_, former_directory);
+      return read_note(get_move_note_name(path, former_path)) == 1 && resembles_file(moved_path, former_path);
+    };
+    const std::string name = get_move_note_name(path, moved_path);
     const auto [decision, is_new] = move_decisions_.try_emplace(name);
     if (is_new) {
-      std::error_code ignored;
-      if (!read_note(name))
-        write_note(name,
-                   is_symlink(Path(get_marker_path(moved_path)), ignored) || resembles_file(moved_path, path) ? 1 : 0);
+      if (std::error_code ignored; !read_note(name)) {
+        const bool has_moved = is_symlink(Path(get_marker_path(moved_path)), ignored) ||
+                               resembles_file(moved_path, path) ||
+                               std::ranges::any_of(former_directories_, resembles_former_file);
+        write_note(name, has_moved ? 1 : 0);
+      }
       decision->second = read_note(name) == 1;
     }
     return !decision->second;
