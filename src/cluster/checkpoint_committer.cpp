@@ -101,7 +101,8 @@ std::optional<EpochState> CheckpointCommitter::find_acknowledged_state(const Sub
     return std::nullopt;
   EpochState state = state_;
   state.is_acknowledged = true;
-  if (state.checkpoint) state.history.acknowledged_task_count = get_chosen_record(state).id.task_count;
+  // A chosen checkpoint counts once the program has matched it, and has committed it again.
+  if (state.checkpoint) state.history.acknowledged_task_count = state.checkpoint->get_record().id.task_count;
   return state;
 }
 
