@@ -8,12 +8,27 @@ namespace {
 /// Of the unterminated lines at all retained checkpoints. A record must fit into a request to etcd, twice.
 constexpr std::size_t max_retained_line_bytes = std::size_t{128} << 10;
 
+/// By origin epoch and stream position, since two branches may have checkpoints at one position.
+using OutputTable = std::map<std::pair<std::uint64_t, std::uint64_t>, OutputPosition>;
+
+OutputTable list_outputs(const Checkpoint& checkpoint) {
+  const CommitRecord record = checkpoint.get_record();
+  OutputTable outputs{{{record.id.origin_epoch, record.id.position}, checkpoint.output}};
+  for (std::size_t index = 0; index < record.retained.size(); ++index) {
+    const CheckpointId& id = record.retained[index];
+    if (index < checkpoint.outputs_by_index.size()) {
+      outputs.try_emplace({id.origin_epoch, id.position}, checkpoint.outputs_by_index[index]);
+    } else if (checkpoint.retained_outputs.contains(id.position)) {
+      outputs.try_emplace({id.origin_epoch, id.position}, checkpoint.retained_outputs.at(id.position));
+    }
+  }
+  return outputs;
+}
+
 /// A checkpoint that was resumed before its request has a position one less than that of its output.
-OutputPosition find_output(const Checkpoint& checkpoint, std::uint64_t position) {
-  auto outputs = checkpoint.retained_outputs;
-  outputs[checkpoint.get_record().id.position] = checkpoint.output;
-  const auto output = outputs.lower_bound(position);
-  return output == outputs.end() ? checkpoint.output : output->second;
+OutputPosition find_output(const OutputTable& outputs, const CheckpointId& id, const OutputPosition& default_output) {
+  const auto output = outputs.lower_bound({id.origin_epoch, id.position});
+  return output == outputs.end() ? default_output : output->second;
 }
 
 }  // namespace
@@ -28,7 +43,8 @@ CommitRecord get_chosen_record(const EpochState& state) {
 }
 
 OutputPosition get_chosen_output(const EpochState& state) {
-  return find_output(state.checkpoint.value(), get_chosen_record(state).id.position);
+  const Checkpoint& checkpoint = state.checkpoint.value();
+  return find_output(list_outputs(checkpoint), get_chosen_record(state).id, checkpoint.output);
 }
 
 std::optional<std::string> choose_first_checkpoint(const AgentConfig& config, EpochState& state) {
@@ -82,13 +98,11 @@ Checkpoint create_checkpoint(const std::optional<Checkpoint>& previous, std::str
   Checkpoint checkpoint{std::move(record), std::move(output)};
   if (!previous) return checkpoint;
   const CommitRecord decoded = checkpoint.get_record();
-  const std::uint64_t previous_position = previous->get_record().id.position;
+  const OutputTable previous_outputs = list_outputs(*previous);
   std::size_t line_bytes = 0;
   for (const CheckpointId& id : decoded.retained) {
-    const auto known = previous->retained_outputs.find(id.position);
-    const bool is_known = known != previous->retained_outputs.end() && id.position != previous_position;
-    OutputPosition& retained_output = checkpoint.retained_outputs[id.position];
-    retained_output = is_known ? known->second : find_output(*previous, id.position);
+    OutputPosition& retained_output =
+        checkpoint.outputs_by_index.emplace_back(find_output(previous_outputs, id, previous->output));
     // Output from an older checkpoint then begins with the rest of that line.
     if (line_bytes + retained_output.partial_line.size() > max_retained_line_bytes)
       retained_output.partial_line.clear();

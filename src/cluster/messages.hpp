@@ -33,8 +33,9 @@ struct OutputPosition {
 struct Checkpoint {
   std::string record;  ///< From encode_commit_record().
   OutputPosition output;
-  std::map<std::uint64_t, OutputPosition> retained_outputs{};  ///< By the stream position of a retained checkpoint.
+  std::map<std::uint64_t, OutputPosition> retained_outputs{};  ///< By stream position. Written up to version 0.4.0.
   Lineage lineage{};
+  std::vector<OutputPosition> outputs_by_index{};  ///< One for each element of CommitRecord::retained.
 
   [[nodiscard]] CommitRecord get_record() const { return decode_commit_record(record).value(); }
 };
