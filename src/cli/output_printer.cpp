@@ -89,12 +89,14 @@ bool OutputPrinter::write_interruptibly(int descriptor, std::string_view text) c
 void OutputPrinter::print_error(std::string_view text) const { std::ignore = write_interruptibly(STDERR_FILENO, text); }
 
 bool OutputPrinter::write_text(const std::string& text) {
+  // A node's copy comes first: if its disk hung after the print, the next coordinator would print the lines again.
+  bool is_copied = !state_file_ && !text.empty() && try_append_to_copy(text) && sync_output();
   const bool is_written = write_interruptibly(STDOUT_FILENO, text);
   if (text.empty() || (!is_written && errno == EINTR)) return is_written;
   const int error_number = errno;
   has_unsynced_file_ |= is_written && !output_path_.empty();
   // A run on separate machines outlives its terminal.
-  const bool is_copied = (!state_file_ || (!is_written && has_terminal_)) && try_append_to_copy(text);
+  if (state_file_ && !is_written && has_terminal_) is_copied = try_append_to_copy(text);
   if (!is_written && !is_copied) error_ = std::strerror(error_number);
   return error_.empty();
 }
