@@ -25,7 +25,8 @@ struct AgentRequest {
            ///< output.
     report_child,     ///< A wait has returned `value` for `pid`. The agent closes once the sender may act on that.
     announce_signal,  ///< The sender is about to call kill() with `pid` and the signal `value`.
-    identify_sender   ///< The agent answers with one byte if `pid` has announced SIGTERM.
+    identify_sender,  ///< The agent answers with one byte if `pid` has announced SIGTERM.
+    inherit_children  ///< The sender has executed a program, and has children from before that.
   };
   Kind kind = Kind::join;
   pid_t pid = 0;  ///< 0 if the sender does not know it.

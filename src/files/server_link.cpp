@@ -16,6 +16,8 @@ namespace reprise {
 namespace files {
 namespace {
 
+std::atomic<bool> has_jumped = false;
+
 std::atomic<const RuntimeHooks*> runtime_hooks = nullptr;
 
 struct Reply {
@@ -271,7 +273,10 @@ void set_declaration_listener(std::function<void(const PathDeclaration&)> listen
   get_declaration_listener() = std::move(listener);
 }
 
+bool has_skipped_launches() { return has_jumped; }
+
 void report_skipped_launches(const SkippedDeclarations& declarations) {
+  has_jumped = true;
   if (!has_server()) return;
   if (!declarations) {
     call_server({Operation::skip_to_position});

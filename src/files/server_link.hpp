@@ -93,5 +93,7 @@ bool is_agent_pipe(int descriptor);
 void set_declaration_listener(std::function<void(const PathDeclaration&)> listener);
 /// The program has jumped to its present position, over iterations that have made `declarations`.
 void report_skipped_launches(const SkippedDeclarations& declarations);
+/// Whether this process has ever jumped.
+bool has_skipped_launches();
 
 }  // namespace reprise::files

@@ -43,9 +43,9 @@ FilterState read_filter_state(const std::vector<FilterStage>& stages) {
       state.is_busy |= activity.is_running;
       has_timer |= activity.has_timer;
       is_reading |= activity.is_reading_pipe;
-      // A reader may be blocked on a pipe from its child, and not on its input.
-      for (const pid_t pid : list_process_tree(reader)) {
-        if (pid == reader || read_process_status(pid).state == 'Z') continue;
+      // A reader may be blocked on a pipe from its child, and not on its input. This process may be such a child.
+      for (const pid_t pid : list_process_tree(reader, getpid())) {
+        if (pid == reader || pid == getpid() || read_process_status(pid).state == 'Z') continue;
         const ThreadActivity child_activity = read_thread_activity(pid);
         state.is_busy |= child_activity.is_running || (child_activity.has_timer && S_ISFIFO(stage.input.mode));
         state.is_all_reading = false;
@@ -102,6 +102,28 @@ std::vector<FilterStage> list_stages(std::span<const ProcessDescriptor> outputs,
   return stages;
 }
 
+/// The stages behind the other pipes and files that this process writes, if one of them prints to `output_descriptor`.
+std::vector<FilterStage> list_printing_stages(int output_descriptor, std::span<const pid_t> pids) {
+  if (pids.size() <= 1) return {};
+  const std::vector<ProcessDescriptor> descriptors = list_process_descriptors(getpid());
+  std::vector<ProcessDescriptor> outputs;
+  // A forked child has both ends of this process's own pipes.
+  std::ranges::copy_if(descriptors, std::back_inserter(outputs), [&](const ProcessDescriptor& output) {
+    return output.number != STDOUT_FILENO && std::ranges::none_of(descriptors, [&](const ProcessDescriptor& input) {
+             return input.is_readable && input.file_id == output.file_id;
+           });
+  });
+  std::vector<FilterStage> stages = list_stages(outputs, getpid(), pids);
+  const auto printed_output = read_process_descriptor(getpid(), output_descriptor);
+  for (const FilterStage& stage : stages) {
+    for (const pid_t reader : stage.readers) {
+      const auto output = read_process_descriptor(reader, STDOUT_FILENO);
+      if (output && printed_output && output->file_id == printed_output->file_id) return stages;
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const pid_t> pids) {
@@ -118,13 +140,16 @@ std::vector<FilterStage> list_other_pipe_stages(pid_t program_pid, std::span<con
   return list_stages(outputs, program_pid, pids);
 }
 
-bool FilterDrainer::drain_filters(pid_t command_pid) {
+bool FilterDrainer::drain_filters(pid_t command_pid, int output_descriptor) {
   Clock& clock = get_system_clock();
   Duration progress_time = clock.get_time();
   int unread_bytes = 0;
   for (int idle_count = 0;; clock.sleep_for(scan_interval)) {
-    const std::vector<FilterStage> stages = list_filter_stages(getpid(), list_process_tree(command_pid));
-    const FilterState state = read_filter_state(stages);
+    const std::vector<pid_t> pids = list_process_tree(command_pid);
+    const std::vector<FilterStage> stages = list_filter_stages(getpid(), pids);
+    std::vector<FilterStage> all_stages = list_printing_stages(output_descriptor, pids);
+    all_stages.insert(all_stages.end(), stages.begin(), stages.end());
+    const FilterState state = read_filter_state(all_stages);
     idle_count = state.is_busy ? 0 : idle_count + 1;
     if (idle_count >= (state.is_all_reading ? 1 : required_idle_scan_count)) {
       timeout_ = max_timeout;
@@ -133,7 +158,7 @@ bool FilterDrainer::drain_filters(pid_t command_pid) {
     if (std::exchange(unread_bytes, state.unread_bytes) > state.unread_bytes) progress_time = clock.get_time();
     if (clock.get_time() - progress_time < timeout_) continue;
     timeout_ = std::max(timeout_ / 2, max_timeout / 32);
-    return true;
+    return !stages.empty();
   }
 }
 

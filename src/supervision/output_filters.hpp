@@ -20,12 +20,13 @@ std::vector<FilterStage> list_filter_stages(pid_t program_pid, std::span<const p
 /// The stages behind the pipes that `program_pid` writes besides its standard streams.
 std::vector<FilterStage> list_other_pipe_stages(pid_t program_pid, std::span<const pid_t> pids);
 
-/// Waits until the filters behind this process's standard output have passed on what it has written.
+/// Waits until the filters between this process and the run's standard output have passed on what it has written.
 class FilterDrainer {
  public:
   /// The filters are descendants of `command_pid`. One that stays busy without consuming input is not waited for.
-  /// Returns whether one is known to hold lines back nevertheless.
-  bool drain_filters(pid_t command_pid);
+  /// `output_descriptor` is the pipe that the agent reads. Returns whether a filter of descriptor 1 is known to hold
+  /// lines back nevertheless.
+  bool drain_filters(pid_t command_pid, int output_descriptor);
 
  private:
   static constexpr Duration max_timeout = std::chrono::seconds(2);

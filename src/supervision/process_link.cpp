@@ -20,6 +20,7 @@
 #include "execution/task_watchdog.hpp"
 #include "files/agent_socket.hpp"
 #include "files/protocol.hpp"
+#include "files/server_link.hpp"
 #include "identity/loaded_code.hpp"
 #include "supervision/agent_link_serialization.hpp"
 #include "supervision/line_stream.hpp"
@@ -185,11 +186,12 @@ class ProcessAgentLink final : public AgentLink, public std::enable_shared_from_
     std::cout.flush();
     std::fflush(stdout);
     // The mark would overtake the lines that are still in a filter.
+    const bool is_holding = filter_drainer_.drain_filters(config_.command_pid, output_descriptor);
     std::string_view suffix;
     if (is_output_redirected()) {
-      const bool is_holding = filter_drainer_.drain_filters(config_.command_pid);
-      // A fast-forward does not repeat the messages of tasks.
-      const bool has_same_lines = read_file_id(STDERR_FILENO) != read_file_id(STDOUT_FILENO);
+      // A fast-forward repeats neither the messages of tasks nor the lines that a jump has skipped.
+      const bool has_same_lines =
+          read_file_id(STDERR_FILENO) != read_file_id(STDOUT_FILENO) && !files::has_skipped_launches();
       suffix = is_holding && has_same_lines ? inexact_mark_suffix : filtered_mark_suffix;
     }
     write_all(output_descriptor, fmt::format("{}{}{}\n", config_.output_mark_prefix, position, suffix));

@@ -54,9 +54,10 @@ bool has_variable(pid_t pid, const std::string& assignment) {
   return read_process_file(fmt::format("/proc/{}/environ", pid)).find(assignment + '\0') != std::string::npos;
 }
 
-std::vector<pid_t> list_process_tree(pid_t root) {
+std::vector<pid_t> list_process_tree(pid_t root, pid_t leaf_pid) {
   std::vector<pid_t> pids{root};
   for (std::size_t index = 0; index < pids.size(); ++index) {
+    if (pids[index] == leaf_pid) continue;
     for (const fs::path& thread : list_entries(pids[index], "task")) {
       std::istringstream children(read_process_file(thread / "children"));
       for (pid_t child = 0; children >> child;) pids.push_back(child);

@@ -23,8 +23,8 @@ ProcessStatus read_process_status(pid_t pid);
 /// Whether `pid` has started with `assignment`, which is NAME=VALUE, in its environment.
 bool has_variable(pid_t pid, const std::string& assignment);
 
-/// `root` and its descendants, each after its parent.
-std::vector<pid_t> list_process_tree(pid_t root);
+/// `root` and its descendants, each after its parent, without those below `leaf_pid`.
+std::vector<pid_t> list_process_tree(pid_t root, pid_t leaf_pid = 0);
 
 /// The bytes that `pid` has passed to write().
 std::uint64_t read_written_bytes(pid_t pid);

@@ -72,6 +72,16 @@ void send_descriptor(const Descriptor& connection, const Descriptor& descriptor)
   sendmsg(connection.get(), &message, MSG_NOSIGNAL);
 }
 
+/// Whether `pid` has a pipe that does not lead to the agent, so that another process may wait for it.
+bool has_script_pipe(pid_t pid) {
+  const std::vector<ProcessDescriptor> agent_descriptors = list_process_descriptors(getpid());
+  return std::ranges::any_of(list_process_descriptors(pid), [&](const ProcessDescriptor& descriptor) {
+    return S_ISFIFO(descriptor.mode) && std::ranges::none_of(agent_descriptors, [&](const ProcessDescriptor& input) {
+             return input.is_readable && input.file_id == descriptor.file_id;
+           });
+  });
+}
+
 bool is_crash_signal(int signal_number) {
   return std::ranges::count(std::array{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}, signal_number) != 0;
 }
@@ -94,6 +104,7 @@ int CommandSupervisor::prepare_poll(std::vector<pollfd>& sources) const {
   for (const auto& [connection, pid] : connections_) sources.push_back({connection.get(), POLLIN, 0});
   if (!command_end_time_) sources.push_back({command_handle_.get(), POLLIN, 0});
   if (is_program_running() && !status_deadline_) sources.push_back({program_handle_.get(), POLLIN, 0});
+  if (!reports_.empty() || is_aborted_) return 0;
   const bool is_waiting = is_program_running() ? status_deadline_.has_value() : command_end_time_.has_value();
   if (is_waiting) return static_cast<int>(BackgroundProcesses::scan_interval / 1ms);
   // Orphans are reaped less often while a wake-up would interrupt the program's tasks.
@@ -101,8 +112,9 @@ int CommandSupervisor::prepare_poll(std::vector<pollfd>& sources) const {
 }
 
 bool CommandSupervisor::supervise_processes(const std::function<void()>& read_streams) {
+  receive_requests();
   // The senders continue when `reports` is destroyed.
-  const std::vector<ChildReport> reports = receive_requests();
+  const std::vector<ChildReport> reports = std::exchange(reports_, {});
   if (!command_end_time_ && has_ended(command_handle_)) command_end_time_ = get_time();
   const bool is_reap_due = get_time() >= next_reap_time_;
   if (is_reap_due || command_end_time_) check_filters();
@@ -118,7 +130,7 @@ bool CommandSupervisor::supervise_processes(const std::function<void()>& read_st
   return !is_over;
 }
 
-std::vector<CommandSupervisor::ChildReport> CommandSupervisor::receive_requests() {
+void CommandSupervisor::receive_requests() {
   while (true) {
     Descriptor connection(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK));
     if (connection.get() < 0 && (errno == EMFILE || errno == ENFILE)) {
@@ -131,7 +143,6 @@ std::vector<CommandSupervisor::ChildReport> CommandSupervisor::receive_requests(
     if (getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 && peer.uid == geteuid())
       connections_.emplace_back(std::move(connection), peer.pid);
   }
-  std::vector<ChildReport> reports;
   for (auto& [connection, pid] : std::exchange(connections_, {})) {
     AgentRequest request;
     const ssize_t size = recv(connection.get(), &request, sizeof request, 0);
@@ -142,14 +153,40 @@ std::vector<CommandSupervisor::ChildReport> CommandSupervisor::receive_requests(
     if (size != sizeof request) continue;
     using Kind = AgentRequest::Kind;
     if (request.kind == Kind::join) admit_program(connection, pid, request.value);
+    if (request.kind == Kind::inherit_children && program_pid_ == 0) record_children(pid);
     if (request.kind == Kind::announce_signal) record_signal(request, pid);
     if (request.kind == Kind::identify_sender && std::ranges::count(sigterm_senders_, request.pid) != 0)
       send(connection.get(), "", 1, MSG_NOSIGNAL);
     // This covers a program that has not joined yet, its filters and the other commands of the script.
     if (request.kind == Kind::report_child) check_child_status(request.pid, request.value);
-    reports.push_back({request, std::move(connection)});
+    reports_.push_back({request, std::move(connection)});
   }
-  return reports;
+}
+
+void CommandSupervisor::record_children(pid_t pid) {
+  const std::scoped_lock lock(mutex_);
+  inherited_children_[pid] = list_process_tree(pid);
+}
+
+std::vector<pid_t> CommandSupervisor::list_script_processes() const {
+  const pid_t program_pid = program_pid_;
+  std::vector<pid_t> pids = list_process_tree(get_pid(), program_pid);
+  std::erase(pids, program_pid);
+  if (const auto children = inherited_children_.find(program_pid); children != inherited_children_.end()) {
+    for (const pid_t child : children->second) {
+      if (read_process_status(child).parent == program_pid)
+        std::ranges::copy(list_process_tree(child), std::back_inserter(pids));
+    }
+  }
+  return pids;
+}
+
+void CommandSupervisor::check_script_processes() {
+  const std::scoped_lock lock(mutex_);
+  for (const pid_t pid : list_script_processes()) {
+    const int wait_status = read_process_status(pid).wait_status;
+    if (pid != get_pid() && is_external_kill(pid, wait_status)) check_child_status(pid, wait_status);
+  }
 }
 
 void CommandSupervisor::record_signal(const AgentRequest& request, pid_t sender) {
@@ -219,6 +256,7 @@ void CommandSupervisor::check_filters() {
     const ProcessStatus status = read_process_status(pid);
     if (pid != program_pid_ && status.state == 'Z') check_child_status(pid, status.wait_status);
   }
+  check_script_processes();
 }
 
 bool CommandSupervisor::is_external_kill(pid_t pid, int wait_status) const {
@@ -227,6 +265,9 @@ bool CommandSupervisor::is_external_kill(pid_t pid, int wait_status) const {
 
 // The kernel sets the status of a process before it closes its descriptors.
 bool CommandSupervisor::may_have_truncated_stream() {
+  check_script_processes();
+  receive_requests();  // A parent reports a child immediately after it has reaped it.
+  if (!connections_.empty()) return true;
   std::erase_if(unreported_pids_, [](const auto& entry) { return entry.second && *entry.second < get_time(); });
   return has_truncated_stream() || std::ranges::any_of(unreported_pids_, [&](auto& entry) {
            auto& [pid, deadline] = entry;
@@ -372,9 +413,11 @@ bool CommandSupervisor::is_suspended() const {
   if (command_.is_suspended()) return true;
   // Without a running program, any command of the script may be the one on which the run depends.
   const bool has_program = !essential_pids_.empty();
-  return std::ranges::any_of(has_program ? essential_pids_ : list_process_tree(get_pid()), [&](pid_t pid) {
-    return pid != get_pid() && read_process_status(pid).state == 'T' && (has_program || is_signal_external(pid));
-  });
+  const auto is_stopped = [&](pid_t pid) { return pid != get_pid() && read_process_status(pid).state == 'T'; };
+  return std::ranges::any_of(essential_pids_, is_stopped) ||
+         std::ranges::any_of(list_script_processes(), [&](pid_t pid) {
+           return is_stopped(pid) && is_signal_external(pid) && (!has_program || has_script_pipe(pid));
+         });
 }
 
 }  // namespace reprise::cluster

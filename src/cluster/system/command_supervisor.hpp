@@ -60,7 +60,8 @@ class CommandSupervisor {
     Descriptor connection;
   };
 
-  std::vector<ChildReport> receive_requests();
+  void receive_requests();
+  void record_children(pid_t pid);
   void admit_program(const Descriptor& connection, pid_t pid, int inherited_pipes);
   void inspect_program();
   /// Finds a killed filter that nobody reaps, such as that of `./model > >(tee log)`.
@@ -79,18 +80,23 @@ class CommandSupervisor {
   [[nodiscard]] bool is_program_running() const { return program_pid_ != 0 && !has_program_ended_; }
   /// Without zombies. Each follows its parent.
   [[nodiscard]] std::vector<pid_t> list_processes() const;
+  /// With zombies, and without orphans, the program and the processes that it has started. Requires the lock.
+  [[nodiscard]] std::vector<pid_t> list_script_processes() const;
+  /// Finds a killed process of the script that its parent has not reaped.
+  void check_script_processes();
 
   std::string socket_name_;
   std::string marker_variable_;  ///< NAME=VALUE, which identifies a descendant that has lost its parent.
   Descriptor listener_;
   std::vector<std::pair<Descriptor, pid_t>> connections_;  ///< Their requests have not arrived yet.
+  std::vector<ChildReport> reports_;
   Descriptor link_;
   Descriptor output_;
   ChildProcess command_;
   Descriptor command_handle_;
   std::atomic<bool> has_rank_zero_ = false;
 
-  pid_t program_pid_ = 0;
+  std::atomic<pid_t> program_pid_ = 0;
   Descriptor program_handle_;
   std::vector<Descriptor> held_pipes_;  ///< Write ends of the program's standard output and standard error.
   std::vector<pid_t> filter_pids_;
@@ -120,6 +126,8 @@ class CommandSupervisor {
   std::vector<pid_t> essential_pids_;  ///< The running program, its ancestors within the command, and its filters.
   std::deque<pid_t> signal_targets_;   ///< Of the last announcements of SIGKILL and SIGSTOP. At most 0 for a group.
   std::deque<pid_t> sigterm_senders_;
+  /// The children that a process had when it executed a program. Complete once the program has joined.
+  std::map<pid_t, std::vector<pid_t>> inherited_children_;
 };
 
 }  // namespace reprise::cluster

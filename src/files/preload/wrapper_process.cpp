@@ -34,6 +34,16 @@ ino_t read_pipe_inode(int descriptor) {
   if (initial_pipes[STDIN_FILENO] != 0 && initial_pipes[STDOUT_FILENO] != 0) std::setvbuf(stdout, nullptr, _IOLBF, 0);
 }
 
+/// bash starts the `tee` of `./model 2> >(tee log)` from the process that then executes the model.
+[[gnu::constructor]] void report_inherited_children() {
+  if (get_agent_pid() == 0) return;
+  const int previous_error = errno;
+  siginfo_t status{};
+  if (syscall(SYS_waitid, P_ALL, 0, &status, WEXITED | WNOHANG | WNOWAIT, nullptr) == 0)
+    call_agent({AgentRequest::Kind::inherit_children});
+  errno = previous_error;
+}
+
 }  // namespace
 
 pid_t get_agent_pid() {

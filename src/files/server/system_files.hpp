@@ -27,8 +27,8 @@ Descriptor open_path(const std::string& path, int flags, mode_t mode = 0);
 std::string get_descriptor_path(const Descriptor& file);
 /// Creates a sparse file with the size, mode and time of `attributes`.
 void create_placeholder(const std::string& path, const FileAttributes& attributes);
-/// Sets the mode and the time, as far as that is permitted.
 void create_fifo(const std::string& path, mode_t mode);
+/// Sets the mode and the time, as far as that is permitted.
 void set_attributes(const std::string& path, const FileAttributes& attributes);
 /// Copies the owner, group, ACL and extended attributes between regular files, as far as that is permitted.
 void copy_access_rights(const std::string& source, const std::string& destination);

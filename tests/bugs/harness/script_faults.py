@@ -5,6 +5,7 @@ from pathlib import Path
 
 from .comparison import compare_results, run_program, run_reference_program
 from .processes import Process, get_arguments, list_process_tree, require, send_signal
+from .runs import LocalRun
 from .scenario import Scenario
 from .verdict import Verdict
 
@@ -39,3 +40,23 @@ def check_script(
         actual = run_program(scenario, command, f"{OPTIONS} --resume", previous=actual)
         actual.output = first_output + actual.output
     return compare_results(expected, actual)
+
+
+def check_resumed_lines(scenario: Scenario, script: str, resumed_script: str, may_repeat: bool = False) -> Verdict:
+    """Stops `script` and resumes it as `resumed_script`. In both, MODEL stands for a program that prints its steps."""
+    step_count = 200
+    model = f"{scenario.build_program('row_writer.cpp')} {step_count}"
+    options = ["--nodes", "2", "--checkpoint-interval", "0.5"]
+    run = LocalRun(scenario)
+    run.start_launcher(options, ["bash", "-c", script.replace("MODEL", model)])
+    scenario.wait_for_checkpoint(run.run_directory, 60)
+    run.launcher.send_signal(signal.SIGTERM)
+    require(run.wait_for_exit() == 143, f"the stop failed: {run.read_error()}")
+    run.start_launcher([*options, "--resume"], ["bash", "-c", resumed_script.replace("MODEL", model)])
+    status = run.wait_for_exit()
+    steps = [int(line.split()[1]) for line in run.read_lines() if line.startswith("step ")]
+    return (
+        status == 0 and (list(dict.fromkeys(steps)) if may_repeat else steps) == list(range(step_count)),
+        f"status 0 and each of {step_count} lines",
+        f"status {status}, {step_count - len(set(steps))} lost and {len(steps) - len(set(steps))} repeated lines",
+    )

@@ -1,0 +1,19 @@
+# A signal to a process of the script goes unnoticed unless it filters standard output
+
+Cases: histories-killed-later-pipeline-prints-partial-result, histories-killed-substituted-reader-truncates-file,
+histories-suspended-reader-hangs-run. Found by a model tester of the part `histories`.
+
+**Symptom.** SIGKILL to `gzip` in `./model; seq N | gzip | sha256sum` printed a wrong checksum, and SIGKILL to `tee` in
+`./model 2> >(tee log)` truncated the log, both with status 0. SIGSTOP to that `tee` hung the run.
+
+**Cause.** The agent watched a list of readers that it had found behind the program's pipes. A later pipeline is behind none of them.
+bash starts a substitution from the process that then executes the program, so that reader counted as the program's own child.
+
+**Fix.** The agent scans every process of the script: before it prints, once a second, and for suspensions. The preloaded library reports
+the children that a process has when it starts, and those belong to the script. A suspended process counts only if it has a pipe that does
+not lead to the agent, since a script may suspend an unrelated one with SIGTSTP.
+
+**Cost.** About three reads of `/proc` for each process of the script and each batch of lines on rank 0, and one `waitid` at each start of a command.
+
+**Rejected.** A parent may be descheduled between reaping a killed child and connecting to the agent, and a scan then sees neither.
+A `waitid` with `WNOWAIT` before each wait would close that interval of two system calls, but lets a SIGCHLD handler reap the child first.
