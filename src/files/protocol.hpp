@@ -10,6 +10,7 @@
 #include <climits>
 #include <csignal>
 #include <cstdint>
+#include <cstdio>
 #include <cstring>
 #include <optional>
 #include <string_view>
@@ -259,6 +260,7 @@ struct PreloadInterface {
   /// They are all 0 if the process has no server.
   const Counters& (*get_counters)();
   void (*report_task_write)(int descriptor);
+  bool (*flush_file_buffer)(std::FILE* stream);
 };
 inline constexpr const char* interface_symbol = "reprise_preload_interface";
 

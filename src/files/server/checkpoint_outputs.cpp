@@ -233,6 +233,7 @@ void CheckpointOutputs::prepare_publication(const std::string& path, const std::
     return checkpoint.position <= position || checkpoints_ahead_.contains(checkpoint);
   });
   samples_.add_output(path, staging_path, position);
+  view_.created_outputs.add_output(path, staging_path, position + 1);
 } catch (const std::runtime_error&) {  // As in add_checkpoint().
 }
 
@@ -379,6 +380,7 @@ bool CheckpointOutputs::restore_output(const std::string& path) {
       remove_all(location);
       if (!duplicate_tree(content, location, true)) throw_errno(ENOSPC);
       sync_tree(location);
+      view_.created_outputs.add_output(path, location, view_.role.start_position);
       Disk& disk = get_system_disk();
       if (!is_directory(location) || !is_directory(Path(path)) || !disk.exchange(location, path))
         real_files_.move_file(location, path);

@@ -5,6 +5,11 @@
 
 namespace reprise::files {
 
+/// The process has seen a file that has since been corrected, so a recovery must replace the process.
+struct RestartError : Error {
+  using Error::Error;
+};
+
 /// The program modifies a copy of an original or an output, since other nodes may still be reading its inode. This
 /// class makes the copy stand for that inode: for its other hard links, descriptors and mappings, and on other
 /// machines.
@@ -69,6 +74,15 @@ class CopiedFiles {
   void publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
   /// Throws Error if a writer on another machine has published a retained prefix of `name` other than `prefix`.
   void verify_published_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
+  /// Adds the content of the original `path` to `prefix`, if other machines may lack it and it is small enough.
+  void record_content(const std::string& path, WriterRecords::Prefix& prefix);
+  /// Whether this machine's original `name` matches `prefix`.
+  bool has_original(const std::string& name, const WriterRecords::Prefix& prefix);
+  /// Makes `prefix.content` the original `name` in the journal, unless a writer on this machine has changed that path.
+  void restore_original(const std::string& name, const WriterRecords::Prefix& prefix);
+  /// The program has seen another original than `expected`. Throws RestartError if a new process will see the right
+  /// one, and otherwise Error.
+  [[noreturn]] void reject_original(const std::string& name, const WriterRecords::Prefix& expected);
   bool has_kept_inode(const FileState& original);
   /// Whether the run has started in another case, of which `cp -al` has linked the file `inode_path` to `path`.
   [[nodiscard]] bool is_linked_with_original_case(const std::string& path, const std::string& inode_path) const;
@@ -85,6 +99,7 @@ class CopiedFiles {
   std::set<std::uint64_t> keys_with_prefix_;
 
   WriterRecords::Prefixes prefixes_;
+  std::uint64_t recorded_bytes_ = 0;  ///< Of the contents in `prefixes_`.
   OriginalSizes original_sizes_{view_};
 };
 

@@ -216,6 +216,7 @@ void FileServer::perform_maintenance() {
     next_prefix_update_time_ = now + std::chrono::milliseconds(maintenance_interval_milliseconds);
     copies_.update_prefixes();
     if (kept_checkpoints.empty()) return;
+    editor_.get_output_history().expire_removed_outputs(kept_checkpoints.front().position);
     view_.journal.release_contents(kept_checkpoints);
     checkpoint_outputs_.release_checkpoints(kept_checkpoints);
   } catch (const std::exception&) {  // The contents only take up space.
@@ -242,7 +243,8 @@ void FileServer::serve_connection(const Descriptor& connection) {
     const bool is_mismatch = !view_.role.is_executing && dynamic_cast<const ChangedInputError*>(&error) != nullptr;
     handle_failure_({error.what(), is_mismatch ? std::optional(issuing_thread_.position) : std::nullopt,
                      dynamic_cast<const OutputConflictError*>(&error) != nullptr,
-                     dynamic_cast<const LaunchConflictError*>(&error) != nullptr});
+                     dynamic_cast<const LaunchConflictError*>(&error) != nullptr,
+                     dynamic_cast<const RestartError*>(&error) != nullptr});
     error_number = EIO;
   }
   const bool is_append = header.operation == Operation::open && reply.outcome == Outcome::done && !reply.text.empty();

@@ -303,6 +303,12 @@ void FileView::apply_kept_version(FileState& file, const KeptVersion& kept, cons
       (role.is_writer() || access.caller.scope != Scope::program || file.source == FileSource::original)) {
     file.location = file.first_path;
   }
+  // The user may have put a renamed output back after OutputHistory::expire_removed_outputs().
+  if (file.location.empty() && file.path != file.first_path && file.source == FileSource::output &&
+      file.kind == FileKind::regular && (role.is_writer() || access.caller.scope == Scope::task) &&
+      read_attributes(file.path) == kept) {
+    file.location = file.path;
+  }
 }
 
 bool FileView::resolve_real_file(FileState& file, const Access& access) {
@@ -313,9 +319,10 @@ bool FileView::resolve_real_file(FileState& file, const Access& access) {
   // look. Its copy differs only in the inode at first.
   if (usage.confirmed_attributes != attributes || usage.confirmed_attributes->inode != attributes.inode) {
     if (journal.read_new_entries(path)) return false;
-    // Only a failed epoch leaves the files of later launches.
+    // Only a failed epoch or another branch leaves the files of later launches.
     if ((attributes.is_directory() || (attributes.exists() && role.epoch > 1)) && file.source == FileSource::original &&
-        journal.read_note(get_note_name("absent", path)) >= skipped_position) {
+        (journal.read_note(get_note_name("absent", path)) >= skipped_position ||
+         created_outputs.is_of_other_branch(path))) {
       attributes = {};
     } else {
       usage.confirmed_attributes = attributes;
@@ -561,7 +568,8 @@ std::map<std::string, FileKind> FileView::list_directory(const FileState& direct
     } else if (has_modules && is_published_for_reader(path, access)) {
       kind = changes.at(path).kind;
     } else if (may_be_stale || (is_task && role.epoch > 1) || kind == FileKind::absent || kind == FileKind::directory ||
-               (!role.is_executing && records.was_absent(path, access.caller.position))) {
+               (!role.is_executing && records.was_absent(path, access.caller.position)) ||
+               created_outputs.is_of_other_branch(path)) {
       // Only the program can wait for an unpublished output.
       const FileKind declared_kind =
           access.caller.scope != Scope::program ? find_output_kind(path, access) : FileKind::absent;

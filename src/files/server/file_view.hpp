@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "files/server/created_outputs.hpp"
 #include "files/server/input_records.hpp"
 #include "files/server/output_requests.hpp"
 
@@ -98,6 +99,7 @@ class FileView {
   VersionJournal journal;
   InputRecords records;
   OutputRequests output_requests;
+  CreatedOutputs created_outputs{journal, role, options.working_directory};
   std::map<std::string, Change> changes;
   std::map<std::string, Usage> usages;
   std::map<std::string, std::deque<TaskState>> states_for_tasks;  ///< By path, in the order of their changes.

@@ -8,7 +8,8 @@
 
 namespace reprise::files {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WriterRecords::Prefix, size, hash, is_retained)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(WriterRecords::Prefix, size, hash, is_retained, content, mode,
+                                                modification_time)
 
 namespace {
 

@@ -30,6 +30,10 @@ struct WriterRecords {
     std::uint64_t size = 0;
     std::uint64_t hash = 0;   ///< Of its last bytes.
     bool is_retained = true;  ///< The program's file still starts with it.
+    // The whole original, for a machine that lacks it. `content` is empty if it is not recorded.
+    std::string content{};
+    std::uint32_t mode = 0;
+    std::int64_t modification_time = 0;
   };
   using Prefixes = std::map<std::string, Prefix>;  ///< By shortened path.
   using Listing = std::map<std::string, FileKind>;
