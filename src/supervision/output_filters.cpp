@@ -19,7 +19,8 @@ constexpr int required_idle_scan_count = 4;
 struct FilterState {
   int unread_bytes = 0;
   bool is_busy = false;
-  bool is_all_reading = true;  ///< Every stage is blocked in read(), which proves that it is idle.
+  bool is_all_reading = true;  ///< Every stage is blocked in read(). In another wait, it may have lines in a buffer.
+  std::uint64_t written_bytes = 0;  ///< By the readers, and the children that they have reaped.
 };
 
 int count_unread_bytes(const ProcessDescriptor& input) {
@@ -30,9 +31,8 @@ int count_unread_bytes(const ProcessDescriptor& input) {
   return byte_count;
 }
 
-/// An idle stage writes nothing more, so the order of the checks leaves no line unseen.
-FilterState read_filter_state(const std::vector<FilterStage>& stages) {
-  FilterState state;
+/// An idle stage writes nothing more, so the order of the checks leaves no line unseen. Adds to `state`.
+FilterState read_filter_state(const std::vector<FilterStage>& stages, FilterState state = {}) {
   for (const FilterStage& stage : stages) {
     state.unread_bytes += count_unread_bytes(stage.input);
     bool has_timer = false;
@@ -41,6 +41,7 @@ FilterState read_filter_state(const std::vector<FilterStage>& stages) {
     for (const pid_t reader : stage.readers) {
       const ThreadActivity activity = read_thread_activity(reader);
       state.is_busy |= activity.is_running;
+      state.written_bytes += read_written_bytes(reader);
       has_timer |= activity.has_timer;
       is_reading |= activity.is_reading_pipe;
       // A reader may be blocked on a pipe from its child, and not on its input. This process may be such a child.
@@ -55,7 +56,7 @@ FilterState read_filter_state(const std::vector<FilterStage>& stages) {
     // A process that follows a regular file sleeps between its reads.
     state.is_busy |=
         state.unread_bytes != 0 || ((are_all_waiting || has_timer) && !is_reading && S_ISFIFO(stage.input.mode));
-    state.is_all_reading &= is_reading && stage.readers.size() == 1;
+    state.is_all_reading &= is_reading;
   }
   return state;
 }
@@ -144,16 +145,21 @@ bool FilterDrainer::drain_filters(pid_t command_pid, int output_descriptor) {
   Clock& clock = get_system_clock();
   Duration progress_time = clock.get_time();
   int unread_bytes = 0;
-  for (int idle_count = 0;; clock.sleep_for(scan_interval)) {
+  std::uint64_t written_bytes = 0;
+  for (int idle_count = 0, reading_count = 0;; clock.sleep_for(scan_interval)) {
     const std::vector<pid_t> pids = list_process_tree(command_pid);
     const std::vector<FilterStage> stages = list_filter_stages(getpid(), pids);
-    std::vector<FilterStage> all_stages = list_printing_stages(output_descriptor, pids);
-    all_stages.insert(all_stages.end(), stages.begin(), stages.end());
-    const FilterState state = read_filter_state(all_stages);
+    const std::vector<FilterStage> other_stages = list_printing_stages(output_descriptor, pids);
+    if (stages.empty() && other_stages.empty()) return false;
+    const FilterState output_state = read_filter_state(stages);
+    const FilterState state = read_filter_state(other_stages, output_state);
+    // One scan is not atomic: `xargs` may read a pipe of a child, which has ended before it is listed.
+    if (std::exchange(written_bytes, state.written_bytes) != state.written_bytes) idle_count = 0;
     idle_count = state.is_busy ? 0 : idle_count + 1;
-    if (idle_count >= (state.is_all_reading ? 1 : required_idle_scan_count)) {
+    reading_count = idle_count != 0 && output_state.is_all_reading ? std::min(reading_count + 1, idle_count) : 0;
+    if (idle_count >= required_idle_scan_count || (state.is_all_reading && reading_count >= 2)) {
       timeout_ = max_timeout;
-      return std::ranges::any_of(stages, is_holding_lines);
+      return reading_count < 2 || std::ranges::any_of(stages, is_holding_lines);
     }
     if (std::exchange(unread_bytes, state.unread_bytes) > state.unread_bytes) progress_time = clock.get_time();
     if (clock.get_time() - progress_time < timeout_) continue;
