@@ -55,6 +55,7 @@ void Node::start_storage_server() {
   options.directory = get_pack_directory(config);
   for (const auto& directory : extra_directories_)
     options.extra_directories.push_back(Path(directory) / storage::pack_directory_name);
+  for (NodeId id = 0; id < config.nodes.size(); ++id) options.all_nodes.push_back(config.get_storage_peer(id));
   storage_server.reset();
   storage_server = create_storage_server(
       platform, platform.get_network().listen(config.get_listen_address(Service::storage)), std::move(options));
