@@ -86,9 +86,9 @@ void Node::adopt_run(const EpochState& epoch, bool is_coordinator) {
   for (const std::string& directory : directories) remove_markers(Path(directory) / storage::pack_directory_name);
 }
 
-std::uint64_t Node::save_state() {
+std::uint64_t Node::save_state(SharedCopy shared_copy) {
   if (fallback_state) fallback_state->promised_epoch = state.promised_epoch;
-  return state_file.save_state(fallback_state ? *fallback_state : state);
+  return state_file.save_state(fallback_state ? *fallback_state : state, shared_copy);
 }
 
 std::uint64_t Node::generate_random_number() const {
