@@ -134,6 +134,8 @@ bool redirect_descriptor(int descriptor, int source);
 /// Call this for each `descriptor` that gets the file of `reply`.
 /// `caller_address` is that of the code that opens the file, if it is known.
 void register_descriptor(int descriptor, const ServerCall& reply, const void* caller_address = nullptr);
+/// `duplicate` has been given the file of `descriptor`.
+void register_duplicate(int descriptor, int duplicate);
 /// Moves this process's descriptors and mappings of the files that any process has replaced to their copies. Call this
 /// wherever the process may have learned of a write. It preserves errno.
 void follow_replacements();

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <span>
+
 #include "files/server/local_file_system.hpp"
 #include "files/server/moved_paths.hpp"
 #include "files/server/writer_notes.hpp"
@@ -17,6 +19,8 @@ constexpr std::uint64_t hashed_prefix_bytes = 4096;
 constexpr std::uint64_t max_recorded_bytes = std::uint64_t{4} << 20;
 constexpr const char* prefix_note_kind = "prefix";
 constexpr std::size_t max_mapping_count = PATH_MAX / sizeof(Mapping) - 1;
+/// For up to this many replaced files, a request for each is cheaper than a list of the process's descriptors.
+constexpr std::size_t max_unfiltered_count = 4;
 
 /// Returns nothing if the file is unreadable or shorter than `size`.
 std::optional<std::uint64_t> hash_prefix(const std::string& location, std::uint64_t size) {
@@ -141,20 +145,53 @@ FileState CopiedFiles::follow_link(FileState file, const Access& access) {
   return view_.resolve_path(file.path, false, access);
 }
 
-std::optional<CopiedFiles::Replacement> CopiedFiles::find_replacement(pid_t pid, std::uint64_t first_index) {
-  const std::vector<OpenFile> open_files = list_open_files(pid, pid);
+std::uint64_t CopiedFiles::count_links(const FileState& file) const {
+  if (file.source != FileSource::original || file.kind != FileKind::regular ||
+      linked_keys_.contains(view_.get_content_key(file)))
+    return 0;
+  return file.link_count;
+}
+
+std::vector<Mapping> CopiedFiles::select_mappings(pid_t pid, const std::vector<MappedFile>& mapped_files,
+                                                  const Reader& reader) const {
+  std::vector<Mapping> mappings;
+  for (const MappedFile& file : mapped_files) {
+    // The device in /proc may not be that of stat(). NFS renames a replaced file that is open.
+    if (!file.is_writable && file.inode == reader.file.id.second &&
+        (file.path.starts_with(reader.location) || get_file_name(file.path).starts_with(".nfs")) &&
+        !editor_.get_shared_files().is_snapshot_mapping(pid, file.address)) {
+      mappings.push_back({file.address, file.size, file.offset});
+    }
+  }
+  return mappings;
+}
+
+std::uint64_t CopiedFiles::request_remapping(pid_t root_pid, pid_t caller_pid, bool is_last_attempt) {
+  const auto new_readers = std::span(replaced_readers_).subspan(remapped_count_);
+  std::uint64_t process_count = 0;
+  for (std::vector<pid_t> pids{root_pid}; !pids.empty() && !new_readers.empty() && !is_last_attempt;) {
+    const pid_t pid = pids.back();
+    pids.pop_back();
+    std::ranges::copy(list_child_pids(pid), std::back_inserter(pids));
+    if (pid == caller_pid || !has_signal_handler(pid, remapping_signal)) continue;
+    const std::vector<MappedFile> mapped_files = list_shared_mappings(pid);
+    const auto is_mapped = [&](const auto& entry) { return !select_mappings(pid, mapped_files, entry.second).empty(); };
+    if (std::ranges::any_of(new_readers, is_mapped) && kill(pid, remapping_signal) == 0) ++process_count;
+  }
+  if (process_count == 0) remapped_count_ = replaced_readers_.size();
+  return process_count;
+}
+
+std::optional<CopiedFiles::Replacement> CopiedFiles::find_replacement(pid_t pid, std::uint64_t first_index,
+                                                                      bool must_be_mapped) {
+  const bool should_filter = must_be_mapped || first_index + max_unfiltered_count < replaced_readers_.size();
+  const auto open_files = should_filter && !must_be_mapped ? list_open_files(pid, pid) : std::vector<OpenFile>();
   const std::vector<MappedFile> mapped_files = list_shared_mappings(pid);
   for (std::uint64_t index = first_index; index < replaced_readers_.size(); ++index) {
     const auto& [key, reader] = replaced_readers_[index];
-    std::vector<Mapping> mappings;
-    for (const MappedFile& file : mapped_files) {
-      // The device in /proc may not be that of stat(). NFS renames a replaced file that is open.
-      if (!file.is_writable && file.inode == reader.file.id.second &&
-          (file.path.starts_with(reader.location) || get_file_name(file.path).starts_with(".nfs"))) {
-        mappings.push_back({file.address, file.size, file.offset});
-      }
-    }
-    if (mappings.empty() && std::ranges::count(open_files, reader.file.id, &OpenFile::id) == 0) continue;
+    std::vector<Mapping> mappings = select_mappings(pid, mapped_files, reader);
+    if (should_filter && mappings.empty() && std::ranges::count(open_files, reader.file.id, &OpenFile::id) == 0)
+      continue;
     const FileState copy = find_copy(key);
     if (!copy.exists()) continue;
     if (mappings.size() > max_mapping_count) {

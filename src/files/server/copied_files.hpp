@@ -37,7 +37,13 @@ class CopiedFiles {
     std::vector<Mapping> mappings;
   };
   /// See Operation::find_replacement.
-  std::optional<Replacement> find_replacement(pid_t pid, std::uint64_t first_index);
+  std::optional<Replacement> find_replacement(pid_t pid, std::uint64_t first_index, bool must_be_mapped);
+  /// See Operation::request_remapping. It applies to `root_pid` and its descendants, except `caller_pid`.
+  std::uint64_t request_remapping(pid_t root_pid, pid_t caller_pid, bool is_last_attempt);
+  /// The result has no path if the program has removed it, and does not exist if no other link can lead to it either.
+  FileState find_copy(std::uint64_t key, const Access& access = internal_access);
+  /// Returns the link count of `file` without the journal's links, or 0 if the real count applies.
+  [[nodiscard]] std::uint64_t count_links(const FileState& file) const;
 
   /// The program is about to write to `file` without truncating it, or to create it. On the writer, this throws Error
   /// if the writer of an earlier epoch has continued another content, and otherwise tells the other agents this one.
@@ -69,8 +75,9 @@ class CopiedFiles {
   };
 
   [[nodiscard]] std::vector<std::string> list_paths(std::uint64_t key) const;
-  /// The result has no path if the program has removed it, and does not exist if no other link can lead to it either.
-  FileState find_copy(std::uint64_t key, const Access& access = internal_access);
+  /// Those `mapped_files` of the process `pid` that must move from `reader` to its copy.
+  [[nodiscard]] std::vector<Mapping> select_mappings(pid_t pid, const std::vector<MappedFile>& mapped_files,
+                                                     const Reader& reader) const;
   void publish_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
   /// Throws Error if a writer on another machine has published a retained prefix of `name` other than `prefix`.
   void verify_published_prefix(const std::string& name, const WriterRecords::Prefix& prefix);
@@ -95,6 +102,7 @@ class CopiedFiles {
   std::map<std::uint64_t, Copy> copies_;
   std::multimap<std::uint64_t, Reader> readers_;
   std::vector<std::pair<std::uint64_t, Reader>> replaced_readers_;
+  std::size_t remapped_count_ = 0;  ///< request_remapping() is complete for this many of them.
   std::set<std::uint64_t> linked_keys_;
   std::set<std::uint64_t> keys_with_prefix_;
 

@@ -357,7 +357,7 @@ FileReply FileServer::handle_request(Request request) {
     case Operation::report_position:
       return {};
     case Operation::find_replacement:
-      return calls_.find_replacement(request.pid, request.value);
+      return calls_.find_replacement(request.pid, request.value, request.flags == MAP_SHARED);
     case Operation::get_counters:
       return {.descriptor = open_path(get_descriptor_path(counter_file_), O_RDONLY)};
     case Operation::report_published_outputs:
@@ -431,9 +431,9 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
   ContentHistory& history = editor_.get_content_history();
   switch (request.operation) {
     case Operation::renew_snapshot:
-      return calls_.renew_snapshot(read_file_id(location), request.value, request.flags, access);
+      return calls_.renew_snapshot(location, request.value, request.flags, access);
     case Operation::report_snapshot_mapping:
-      calls_.add_snapshot_mapping(request.value, request.size, access);
+      calls_.add_snapshot_mapping(location, request.value, request.size, access);
       return {};
     case Operation::check_task_read:
       if (view_.role.are_launches_synchronous ||
@@ -454,6 +454,10 @@ FileReply FileServer::handle_descriptor_request(const Request& request, const Ac
     case Operation::report_library_close:
       record_shared_file(request);
       return {};
+    case Operation::count_links:
+      return {.value = calls_.count_links(read_file_id(location))};
+    case Operation::request_remapping:
+      return {.value = copies_.request_remapping(program_pid_, request.pid, request.flags != 0)};
     case Operation::report_failed_write:
       calls_.check_failed_write(location, request.flags);
       return {};
