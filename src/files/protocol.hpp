@@ -145,6 +145,7 @@ enum class Operation : std::uint8_t {
   is_agent_pipe,       ///< Of the file of `directories[0]`.
   skip_to_position,    ///< For a loop mark that lacks the declarations of the skipped iterations.
   finish_hashing,
+  report_executable,  ///< The path is the original of the process's executable.
 
   // From the output service of rank 0. See OutputHistory and OutputRequests.
   list_output_changes,
@@ -158,8 +159,8 @@ enum class Operation : std::uint8_t {
 
   // From the same service. See CheckpointOutputs.
   report_checkpoint,      ///< `value` is its position, and `flags` is 1 if the earlier epoch `size` has saved it.
-  prepare_publication,    ///< The second path is the staged file, and `value` is the position of its task.
-  keep_overtaken_output,  ///< As the former, and `size` is the position of the next task with that path.
+  prepare_publication,    ///< The second path is the staged file. `value`, `size` and `flags` are the Publication.
+  keep_overtaken_output,  ///< As the former, but `size` is the position of the next task with that path.
   list_outdated_outputs,
   restore_output  ///< Returns 1 unless the version is lost.
 };

@@ -47,7 +47,9 @@ void report_delivered_output();
 // See CheckpointOutputs.
 void report_checkpoint(std::uint64_t position);
 void report_resumed_checkpoint(std::uint64_t position, std::uint64_t origin_epoch);
-void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position);
+/// `hash` is the hash_output() of a file that its task has staged. A delivered one has none.
+void prepare_publication(const std::string& path, const std::string& staging_path, std::uint64_t position,
+                         std::optional<std::uint64_t> hash);
 void keep_overtaken_output(const std::string& path, const std::string& staging_path, std::uint64_t position,
                            std::uint64_t end_position);
 std::vector<OutputChange> list_outdated_outputs();

@@ -114,6 +114,12 @@ void append_directory_record(std::string& records, const std::string& name, File
   records.append(reinterpret_cast<const char*>(&record), record.d_reclen);
 }
 
+/// An upgrade of `reprise` does not change a script that calls it.
+bool is_own_executable(const std::string& path) {
+  std::error_code ignored;
+  return fs::equivalent(path, "/proc/self/exe", ignored);
+}
+
 }  // namespace
 
 FileState FileCalls::resolve_path(const std::string& path, bool should_follow, const Access& access) {
@@ -651,6 +657,9 @@ FileReply FileCalls::locate_file(const std::string& path, bool is_executed, cons
                     "repeat its file operations. Link it dynamically, or name it in {} if a repeat is harmless",
                     view_.format_path(file.path), direct_paths_variable));
   }
+  if (is_executed && file.source == FileSource::original && file.kind == FileKind::regular &&
+      ::access(file.location.c_str(), R_OK | X_OK) == 0 && !is_own_executable(file.location))
+    view_.record_read(file, access);
   if (file.is_versioned() && !file.location.empty()) copies_.add_reader(file, open_location(file, O_PATH));
   const bool has_placeholder = attributes_.find_placeholder(file) != nullptr;
   // The kernel and the loader must see the program's own spelling of the path wherever that leads to the file.

@@ -391,6 +391,9 @@ FileReply FileServer::handle_request(Request request) {
       outputs_.add_declared_outputs();
       editor_.skip_to_position(caller.position);
       return {};
+    case Operation::report_executable:
+      view_.records.exclude_executable(request.paths[0]);
+      return {};
     case Operation::finish_hashing:
       view_.records.wait_for_hashing();
       return {};
@@ -530,7 +533,8 @@ FileReply FileServer::handle_output_request(const Request& request) {
                                          request.flags != 0);
       return {};
     case Operation::prepare_publication:
-      checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1], request.value);
+      checkpoint_outputs_.prepare_publication(request.paths[0], request.paths[1],
+                                              {request.value, request.size, request.flags != 0});
       return {};
     case Operation::keep_overtaken_output:
       checkpoint_outputs_.keep_overtaken_output(request.paths[0], request.paths[1], request.value, request.size);
@@ -569,7 +573,7 @@ FileReply FileServer::handle_path_request(const Request& request, const Access& 
     return {.outcome = Outcome::ambiguous, .value = position};
   switch (request.operation) {
     case Operation::open:
-      checkpoint_outputs_.check_open(path, flags);
+      checkpoint_outputs_.check_open(path, flags, access);
       return calls_.open_file(path, flags, request.value, access);
     case Operation::look_up:
     case Operation::change_attributes:
