@@ -35,6 +35,8 @@ std::optional<ContainerMounts> ContainerMounts::read_mounts(pid_t pid) {
   if (std::error_code error; std::filesystem::read_symlink(fmt::format("/proc/{}/root", pid), error) != "/")
     return mounts;
   mounts.container_mounts_ = parse_mounts(fmt::format("/proc/{}/mountinfo", pid));
+  // The wrappers need /proc/self/fd, which a launcher lacks while it sets up the container.
+  if (!read_attributes(fmt::format("/proc/{}/root/proc/self", pid)).exists()) return ContainerMounts();
   mounts.own_mounts_ = parse_mounts("/proc/self/mountinfo");
   return mounts;
 }
