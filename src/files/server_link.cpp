@@ -116,6 +116,10 @@ bool set_runtime_hooks(const RuntimeHooks& hooks) {
   return true;
 }
 
+bool flush_file_buffer(std::FILE* stream) {
+  return get_interface() == nullptr || get_interface()->flush_file_buffer(stream);
+}
+
 void report_task_write(int descriptor) {
   if (get_interface() != nullptr) get_interface()->report_task_write(descriptor);
 }

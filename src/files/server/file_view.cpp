@@ -100,6 +100,11 @@ std::uint64_t FileView::get_file_system_key(const std::string& path) const {
 
 std::uint64_t FileView::get_content_key(const FileState& file) const {
   if (file.source == FileSource::original) return compute_inode_key(file) + get_file_system_key(file.first_path);
+  const std::string name = fmt::format("{}/{}", file.version, format_path(file.first_path));
+  return XXH3_64bits(name.data(), name.size());
+}
+
+std::uint64_t FileView::get_legacy_output_key(const FileState& file) const {
   const std::string name = format_path(file.first_path);
   return XXH3_64bits_withSeed(name.data(), name.size(), file.version);
 }
@@ -432,7 +437,9 @@ std::optional<FileAttributes> FileView::find_output_attributes(const FileState& 
   // This epoch writes the outputs after its checkpoint again.
   const bool is_rewritten = expects_note && file.version > role.start_position;
   const auto& outputs = records.get_writer_records().outputs;
-  if (const auto output = outputs.find(key); output != outputs.end() && !is_rewritten) return output->second;
+  if (const auto output = outputs.find(outputs.contains(key) ? key : get_legacy_output_key(file));
+      output != outputs.end() && !is_rewritten)
+    return output->second;
   if (!expects_note) return std::nullopt;
   const auto note = options.writer_notes->find_note(get_output_note_name(key), is_rewritten ? role.epoch : 0);
   if (!note) retry_until_timeout(file, access);
@@ -489,7 +496,8 @@ const FileView::StoreMembers* FileView::find_store_members(const FileState& dire
         members[name] = decode_attributes(member.at(1));
       }
     }
-  } else if (const WriterRecords::Listing* listing = records.find_listing(key)) {
+  } else if (const WriterRecords::Listing* listing =
+                 records.find_listing(records.find_listing(key) != nullptr ? key : get_legacy_output_key(directory))) {
     for (const auto& [name, kind] : *listing) members[name] = {kind, get_default_mode(kind)};
   } else {
     return nullptr;
@@ -758,8 +766,10 @@ void FileView::keep_version(const FileState& file, const Retention& retention) {
                                                   : may_be_read_later && !retention.is_modified_in_place);
   const bool may_copy = is_required || (may_be_read_later && is_small && !is_listed(directory) &&
                                         access(file.location.c_str(), R_OK) == 0);
-  if (file.exists() && !file.is_directory() && kept.content_name.empty() && !file.location.empty() &&
-      (is_required || is_useful)) {
+  // A failed epoch may have replaced an unread output, and then renamed or removed its successor.
+  const bool has_content =
+      file.source == FileSource::output ? read_attributes(file.location).exists() : !file.location.empty();
+  if (file.exists() && !file.is_directory() && kept.content_name.empty() && has_content && (is_required || is_useful)) {
     kept.content_name = journal.keep_content(file.location, format_path(file.path),
                                              retention.is_modified_in_place ? KeepingMethod::copy
                                              : may_copy                     ? KeepingMethod::link_or_copy
