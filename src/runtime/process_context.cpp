@@ -83,8 +83,7 @@ NodeContext create_process_context() {
   context.options.worker_count = std::max(1U, get_allowed_core_count() / choose_task_thread_count());
   context.options.window_size = choose_window_size(context.options.worker_count);
   context.options.may_spin = true;
-  // Without an agent, nothing sees the calls that need an output, or that change what an unfinished task reads.
-  context.options.are_outputs_synchronous = context.options.are_launches_synchronous = true;
+  context.options.are_outputs_synchronous = true;  // Without an agent, nothing sees the file calls that need an output.
   context.transport = create_single_node_transport();
   context.outputs = create_local_output_service();
   return context;

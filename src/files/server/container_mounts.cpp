@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
 
@@ -36,7 +37,7 @@ std::optional<ContainerMounts> ContainerMounts::read_mounts(pid_t pid) {
     return mounts;
   mounts.container_mounts_ = parse_mounts(fmt::format("/proc/{}/mountinfo", pid));
   // The wrappers need /proc/self/fd, which a launcher lacks while it sets up the container.
-  if (!read_attributes(fmt::format("/proc/{}/root/proc/self", pid)).exists()) return ContainerMounts();
+  if (std::ranges::count(mounts.container_mounts_, "/proc", &Mount::mount_point) == 0) return ContainerMounts();
   mounts.own_mounts_ = parse_mounts("/proc/self/mountinfo");
   return mounts;
 }
