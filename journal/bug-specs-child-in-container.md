@@ -14,5 +14,7 @@
 - Remainder: A container acts directly if it drops LD_PRELOAD, lacks `/proc`, or has a network namespace, in which the server's
   abstract socket does not exist. clients-container-network-namespace shows that, and is expected to fail. `exec`, `chdir` and
   `realpath` through a translated path see the real files.
+- Failed attempt: The first version also served a process that had removed its `/proc`, so bubblewrap could not bind the working
+  directory. The case is clients-container-without-procfs.
 - Cost: One `stat` in `/proc` for each path request, and two mount tables for each of a container.
 - Rejected: A stop at the start of a container would refuse tools that only read.

@@ -4,7 +4,6 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <fstream>
 
@@ -37,7 +36,7 @@ std::optional<ContainerMounts> ContainerMounts::read_mounts(pid_t pid) {
     return mounts;
   mounts.container_mounts_ = parse_mounts(fmt::format("/proc/{}/mountinfo", pid));
   // The wrappers need /proc/self/fd, which a launcher lacks while it sets up the container.
-  if (std::ranges::count(mounts.container_mounts_, "/proc", &Mount::mount_point) == 0) return ContainerMounts();
+  if (!read_attributes(fmt::format("/proc/{}/root/proc/self", pid)).exists()) return ContainerMounts();
   mounts.own_mounts_ = parse_mounts("/proc/self/mountinfo");
   return mounts;
 }
